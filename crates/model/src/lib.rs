@@ -1,0 +1,22 @@
+//! The words that every part of Roundhouse shares: batches, updates, grids and hashes.
+//!
+//! ```
+//! use roundhouse_model::{Lane, Records, RecordsBuilder, Update};
+//!
+//! let mut request = RecordsBuilder::default();
+//! request.push(Lane(3), Update::insert(12, 40));
+//! let records: Records = request.finish();
+//! assert_eq!(records.updates().collect::<Vec<_>>(), [Update::insert(12, 40)]);
+//! ```
+
+mod grid;
+mod hash;
+mod ids;
+mod records;
+mod update;
+
+pub use grid::Grid;
+pub use hash::{Coin, mix};
+pub use ids::{Batch, CellId, MeasureId, NodeId, Round};
+pub use records::{Lane, LaneSet, Record, Records, RecordsBuilder};
+pub use update::{Op, Update};

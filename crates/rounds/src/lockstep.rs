@@ -1,0 +1,124 @@
+//! A whole grid in one process, with no faults: the reference for the runtime, and the bench for algorithms.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
+
+use crate::{Cell, Change, Key, Measure, Moment, Outcome, Step, View};
+
+/// What one job came to, and what it cost.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JobReport {
+    /// What all cells agreed on.
+    pub outcome: Outcome,
+    /// How many exchanges the cells had.
+    pub exchanges: u32,
+    /// The size of all messages together.
+    pub sent_bytes: u64,
+    /// The size of the largest inbox.
+    pub inbox_bytes_max: u64,
+}
+
+/// Runs a measure's cells in turn, and panics if they break the rules of [`Cell`].
+pub struct Lockstep {
+    measure: Arc<dyn Measure>,
+    seats: Vec<Seat>,
+}
+
+struct Seat {
+    cell: Box<dyn Cell>,
+    lanes: LaneSet,
+    peers: Vec<CellId>,
+    view: CheckedView,
+}
+
+#[derive(Default)]
+struct CheckedView(BTreeMap<Key, u64>);
+
+impl View for CheckedView {
+    fn record(&mut self, change: Change) {
+        let old = match change.new {
+            Some(new) => self.0.insert(change.key, new),
+            None => self.0.remove(&change.key),
+        };
+        assert_eq!(old, change.old, "a change to {:?} names the wrong old value", change.key);
+    }
+}
+
+impl Lockstep {
+    /// The measure's cells at batch 0.
+    pub fn new(measure: Arc<dyn Measure>) -> Self {
+        let seat = |id| Seat {
+            cell: measure.new_cell(id),
+            lanes: measure.lanes_of(id).into_iter().collect(),
+            peers: measure.peers(id),
+            view: CheckedView::default(),
+        };
+        Self { seats: measure.setup().grid.cells().map(seat).collect(), measure }
+    }
+
+    /// Applies `updates` and runs the job that publishes `batch`.
+    pub fn run(&mut self, batch: Batch, updates: &[Update]) -> JobReport {
+        self.apply(updates);
+        let mut inboxes = vec![Vec::new(); self.seats.len()];
+        let (mut sent_bytes, mut inbox_bytes_max) = (0, 0);
+        let mut at = Moment { batch, round: Round(0) };
+        loop {
+            let seats = self.seats.iter_mut().zip(inboxes);
+            let steps: Vec<Step> = seats.map(|(seat, inbox)| seat.cell.step(at, inbox, &mut seat.view)).collect();
+            if let Step::Done(outcome) = &steps[0] {
+                assert!(steps.iter().all(|step| step == &steps[0]), "the cells disagree at {at:?}");
+                return JobReport { outcome: outcome.clone(), exchanges: at.round.0, sent_bytes, inbox_bytes_max };
+            }
+            inboxes = self.deliver(steps);
+            for inbox in &inboxes {
+                let inbox_bytes = inbox.iter().map(|message| message.len() as u64).sum();
+                sent_bytes += inbox_bytes;
+                inbox_bytes_max = inbox_bytes_max.max(inbox_bytes);
+            }
+            at.round = at.round.next();
+        }
+    }
+
+    /// One cell's share of the latest result.
+    pub fn view(&self, cell: CellId) -> &BTreeMap<Key, u64> {
+        &self.seats[cell.index()].view.0
+    }
+
+    /// Every `(id, value)` of one table of the latest result, cell by cell.
+    pub fn table(&self, table: u8) -> impl Iterator<Item = (u64, u64)> {
+        let keys = Key { table, id: 0 }..=Key { table, id: u64::MAX };
+        self.seats.iter().flat_map(move |seat| seat.view.0.range(keys.clone())).map(|(key, &value)| (key.id, value))
+    }
+
+    /// Replaces a cell by what its checkpoint loads as, like a crash between two jobs. Returns the checkpoint.
+    pub fn reload(&mut self, id: CellId) -> Vec<u8> {
+        let seat = &mut self.seats[id.index()];
+        let mut saved = Vec::new();
+        seat.cell.save(&mut saved).expect("writing to memory cannot fail");
+        seat.cell = self.measure.load_cell(id, &mut saved.as_slice()).expect("a cell loads what it saved");
+        saved
+    }
+
+    fn apply(&mut self, updates: &[Update]) {
+        let lanes: Vec<_> = updates.iter().map(|update| self.measure.lane(update)).collect();
+        for seat in &mut self.seats {
+            let own = updates.iter().zip(&lanes).filter(|&(_, &lane)| seat.lanes.contains(lane));
+            seat.cell.apply(&own.map(|(&update, _)| update).collect::<Vec<_>>());
+        }
+    }
+
+    fn deliver(&self, steps: Vec<Step>) -> Vec<Vec<Bytes>> {
+        let mut inboxes = vec![Vec::new(); self.seats.len()];
+        for (seat, step) in self.seats.iter().zip(steps) {
+            let Step::Send(outbox) = step else { panic!("one cell is done before the first is") };
+            assert_eq!(outbox.len(), seat.peers.len(), "a cell sends one message to each peer");
+            for (peer, message) in seat.peers.iter().zip(outbox) {
+                inboxes[peer.index()].push(message);
+            }
+        }
+        inboxes
+    }
+}

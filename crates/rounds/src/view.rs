@@ -1,0 +1,38 @@
+//! The part of a result that is too large for its summary.
+//!
+//! Each cell keeps a share of it, as a map from keys to numbers. The cell only says what changed. The runtime keeps the
+//! map and its recent past on disk, and answers readers without disturbing the cell.
+
+use serde::{Deserialize, Serialize};
+
+/// A place in a cell's view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    /// Which of the measure's maps, such as "the mates of left vertices".
+    pub table: u8,
+    /// Which entry of that map.
+    pub id: u64,
+}
+
+/// One entry's value before and after. `None` means that there is no entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// The entry.
+    pub key: Key,
+    /// Its value before.
+    pub old: Option<u64>,
+    /// Its value after.
+    pub new: Option<u64>,
+}
+
+/// Where a cell writes its changes. A key may change several times in a job; readers see only the net change.
+pub trait View {
+    /// Notes one change, whose `old` must be the key's latest value.
+    fn record(&mut self, change: Change);
+}
+
+impl View for Vec<Change> {
+    fn record(&mut self, change: Change) {
+        self.push(change);
+    }
+}
