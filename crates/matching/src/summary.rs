@@ -1,0 +1,41 @@
+//! A result's headline figures.
+
+use bytes::Bytes;
+use roundhouse_model::mix;
+
+/// What `GET /v1/graphs/compat/matching` says of one batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// How many pairs the matching has.
+    pub size: u64,
+    /// No matching of the graph is larger. It is the size of a vertex cover, and at most (2+ε) × `size`.
+    pub upper_bound: u64,
+    /// How many edges the graph has.
+    pub edges: u64,
+    /// The contract's digest of the edges.
+    pub graph_digest: u64,
+    /// The contract's digest of the pairs.
+    pub matching_digest: u64,
+}
+
+impl Summary {
+    /// The form that an [`Outcome`](roundhouse_rounds::Outcome) carries.
+    pub fn encode(&self) -> Bytes {
+        let words = [self.size, self.upper_bound, self.edges, self.graph_digest, self.matching_digest];
+        words.into_iter().flat_map(u64::to_le_bytes).collect()
+    }
+
+    /// The summary that [`Summary::encode`] wrote, or `None` if `bytes` are not one.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (&[size, upper_bound, edges, graph_digest, matching_digest], []) = bytes.as_chunks() else { return None };
+        let [size, upper_bound, edges, graph_digest, matching_digest] =
+            [size, upper_bound, edges, graph_digest, matching_digest].map(u64::from_le_bytes);
+        Some(Self { size, upper_bound, edges, graph_digest, matching_digest })
+    }
+}
+
+/// What one edge or pair adds to a digest.
+#[inline]
+pub(crate) fn digest_term(left: u64, right: u64) -> u64 {
+    mix(mix(left).wrapping_add(right))
+}
