@@ -1,0 +1,75 @@
+//! One flat folder of append-only files.
+//!
+//! A crash keeps an arbitrary part of what was not synced. Nothing read back is trusted without its checksum.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+/// A node's folder. Calls block, but only the syncs block for long.
+pub trait Disk: Send + Sync {
+    /// A new, empty file, in place of any of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// An existing file.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// A file with no name, which is gone when it is dropped or the node stops.
+    fn scratch(&self) -> io::Result<Arc<dyn File>>;
+
+    /// The names of all files, in order.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Renames a file, in place of any other of the new name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a name. Those who have the file open can still read it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes the creations, renames and removals so far survive a loss of power.
+    fn sync_names(&self) -> io::Result<()>;
+}
+
+/// An open file. It has one writer at most, and any number of readers.
+pub trait File: Send + Sync {
+    /// Adds `bytes` at the end. After an error some of them may be there.
+    fn append(&self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Fills `buffer` from `offset`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// How long the file is.
+    fn len_bytes(&self) -> io::Result<u64>;
+
+    /// Makes the contents survive a loss of power. After an error nothing is known about them, even if a retry succeeds.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// Appends to a [`File`] as a stream.
+pub struct FileWriter(pub Arc<dyn File>);
+
+impl Write for FileWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.append(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Reads a stretch of a [`File`] as a stream.
+pub struct FileReader {
+    /// The file.
+    pub file: Arc<dyn File>,
+    /// The offsets that are still to be read.
+    pub unread: std::ops::Range<u64>,
+}
+
+impl Read for FileReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = (self.unread.end - self.unread.start).min(buffer.len() as u64);
+        self.file.read_at(self.unread.start, &mut buffer[..count as usize])?;
+        self.unread.start += count;
+        Ok(count as usize)
+    }
+}

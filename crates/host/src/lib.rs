@@ -1,0 +1,80 @@
+//! All that a node may ask of its machine: a network, a disk, a clock and spare threads.
+//!
+//! The log, the workers and the gateways reach the outside only through a [`Host`] and `tokio::time`. So the same code
+//! runs on a real machine and in the simulation, where a seed decides everything. To keep it that way they spawn no
+//! threads, write `select!` with `biased`, and never iterate over a randomly keyed hash map.
+
+mod disk;
+mod net;
+mod rpc;
+
+use std::sync::Arc;
+
+use roundhouse_model::NodeId;
+
+pub use disk::{Disk, File, FileReader, FileWriter};
+pub use net::{FRAME_BYTES_MAX, Net};
+pub use rpc::{Call, NoAnswer, Notice};
+
+/// What differs between a real machine and a simulated one.
+pub struct Machine {
+    /// The way to other nodes.
+    pub net: Arc<dyn Net>,
+    /// This node's folder.
+    pub disk: Arc<dyn Disk>,
+    /// Whether [`Host::blocking`] may use another thread.
+    pub has_threads: bool,
+    /// Random bits that differ at every start, whatever is on the disk.
+    pub incarnation: u64,
+}
+
+/// One node's handle on its machine. Clones share everything.
+#[derive(Clone)]
+pub struct Host(Arc<Shared>);
+
+struct Shared {
+    id: NodeId,
+    machine: Machine,
+    rpc: rpc::Switchboard,
+}
+
+impl Host {
+    /// The host of node `id`.
+    pub fn new(id: NodeId, machine: Machine) -> Self {
+        Self(Arc::new(Shared { id, rpc: rpc::Switchboard::new(machine.incarnation), machine }))
+    }
+
+    /// Which node this is.
+    pub fn id(&self) -> NodeId {
+        self.0.id
+    }
+
+    /// Tells this start of the node from every other, so that it can ignore what was meant for an earlier one.
+    pub fn incarnation(&self) -> u64 {
+        self.0.machine.incarnation
+    }
+
+    /// This node's folder.
+    pub fn disk(&self) -> &Arc<dyn Disk> {
+        &self.0.machine.disk
+    }
+
+    /// The way to other nodes.
+    pub fn net(&self) -> &Arc<dyn Net> {
+        &self.0.machine.net
+    }
+
+    /// Runs a long computation or a sync without holding up the node's messages.
+    pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if !self.0.machine.has_threads {
+            // Stands for the time that the work takes, in which other things happen and the node may crash.
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            return work();
+        }
+        match tokio::task::spawn_blocking(work).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_shutting_down) => std::future::pending().await,
+        }
+    }
+}

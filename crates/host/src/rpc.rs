@@ -1,0 +1,152 @@
+//! Typed calls and notices over frames.
+//!
+//! A frame is a postcard-encoded [`Head`] and then the message. Messages to oneself take the same path, so a cluster
+//! of one runs the same code as any other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use roundhouse_model::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::Host;
+
+/// A message that is answered. It may be carried out even though no answer comes.
+pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Tells it from every other call and notice.
+    const KIND: u8;
+    /// The answer.
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// A message that is not answered, and may be lost.
+pub trait Notice: Serialize + DeserializeOwned + 'static {
+    /// Tells it from every other call and notice.
+    const KIND: u8;
+}
+
+/// A call timed out, or its node is out of reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("node {0} did not answer")]
+pub struct NoAnswer(pub NodeId);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Head {
+    Request { kind: u8, call: Option<u64> },
+    Reply { call: u64 },
+}
+
+type Handler = Arc<dyn Fn(&Host, NodeId, Option<u64>, &[u8]) -> postcard::Result<()> + Send + Sync>;
+
+pub(crate) struct Switchboard {
+    handlers: RwLock<BTreeMap<u8, Handler>>,
+    waiting: Mutex<BTreeMap<(NodeId, u64), oneshot::Sender<Bytes>>>,
+    /// Starts at random, or a late reply to the node's previous life could pass for the answer to a new call.
+    next_call: AtomicU64,
+}
+
+impl Switchboard {
+    pub(crate) fn new(incarnation: u64) -> Self {
+        Self { handlers: RwLock::default(), waiting: Mutex::default(), next_call: AtomicU64::new(incarnation) }
+    }
+}
+
+/// Forgets a call when its caller stops waiting.
+struct Waiting<'a>(&'a Switchboard, (NodeId, u64));
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.lock().remove(&self.1);
+    }
+}
+
+impl Host {
+    /// Sends `call` once, and waits for its answer.
+    pub async fn call<C: Call>(&self, to: NodeId, call: &C, timeout: Duration) -> Result<C::Reply, NoAnswer> {
+        let rpc = &self.0.rpc;
+        let number = rpc.next_call.fetch_add(1, Ordering::Relaxed);
+        let (sender, receiver) = oneshot::channel();
+        rpc.waiting.lock().insert((to, number), sender);
+        let _waiting = Waiting(rpc, (to, number));
+        self.send(to, encode(Head::Request { kind: C::KIND, call: Some(number) }, call));
+        let Ok(Ok(reply)) = tokio::time::timeout(timeout, receiver).await else { return Err(NoAnswer(to)) };
+        postcard::from_bytes(&reply).map_err(|_| NoAnswer(to))
+    }
+
+    /// Sends `notice` once to each of some nodes.
+    pub fn tell<N: Notice>(&self, to: impl IntoIterator<Item = NodeId>, notice: &N) {
+        let frame = encode(Head::Request { kind: N::KIND, call: None }, notice);
+        to.into_iter().for_each(|node| self.send(node, frame.clone()));
+    }
+
+    /// Answers every call of one kind, each in its own task. The handler bounds how many it keeps waiting.
+    pub fn serve<C: Call, F>(&self, handler: impl Fn(NodeId, C) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        self.handle(C::KIND, move |host, from, call, body| {
+            let (host, call) = (host.clone(), call.ok_or(postcard::Error::DeserializeBadOption)?);
+            let reply = handler(from, postcard::from_bytes(body)?);
+            tokio::spawn(async move { host.send(from, encode(Head::Reply { call }, &reply.await)) });
+            Ok(())
+        });
+    }
+
+    /// Hands every notice of one kind to `handler`, at once. A notice to oneself is handled inside [`Host::tell`].
+    pub fn listen<N: Notice>(&self, handler: impl Fn(NodeId, N) + Send + Sync + 'static) {
+        self.handle(N::KIND, move |_, from, _, body| postcard::from_bytes(body).map(|notice| handler(from, notice)));
+    }
+
+    /// Takes a frame from the network. One that makes no sense, or that no part of this node wants, is dropped.
+    pub fn deliver(&self, from: NodeId, frame: Bytes) {
+        let Ok((head, body)) = postcard::take_from_bytes::<Head>(&frame) else { return };
+        match head {
+            Head::Request { kind, call } => {
+                let handler = self.0.rpc.handlers.read().get(&kind).cloned();
+                if let Some(Err(error)) = handler.map(|handler| handler(self, from, call, body)) {
+                    tracing::warn!(%from, kind, %error, "dropped a message that does not decode");
+                }
+            }
+            Head::Reply { call } => {
+                if let Some(caller) = self.0.rpc.waiting.lock().remove(&(from, call)) {
+                    let _ = caller.send(frame.slice_ref(body));
+                }
+            }
+        }
+    }
+
+    /// Fails the calls that wait on `node`. The network says this when it knows, to spare them their timeouts.
+    pub fn lost(&self, node: NodeId) {
+        self.0.rpc.waiting.lock().retain(|&(to, _), _| to != node);
+    }
+
+    /// Drops all handlers, and with them the parts of the node that hold this host in turn.
+    pub fn close(&self) {
+        drop(std::mem::take(&mut *self.0.rpc.handlers.write()));
+    }
+
+    fn handle<H>(&self, kind: u8, handler: H)
+    where
+        H: Fn(&Host, NodeId, Option<u64>, &[u8]) -> postcard::Result<()> + Send + Sync + 'static,
+    {
+        let earlier = self.0.rpc.handlers.write().insert(kind, Arc::new(handler));
+        assert!(earlier.is_none(), "two messages share the kind {kind}");
+    }
+
+    fn send(&self, to: NodeId, frame: Bytes) {
+        if to == self.id() { self.deliver(to, frame) } else { self.net().send(to, frame) }
+    }
+}
+
+/// Measures first, because a buffer that doubles its way to a large frame holds up to three times as much.
+fn encode(head: Head, message: &impl Serialize) -> Bytes {
+    let frame = (head, message);
+    let size = postcard::experimental::serialized_size(&frame).expect("messages are plain data");
+    postcard::to_extend(&frame, Vec::with_capacity(size)).expect("messages are plain data").into()
+}

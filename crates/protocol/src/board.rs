@@ -1,0 +1,108 @@
+//! Who does what, which goes down from the log to every node, and the heartbeats that come up.
+
+use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{FromLeader, LogIndex};
+
+/// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Board {
+    /// Grows with every change, from 1.
+    pub version: u64,
+    /// The members, in order of id.
+    pub nodes: Vec<NodeEntry>,
+    /// One for each measure.
+    pub measures: Vec<MeasureBoard>,
+}
+
+/// One member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEntry {
+    /// Its number.
+    pub id: NodeId,
+    /// The `host:port` where other nodes reach it.
+    pub address: String,
+    /// Nodes that name the same machine fail together.
+    pub machine: String,
+    /// What it does.
+    pub roles: Roles,
+}
+
+/// The parts of Roundhouse that a node runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    /// It holds the log.
+    pub log: bool,
+    /// It serves clients.
+    pub gateway: bool,
+    /// It may be given cells, relays and checkpoints.
+    pub worker: bool,
+}
+
+/// Where one measure's work is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MeasureBoard {
+    /// For each cell, the nodes that run a copy of it.
+    pub runners: Vec<Vec<NodeId>>,
+    /// For each cell, the nodes that must hold its checkpoints.
+    pub keepers: Vec<Vec<NodeId>>,
+    /// For each diagonal, the nodes that run a copy of its relay.
+    pub relays: Vec<Vec<NodeId>>,
+    /// The newest checkpoint that was whole on enough disks. Every new copy starts from it. Batch 0 needs no files.
+    pub stable: Checkpoint,
+    /// The checkpoint that is being made, if any. There is one at a time, and it is never given up.
+    pub pending: Option<Batch>,
+}
+
+/// A point between two jobs at which all of a measure's cells were saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The job before it.
+    pub batch: Batch,
+    /// The entry that closed that job.
+    pub closed_at: LogIndex,
+}
+
+/// One node's sign of life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// Whose.
+    pub node: NodeId,
+    /// Differs at each of its starts.
+    pub incarnation: u64,
+    /// The board that it has acted on: it runs nothing that this version does not give it.
+    pub board_version: u64,
+    /// The cells that it runs, each with the last job it finished. One that is still being loaded is left out.
+    pub running: Vec<Holding>,
+    /// The checkpoints that it has checked and synced.
+    pub keeping: Vec<Holding>,
+    /// Its disk has just refused a write, so its work is better done elsewhere.
+    pub disk_failing: bool,
+}
+
+/// One cell at one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holding {
+    /// Whose cell.
+    pub measure: MeasureId,
+    /// Which cell.
+    pub cell: CellId,
+    /// As of which job.
+    pub batch: Batch,
+}
+
+/// Brings the leader the pulses of a squad of nodes. The answer is the board, if it is newer than the sender's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeats {
+    /// Only pulses heard since the last call.
+    pub pulses: Vec<Pulse>,
+    /// The sender's board; 0 if it has none.
+    pub board_version: u64,
+}
+call!(24, Heartbeats => FromLeader<Option<Board>>);
+
+/// Asks the leader which nodes last said that they hold a checkpoint, when its keepers do not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holders(pub Holding);
+call!(25, Holders => FromLeader<Vec<NodeId>>);

@@ -1,0 +1,73 @@
+//! Between the log and the cells: updates go down, and outcomes come up.
+
+use roundhouse_model::{Batch, LaneSet, MeasureId, Records};
+use roundhouse_rounds::Outcome;
+use serde::{Deserialize, Serialize};
+
+use crate::FromLeader;
+
+/// A place in the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogIndex(pub u64);
+
+/// Asks any log node what a measure has committed after some point. It waits up to a second if there is nothing yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Follow {
+    /// Whose updates and jobs.
+    pub measure: MeasureId,
+    /// Which of its updates.
+    pub lanes: LaneSet,
+    /// The last entry already seen: an earlier [`Feed::through`], or a [`Checkpoint::closed_at`](crate::Checkpoint).
+    pub after: LogIndex,
+}
+call!(22, Follow => Result<Feed, FeedError>);
+
+/// A stretch of the log, as one relay sees it. It ends with the entry that takes it past 256 KiB, if not sooner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Feed {
+    /// What was applied, in order. Refused and repeated requests are not here.
+    pub items: Vec<FeedItem>,
+    /// The last entry looked at.
+    pub through: LogIndex,
+}
+
+/// One thing that the cells must act on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedItem {
+    /// Updates for the next job.
+    Updates(Records),
+    /// The end of a job's updates.
+    Close(Job),
+}
+
+/// Why a log node gave no feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedError {
+    /// A checkpoint has taken the place of those entries.
+    Cut,
+    /// This node is catching up, out of touch, or cannot read them. Ask another.
+    Unable,
+}
+
+/// Everything about a job that depended on time, fixed in the log before the work starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    /// The batch that it publishes. A measure that skips batches has no jobs for them.
+    pub batch: Batch,
+    /// If set, every cell writes a checkpoint after the job, and may forget the results before the batch given here.
+    pub checkpoint_keeping: Option<Batch>,
+}
+
+/// Tells the leader what a job came to. It is sent again until the answer is `true`: the batch is published.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finished {
+    /// Whose job.
+    pub measure: MeasureId,
+    /// Which job.
+    pub batch: Batch,
+    /// What the cells agreed on.
+    pub outcome: Outcome,
+    /// The exchanges that the result waited for, this report included.
+    pub rounds: u32,
+}
+call!(23, Finished => FromLeader<bool>);

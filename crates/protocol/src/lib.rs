@@ -1,0 +1,40 @@
+//! What nodes say to each other, and nothing of what they do about it.
+//!
+//! Kinds 0 to 19 belong to the consensus under the log, 20 to 39 to the log's services, and 40 to 59 to the workers.
+
+/// Declares the kind of a call and the type of its answer.
+macro_rules! call {
+    ($kind:literal, $call:ty => $reply:ty) => {
+        impl roundhouse_host::Call for $call {
+            const KIND: u8 = $kind;
+            type Reply = $reply;
+        }
+    };
+}
+
+mod board;
+mod feed;
+mod read;
+mod write;
+
+pub use board::{Board, Checkpoint, Heartbeats, Holders, Holding, MeasureBoard, NodeEntry, Pulse, Roles};
+pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
+pub use read::{GetStatus, Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status};
+pub use write::{CloseBatch, Producer, Receipt, Refusal, Request, Submit};
+
+use roundhouse_model::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// The answer to a call that only the log's leader can serve.
+pub type FromLeader<T> = Result<T, NotServed>;
+
+/// Why a log node did not serve a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NotServed {
+    /// Nothing was done, and never will be. Ask the node that is thought to lead, if any.
+    #[error("not the log's leader")]
+    NotLeader(Option<NodeId>),
+    /// It may have been done, or may be yet.
+    #[error("no quorum within reach")]
+    Unsure,
+}

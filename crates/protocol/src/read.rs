@@ -1,0 +1,111 @@
+//! From a gateway: what is published, which the log knows, and what is in it, which the cells' views know.
+
+use bytes::Bytes;
+use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_rounds::{Change, Key};
+use serde::{Deserialize, Serialize};
+
+use crate::{FromLeader, Holding};
+
+/// Asks the leader for a measure's newest results.
+///
+/// The leader first proves to a majority that it still leads, so the answer has all that was published before the call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Newest {
+    /// Whose results.
+    pub measure: MeasureId,
+    /// The newest that the asker has already; `None` if it has none.
+    pub after: Option<Batch>,
+    /// How long the leader may wait for there to be a newer one.
+    pub wait_ms: u32,
+}
+call!(26, Newest => FromLeader<Publishing>);
+
+/// What a measure has published.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publishing {
+    /// The oldest result that is still readable.
+    pub oldest: Batch,
+    /// Every readable result after [`Newest::after`], oldest first.
+    pub results: Vec<Published>,
+}
+
+/// The headline of one result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Published {
+    /// Its label.
+    pub batch: Batch,
+    /// Its figures, in the measure's own encoding.
+    pub summary: Bytes,
+    /// The exchanges that it waited for.
+    pub rounds: u32,
+}
+
+/// Asks the leader how the cluster is doing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus;
+call!(27, GetStatus => FromLeader<Status>);
+
+/// How the cluster is doing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Why the cluster is not healthy; empty if all saved data has its replicas and results are being published.
+    pub problems: Vec<String>,
+    /// The log's leader.
+    pub leader: NodeId,
+    /// The batch that takes updates now.
+    pub open_batch: Batch,
+    /// Each measure's newest result.
+    pub published: Vec<Batch>,
+    /// The members that have not been heard from lately.
+    pub silent: Vec<NodeId>,
+    /// The share of its room that the fullest node has given out.
+    pub fullness: f64,
+    /// The size of the log since it was last cut.
+    pub log_bytes: u64,
+}
+
+/// Asks a node that runs a cell for one entry of its view. The node waits a little if it is about to have the batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    /// Which view, as of which published batch.
+    pub view: Holding,
+    /// Which entry.
+    pub key: Key,
+}
+call!(40, Lookup => Result<Option<u64>, ReadError>);
+
+/// Asks a node that runs a cell for a page of one table of its view. Any copy can serve the next page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scan {
+    /// Which view, as of which published batch.
+    pub view: Holding,
+    /// The page holds the net changes from this published batch. From batch 0, those are the entries themselves.
+    pub since: Batch,
+    /// The table, and the first id that is wanted.
+    pub start: Key,
+}
+call!(41, Scan => Result<ScanPage, ReadError>);
+
+/// Up to [`ScanPage::CHANGES_MAX`] changes, in order of id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanPage {
+    /// The changes. There may be none even though more follow.
+    pub changes: Vec<Change>,
+    /// Where the next page starts, unless this is the last.
+    pub next: Option<Key>,
+}
+
+impl ScanPage {
+    /// The most changes in a page.
+    pub const CHANGES_MAX: usize = 2048;
+}
+
+/// Why a node did not serve a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadError {
+    /// The view no longer goes back that far.
+    Forgotten,
+    /// This node does not run the cell, has not reached the batch, is too busy, or cannot read its disk.
+    Unable,
+}

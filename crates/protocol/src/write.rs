@@ -1,0 +1,68 @@
+//! From a gateway to the log: a client's writes.
+
+use roundhouse_model::{Batch, CellId, MeasureId, Records};
+use serde::{Deserialize, Serialize};
+
+use crate::FromLeader;
+
+/// Asks the leader to save a request. A receipt means that it is on the disks of a majority.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submit(pub Request);
+call!(20, Submit => FromLeader<Result<Receipt, Refusal>>);
+
+/// One client's updates, which are applied together or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Whose graph they change.
+    pub measure: MeasureId,
+    /// What makes a retry safe, if the client asked for that.
+    pub producer: Option<Producer>,
+    /// The updates.
+    pub records: Records,
+    /// The most that it can make each cell grow, in bytes, leaving out zeros. Empty if it only deletes.
+    pub reserve_bytes: Vec<(CellId, u64)>,
+    /// How many of the updates each diagonal of the grid is handed.
+    pub diagonal_updates: Vec<u32>,
+}
+
+/// Which of a producer's requests this is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Producer {
+    /// The producer's own name for itself.
+    pub name: String,
+    /// Counts its requests from 1.
+    pub seq: u64,
+    /// A hash of the graph's name and the body, to tell a retry from another request with the same number.
+    pub fingerprint: u128,
+}
+
+/// Where a saved request stands in the order of all requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The batch that it is applied in.
+    pub batch: Batch,
+    /// Orders the requests within the batch.
+    pub position: u64,
+}
+
+/// Why a request was surely not applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Its number is old, skips ahead, or was used for another body.
+    #[error("this producer's latest seq is {latest}: send the next, or repeat that one with the same body")]
+    Conflict {
+        /// The producer's latest applied number; 0 if it has none.
+        latest: u64,
+    },
+    /// It may be taken later.
+    #[error("the cluster is behind: {0}")]
+    Behind(String),
+    /// There is no room for its inserts.
+    #[error("the cluster is full: it takes deletes, and takes inserts again once there is room")]
+    Full,
+}
+
+/// Asks the leader to close the open batch, even if it is empty. The answer is the batch that it closed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseBatch;
+call!(21, CloseBatch => FromLeader<Result<Batch, Refusal>>);
