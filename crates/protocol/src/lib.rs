@@ -1,4 +1,4 @@
-//! What nodes say to each other, and nothing of what they do about it.
+//! What nodes say to each other, and how a call finds the leader of the log.
 //!
 //! Kinds 0 to 19 belong to the consensus under the log, 20 to 39 to the log's services, and 40 to 59 to the workers.
 
@@ -14,11 +14,13 @@ macro_rules! call {
 
 mod board;
 mod feed;
+mod leader;
 mod read;
 mod write;
 
 pub use board::{Board, Checkpoint, Heartbeats, Holders, Holding, MeasureBoard, NodeEntry, Pulse, Roles};
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
+pub use leader::{Leadership, LogClient, WhoLeads};
 pub use read::{GetStatus, Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status};
 pub use write::{CloseBatch, Producer, Receipt, Refusal, Request, Submit};
 
