@@ -31,6 +31,7 @@ pub struct NodeEntry {
 
 /// The parts of Roundhouse that a node runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Roles {
     /// It holds the log.
     pub log: bool,

@@ -1,0 +1,75 @@
+//! The one place where a node's memory is divided.
+//!
+//! | of 64 MiB | |
+//! |---|--:|
+//! | the process: code, stacks, the allocator's waste | 8 |
+//! | connections, and a worker's buffers | 6 |
+//! | the log, on a log node | 10 |
+//! | the gateway, where it shares its node; alone, it has all the rest | 8 |
+//! | each copy of a cell, beyond its own heap: its view and its kept messages | 2 |
+//! | each relay | 1 |
+//!
+//! What remains is *room*, which the log hands out to cells before it acknowledges an insert. With more memory only
+//! the room grows; with less, all but the process shrink in proportion.
+
+use roundhouse_protocol::Roles;
+
+/// Bytes in a mebibyte.
+pub const MIB: u64 = 1 << 20;
+/// The least memory that a node can be given.
+pub const MEMORY_BYTES_MIN: u64 = 24 * MIB;
+
+const PROCESS_BYTES: u64 = 8 * MIB;
+const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
+
+/// One node's memory, by use. A part that the node has no role for is zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    /// Connections, frames on their way, and the buffers that a worker's cells share.
+    pub network_bytes: u64,
+    /// The log's store and caches, the ledger, and the proposals in flight.
+    pub log_bytes: u64,
+    /// Clients' connections, bodies and answers.
+    pub gateway_bytes: u64,
+    /// All that cells and relays may take, their overheads included.
+    pub work_bytes: u64,
+    /// What the runtime needs for each copy of a cell, out of `work_bytes`.
+    pub cell_overhead_bytes: u64,
+    /// What it needs for each relay, out of `work_bytes`.
+    pub relay_bytes: u64,
+    /// A configured cap on the room.
+    room_bytes_max: u64,
+}
+
+impl Budget {
+    /// Divides `memory_bytes` for a node with `roles`.
+    pub(crate) fn new(memory_bytes: u64, room_bytes_max: Option<u64>, roles: Roles) -> Self {
+        let share = |usual_mib: u64| {
+            usual_mib * MIB * (memory_bytes.min(USUAL_MEMORY_BYTES) - PROCESS_BYTES)
+                / (USUAL_MEMORY_BYTES - PROCESS_BYTES)
+        };
+        let network_bytes = share(6);
+        let log_bytes = if roles.log { share(10) } else { 0 };
+        let rest_bytes = memory_bytes - PROCESS_BYTES - network_bytes - log_bytes;
+        let gateway_bytes = match roles {
+            Roles { gateway: false, .. } => 0,
+            Roles { worker: true, .. } => share(8),
+            Roles { worker: false, .. } => rest_bytes,
+        };
+        Self {
+            network_bytes,
+            log_bytes,
+            gateway_bytes,
+            work_bytes: if roles.worker { rest_bytes - gateway_bytes } else { 0 },
+            cell_overhead_bytes: share(2),
+            relay_bytes: share(1),
+            room_bytes_max: room_bytes_max.unwrap_or(u64::MAX),
+        }
+    }
+
+    /// What the heaps of a node's cells may add up to, when it runs `cells` of them and `relays` relays.
+    pub fn room_bytes(&self, cells: u64, relays: u64) -> u64 {
+        let overhead_bytes = cells * self.cell_overhead_bytes + relays * self.relay_bytes;
+        self.work_bytes.saturating_sub(overhead_bytes).min(self.room_bytes_max)
+    }
+}

@@ -1,0 +1,172 @@
+//! The configuration file that all nodes share.
+
+use std::collections::BTreeSet;
+
+use roundhouse_model::{Grid, NodeId};
+use roundhouse_protocol::Roles;
+use serde::{Deserialize, Serialize};
+
+use crate::budget::{MEMORY_BYTES_MIN, MIB};
+
+/// A whole cluster. Only `nodes` must be written down.
+///
+/// Results depend on the founding nodes, `seed`, `memory_bytes`, `twins`, `epsilon_thousandths`, `room_bytes_max` and
+/// the grids, so those must never change once the cluster has started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cluster {
+    /// The version of this file's format.
+    pub format: u32,
+    /// Tells this cluster's nodes and disks from another's.
+    pub id: u64,
+    /// The source of all randomness that reaches a result.
+    pub seed: u64,
+    /// The cap on each node's resident memory.
+    pub memory_bytes: u64,
+    /// How long every message between workers is held, to stand in for a slow network.
+    pub round_delay_ms: u64,
+    /// Whether a batch closes only when a client asks.
+    pub manual_batches: bool,
+    /// Whether each matching cell runs on two nodes. Unset, it does from eight nodes up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub twins: Option<bool>,
+    /// The slack in the matching's guarantee, in thousandths: 100 is ε = 0.1.
+    pub epsilon_thousandths: u32,
+    /// How much log may pass between checkpoints. Unset, it grows with the graph.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checkpoint_every_bytes: Option<u64>,
+    /// The size of the log at which writes are told to wait for a checkpoint.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub log_bytes_max: Option<u64>,
+    /// Gives a node's cells less room than its memory allows, so that a small graph can fill the cluster.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub room_bytes_max: Option<u64>,
+    /// The matching's grid, in place of the one that suits the number of nodes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub matching_grid: Option<Grid>,
+    /// The same for betweenness.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub betweenness_grid: Option<Grid>,
+    /// The nodes.
+    pub nodes: Vec<NodeConfig>,
+}
+
+/// One node of a [`Cluster`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Its number, which no other node ever has.
+    pub id: NodeId,
+    /// The `host:port` where other nodes reach it.
+    pub address: String,
+    /// The `host:port` where it serves clients, if it is a gateway.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub http: Option<String>,
+    /// Nodes that name the same machine fail together. Unset, it is the host of `address`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machine: Option<String>,
+    /// What it does. Unset, that follows from its place in the list and from the roles that others have taken.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub roles: Option<Roles>,
+    /// It was added to a running cluster, and so has no say in the grids, the first placement or others' roles.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joined: bool,
+}
+
+/// What is wrong with a configuration.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    /// Another version of Roundhouse wrote it.
+    #[error("the configuration has format {0}, and this program reads format {known}", known = Cluster::FORMAT)]
+    Format(u32),
+    /// It has no nodes, or two.
+    #[error("a cluster has 1 node, or 3 or more, not {0}")]
+    Size(usize),
+    /// Two nodes share an id or an address.
+    #[error("node {0} has the id or the address of another")]
+    Repeated(NodeId),
+    /// Too few nodes have some role.
+    #[error("at least {needed} nodes must have the role {role}")]
+    Role {
+        /// The role.
+        role: &'static str,
+        /// How many must have it.
+        needed: usize,
+    },
+    /// A node could not even start in that memory.
+    #[error("a node needs at least {} MiB of memory", MEMORY_BYTES_MIN / MIB)]
+    Memory,
+    /// A grid has a side of zero, or too long.
+    #[error("a grid has 1 to {} rows and columns", Grid::SIDE_MAX)]
+    Grid,
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self {
+            format: Self::FORMAT,
+            id: 0,
+            seed: 1,
+            memory_bytes: 64 * MIB,
+            round_delay_ms: 0,
+            manual_batches: false,
+            twins: None,
+            epsilon_thousandths: 100,
+            checkpoint_every_bytes: None,
+            log_bytes_max: None,
+            room_bytes_max: None,
+            matching_grid: None,
+            betweenness_grid: None,
+            nodes: Vec::new(),
+        }
+    }
+}
+
+impl Cluster {
+    /// The format that this program reads and writes.
+    pub const FORMAT: u32 = 1;
+
+    /// A cluster of default settings, whose nodes are on the hosts `node0`, `node1` and so on.
+    pub fn of_size(node_count: u32) -> Self {
+        let nodes = (0..node_count).map(|id| NodeConfig::new(NodeId(id), format!("node{id}:7300"))).collect();
+        Self { nodes, ..Self::default() }
+    }
+
+    /// The settings of one node.
+    pub fn node(&self, id: NodeId) -> Option<&NodeConfig> {
+        self.nodes.iter().find(|node| node.id == id)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), PlanError> {
+        if self.format != Self::FORMAT {
+            return Err(PlanError::Format(self.format));
+        }
+        let founder_count = self.nodes.iter().filter(|node| !node.joined).count();
+        if matches!(founder_count, 0 | 2) {
+            return Err(PlanError::Size(founder_count));
+        }
+        if self.memory_bytes < MEMORY_BYTES_MIN {
+            return Err(PlanError::Memory);
+        }
+        let grids = [self.matching_grid, self.betweenness_grid].into_iter().flatten();
+        if !grids.flat_map(|grid| [grid.rows, grid.columns]).all(|side| (1..=Grid::SIDE_MAX).contains(&side)) {
+            return Err(PlanError::Grid);
+        }
+        let (mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+        let repeated = self.nodes.iter().find(|node| !ids.insert(node.id) || !addresses.insert(&node.address));
+        repeated.map_or(Ok(()), |node| Err(PlanError::Repeated(node.id)))
+    }
+}
+
+impl NodeConfig {
+    /// A founding node with no other settings.
+    pub fn new(id: NodeId, address: String) -> Self {
+        Self { id, address, http: None, machine: None, roles: None, joined: false }
+    }
+
+    /// The machine that it runs on.
+    pub fn machine(&self) -> &str {
+        let host = self.address.rsplit_once(':').map_or(self.address.as_str(), |(host, _port)| host);
+        self.machine.as_deref().unwrap_or(host)
+    }
+}

@@ -1,0 +1,23 @@
+//! A cluster's configuration, and all that follows from it alone: roles, grids, the first placement and memory.
+//!
+//! Every node reads the same [`Cluster`] and works out the same [`Plan`], so they agree before they have ever spoken.
+//!
+//! ```
+//! use roundhouse_model::Grid;
+//! use roundhouse_plan::{Cluster, MATCHING, Plan};
+//!
+//! let plan = Plan::new(&Cluster::of_size(128))?;
+//! assert_eq!(plan.setup(MATCHING).grid, Grid::new(7, 7));
+//! assert_eq!(plan.policy(MATCHING).copies, 2);
+//! assert_eq!(plan.log_nodes().len(), 3);
+//! # Ok::<(), roundhouse_plan::PlanError>(())
+//! ```
+
+pub mod budget;
+mod cluster;
+mod plan;
+mod seating;
+mod shape;
+
+pub use cluster::{Cluster, NodeConfig, PlanError};
+pub use plan::{BETWEENNESS, MATCHING, Plan, Policy};

@@ -1,0 +1,127 @@
+//! What every node works out from the configuration.
+
+use roundhouse_model::{Grid, MeasureId, NodeId};
+use roundhouse_protocol::{Board, NodeEntry, Roles};
+use roundhouse_rounds::Setup;
+
+use crate::budget::Budget;
+use crate::seating::Seating;
+use crate::{Cluster, NodeConfig, PlanError, shape};
+
+/// The measure of the `compat` graph.
+pub const MATCHING: MeasureId = MeasureId(0);
+/// The measure of the `routes` graph.
+pub const BETWEENNESS: MeasureId = MeasureId(1);
+
+const ONLY_WORKER: Roles = Roles { log: false, gateway: false, worker: true };
+const REPLICAS: usize = 3;
+
+/// How one measure is run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Policy {
+    /// The shape of its cells.
+    pub grid: Grid,
+    /// How many nodes run each cell and each relay.
+    pub copies: usize,
+    /// Whether it has a job for every batch. If not, it takes the newest batch whenever it is free.
+    pub every_batch: bool,
+}
+
+/// A checked [`Cluster`], and what follows from it.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    cluster: Cluster,
+    /// In order of id.
+    founders: Vec<NodeEntry>,
+    policies: Vec<Policy>,
+}
+
+impl Plan {
+    /// The plan of `cluster`.
+    pub fn new(cluster: &Cluster) -> Result<Self, PlanError> {
+        cluster.check()?;
+        let mut configs: Vec<&NodeConfig> = cluster.nodes.iter().filter(|node| !node.joined).collect();
+        configs.sort_by_key(|node| node.id);
+        let roles = shape::roles(&configs);
+        let needed = configs.len().min(REPLICAS);
+        let count = |role, has: fn(&&Roles) -> bool| match roles.iter().filter(has).count() {
+            count if count < needed => Err(PlanError::Role { role, needed }),
+            count => Ok(count),
+        };
+        count("log", |roles| roles.log)?;
+        count("gateway", |roles| roles.gateway)?;
+        let worker_count = count("worker", |roles| roles.worker)?;
+
+        let has_twins = cluster.twins.unwrap_or(configs.len() >= shape::TWINS_FROM);
+        let copies = worker_count.min(if has_twins { 2 } else { 1 });
+        let matching = cluster.matching_grid.unwrap_or_else(|| shape::matching_grid(worker_count, copies));
+        let betweenness = (cluster.betweenness_grid)
+            .unwrap_or_else(|| shape::betweenness_grid(worker_count, matching.cell_count() * copies));
+        let policies = vec![
+            Policy { grid: matching, copies, every_batch: true },
+            Policy { grid: betweenness, copies: 1, every_batch: cluster.manual_batches },
+        ];
+        let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(node, roles)).collect();
+        Ok(Self { cluster: cluster.clone(), founders, policies })
+    }
+
+    /// The configuration.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// A node of the configuration, as the board has it or would have it.
+    pub fn entry(&self, node: NodeId) -> Option<NodeEntry> {
+        let founder = self.founders.iter().find(|founder| founder.id == node).cloned();
+        founder.or_else(|| self.cluster.node(node).map(|joined| entry(joined, joined.roles.unwrap_or(ONLY_WORKER))))
+    }
+
+    /// What `node` does; nothing if the configuration does not have it.
+    pub fn roles(&self, node: NodeId) -> Roles {
+        self.entry(node).map(|entry| entry.roles).unwrap_or_default()
+    }
+
+    /// The log's first voters, in order.
+    pub fn log_nodes(&self) -> Vec<NodeId> {
+        self.founders.iter().filter(|node| node.roles.log).map(|node| node.id).collect()
+    }
+
+    /// On how many nodes a checkpoint must be before the log behind it is cut.
+    pub fn replicas(&self) -> usize {
+        self.founders.len().min(REPLICAS)
+    }
+
+    /// How a node with `roles` divides its memory.
+    pub fn budget(&self, roles: Roles) -> Budget {
+        Budget::new(self.cluster.memory_bytes, self.cluster.room_bytes_max, roles)
+    }
+
+    /// How `measure` is run.
+    pub fn policy(&self, measure: MeasureId) -> Policy {
+        self.policies[measure.index()]
+    }
+
+    /// What `measure` is built from.
+    pub fn setup(&self, measure: MeasureId) -> Setup {
+        let workers = self.founders.iter().filter(|node| node.roles.worker);
+        let cell_bytes_max = workers.map(|node| self.budget(node.roles).room_bytes(1, 0)).max();
+        Setup {
+            seed: self.cluster.seed,
+            grid: self.policy(measure).grid,
+            cell_bytes_max: cell_bytes_max.expect("a plan has a worker"),
+            epsilon_thousandths: self.cluster.epsilon_thousandths,
+        }
+    }
+
+    /// The board of a new cluster that is wired with the first `measure_count` measures.
+    pub fn first_board(&self, measure_count: usize) -> Board {
+        let mut seating = Seating::new(&self.founders);
+        let place = |policy: &Policy| seating.place(policy.grid, policy.copies, self.replicas());
+        let measures = self.policies[..measure_count].iter().map(place).collect();
+        Board { version: 1, nodes: self.founders.clone(), measures }
+    }
+}
+
+fn entry(node: &NodeConfig, roles: Roles) -> NodeEntry {
+    NodeEntry { id: node.id, address: node.address.clone(), machine: node.machine().to_owned(), roles }
+}

@@ -1,0 +1,73 @@
+//! The first placement of cells, relays and checkpoints. The ledger makes all later ones.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::{Grid, NodeId};
+use roundhouse_protocol::{Checkpoint, MeasureBoard, NodeEntry};
+
+/// The workers, and what each has been given so far.
+pub(crate) struct Seating(Vec<Seat>);
+
+struct Seat {
+    node: NodeId,
+    machine: usize,
+    /// It also holds the log or serves clients, and so has less room.
+    is_shared: bool,
+    cells: usize,
+    kept: usize,
+}
+
+impl Seating {
+    pub fn new(nodes: &[NodeEntry]) -> Self {
+        let mut machines = BTreeMap::new();
+        let mut seats = Vec::new();
+        for node in nodes.iter().filter(|node| node.roles.worker) {
+            let unseen = (machines.len(), 0);
+            let (machine, seated) = machines.entry(&node.machine).or_insert(unseen);
+            *seated += 1;
+            let is_shared = node.roles.log || node.roles.gateway;
+            seats.push((*seated, Seat { node: node.id, machine: *machine, is_shared, cells: 0, kept: 0 }));
+        }
+        // Machines take turns, or the last free seats would all be on one machine, where twins cannot both sit.
+        seats.sort_by_key(|&(turn, _)| turn);
+        Self(seats.into_iter().map(|(_, seat)| seat).collect())
+    }
+
+    /// Places one measure, with `copies` runners and `replicas` keepers of each cell.
+    pub fn place(&mut self, grid: Grid, copies: usize, replicas: usize) -> MeasureBoard {
+        let mut seats = vec![Vec::new(); grid.cell_count()];
+        for chosen in &mut seats {
+            self.fill(chosen, copies, |seat| &mut seat.cells);
+        }
+        let runners = self.nodes(&seats);
+        seats.iter().flatten().for_each(|&seat| self.0[seat].kept += 1);
+        for chosen in &mut seats {
+            self.fill(chosen, replicas, |seat| &mut seat.kept);
+        }
+        let relays = (0..grid.diagonal_count())
+            .map(|diagonal| {
+                // A cell from another row for each diagonal, so that the relays do not all fall on the first nodes.
+                let cells: Vec<_> = grid.cells_on(diagonal).collect();
+                runners[cells[usize::from(diagonal) % cells.len()].index()].clone()
+            })
+            .collect();
+        MeasureBoard { runners, keepers: self.nodes(&seats), relays, stable: Checkpoint::default(), pending: None }
+    }
+
+    /// Adds the seats of least `load` to `chosen`, on different machines if it can, until there are `count`.
+    fn fill(&mut self, chosen: &mut Vec<usize>, count: usize, load: fn(&mut Seat) -> &mut usize) {
+        while chosen.len() < count {
+            let machines: Vec<usize> = chosen.iter().map(|&seat| self.0[seat].machine).collect();
+            let free = self.0.iter_mut().enumerate().filter(|(index, _)| !chosen.contains(index));
+            let ranked =
+                free.map(|(index, seat)| (machines.contains(&seat.machine), *load(seat), seat.is_shared, index));
+            let Some((.., best)) = ranked.min() else { return };
+            *load(&mut self.0[best]) += 1;
+            chosen.push(best);
+        }
+    }
+
+    fn nodes(&self, seats: &[Vec<usize>]) -> Vec<Vec<NodeId>> {
+        seats.iter().map(|chosen| chosen.iter().map(|&seat| self.0[seat].node).collect()).collect()
+    }
+}

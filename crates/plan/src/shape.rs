@@ -1,0 +1,72 @@
+//! Roles and grids for a given number of nodes.
+//!
+//! A small cluster cannot spare a node for one job, so every node works, and the first three also hold the log and
+//! serve clients. As it grows, each job moves to nodes of its own.
+
+use roundhouse_model::Grid;
+use roundhouse_protocol::Roles;
+
+use crate::NodeConfig;
+
+/// The number of nodes from which matching cells have twins.
+pub(crate) const TWINS_FROM: usize = 8;
+const LOG_APART_FROM: usize = 16;
+const GATEWAYS_APART_FROM: usize = 48;
+const FIVE_VOTERS_FROM: usize = 200;
+/// The number of workers from which some are set aside for betweenness.
+const BETWEENNESS_APART_FROM: usize = 96;
+/// The most betweenness cells on workers that also match. It holds three million depots.
+const BETWEENNESS_SHARED_MAX: usize = 20;
+/// The most on workers of their own. More would add messages and no speed, and spare workers stand in for lost ones.
+const BETWEENNESS_APART_MAX: usize = 64;
+
+/// The roles of the founding nodes, in their order. A role that some node names is not also given out by default.
+pub(crate) fn roles(founders: &[&NodeConfig]) -> Vec<Roles> {
+    let count = founders.len();
+    let is_named = |has: fn(Roles) -> bool| founders.iter().any(|node| node.roles.is_some_and(has));
+    let voter_count = match count {
+        _ if is_named(|roles| roles.log) => 0,
+        FIVE_VOTERS_FROM.. => 5,
+        _ => 3,
+    };
+    let gateways = match count {
+        _ if is_named(|roles| roles.gateway) => 0..0,
+        // Each gateway follows the leader, so their number may grow no faster than the root.
+        GATEWAYS_APART_FROM.. => voter_count..voter_count + (count * 3 / 10).isqrt(),
+        _ => 0..3,
+    };
+    let mut defaults = (0..count).map(|place| {
+        let (log, gateway) = (place < voter_count, gateways.contains(&place));
+        let is_apart = (log && count >= LOG_APART_FROM) || (gateway && count >= GATEWAYS_APART_FROM);
+        Roles { log, gateway, worker: !is_apart }
+    });
+    founders.iter().filter_map(|node| node.roles.or_else(|| defaults.next())).collect()
+}
+
+/// The matching's grid, when each cell has `copies` among `worker_count` workers.
+pub(crate) fn matching_grid(worker_count: usize, copies: usize) -> Grid {
+    let set_aside = match worker_count {
+        BETWEENNESS_APART_FROM.. => (worker_count / 6).min(2 * worker_count.isqrt()),
+        _ => 0,
+    };
+    near_square((worker_count - set_aside) / copies)
+}
+
+/// The grid of betweenness, when the matching takes `matching_count` of the workers.
+pub(crate) fn betweenness_grid(worker_count: usize, matching_count: usize) -> Grid {
+    let free_count = worker_count.saturating_sub(matching_count).min(BETWEENNESS_APART_MAX);
+    near_square(match worker_count {
+        BETWEENNESS_APART_FROM.. if free_count >= BETWEENNESS_SHARED_MAX * 3 / 4 => free_count,
+        _ => worker_count.min(BETWEENNESS_SHARED_MAX),
+    })
+}
+
+/// The largest grid of at most `cell_count` cells whose sides differ by two at most.
+fn near_square(cell_count: usize) -> Grid {
+    let shapes = (1..=Grid::SIDE_MAX)
+        .flat_map(|rows| (rows..=Grid::SIDE_MAX.min(rows + 2)).map(move |columns| Grid::new(rows, columns)));
+    shapes
+        .filter(|grid| grid.cell_count() <= cell_count)
+        .max_by_key(|grid| grid.cell_count())
+        .unwrap_or(Grid::new(1, 1))
+}

@@ -1,0 +1,72 @@
+//! Plans for clusters of many sizes.
+
+use std::collections::BTreeSet;
+
+use roundhouse_model::{Grid, NodeId};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, NodeConfig, Plan, PlanError};
+
+#[test]
+fn grids_and_roles_follow_the_size() {
+    // Nodes; then voters, gateways, the matching's grid and copies, and the grid of betweenness.
+    let cases = [
+        (1, 1, 1, (1, 1), 1, (1, 1)),
+        (3, 3, 3, (1, 3), 1, (1, 3)),
+        (8, 3, 3, (2, 2), 2, (2, 4)),
+        (16, 3, 3, (2, 3), 2, (3, 4)),
+        (64, 3, 4, (5, 5), 2, (4, 5)),
+        (128, 3, 6, (7, 7), 2, (4, 5)),
+        (400, 5, 10, (13, 13), 2, (6, 7)),
+        (1000, 5, 17, (21, 21), 2, (8, 8)),
+    ];
+    for (nodes, voters, gateways, matching, copies, betweenness) in cases {
+        let plan = Plan::new(&Cluster::of_size(nodes)).unwrap();
+        let sides = |grid: Grid| (grid.rows, grid.columns);
+        let gateway_count = (0..nodes).filter(|&id| plan.roles(NodeId(id)).gateway).count();
+        assert_eq!((plan.log_nodes().len(), gateway_count), (voters, gateways), "{nodes} nodes");
+        assert_eq!((sides(plan.policy(MATCHING).grid), plan.policy(MATCHING).copies), (matching, copies));
+        assert_eq!(sides(plan.policy(BETWEENNESS).grid), betweenness);
+    }
+}
+
+#[test]
+fn copies_are_on_different_machines_and_no_node_has_two_matching_cells() {
+    for nodes in (3..140).chain([400]) {
+        let mut cluster = Cluster::of_size(nodes);
+        let per_machine = (nodes / 12).max(1);
+        cluster.nodes.iter_mut().for_each(|node| node.machine = Some((node.id.0 / per_machine).to_string()));
+        let board = Plan::new(&cluster).unwrap().first_board(2);
+        for measure in &board.measures {
+            for (runners, keepers) in measure.runners.iter().zip(&measure.keepers) {
+                assert!(runners.iter().all(|runner| keepers.contains(runner)));
+                assert_eq!(keepers.iter().map(|node| node.0 / per_machine).collect::<BTreeSet<_>>().len(), 3);
+            }
+        }
+        let runners = board.measures[0].runners.concat();
+        assert_eq!(runners.iter().collect::<BTreeSet<_>>().len(), runners.len(), "{nodes} nodes");
+    }
+}
+
+#[test]
+fn three_nodes_have_room_for_half_a_million_edges() {
+    let plan = Plan::new(&Cluster::of_size(3)).unwrap();
+    assert!(plan.budget(plan.roles(NodeId(0))).room_bytes(2, 2) * 3 >= 500_000 * 150);
+}
+
+#[test]
+fn a_node_that_joins_changes_nothing() {
+    let mut cluster = Cluster::of_size(7);
+    let before = Plan::new(&cluster).unwrap();
+    cluster.nodes.push(NodeConfig { joined: true, ..NodeConfig::new(NodeId(7), "late:7300".into()) });
+    let after = Plan::new(&cluster).unwrap();
+    assert_eq!((before.setup(MATCHING), before.first_board(2)), (after.setup(MATCHING), after.first_board(2)));
+    assert!(after.roles(NodeId(7)).worker);
+}
+
+#[test]
+fn a_short_file_is_enough_and_a_bad_one_is_an_error() {
+    let plan = |text: &str| Plan::new(&serde_json::from_str(text).unwrap());
+    assert!(plan(r#"{"nodes": [{"id": 0, "address": "a:1"}]}"#).is_ok());
+    assert_eq!(plan("{}").unwrap_err(), PlanError::Size(0));
+    let idle = plan(r#"{"nodes": [{"id": 0, "address": "a:1", "roles": {"log": true, "gateway": true}}]}"#);
+    assert_eq!(idle.unwrap_err(), PlanError::Role { role: "worker", needed: 1 });
+}
