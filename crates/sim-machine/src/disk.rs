@@ -1,0 +1,232 @@
+//! A disk in memory that fails in all the ways that a real one may.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use fastrand::Rng;
+use parking_lot::{Mutex, MutexGuard};
+use roundhouse_host::{Disk, File};
+
+use crate::folder::{Folder, Inode, Naming};
+
+/// The tester's side of a disk. The node's side comes from [`SimDisk::mount`]. Clones are the same disk.
+#[derive(Clone)]
+pub struct SimDisk(Arc<Mutex<State>>);
+
+struct State {
+    folder: Folder,
+    rng: Rng,
+    trouble: Option<Trouble>,
+    /// Counts mounts. A dead process must not reach the disk, not even from its destructors.
+    mount: u64,
+    /// How many more changes the disk makes before its power goes.
+    changes_left: Option<u64>,
+}
+
+/// A lasting fault of a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// No file can be created, and an append fails partway.
+    Full,
+    /// Syncs fail, and what they should have saved is lost at the next loss of power, even if a retry succeeds.
+    SyncsFail,
+}
+
+/// Every file of a disk at one moment. The default is an empty disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DiskCopy(pub BTreeMap<String, Vec<u8>>);
+
+impl SimDisk {
+    /// An empty disk, whose luck `seed` decides.
+    pub fn new(seed: u64) -> Self {
+        let state =
+            State { folder: Folder::default(), rng: Rng::with_seed(seed), trouble: None, mount: 0, changes_left: None };
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// The disk as a newly started process sees it. Earlier mounts and their files stop working.
+    pub fn mount(&self) -> Arc<dyn Disk> {
+        self.unmount();
+        Arc::new(Mount { disk: self.clone(), number: self.0.lock().mount })
+    }
+
+    pub(crate) fn unmount(&self) {
+        self.0.lock().mount += 1;
+    }
+
+    /// Drops an arbitrary part of the data and names that were not synced, and ends the mount.
+    pub fn lose_power(&self) {
+        let state = &mut *self.0.lock();
+        state.folder.lose_power(&mut state.rng);
+        state.mount += 1;
+        state.changes_left = None;
+    }
+
+    /// Has everything fail after so many more writes, syncs and changes of name, which can stop a node between any two
+    /// of them. A [`World`](crate::World) then cuts the node's power; without one, call [`SimDisk::lose_power`].
+    pub fn lose_power_after(&self, changes: u64) {
+        self.0.lock().changes_left = Some(changes + 1);
+    }
+
+    /// Whether the moment set by [`SimDisk::lose_power_after`] has come.
+    pub fn is_dark(&self) -> bool {
+        self.0.lock().changes_left == Some(0)
+    }
+
+    /// Takes back [`SimDisk::lose_power_after`].
+    pub fn keep_power(&self) {
+        self.0.lock().changes_left.take_if(|left| *left > 0);
+    }
+
+    /// Begins or ends a lasting fault.
+    pub fn set_trouble(&self, trouble: Option<Trouble>) {
+        self.0.lock().trouble = trouble;
+    }
+
+    /// The files as they read now, synced or not.
+    pub fn copy(&self) -> DiskCopy {
+        let state = self.0.lock();
+        DiskCopy(state.folder.names.iter().map(|(name, inode)| (name.clone(), inode.lock().bytes.clone())).collect())
+    }
+
+    /// Puts `copy` in place of all files, and ends the mount.
+    pub fn restore(&self, copy: &DiskCopy) {
+        self.0.lock().folder = Folder::holding(&copy.0);
+        self.unmount();
+    }
+
+    /// Removes all files, and ends the mount.
+    pub fn wipe(&self) {
+        self.restore(&DiskCopy::default());
+    }
+
+    /// Flips one bit in one of the files whose names are `eligible`, and says which file, if there was any.
+    pub fn corrupt(&self, eligible: impl Fn(&str) -> bool) -> Option<String> {
+        let state = &mut *self.0.lock();
+        let files = state.folder.names.iter().filter(|(name, inode)| eligible(name) && !inode.lock().bytes.is_empty());
+        let (name, inode) = state.rng.choice(files.collect::<Vec<_>>())?;
+        let bytes = &mut inode.lock().bytes;
+        let at = state.rng.usize(..bytes.len());
+        bytes[at] ^= 1 << state.rng.u8(0..8);
+        Some(name.clone())
+    }
+
+    /// The size of all named files together.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().folder.names.values().map(|inode| inode.lock().bytes.len() as u64).sum()
+    }
+}
+
+#[derive(Clone)]
+struct Mount {
+    disk: SimDisk,
+    number: u64,
+}
+
+impl Mount {
+    fn reading(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.disk.0.lock();
+        if state.mount != self.number || state.changes_left == Some(0) {
+            return Err(io::Error::other("the simulated process has ended"));
+        }
+        Ok(state)
+    }
+
+    fn changing(&self) -> io::Result<MutexGuard<'_, State>> {
+        if let Some(left) = &mut self.reading()?.changes_left {
+            *left -= 1;
+        }
+        self.reading()
+    }
+
+    fn file(&self, inode: Inode) -> Arc<dyn File> {
+        Arc::new(OpenFile { mount: self.clone(), inode })
+    }
+}
+
+impl State {
+    fn find(&self, name: &str) -> io::Result<Inode> {
+        self.folder.names.get(name).cloned().ok_or_else(|| io::Error::new(ErrorKind::NotFound, name))
+    }
+
+    fn new_inode(&self) -> io::Result<Inode> {
+        if self.trouble == Some(Trouble::Full) { Err(ErrorKind::StorageFull.into()) } else { Ok(Inode::default()) }
+    }
+
+    fn check_sync(&self) -> io::Result<()> {
+        if self.trouble == Some(Trouble::SyncsFail) { Err(io::Error::other("a simulated sync failed")) } else { Ok(()) }
+    }
+}
+
+impl Disk for Mount {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.changing()?;
+        let inode = state.new_inode()?;
+        state.folder.change(Naming { unlink: None, link: Some((name.into(), inode.clone())) });
+        Ok(self.file(inode))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.file(self.reading()?.find(name)?))
+    }
+
+    fn scratch(&self) -> io::Result<Arc<dyn File>> {
+        Ok(self.file(self.reading()?.new_inode()?))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.reading()?.folder.names.keys().cloned().collect())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.changing()?;
+        let inode = state.find(from)?;
+        state.folder.change(Naming { unlink: Some(from.into()), link: Some((to.into(), inode)) });
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.changing()?;
+        state.find(name)?;
+        state.folder.change(Naming { unlink: Some(name.into()), link: None });
+        Ok(())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let mut state = self.changing()?;
+        state.check_sync().map(|()| state.folder.sync_names())
+    }
+}
+
+struct OpenFile {
+    mount: Mount,
+    inode: Inode,
+}
+
+impl File for OpenFile {
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.mount.changing()?;
+        let is_full = state.trouble == Some(Trouble::Full) && !bytes.is_empty();
+        let written = if is_full { state.rng.usize(..bytes.len()) } else { bytes.len() };
+        self.inode.lock().bytes.extend_from_slice(&bytes[..written]);
+        if is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let _mounted = self.mount.reading()?;
+        let contents = self.inode.lock();
+        let stretch = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
+        stretch.map(|stretch| buffer.copy_from_slice(stretch)).ok_or(ErrorKind::UnexpectedEof.into())
+    }
+
+    fn len_bytes(&self) -> io::Result<u64> {
+        self.mount.reading().map(|_mounted| self.inode.lock().bytes.len() as u64)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let state = self.mount.changing()?;
+        let mut contents = self.inode.lock();
+        state.check_sync().inspect(|()| contents.sync()).inspect_err(|_| contents.fail_sync())
+    }
+}

@@ -1,0 +1,74 @@
+//! Frames in flight, and all that can befall them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use roundhouse_model::{NodeId, mix};
+
+/// How the network treats every frame. Each draws its own delay, so frames overtake each other.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Weather {
+    /// The usual delay, on top of the wait for the world's next step.
+    pub delay_ms: RangeInclusive<u64>,
+    /// The share of frames that are lost.
+    pub loss: f64,
+    /// The share of frames that are held for up to [`Weather::STRAGGLE_MS_MAX`] more.
+    pub stragglers: f64,
+}
+
+impl Weather {
+    /// A healthy data centre.
+    pub const CALM: Self = Self { delay_ms: 0..=1, loss: 0.0, stragglers: 0.0 };
+    /// Long enough for a frame to outlive its sender, its receiver and an election.
+    pub const STRAGGLE_MS_MAX: u64 = 5000;
+}
+
+pub(crate) struct Packet {
+    pub(crate) from: NodeId,
+    pub(crate) to: NodeId,
+    /// `None` is a reset: word that no process listens at `from`.
+    pub(crate) frame: Option<Bytes>,
+}
+
+pub(crate) struct Network {
+    pub(crate) weather: Weather,
+    /// The (from, to) pairs between which everything is lost.
+    pub(crate) cuts: BTreeSet<(NodeId, NodeId)>,
+    /// A hash of every packet so far and of its time.
+    pub(crate) trace: u64,
+    pub(crate) sent_count: u64,
+    rng: Rng,
+    /// By time of arrival, then by order of sending.
+    in_flight: BTreeMap<(u64, u64), Packet>,
+}
+
+impl Network {
+    pub(crate) fn new(rng: Rng) -> Self {
+        Self { weather: Weather::CALM, cuts: BTreeSet::new(), trace: 0, sent_count: 0, rng, in_flight: BTreeMap::new() }
+    }
+
+    pub(crate) fn send(&mut self, now_ms: u64, packet: Packet) {
+        let checksum = packet.frame.as_deref().map_or(0, crc32fast::hash);
+        let facts = [now_ms, packet.from.0.into(), packet.to.0.into(), checksum.into()];
+        self.trace = facts.into_iter().fold(self.trace, |trace, fact| mix(trace ^ fact));
+        self.sent_count += 1;
+        if self.cuts.contains(&(packet.from, packet.to)) || self.rng.f64() < self.weather.loss {
+            return;
+        }
+        let mut arrival_ms = now_ms + self.rng.u64(self.weather.delay_ms.clone());
+        if self.rng.f64() < self.weather.stragglers {
+            arrival_ms += self.rng.u64(..Weather::STRAGGLE_MS_MAX);
+        }
+        self.in_flight.insert((arrival_ms, self.sent_count), packet);
+    }
+
+    pub(crate) fn next_arrival_ms(&self) -> Option<u64> {
+        self.in_flight.first_key_value().map(|(&(arrival_ms, _), _)| arrival_ms)
+    }
+
+    pub(crate) fn take_arrived(&mut self, now_ms: u64) -> Option<Packet> {
+        self.in_flight.first_entry().filter(|first| first.key().0 <= now_ms).map(|first| first.remove())
+    }
+}

@@ -1,0 +1,103 @@
+//! One life of one node: a runtime whose clock moves only when the world says so.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roundhouse_host::{FRAME_BYTES_MAX, Host, Machine, Net};
+use roundhouse_model::NodeId;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+
+use crate::SimDisk;
+use crate::network::Packet;
+
+pub(crate) struct Process {
+    pub(crate) host: Host,
+    pub(crate) runtime: Runtime,
+    pub(crate) inbox: Vec<Packet>,
+    pub(crate) outbox: Arc<Outbox>,
+    pub(crate) is_paused: bool,
+    /// How much faster than true time its clock runs.
+    pub(crate) clock_rate: u32,
+    /// Time that passed while it was paused, by which its clock must jump.
+    missed: Duration,
+}
+
+pub(crate) struct Outbox {
+    pub(crate) frames: Mutex<Vec<(NodeId, Bytes)>>,
+    disk: SimDisk,
+}
+
+impl Net for Outbox {
+    fn send(&self, to: NodeId, frame: Bytes) {
+        if frame.len() <= FRAME_BYTES_MAX && !self.disk.is_dark() {
+            self.frames.lock().push((to, frame));
+        }
+    }
+
+    fn learn(&self, _: NodeId, _: &str) {}
+}
+
+impl Process {
+    pub(crate) fn new(id: NodeId, disk: &SimDisk, incarnation: u64) -> Self {
+        let mut builder = Builder::new_current_thread();
+        builder.enable_time().start_paused(true);
+        #[cfg(tokio_unstable)]
+        builder
+            .rng_seed(tokio::runtime::RngSeed::from_bytes(&incarnation.to_le_bytes()))
+            .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
+        let runtime = builder.build().expect("a runtime without I/O needs nothing from the system");
+        let outbox = Arc::new(Outbox { frames: Mutex::default(), disk: disk.clone() });
+        let host = Host::new(id, Machine { net: outbox.clone(), disk: disk.mount(), has_threads: false, incarnation });
+        Self { host, runtime, inbox: Vec::new(), outbox, is_paused: false, clock_rate: 1, missed: Duration::ZERO }
+    }
+
+    /// Hands the node its packets, and runs it until `step` has passed.
+    pub(crate) fn advance(&mut self, step: Duration) {
+        if self.is_paused {
+            self.missed += step;
+            return;
+        }
+        self.runtime.block_on(async {
+            if !self.missed.is_zero() {
+                tokio::time::advance(std::mem::take(&mut self.missed)).await;
+            }
+            for Packet { from, frame, .. } in self.inbox.drain(..) {
+                match frame {
+                    Some(frame) => self.host.deliver(from, frame),
+                    None => self.host.lost(from),
+                }
+            }
+            tokio::time::sleep(step * self.clock_rate).await;
+        });
+    }
+
+    pub(crate) fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.runtime.spawn(async move { sender.send(work.await).is_ok() });
+        Task(receiver)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _context = self.runtime.enter();
+        self.host.close();
+    }
+}
+
+/// Work that a test has started on a node.
+pub struct Task<T>(oneshot::Receiver<T>);
+
+impl<T> Task<T> {
+    /// `None` while it runs. Then, once, its result, or `Some(None)` if its node ended first.
+    pub fn poll(&mut self) -> Option<Option<T>> {
+        match self.0.try_recv() {
+            Ok(result) => Some(Some(result)),
+            Err(TryRecvError::Closed) => Some(None),
+            Err(TryRecvError::Empty) => None,
+        }
+    }
+}

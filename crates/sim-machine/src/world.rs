@@ -1,0 +1,183 @@
+//! The machines, the network between them, and the one true clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use roundhouse_host::Host;
+use roundhouse_model::NodeId;
+
+use crate::network::{Network, Packet};
+use crate::process::Process;
+use crate::{SimDisk, Task, Weather};
+
+/// With no frame due, time moves in steps this long. A frame sent during one just arrives a little later.
+const IDLE_STEP_MS: u64 = 5;
+/// [`World::run`] takes work that lasts longer than this to be stuck.
+const RUN_MAX: Duration = Duration::from_secs(600);
+
+/// Any number of nodes, which run only inside [`World::step`]. A panic in any of their tasks is a panic of the step.
+pub struct World {
+    rng: Rng,
+    now_ms: u64,
+    network: Network,
+    processes: BTreeMap<NodeId, Process>,
+    disks: BTreeMap<NodeId, SimDisk>,
+}
+
+impl World {
+    /// A world with no nodes yet. The same seed and the same calls give the same history.
+    pub fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(roundhouse_model::mix(seed));
+        Self { network: Network::new(rng.fork()), rng, now_ms: 0, processes: BTreeMap::new(), disks: BTreeMap::new() }
+    }
+
+    /// Starts a node that is down, on whatever its disk holds. `boot` runs inside the node, and may spawn tasks.
+    pub fn start<T>(&mut self, node: NodeId, boot: impl FnOnce(Host) -> T) -> T {
+        assert!(!self.is_up(node), "node {node} is already up");
+        let process = Process::new(node, &self.disk(node), self.rng.u64(..));
+        self.processes.insert(node, process);
+        self.enter(node, boot)
+    }
+
+    /// Whether a node has been started and has not ended since. A paused node is up.
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.processes.contains_key(&node)
+    }
+
+    /// A node's disk, which outlives its processes.
+    pub fn disk(&mut self, node: NodeId) -> SimDisk {
+        self.disks.entry(node).or_insert_with(|| SimDisk::new(self.rng.u64(..))).clone()
+    }
+
+    /// Ends a node's process, if it is up. Its peers are told, and unsynced writes stay, still unsynced.
+    pub fn kill(&mut self, node: NodeId) {
+        if self.end(node) {
+            for &to in self.processes.keys() {
+                self.network.send(self.now_ms, Packet { from: node, to, frame: None });
+            }
+        }
+    }
+
+    /// Ends a node's process without a word, and drops an arbitrary part of what it had not synced.
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.end(node);
+        self.disk(node).lose_power();
+    }
+
+    /// Freezes or wakes a node, if it is up. Frames wait for it, and its clock jumps when it wakes.
+    pub fn set_paused(&mut self, node: NodeId, is_paused: bool) {
+        self.processes.entry(node).and_modify(|process| process.is_paused = is_paused);
+    }
+
+    /// Has a node's clock run `rate` times as fast as it should, for the rest of this life.
+    pub fn set_clock_rate(&mut self, node: NodeId, rate: u32) {
+        self.processes.entry(node).and_modify(|process| process.clock_rate = rate);
+    }
+
+    /// Loses all frames from any of `from` to any of `to`, but not those that go the other way.
+    pub fn cut(&mut self, from: &[NodeId], to: &[NodeId]) {
+        self.network.cuts.extend(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))));
+    }
+
+    /// Loses all frames between two sets of nodes.
+    pub fn partition(&mut self, some: &[NodeId], others: &[NodeId]) {
+        self.cut(some, others);
+        self.cut(others, some);
+    }
+
+    /// Ends all cuts and partitions.
+    pub fn heal(&mut self) {
+        self.network.cuts.clear();
+    }
+
+    /// Sets the delay and the loss of the frames sent from now on.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.network.weather = weather;
+    }
+
+    /// The true time since the world began.
+    pub fn now(&self) -> Duration {
+        Duration::from_millis(self.now_ms)
+    }
+
+    /// A hash of every frame so far, with its time. Two runs that agree on it did the same.
+    pub fn trace(&self) -> u64 {
+        self.network.trace
+    }
+
+    /// How many frames have been sent.
+    pub fn sent_count(&self) -> u64 {
+        self.network.sent_count
+    }
+
+    /// Calls `action` inside a node that is up, at once.
+    pub fn enter<T>(&self, node: NodeId, action: impl FnOnce(Host) -> T) -> T {
+        let process = &self.processes[&node];
+        let _context = process.runtime.enter();
+        action(process.host.clone())
+    }
+
+    /// Starts `work` on a node that is up.
+    pub fn spawn<F>(&self, node: NodeId, work: impl FnOnce(Host) -> F) -> Task<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        self.processes[&node].spawn(self.enter(node, work))
+    }
+
+    /// Runs the world until `work` is done on a node. Panics if the node ends first, or after ten simulated minutes.
+    pub fn run<F>(&mut self, node: NodeId, work: impl FnOnce(Host) -> F) -> F::Output
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let mut task = self.spawn(node, work);
+        self.run_until(RUN_MAX, |_| task.poll()).expect("the work is stuck").expect("the node ended during the work")
+    }
+
+    /// Runs the world for at least `duration`.
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| None::<()>);
+    }
+
+    /// Runs the world until `found` gives something, or `timeout` has passed.
+    pub fn run_until<T>(&mut self, timeout: Duration, mut found: impl FnMut(&mut Self) -> Option<T>) -> Option<T> {
+        let deadline = self.now() + timeout;
+        loop {
+            let found = found(self);
+            if found.is_some() || self.now() >= deadline {
+                return found;
+            }
+            self.step();
+        }
+    }
+
+    /// Delivers the frames that are due, and runs every node for one to five milliseconds.
+    pub fn step(&mut self) {
+        let until_arrival_ms = self.network.next_arrival_ms().map(|arrival_ms| arrival_ms.saturating_sub(self.now_ms));
+        let step_ms = until_arrival_ms.unwrap_or(IDLE_STEP_MS).clamp(1, IDLE_STEP_MS);
+        while let Some(packet) = self.network.take_arrived(self.now_ms) {
+            match self.processes.get_mut(&packet.to) {
+                Some(process) => process.inbox.push(packet),
+                None if packet.frame.is_none() => {}
+                None => self.network.send(self.now_ms + 1, Packet { from: packet.to, to: packet.from, frame: None }),
+            }
+        }
+        self.now_ms += step_ms;
+        let mut dark = Vec::new();
+        for (&from, process) in &mut self.processes {
+            process.advance(Duration::from_millis(step_ms));
+            for (to, frame) in process.outbox.frames.lock().drain(..) {
+                self.network.send(self.now_ms, Packet { from, to, frame: Some(frame) });
+            }
+            dark.extend(self.disks[&from].is_dark().then_some(from));
+        }
+        dark.into_iter().for_each(|node| self.cut_power(node));
+    }
+
+    /// Says whether the node was up.
+    fn end(&mut self, node: NodeId) -> bool {
+        self.disk(node).unmount();
+        self.processes.remove(&node).is_some()
+    }
+}
