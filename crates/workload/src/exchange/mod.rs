@@ -1,0 +1,224 @@
+//! A freight exchange: the market behind the `dense` and `wide` stand-ins.
+//!
+//! Three things happen in it:
+//! - **A booking** takes a published pair, and both its load and its carrier leave.
+//! - **A withdrawal** takes a load that found no partner, and a carrier, at random.
+//! - **A requote** deletes one edge and inserts another.
+//!
+//! Whoever leaves is replaced by a newcomer with a new id and as many edges, drawn afresh. Half of the departures are
+//! one `delete_left` or `delete_right`, and the other half are spelled out edge by edge. After every event the graph
+//! has exactly the number of edges that was asked for, less what storms have taken and requotes have not yet made up.
+
+mod roster;
+mod shape;
+
+use std::collections::VecDeque;
+
+use roundhouse_model::Update;
+
+use crate::dice::{Dice, Tour};
+use crate::workload::Market;
+use crate::{Edge, Side};
+use roster::{Occupant, Roster};
+use shape::Geography;
+pub use shape::Shape;
+
+/// Requotes are one update in this many.
+const UPDATES_PER_REQUOTE: usize = 5;
+/// How likely a dispatcher who finds a load unmatched is to withdraw it.
+const WITHDRAWAL_CHANCE: f64 = 0.25;
+/// How often a newcomer draws again for neighbours that came up twice.
+const DRAW_ATTEMPTS: usize = 3;
+
+pub struct Exchange {
+    geography: Geography,
+    rosters: [Roster; 2],
+    /// The published partner of the load at each place.
+    partners: Vec<Option<Occupant>>,
+    /// Edges that a storm has deleted, but that are still on the rosters.
+    severed: VecDeque<(Occupant, Occupant)>,
+    unloaded: Tour,
+    /// The edges that are asked for, less those on the rosters.
+    edges_owed: usize,
+    /// Updates of requotes that are due, times [`UPDATES_PER_REQUOTE`].
+    requotes_due: usize,
+    dice: Dice,
+}
+
+impl Exchange {
+    pub fn new(shape: Shape, seed: u64) -> Self {
+        let mut dice = Dice::new(seed, "exchange");
+        let geography = Geography::new(shape, &mut dice);
+        let loads = geography.place_count(Side::Left);
+        Self {
+            rosters: [Side::Left, Side::Right].map(|side| Roster::new(geography.place_count(side), dice.bits())),
+            partners: vec![None; loads],
+            severed: VecDeque::new(),
+            unloaded: dice.tour(loads, true),
+            edges_owed: shape.edges,
+            requotes_due: 0,
+            geography,
+            dice,
+        }
+    }
+
+    fn ids(&self, (load, carrier): (Occupant, Occupant)) -> Edge {
+        (self.rosters[0].id(load), self.rosters[1].id(carrier))
+    }
+
+    fn deletion(&self, edge: (Occupant, Occupant)) -> Update {
+        let (left, right) = self.ids(edge);
+        Update::delete(left, right)
+    }
+
+    fn insert(&mut self, (load, carrier): (Occupant, Occupant), out: &mut Vec<Update>) {
+        let [loads, carriers] = &mut self.rosters;
+        loads.link(load, carrier, carriers);
+        carriers.link(carrier, load, loads);
+        out.push(Update::insert(loads.id(load), carriers.id(carrier)));
+        self.edges_owed -= 1;
+    }
+
+    /// Takes an edge off the rosters, if it is still there.
+    fn forget(&mut self, (load, carrier): (Occupant, Occupant)) {
+        let [loads, carriers] = &mut self.rosters;
+        if loads.is_present(load) && carriers.is_present(carrier) && loads.unlink(load, carrier) {
+            carriers.unlink(carrier, load);
+            self.edges_owed += 1;
+        }
+    }
+
+    /// Gives up to `degree` edges to a vertex that has none.
+    fn post(&mut self, side: Side, place: usize, degree: usize, out: &mut Vec<Update>) {
+        let (vertex, group) = (self.rosters[side as usize].occupant(place), self.geography.group(side, place));
+        let mut neighbours = smallvec::SmallVec::<[usize; 16]>::new();
+        for _ in 0..DRAW_ATTEMPTS {
+            let missing = neighbours.len()..degree.min(self.edges_owed);
+            neighbours.extend(missing.map(|_| self.geography.draw_neighbour(side, group, &mut self.dice)));
+            neighbours.sort_unstable();
+            neighbours.dedup();
+        }
+        for neighbour in neighbours {
+            self.insert(side.edge(vertex, self.rosters[side.other() as usize].occupant(neighbour)), out);
+        }
+    }
+
+    /// Tries to give the load at `place` one more edge.
+    fn quote(&mut self, place: usize, out: &mut Vec<Update>) {
+        let group = self.geography.group(Side::Left, place);
+        let neighbour = self.geography.draw_neighbour(Side::Left, group, &mut self.dice);
+        let (load, carrier) = (self.rosters[0].occupant(place), self.rosters[1].occupant(neighbour));
+        if !self.rosters[0].links(load).contains(&carrier) {
+            self.insert((load, carrier), out);
+        }
+    }
+
+    fn quote_anywhere(&mut self, out: &mut Vec<Update>) {
+        let place = self.dice.below(self.partners.len());
+        self.quote(place, out);
+    }
+
+    /// Tries to swap one edge of a random load for another.
+    fn requote(&mut self, out: &mut Vec<Update>) {
+        let place = self.dice.below(self.partners.len());
+        let load = self.rosters[0].occupant(place);
+        let links = self.rosters[0].links(load);
+        if let Some(&carrier) = links.get(self.dice.below(links.len())).filter(|&&c| self.rosters[1].is_present(c)) {
+            out.push(self.deletion((load, carrier)));
+            self.forget((load, carrier));
+            self.quote(place, out);
+        }
+    }
+
+    /// Replaces the occupant of a place with a newcomer.
+    fn turn_over(&mut self, side: Side, place: usize, out: &mut Vec<Update>) {
+        let [loads, carriers] = &mut self.rosters;
+        let (own, others) = side.edge(loads, carriers);
+        let leaver = own.occupant(place);
+        let neighbours = own.replace(place, others);
+        if self.dice.chance(0.5) {
+            out.push(side.deletion(own.id(leaver)));
+        } else {
+            out.extend(neighbours.iter().map(|&neighbour| self.deletion(side.edge(leaver, neighbour))));
+        }
+        self.edges_owed += neighbours.len();
+        self.post(side, place, neighbours.len(), out);
+    }
+
+    fn take_pair(&mut self, place: usize) -> Option<(Occupant, Occupant)> {
+        let carrier = self.partners[place].take().filter(|&carrier| self.rosters[1].is_present(carrier))?;
+        Some((self.rosters[0].occupant(place), carrier))
+    }
+
+    /// A dispatcher looks at a random load, and books it if it has a partner.
+    fn dispatch(&mut self, out: &mut Vec<Update>) {
+        let load = self.dice.below(self.partners.len());
+        let carrier = match self.take_pair(load) {
+            Some((_, carrier)) => carrier.place as usize,
+            None if self.dice.chance(WITHDRAWAL_CHANCE) => self.dice.below(self.place_count(Side::Right)),
+            None => return,
+        };
+        self.turn_over(Side::Left, load, out);
+        self.turn_over(Side::Right, carrier, out);
+    }
+}
+
+impl Market for Exchange {
+    fn load(&mut self, out: &mut Vec<Update>) -> bool {
+        if let Some(place) = self.unloaded.next() {
+            let degree = self.geography.expected_degree(place) + self.dice.unit();
+            self.post(Side::Left, place, degree as usize, out);
+        } else if self.edges_owed > 0 {
+            self.quote_anywhere(out);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn step(&mut self, out: &mut Vec<Update>) {
+        let before = out.len();
+        let requoting = self.requotes_due >= 2 * UPDATES_PER_REQUOTE;
+        if !requoting {
+            self.dispatch(out);
+        } else if let Some(edge) = self.severed.pop_front() {
+            self.forget(edge);
+            if self.edges_owed > 0 {
+                self.quote(edge.0.place as usize, out);
+            }
+        } else {
+            self.requote(out);
+        }
+        while self.edges_owed > 0 {
+            self.quote_anywhere(out);
+        }
+        let updates = out.len() - before;
+        // Making up for a storm counts for less, so that it takes half of the stream until it is done.
+        let cost = if self.severed.is_empty() { UPDATES_PER_REQUOTE } else { 2 };
+        self.requotes_due = (self.requotes_due + updates).saturating_sub(if requoting { updates * cost } else { 0 });
+    }
+
+    fn note(&mut self, (left, right): Edge, published: bool) {
+        let (Some(load), Some(carrier)) = (self.rosters[0].find(left), self.rosters[1].find(right)) else { return };
+        let partner = &mut self.partners[load.place as usize];
+        if published || *partner == Some(carrier) {
+            *partner = published.then_some(carrier);
+        }
+    }
+
+    fn sever(&mut self, count: usize, scattered: bool) -> Vec<Update> {
+        let places = self.dice.tour(self.partners.len(), scattered);
+        let pairs: Vec<_> = places.filter_map(|place| self.take_pair(place)).take(count).collect();
+        self.severed.extend(&pairs);
+        pairs.into_iter().map(|pair| self.deletion(pair)).collect()
+    }
+
+    fn place_count(&self, side: Side) -> usize {
+        self.geography.place_count(side)
+    }
+
+    fn vertex_at(&self, side: Side, place: usize) -> u64 {
+        let roster = &self.rosters[side as usize];
+        roster.id(roster.occupant(place))
+    }
+}

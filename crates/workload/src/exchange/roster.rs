@@ -1,0 +1,81 @@
+//! Who occupies each place of one side, and whom they have edges to.
+
+use smallvec::SmallVec;
+
+/// A vertex: the `generation`th occupant of a place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Occupant {
+    pub place: u32,
+    generation: u32,
+}
+
+/// A vertex's neighbours, some of whom may have left. Striking those off at once would take most of the time.
+pub type Links = SmallVec<[Occupant; 2]>;
+
+pub struct Roster {
+    key: u64,
+    generations: Vec<u32>,
+    links: Vec<Links>,
+}
+
+/// An odd multiplier, and its inverse modulo 2^64.
+const SCRAMBLE: u64 = 0xd6e8_feb8_6659_fd93;
+const UNSCRAMBLE: u64 = 0xcfee_444d_8b59_a89b;
+
+/// A bijection. So ids look random and never repeat, and yet a published id leads back to its place with no table.
+fn scramble(x: u64, multiplier: u64) -> u64 {
+    let fold = |x: u64| x ^ (x >> 32);
+    fold(fold(fold(x).wrapping_mul(multiplier)).wrapping_mul(multiplier))
+}
+
+impl Roster {
+    pub fn new(place_count: usize, key: u64) -> Self {
+        Self { key, generations: vec![0; place_count], links: vec![Links::new(); place_count] }
+    }
+
+    pub fn occupant(&self, place: usize) -> Occupant {
+        Occupant { place: place as u32, generation: self.generations[place] }
+    }
+
+    pub fn is_present(&self, vertex: Occupant) -> bool {
+        self.generations.get(vertex.place as usize) == Some(&vertex.generation)
+    }
+
+    pub fn id(&self, vertex: Occupant) -> u64 {
+        scramble(self.key ^ ((u64::from(vertex.generation) << 32) | u64::from(vertex.place)), SCRAMBLE)
+    }
+
+    /// The vertex with this id, unless it has left.
+    pub fn find(&self, id: u64) -> Option<Occupant> {
+        let plain = scramble(id, UNSCRAMBLE) ^ self.key;
+        Some(Occupant { place: plain as u32, generation: (plain >> 32) as u32 }).filter(|&v| self.is_present(v))
+    }
+
+    pub fn links(&self, vertex: Occupant) -> &[Occupant] {
+        &self.links[vertex.place as usize]
+    }
+
+    /// Records one end of an edge. Those who have left `others` are struck off before the list is let grow.
+    pub fn link(&mut self, vertex: Occupant, neighbour: Occupant, others: &Roster) {
+        let links = &mut self.links[vertex.place as usize];
+        if links.len() == links.capacity() {
+            links.retain(|link| others.is_present(*link));
+            links.reserve(links.len() / 4);
+        }
+        links.push(neighbour);
+    }
+
+    /// Forgets one end of an edge. False if it was not there.
+    pub fn unlink(&mut self, vertex: Occupant, neighbour: Occupant) -> bool {
+        let links = &mut self.links[vertex.place as usize];
+        links.iter().position(|&link| link == neighbour).map(|at| links.swap_remove(at)).is_some()
+    }
+
+    /// Gives the place to a newcomer, and returns the neighbours that its occupant still had among `others`.
+    pub fn replace(&mut self, place: usize, others: &Roster) -> Links {
+        self.generations[place] += 1;
+        let mut links = std::mem::take(&mut self.links[place]);
+        links.retain(|link| others.is_present(*link));
+        links
+    }
+}

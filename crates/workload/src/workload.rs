@@ -1,0 +1,119 @@
+//! A market, with the hub and the storms that can be laid over any market.
+
+use roundhouse_model::Update;
+
+use crate::exchange::{Exchange, Shape};
+use crate::fixed::Fixed;
+use crate::hub::{Hub, HubSide};
+use crate::{Edge, Side};
+
+/// A graph that knows how to load itself, and then how to change without growing.
+pub trait Market: Send {
+    /// Appends the next few inserts of the first load. False when there are none left.
+    fn load(&mut self, out: &mut Vec<Update>) -> bool;
+    /// Appends the updates of one event.
+    fn step(&mut self, out: &mut Vec<Update>);
+    /// Learns that a pair has been published, or has been withdrawn.
+    fn note(&mut self, pair: Edge, published: bool);
+    /// Deletes the edges of up to `count` published pairs. Later events make up for them.
+    fn sever(&mut self, count: usize, scattered: bool) -> Vec<Update>;
+    /// How many places for a vertex a side has.
+    fn place_count(&self, side: Side) -> usize;
+    /// Who is in one of them now.
+    fn vertex_at(&self, side: Side, place: usize) -> u64;
+}
+
+/// Storms take turns at these shares of the edges. At 50M edges they are 1,000 to 500,000 pairs.
+const STORM_EDGES_PER_PAIR: [usize; 4] = [100, 50_000, 500, 5_000];
+
+/// A graph to load, and an endless stream of changes to it.
+pub struct Workload {
+    market: Box<dyn Market>,
+    hub: Option<Hub>,
+    edges: usize,
+    seed: u64,
+    storms: usize,
+}
+
+impl Workload {
+    /// The `dense` stand-in: regional and skewed, with a mean degree of 100 from 640,000 edges up.
+    pub fn dense(edges: usize, seed: u64) -> Self {
+        Self::new(Exchange::new(Shape::dense(edges), seed), edges, seed)
+    }
+
+    /// The `wide` stand-in: four vertices to five edges, a tenth of which are a hub's.
+    pub fn wide(edges: usize, seed: u64) -> Self {
+        Self::new(Exchange::new(Shape::wide(edges - edges / 10), seed), edges, seed).with_hub(Some(HubSide::Both))
+    }
+
+    /// Loads `edges` in their order. Its stream takes edges out, published pairs first, and later puts them back.
+    ///
+    /// # Panics
+    /// If there are no edges.
+    pub fn fixed(edges: Vec<Edge>, seed: u64) -> Self {
+        let count = edges.len();
+        Self::new(Fixed::new(edges, seed), count, seed)
+    }
+
+    fn new(market: impl Market + 'static, edges: usize, seed: u64) -> Self {
+        Self { market: Box::new(market), hub: None, edges, seed, storms: 0 }
+    }
+
+    /// Sets the hub: a vertex with a tenth as many edges as the graph, or one to every vertex if there are fewer.
+    ///
+    /// It is there after the load. Again and again it loses its partner, is deleted, and returns.
+    pub fn with_hub(mut self, side: Option<HubSide>) -> Self {
+        self.hub = side.map(|side| Hub::new(side, self.edges / 10, &*self.market, self.seed));
+        self
+    }
+
+    /// The next `count` or slightly more inserts of the first load; none once it is complete.
+    pub fn load(&mut self, count: usize) -> Vec<Update> {
+        let mut out = Vec::new();
+        while out.len() < count {
+            let market = &mut *self.market;
+            if !(market.load(&mut out) || self.hub.as_mut().is_some_and(|hub| hub.arrive(market, &mut out))) {
+                break;
+            }
+        }
+        out
+    }
+
+    /// The next `count` or more updates of the stream. An event is never split, so the graph keeps its size.
+    pub fn stream(&mut self, count: usize) -> Vec<Update> {
+        let mut out = Vec::with_capacity(count + count / 8);
+        while out.len() < count {
+            let before = out.len();
+            self.market.step(&mut out);
+            if let Some(hub) = &mut self.hub {
+                hub.step(out.len() - before, &*self.market, &mut out);
+            }
+        }
+        out
+    }
+
+    /// Deletes the edges of many published pairs at once: `pairs` of them, or each of four sizes in turn.
+    ///
+    /// Storms hit neighbouring pairs and scattered ones by turns. The stream then makes up for the lost edges.
+    pub fn storm(&mut self, pairs: Option<usize>) -> Vec<Update> {
+        let sizes = STORM_EDGES_PER_PAIR.len();
+        let count = pairs.unwrap_or(self.edges.div_ceil(STORM_EDGES_PER_PAIR[self.storms % sizes]));
+        // The second term shifts the turns after each cycle, so that every size comes in both patterns.
+        let scattered = (self.storms + self.storms / sizes) % 2 == 1;
+        self.storms += 1;
+        self.market.sever(count, scattered)
+    }
+
+    /// Learns that a pair has been published.
+    pub fn paired(&mut self, left: u64, right: u64) {
+        self.market.note((left, right), true);
+        if let Some(hub) = &mut self.hub {
+            hub.paired((left, right));
+        }
+    }
+
+    /// Learns that a pair is no longer published.
+    pub fn unpaired(&mut self, left: u64, right: u64) {
+        self.market.note((left, right), false);
+    }
+}
