@@ -73,17 +73,17 @@ impl Exchange {
 
     fn insert(&mut self, (load, carrier): (Occupant, Occupant), out: &mut Vec<Update>) {
         let [loads, carriers] = &mut self.rosters;
-        loads.link(load, carrier, carriers);
-        carriers.link(carrier, load, loads);
+        loads.toggle(load, carrier, carriers);
+        carriers.toggle(carrier, load, loads);
         out.push(Update::insert(loads.id(load), carriers.id(carrier)));
         self.edges_owed -= 1;
     }
 
-    /// Takes an edge off the rosters, if it is still there.
+    /// Takes an edge off the rosters, if it is still there. A load's list is kept free of cancelled entries.
     fn forget(&mut self, (load, carrier): (Occupant, Occupant)) {
         let [loads, carriers] = &mut self.rosters;
         if loads.is_present(load) && carriers.is_present(carrier) && loads.unlink(load, carrier) {
-            carriers.unlink(carrier, load);
+            carriers.toggle(carrier, load, loads);
             self.edges_owed += 1;
         }
     }
@@ -98,6 +98,7 @@ impl Exchange {
             neighbours.sort_unstable();
             neighbours.dedup();
         }
+        self.rosters[side.other() as usize].warm(&neighbours);
         for neighbour in neighbours {
             self.insert(side.edge(vertex, self.rosters[side.other() as usize].occupant(neighbour)), out);
         }

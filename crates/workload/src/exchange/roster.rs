@@ -3,13 +3,14 @@
 use smallvec::SmallVec;
 
 /// A vertex: the `generation`th occupant of a place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Occupant {
     pub place: u32,
     generation: u32,
 }
 
-/// A vertex's neighbours, some of whom may have left. Striking those off at once would take most of the time.
+/// A vertex's neighbours. Finding one in a busy vertex's list is slow, so lists are mostly only added to: those who have
+/// left stay on them for a while, and a second entry for a neighbour cancels the first.
 pub type Links = SmallVec<[Occupant; 2]>;
 
 pub struct Roster {
@@ -55,8 +56,15 @@ impl Roster {
         &self.links[vertex.place as usize]
     }
 
-    /// Records one end of an edge. Those who have left `others` are struck off before the list is let grow.
-    pub fn link(&mut self, vertex: Occupant, neighbour: Occupant, others: &Roster) {
+    /// Starts fetching the ends of these lists, so that their cache misses overlap. Those were half of all the time.
+    pub fn warm(&self, places: &[usize]) {
+        let last_place =
+            |&place: &usize| self.links[place].last().map_or(0, |link| link.place) ^ self.generations[place];
+        std::hint::black_box(places.iter().map(last_place).fold(0, |a, b| a ^ b));
+    }
+
+    /// Records or cancels one end of an edge. Those who have left `others` are struck off before the list grows.
+    pub fn toggle(&mut self, vertex: Occupant, neighbour: Occupant, others: &Roster) {
         let links = &mut self.links[vertex.place as usize];
         if links.len() == links.capacity() {
             links.retain(|link| others.is_present(*link));
@@ -65,7 +73,7 @@ impl Roster {
         links.push(neighbour);
     }
 
-    /// Forgets one end of an edge. False if it was not there.
+    /// Strikes off one end of an edge at once. False if it was not there.
     pub fn unlink(&mut self, vertex: Occupant, neighbour: Occupant) -> bool {
         let links = &mut self.links[vertex.place as usize];
         links.iter().position(|&link| link == neighbour).map(|at| links.swap_remove(at)).is_some()
@@ -75,7 +83,8 @@ impl Roster {
     pub fn replace(&mut self, place: usize, others: &Roster) -> Links {
         self.generations[place] += 1;
         let mut links = std::mem::take(&mut self.links[place]);
-        links.retain(|link| others.is_present(*link));
-        links
+        links.sort_unstable();
+        let uncancelled = links.chunk_by(|a, b| a == b).filter(|entries| entries.len() % 2 == 1);
+        uncancelled.map(|entries| entries[0]).filter(|&link| others.is_present(link)).collect()
     }
 }
