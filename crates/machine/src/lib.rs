@@ -1,0 +1,59 @@
+//! The real machine under a node: a folder for its disk, and TCP for its network.
+//!
+//! ```
+//! use roundhouse_machine::{Folder, Identity, Port, start};
+//! use roundhouse_model::NodeId;
+//!
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let path = tempfile::tempdir()?;
+//! let identity = Identity { cluster: 7, node: NodeId(0) };
+//! let folder = Folder::open(path.path(), identity)?;
+//! let host = start(identity, folder, Port::bind("127.0.0.1:0").await?, 6 << 20);
+//! host.disk().create("greeting")?.append(b"hello")?;
+//! assert_eq!(host.disk().list()?, ["greeting"]);
+//! # Ok(()) }
+//! ```
+
+mod folder;
+mod tcp;
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+
+use roundhouse_host::{Host, Machine};
+use roundhouse_model::NodeId;
+use serde::{Deserialize, Serialize};
+
+pub use folder::{Folder, FolderError};
+pub use tcp::Port;
+
+/// Which node of which cluster a folder or a connection belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The same on all nodes of a cluster, and on no others.
+    pub cluster: u64,
+    /// The node's number in it.
+    pub node: NodeId,
+}
+
+impl std::fmt::Display for Identity {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "node {} of cluster {:016x}", self.node, self.cluster)
+    }
+}
+
+/// Starts taking connections on `port`, in the current runtime. Frames on their way get about `network_bytes`.
+pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usize) -> Host {
+    let net = tcp::Tcp::new(identity, &port, network_bytes);
+    let machine =
+        Machine { net: Arc::new(net.clone()), disk: Arc::new(folder), has_threads: true, incarnation: random() };
+    let host = Host::new(identity.node, machine);
+    net.serve(host.clone(), port);
+    host
+}
+
+/// Sixty-four bits from the operating system's randomness. They must never reach a result.
+pub fn random() -> u64 {
+    RandomState::new().hash_one(())
+}

@@ -1,0 +1,76 @@
+//! Turns a TCP stream into a connection with a known node of this cluster.
+//!
+//! All else sees only a [`Reader`] and a [`Writer`], so this is the one place where TLS would wrap the stream.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use roundhouse_model::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::frame::{HEAD_BYTES, Head, invalid};
+use crate::Identity;
+
+/// Opens every connection. The last byte is the version of all that nodes say to each other.
+const MAGIC: [u8; 8] = *b"RNDHOUS\x01";
+const HELLO_BYTES_MAX: usize = 512;
+/// A machine that is merely overloaded must be able to make it.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection ends when its data has waited this long for the other side. Left alone, TCP doubles its pause between
+/// tries, and after a partition it would stay silent for up to as long again as the partition had lasted.
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(2);
+
+pub(super) type Reader = Box<dyn AsyncRead + Send + Unpin>;
+pub(super) type Writer = Box<dyn AsyncWrite + Send + Unpin>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hello {
+    pub(super) identity: Identity,
+    /// Where the sender listens, so that a node which has joined can be answered before the board lists it.
+    pub(super) address: String,
+}
+
+pub(super) struct Greeted {
+    pub(super) hello: Hello,
+    pub(super) reader: Reader,
+    pub(super) writer: Writer,
+}
+
+/// Exchanges hellos. The side that dialled names the node that it `expects`.
+pub(super) async fn greet(mut stream: TcpStream, ours: &Hello, expects: Option<NodeId>) -> io::Result<Greeted> {
+    stream.set_nodelay(true)?;
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
+    let address = stream.peer_addr()?;
+    let exchange = async {
+        let body = postcard::to_stdvec(ours).expect("a hello is plain data");
+        stream.write_all(&[&MAGIC[..], &Head::of(&body).0, &body].concat()).await?;
+        let hello = read_hello(&mut stream).await?;
+        let Identity { cluster, node } = hello.identity;
+        if cluster != ours.identity.cluster || node == ours.identity.node || expects.is_some_and(|id| id != node) {
+            return Err(invalid(format!("it is {}, and this is {}", hello.identity, ours.identity)));
+        }
+        Ok(hello)
+    };
+    let hello = tokio::time::timeout(HELLO_TIMEOUT, exchange).await?.inspect_err(|error| {
+        if error.kind() == ErrorKind::InvalidData {
+            tracing::warn!(%address, %error, "turned a connection away");
+        }
+    })?;
+    let (reader, writer) = stream.into_split();
+    Ok(Greeted { hello, reader: Box::new(reader), writer: Box::new(writer) })
+}
+
+async fn read_hello(stream: &mut TcpStream) -> io::Result<Hello> {
+    let (mut magic, mut head) = ([0; MAGIC.len()], Head([0; HEAD_BYTES]));
+    stream.read_exact(&mut magic).await?;
+    if magic != MAGIC {
+        return Err(invalid("it is not a Roundhouse node of this version"));
+    }
+    stream.read_exact(&mut head.0).await?;
+    let mut body = vec![0; head.body_bytes()?.min(HELLO_BYTES_MAX)];
+    stream.read_exact(&mut body).await?;
+    head.check(&body)?;
+    postcard::from_bytes(&body).map_err(|_| invalid("its hello does not decode"))
+}

@@ -1,0 +1,138 @@
+//! Frames over TCP.
+//!
+//! A connection is made when there is something to send, and then carries frames both ways, so that acknowledgements
+//! ride on answers. Each has one task, which reads; `send` writes in place, and leaves to that task only what the
+//! kernel would not take. An idle connection holds no buffer. Whatever goes wrong with one, it is dropped with its
+//! queue, and the next frame makes another: the layers above repeat what matters.
+
+mod frame;
+mod handshake;
+mod incoming;
+mod outgoing;
+mod peers;
+mod port;
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roundhouse_host::{FRAME_BYTES_MAX, Host, Net};
+use roundhouse_model::NodeId;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Identity;
+use handshake::{Greeted, Hello};
+use incoming::Intake;
+use peers::{LinkId, Peers};
+use port::Dialler;
+pub use port::Port;
+
+/// The most connections that have yet to say who they are. Further ones wait in the kernel.
+const STRANGERS_MAX: usize = 256;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub(crate) struct Tcp(Arc<Shared>);
+
+struct Shared {
+    hello: Hello,
+    dialler: Dialler,
+    peers: Mutex<Peers>,
+    intake: Intake,
+    host: OnceLock<Host>,
+    runtime: Handle,
+}
+
+impl Net for Tcp {
+    fn send(&self, to: NodeId, frame: Bytes) {
+        if frame.len() > FRAME_BYTES_MAX {
+            return tracing::error!(%to, bytes = frame.len(), "dropped a frame that is too large");
+        }
+        let dial = |link, address, when| self.0.runtime.spawn(self.clone().dial(link, address, when)).abort_handle();
+        self.0.peers.lock().send(to, frame, dial);
+    }
+
+    fn learn(&self, node: NodeId, address: &str) {
+        self.0.peers.lock().learn(node, address);
+    }
+}
+
+impl Tcp {
+    pub(crate) fn new(identity: Identity, port: &Port, network_bytes: usize) -> Self {
+        Self(Arc::new(Shared {
+            hello: Hello { identity, address: port.address().to_owned() },
+            dialler: port.dialler(),
+            peers: Mutex::new(Peers::new(identity.node, network_bytes)),
+            intake: Intake::new(network_bytes / 2),
+            host: OnceLock::new(),
+            runtime: Handle::current(),
+        }))
+    }
+
+    /// Hands `host` all frames from now on.
+    pub(crate) fn serve(self, host: Host, port: Port) {
+        self.0.host.get_or_init(|| host);
+        let (listener, strangers) = (port.into_listener(), Arc::new(Semaphore::new(STRANGERS_MAX)));
+        tokio::spawn(async move {
+            while let Ok(place) = strangers.clone().acquire_owned().await {
+                match listener.accept().await {
+                    Ok((stream, _)) => drop(tokio::spawn(self.clone().admit(stream, place))),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot take a connection");
+                        sleep(ACCEPT_PAUSE).await;
+                    }
+                }
+            }
+        });
+    }
+
+    fn host(&self) -> &Host {
+        self.0.host.get().expect("nothing is sent or received before there is a host")
+    }
+
+    async fn admit(self, stream: TcpStream, _place: OwnedSemaphorePermit) {
+        let Ok(greeted) = handshake::greet(stream, &self.0.hello, None).await else { return };
+        let node = greeted.hello.identity.node;
+        self.learn(node, &greeted.hello.address);
+        let carry = |link| tokio::spawn(self.clone().carry(link, greeted)).abort_handle();
+        let has_replaced = self.0.peers.lock().accept(node, carry);
+        if has_replaced {
+            self.host().lost(node);
+        }
+    }
+
+    async fn dial(self, link: LinkId, address: String, when: Instant) {
+        sleep_until(when).await;
+        let connecting = async {
+            let stream = self.0.dialler.connect(&address).await?;
+            handshake::greet(stream, &self.0.hello, Some(link.node)).await
+        };
+        // Boxed, so that a connection does not keep the memory that it needed to begin.
+        match Box::pin(connecting).await {
+            Ok(greeted) => self.carry(link, greeted).await,
+            Err(error) => self.hang_up(link, error),
+        }
+    }
+
+    async fn carry(self, link: LinkId, greeted: Greeted) {
+        self.0.peers.lock().open(link, greeted.writer);
+        let error = tokio::select! {
+            biased;
+            error = poll_fn(|context| self.0.peers.lock().poll_failure(link, context)) => error,
+            Err(error) = self.0.intake.receive(greeted.reader, |frame| self.host().deliver(link.node, frame)) => error,
+        };
+        self.hang_up(link, error);
+    }
+
+    fn hang_up(&self, link: LinkId, error: io::Error) {
+        tracing::debug!(node = %link.node, %error, "a connection ended");
+        self.0.peers.lock().close(link);
+        self.host().lost(link.node);
+    }
+}

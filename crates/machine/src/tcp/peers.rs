@@ -1,0 +1,173 @@
+//! The connections to other nodes, and the choice of one for each frame.
+//!
+//! Two nodes that dial each other at once get two connections. Both then send on the one that the lower id dialled,
+//! and the other idles: closing it could lose frames.
+
+use std::io;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use roundhouse_model::NodeId;
+use rustc_hash::FxHashMap;
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
+
+use super::handshake::Writer;
+use super::outgoing::{Full, Pools, Queue};
+
+/// The least time between a failure and the next try. Frames wait for it, which also paces callers that retry at once.
+const REDIAL_PAUSE: Duration = Duration::from_millis(25);
+/// A node dials only when it has no connection. If ours has been open this long, the peer has lost its end of it.
+const CROSSING_MAX: Duration = Duration::from_secs(2);
+
+/// Names one connection, so that its task cannot mistake a later one for its own.
+#[derive(Clone, Copy)]
+pub(super) struct LinkId {
+    pub(super) node: NodeId,
+    number: u64,
+}
+
+pub(super) struct Peers {
+    own_id: NodeId,
+    addresses: FxHashMap<NodeId, Box<str>>,
+    peers: FxHashMap<NodeId, Peer>,
+    pools: Pools,
+    link_count: u64,
+    dropped_count: u64,
+}
+
+#[derive(Default)]
+struct Peer {
+    dialled: Option<Box<Link>>,
+    accepted: Option<Box<Link>>,
+    failed_at: Option<Instant>,
+}
+
+struct Link {
+    number: u64,
+    queue: Queue,
+    /// There once the hellos have been exchanged, with the time of that.
+    writer: Option<(Writer, Instant)>,
+    /// Wakes the connection's task.
+    waker: Waker,
+    task: AbortHandle,
+}
+
+impl Link {
+    fn new(id: LinkId, task: AbortHandle) -> Box<Self> {
+        Box::new(Self { number: id.number, queue: Queue::new(), writer: None, waker: Waker::noop().clone(), task })
+    }
+
+    /// Writes on behalf of the connection's task, which is woken if there is anything left for it to do.
+    fn write(&mut self) -> io::Result<()> {
+        let Some((writer, _)) = &mut self.writer else { return Ok(()) };
+        match self.queue.poll_write(writer, &mut Context::from_waker(&self.waker)) {
+            Poll::Ready(written) => written,
+            Poll::Pending => Ok(()),
+        }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Peer {
+    fn slots(&mut self) -> [&mut Option<Box<Link>>; 2] {
+        [&mut self.dialled, &mut self.accepted]
+    }
+
+    fn best(&mut self, prefers_dialled: bool) -> Option<&mut Link> {
+        let links = self.slots().into_iter().zip([prefers_dialled, !prefers_dialled]);
+        let links = links.filter_map(|(slot, is_preferred)| Some((slot.as_deref_mut()?, is_preferred)));
+        links.max_by_key(|(link, is_preferred)| (link.writer.is_some(), *is_preferred)).map(|(link, _)| link)
+    }
+}
+
+impl Peers {
+    pub(super) fn new(own_id: NodeId, room_bytes: usize) -> Self {
+        let (addresses, peers) = Default::default();
+        Self { own_id, addresses, peers, pools: Pools::new(room_bytes), link_count: 0, dropped_count: 0 }
+    }
+
+    pub(super) fn learn(&mut self, node: NodeId, address: &str) {
+        self.addresses.insert(node, address.into());
+    }
+
+    /// Writes, queues or drops `frame`. If there is no connection, `dial` starts the task that makes one.
+    pub(super) fn send(&mut self, to: NodeId, frame: Bytes, dial: impl Fn(LinkId, String, Instant) -> AbortHandle) {
+        let mut queued = self.offer(to, &frame, &dial);
+        if queued == Err(Full::Pool) {
+            let slots = self.peers.values_mut().flat_map(Peer::slots);
+            slots.for_each(|slot| drop(slot.take_if(|link| link.queue.is_stalled())));
+            queued = self.offer(to, &frame, &dial);
+        }
+        if queued.is_err() {
+            self.dropped_count += 1;
+            if self.dropped_count.is_power_of_two() {
+                tracing::warn!(%to, bytes = frame.len(), in_all = self.dropped_count, "dropped a frame at a full queue");
+            }
+        }
+    }
+
+    fn offer(
+        &mut self,
+        to: NodeId,
+        frame: &Bytes,
+        dial: impl Fn(LinkId, String, Instant) -> AbortHandle,
+    ) -> Result<(), Full> {
+        let peer = self.peers.entry(to).or_default();
+        let link = match peer.best(self.own_id < to) {
+            Some(link) => link,
+            None => {
+                let Some(address) = self.addresses.get(&to) else { return Ok(()) };
+                self.link_count += 1;
+                let id = LinkId { node: to, number: self.link_count };
+                let when = peer.failed_at.map_or_else(Instant::now, |failed_at| failed_at + REDIAL_PAUSE);
+                peer.dialled.insert(Link::new(id, dial(id, address.to_string(), when)))
+            }
+        };
+        let was_idle = link.queue.is_empty();
+        link.queue.push(frame, &self.pools)?;
+        if was_idle && link.write().is_err() {
+            link.waker.wake_by_ref();
+        }
+        Ok(())
+    }
+
+    /// Takes a connection that `node` made, with the task that `carry` starts. Says whether it ended an older one.
+    pub(super) fn accept(&mut self, node: NodeId, carry: impl FnOnce(LinkId) -> AbortHandle) -> bool {
+        self.link_count += 1;
+        let id = LinkId { node, number: self.link_count };
+        let peer = self.peers.entry(node).or_default();
+        let is_stale = |link: &mut Box<Link>| link.writer.as_ref().is_some_and(|(_, at)| at.elapsed() > CROSSING_MAX);
+        let ended = [peer.dialled.take_if(is_stale), peer.accepted.replace(Link::new(id, carry(id)))];
+        ended.iter().any(Option::is_some)
+    }
+
+    pub(super) fn open(&mut self, id: LinkId, writer: Writer) {
+        if let Some(Some(link)) = self.slot(id) {
+            link.writer = Some((writer, Instant::now()));
+        }
+    }
+
+    /// Keeps a connection's queue moving, until a write fails.
+    pub(super) fn poll_failure(&mut self, id: LinkId, context: &mut Context<'_>) -> Poll<io::Error> {
+        let Some(Some(link)) = self.slot(id) else { return Poll::Pending };
+        link.waker.clone_from(context.waker());
+        link.write().map_or_else(Poll::Ready, |()| Poll::Pending)
+    }
+
+    pub(super) fn close(&mut self, id: LinkId) {
+        self.slot(id).map(Option::take);
+        self.peers.entry(id.node).or_default().failed_at = Some(Instant::now());
+    }
+
+    fn slot(&mut self, id: LinkId) -> Option<&mut Option<Box<Link>>> {
+        let mut slots = self.peers.get_mut(&id.node)?.slots().into_iter();
+        slots.find(|slot| slot.as_ref().is_some_and(|link| link.number == id.number))
+    }
+}

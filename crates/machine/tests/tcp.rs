@@ -1,0 +1,96 @@
+//! The network's promises, on real sockets.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roundhouse_host::{Call, FRAME_BYTES_MAX, Host, NoAnswer};
+use roundhouse_machine::{Folder, Identity, Port, start};
+use roundhouse_model::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+/// Longer than any test runs, so that a call which fails was failed by the network.
+const FOR_EVER: Duration = Duration::from_secs(3600);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+
+impl Call for Echo {
+    const KIND: u8 = 0;
+    type Reply = Bytes;
+}
+
+async fn node(cluster: u64, id: u32, address: &str) -> (Host, String) {
+    let identity = Identity { cluster, node: NodeId(id) };
+    let folder = Folder::open(tempfile::tempdir().unwrap().path(), identity).unwrap();
+    let port = Port::bind(address).await.unwrap();
+    let address = port.address().to_owned();
+    let host = start(identity, folder, port, 6 << 20);
+    host.serve(|_, Echo(bytes)| async { bytes });
+    (host, address)
+}
+
+async fn echo(from: &Host, to: u32, length: usize) -> Result<(), NoAnswer> {
+    let bytes: Bytes = (0..length).map(|at| (at % 251) as u8).collect();
+    let reply = timeout(PATIENCE, from.call(NodeId(to), &Echo(bytes.clone()), FOR_EVER)).await.expect("no word came");
+    reply.map(|reply| assert!(reply == bytes))
+}
+
+#[tokio::test]
+async fn frames_of_every_size_pass_both_ways_between_nodes_that_dial_at_once() {
+    let ((a, a_address), (b, b_address)) = (node(1, 0, "localhost:0").await, node(1, 1, "127.0.0.2:0").await);
+    a.net().learn(b.id(), &b_address);
+    b.net().learn(a.id(), &a_address);
+    tokio::try_join!(echo(&a, 1, 0), echo(&b, 0, 100_000)).unwrap();
+    for length in [1, 8170, 8192, 16_384, 1 << 20, FRAME_BYTES_MAX - 32] {
+        echo(&a, 1, length).await.and(echo(&b, 0, length).await).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn another_cluster_or_another_node_is_turned_away() {
+    let (a, _) = node(1, 0, "127.0.0.1:0").await;
+    for (cluster, id) in [(2, 1), (1, 2)] {
+        a.net().learn(NodeId(1), &node(cluster, id, "127.0.0.1:0").await.1);
+        assert!(echo(&a, 1, 1).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_fails_calls_and_a_node_that_starts_later_is_found() {
+    let (a, _) = node(1, 0, "127.0.0.1:0").await;
+    let address = Port::bind("127.0.0.3:0").await.unwrap().address().to_owned();
+    a.net().learn(NodeId(1), &address);
+    assert!(echo(&a, 1, 1).await.is_err());
+    node(1, 1, &address).await;
+    echo(&a, 1, 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_connects_from_its_own_address() {
+    let (a, _) = node(1, 0, "127.0.0.4:0").await;
+    let port = Port::bind("127.0.0.5:0").await.unwrap();
+    a.net().learn(NodeId(1), port.address());
+    a.net().send(NodeId(1), Bytes::new());
+    assert_eq!(port.into_listener().accept().await.unwrap().1.ip().to_string(), "127.0.0.4");
+}
+
+#[tokio::test]
+async fn silent_peers_hold_little_memory_and_give_it_up_to_a_live_one() {
+    let ((a, _), (_b, b_address)) = (node(1, 0, "127.0.0.1:0").await, node(1, 1, "127.0.0.1:0").await);
+    let silent = Port::bind("127.0.0.1:0").await.unwrap();
+    a.net().learn(NodeId(1), &b_address);
+    let frames: Vec<Bytes> = (0..100).map(|_| vec![0; 500_000].into()).collect();
+    for (index, frame) in frames.iter().enumerate() {
+        let to = NodeId(2 + index as u32 % 10);
+        a.net().learn(to, silent.address());
+        a.net().send(to, frame.clone());
+    }
+    let held_count = || frames.iter().filter(|frame| !frame.is_unique()).count();
+    assert_eq!(held_count(), 10);
+    echo(&a, 1, 100).await.unwrap();
+    sleep(Duration::from_millis(300)).await;
+    echo(&a, 1, 3 << 20).await.unwrap();
+    assert_eq!(held_count(), 0);
+}
