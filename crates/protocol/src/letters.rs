@@ -1,0 +1,126 @@
+//! Between workers: the messages of the rounds, and copies of checkpoints.
+
+use bytes::Bytes;
+use roundhouse_host::Notice;
+use roundhouse_model::{Batch, CellId, MeasureId, Records, Round};
+use serde::{Deserialize, Serialize};
+
+use crate::{Holding, Job};
+
+/// When a letter is sent, in logical time. Stamps are ordered as a cell needs them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The job before this one. The job's own batch is not known until its last page.
+    pub after: Batch,
+    /// How far into the job.
+    pub stage: Stage,
+}
+
+/// A job is some pages of updates from a relay, and then some rounds among the cells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// The letter is a [`Page`].
+    Page(u32),
+    /// The letter is what a cell's step gave in this round.
+    Round(Round),
+}
+
+impl Stamp {
+    /// The first stamp of the job after `batch`.
+    pub fn first_after(batch: Batch) -> Self {
+        Self { after: batch, stage: Stage::Page(0) }
+    }
+}
+
+/// Who sends a letter, whichever copy does the work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Sender {
+    /// The relay of a diagonal.
+    Relay(u16),
+    /// A cell.
+    Cell(CellId),
+}
+
+/// The way from one sender to one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// Whose grid.
+    pub measure: MeasureId,
+    /// One end.
+    pub from: Sender,
+    /// The other end.
+    pub to: CellId,
+}
+
+/// One message. Its bytes follow from its route and stamp, whoever computes it and however often.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Letter {
+    /// When it was sent.
+    pub stamp: Stamp,
+    /// The CRC-32 of the body. It guards the letter on disk, and shows up twins that disagree.
+    pub checksum: u32,
+    /// What it says.
+    pub body: Bytes,
+}
+
+/// A stretch of one cell's updates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// The updates.
+    pub records: Records,
+    /// Set on a job's last page.
+    pub close: Option<Job>,
+}
+
+/// A letter on its first, unconfirmed trip to every copy of its cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Post(pub Route, pub Letter);
+
+impl Notice for Post {
+    const KIND: u8 = 42;
+}
+
+/// Asks a copy of a sender for letters again. It has all that it sent since the stable checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resend {
+    /// Whose letters to whom.
+    pub route: Route,
+    /// The first that is wanted.
+    pub start: Stamp,
+    /// How many bytes are wanted. The first letter is sent whatever its size.
+    pub bytes_max: u32,
+}
+call!(43, Resend => Resent);
+
+/// Letters sent again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resent {
+    /// In order, and with none left out.
+    pub letters: Vec<Letter>,
+    /// How far this copy of the sender has got.
+    pub newest: Option<Stamp>,
+}
+
+/// Asks a node for a piece of a checkpoint that it holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchPiece {
+    /// Which checkpoint.
+    pub checkpoint: Holding,
+    /// Where the piece starts.
+    pub offset: u64,
+}
+call!(44, FetchPiece => Option<Piece>);
+
+/// Up to [`Piece::BYTES_MAX`] of a checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    /// The piece.
+    pub bytes: Bytes,
+    /// The size of the whole.
+    pub file_bytes: u64,
+}
+
+impl Piece {
+    /// The size of every piece but the last.
+    pub const BYTES_MAX: u64 = 120 << 10;
+}

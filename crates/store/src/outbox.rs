@@ -1,0 +1,190 @@
+//! The letters that a cell or a relay has sent, kept so that any of them can be asked for again.
+//!
+//! Each stamp is one record: the length and checksum of its head, the head, and the bodies. There is a file for each
+//! stretch between checkpoints, which is dropped whole. The log bounds the total, by refusing writes when the stable
+//! checkpoint falls too far behind.
+
+use std::collections::VecDeque;
+use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roundhouse_host::{Disk, File, FileWriter};
+use roundhouse_model::Batch;
+use roundhouse_protocol::{Letter, Resent, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::damaged;
+
+/// Only one record in this many is indexed, so that memory hardly grows while checkpoints are held up.
+const RECORDS_PER_MARK: u64 = 32;
+const PREFIX_BYTES: u64 = 8;
+const HEAD_BYTES_MAX: u32 = 64 << 10;
+
+/// One sender's letters. It has one writer, and serves readers meanwhile.
+pub struct Outbox {
+    disk: Arc<dyn Disk>,
+    index: Mutex<Index>,
+}
+
+#[derive(Default)]
+struct Index {
+    segments: VecDeque<Segment>,
+    newest: Option<Stamp>,
+    is_sealed: bool,
+}
+
+struct Segment {
+    file: Arc<dyn File>,
+    marks: Vec<(Stamp, u64)>,
+    records: u64,
+    end: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    stamp: Stamp,
+    bodies_bytes: u32,
+    slots: Vec<Slot>,
+}
+
+/// Where one receiver's body lies among the record's bodies.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Slot {
+    offset: u32,
+    len: u32,
+    checksum: u32,
+}
+
+impl Outbox {
+    /// An empty outbox.
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, index: Mutex::default() }
+    }
+
+    /// Keeps one body for each receiver, and returns them as letters. After an error the outbox must be dropped.
+    pub fn append(&self, stamp: Stamp, bodies: Vec<Bytes>) -> io::Result<Vec<Letter>> {
+        let (head, distinct) = lay_out(stamp, &bodies);
+        let head_bytes = postcard::to_stdvec(&head).expect("a head is plain data");
+        let record_bytes = PREFIX_BYTES + head_bytes.len() as u64 + u64::from(head.bodies_bytes);
+
+        let open = self.index.lock().open_file();
+        let file = open.clone().map_or_else(|| self.disk.scratch(), Ok)?;
+        let mut out = BufWriter::with_capacity(record_bytes.min(64 << 10) as usize + 1, FileWriter(file.clone()));
+        out.write_all(&(head_bytes.len() as u32).to_le_bytes())?;
+        out.write_all(&crc32fast::hash(&head_bytes).to_le_bytes())?;
+        out.write_all(&head_bytes)?;
+        distinct.into_iter().try_for_each(|body| out.write_all(body))?;
+        out.flush()?;
+
+        self.index.lock().add(stamp, record_bytes, open.is_none().then_some(file));
+        let letters = bodies.into_iter().zip(head.slots);
+        Ok(letters.map(|(body, slot)| Letter { stamp, checksum: slot.checksum, body }).collect())
+    }
+
+    /// Notes that the job just finished has a checkpoint, so that all before it can be dropped together.
+    pub fn seal(&self) {
+        self.index.lock().is_sealed = true;
+    }
+
+    /// Drops the letters of the jobs through `stable`, which nobody will replay.
+    pub fn trim(&self, stable: Batch) {
+        let mut index = self.index.lock();
+        let needless = index.segments.iter().skip(1).take_while(|next| next.marks[0].0.after <= stable).count();
+        let dropped: Vec<_> = index.segments.drain(..needless).collect();
+        // Freeing a large file takes time, which readers should not spend waiting for the lock.
+        drop(index);
+        drop(dropped);
+    }
+
+    /// The letters to the `receiver`th receiver from `start` on: at least one if there is one, and then what fits.
+    pub fn read(&self, receiver: usize, start: Stamp, bytes_max: usize) -> io::Result<Resent> {
+        let (newest, stretches) = self.index.lock().stretches_from(start);
+        let mut letters = Vec::new();
+        let mut total_bytes = 0;
+        for (file, mut unread) in stretches {
+            while !unread.is_empty() {
+                let (head, bodies_at) = read_head(&*file, unread.start)?;
+                unread.start = bodies_at + u64::from(head.bodies_bytes);
+                let Some(slot) = head.slots.get(receiver).filter(|_| head.stamp >= start) else { continue };
+                total_bytes += slot.len as usize + size_of::<Letter>();
+                if total_bytes > bytes_max && !letters.is_empty() {
+                    return Ok(Resent { letters, newest });
+                }
+                let body = read_checked(&*file, bodies_at + u64::from(slot.offset), slot.len, slot.checksum)?;
+                letters.push(Letter { stamp: head.stamp, checksum: slot.checksum, body: body.into() });
+            }
+        }
+        Ok(Resent { letters, newest })
+    }
+}
+
+type Stretch = (Arc<dyn File>, std::ops::Range<u64>);
+
+impl Index {
+    fn open_file(&self) -> Option<Arc<dyn File>> {
+        self.segments.back().filter(|_| !self.is_sealed).map(|segment| segment.file.clone())
+    }
+
+    fn add(&mut self, stamp: Stamp, record_bytes: u64, new_file: Option<Arc<dyn File>>) {
+        assert!(Some(stamp) > self.newest, "letters are sent in order");
+        self.segments.extend(new_file.map(|file| Segment { file, marks: Vec::new(), records: 0, end: 0 }));
+        let segment = self.segments.back_mut().expect("a segment is open");
+        if segment.records.is_multiple_of(RECORDS_PER_MARK) {
+            segment.marks.push((stamp, segment.end));
+        }
+        segment.records += 1;
+        segment.end += record_bytes;
+        (self.newest, self.is_sealed) = (Some(stamp), false);
+    }
+
+    fn stretches_from(&self, start: Stamp) -> (Option<Stamp>, Vec<Stretch>) {
+        let is_kept = self.segments.front().is_some_and(|oldest| oldest.marks[0].0.after <= start.after);
+        if !is_kept || Some(start) > self.newest {
+            return (self.newest, Vec::new());
+        }
+        let first = self.segments.partition_point(|segment| segment.marks[0].0 <= start).saturating_sub(1);
+        let stretch = |segment: &Segment| {
+            let mark = segment.marks.partition_point(|&(stamp, _)| stamp <= start).saturating_sub(1);
+            (segment.file.clone(), segment.marks[mark].1..segment.end)
+        };
+        (self.newest, self.segments.range(first..).map(stretch).collect())
+    }
+}
+
+/// Gives each body a slot. A body that goes to a whole row is stored once.
+fn lay_out(stamp: Stamp, bodies: &[Bytes]) -> (Head, Vec<&Bytes>) {
+    let mut head = Head { stamp, bodies_bytes: 0, slots: Vec::with_capacity(bodies.len()) };
+    let mut distinct = Vec::new();
+    for (position, body) in bodies.iter().enumerate() {
+        let slot = match bodies[..position].iter().position(|earlier| std::ptr::eq(&earlier[..], &body[..])) {
+            Some(earlier) => head.slots[earlier],
+            None => {
+                let slot = Slot { offset: head.bodies_bytes, len: body.len() as u32, checksum: crc32fast::hash(body) };
+                head.bodies_bytes += slot.len;
+                distinct.push(body);
+                slot
+            }
+        };
+        head.slots.push(slot);
+    }
+    (head, distinct)
+}
+
+/// The head of the record at `offset`, and where its bodies start.
+fn read_head(file: &dyn File, offset: u64) -> io::Result<(Head, u64)> {
+    let mut prefix = [0; PREFIX_BYTES as usize];
+    file.read_at(offset, &mut prefix)?;
+    let prefix = u64::from_le_bytes(prefix);
+    let (len, checksum) = ((prefix as u32).min(HEAD_BYTES_MAX), (prefix >> 32) as u32);
+    let head = read_checked(file, offset + PREFIX_BYTES, len, checksum)?;
+    let head = postcard::from_bytes(&head).map_err(|_| damaged("the outbox"))?;
+    Ok((head, offset + PREFIX_BYTES + u64::from(len)))
+}
+
+fn read_checked(file: &dyn File, offset: u64, len: u32, checksum: u32) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; len as usize];
+    file.read_at(offset, &mut bytes)?;
+    if crc32fast::hash(&bytes) == checksum { Ok(bytes) } else { Err(damaged("the outbox")) }
+}
