@@ -88,10 +88,20 @@ impl Outbox {
         self.index.lock().is_sealed = true;
     }
 
+    /// The stamp of the last letters sent.
+    pub fn newest(&self) -> Option<Stamp> {
+        self.index.lock().newest
+    }
+
+    /// Whether [`Outbox::trim`] would drop anything.
+    pub fn can_trim(&self, stable: Batch) -> bool {
+        self.index.lock().needless_count(stable) > 0
+    }
+
     /// Drops the letters of the jobs through `stable`, which nobody will replay.
     pub fn trim(&self, stable: Batch) {
         let mut index = self.index.lock();
-        let needless = index.segments.iter().skip(1).take_while(|next| next.marks[0].0.after <= stable).count();
+        let needless = index.needless_count(stable);
         let dropped: Vec<_> = index.segments.drain(..needless).collect();
         // Freeing a large file takes time, which readers should not spend waiting for the lock.
         drop(index);
@@ -137,6 +147,10 @@ impl Index {
         segment.records += 1;
         segment.end += record_bytes;
         (self.newest, self.is_sealed) = (Some(stamp), false);
+    }
+
+    fn needless_count(&self, stable: Batch) -> usize {
+        self.segments.iter().skip(1).take_while(|next| next.marks[0].0.after <= stable).count()
     }
 
     fn stretches_from(&self, start: Stamp) -> (Option<Stamp>, Vec<Stretch>) {

@@ -1,0 +1,193 @@
+//! The life of one copy of a cell: load, and then for each job take its pages and step through its rounds.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roundhouse_model::{Batch, CellId, Round, Update};
+use roundhouse_protocol::{Finished, Holding, Job, Letter, Page, Sender, Stage, Stamp};
+use roundhouse_rounds::{Cell, Moment, Outcome, Step};
+use roundhouse_store::{History, checkpoint};
+
+use crate::checkpoints;
+use crate::desk::Desk;
+use crate::report::Reporter;
+use crate::site::Site;
+use crate::supervisor::Lease;
+
+/// Updates are unpacked this many at a time.
+const UPDATES_PER_PIECE: usize = 4096;
+/// All cells know a job's outcome, so the copies of one report it.
+const REPORTING_CELL: CellId = CellId(0);
+
+/// All that computes, which is done off the node's event loop.
+struct State {
+    cell: Box<dyn Cell>,
+    history: History,
+    _lease: Lease,
+}
+
+struct Copy<'a> {
+    site: &'a Arc<Site>,
+    desk: &'a Arc<Desk>,
+    id: CellId,
+    state: Arc<Mutex<State>>,
+}
+
+enum Stepped {
+    /// A letter for each peer, and what the cell says to itself.
+    Sent(Vec<Letter>, Bytes),
+    Done(Outcome),
+}
+
+/// Runs the cell from the checkpoint `after` on, until its disk fails.
+pub(crate) async fn run(
+    site: &Arc<Site>,
+    desk: &Arc<Desk>,
+    id: CellId,
+    mut after: Batch,
+    lease: Lease,
+) -> io::Result<Infallible> {
+    let state = load(site, Holding { measure: desk.measure, cell: id, batch: after }, lease).await?;
+    desk.results.send_replace(Some(state.history.results()));
+    let copy = Copy { site, desk, id, state: Arc::new(Mutex::new(state)) };
+    let reporter = (id == REPORTING_CELL).then(|| Reporter::start(site.clone()));
+    loop {
+        let (job, last_page) = copy.take_pages(after).await;
+        let (outcome, exchanges) = copy.run_rounds(after, job, last_page).await?;
+        if let Some(reporter) = &reporter {
+            let rounds = exchanges.0 + 1;
+            reporter.report(Finished { measure: desk.measure, batch: job.batch, outcome, rounds }).await;
+        }
+        if job.checkpoint_keeping.is_some() {
+            copy.write_checkpoint(job.batch).await;
+        }
+        desk.reach(job.batch);
+        after = job.batch;
+    }
+}
+
+async fn load(site: &Arc<Site>, from: Holding, lease: Lease) -> io::Result<State> {
+    let (measure, disk) = (site.measures[from.measure.index()].clone(), site.host.disk().clone());
+    if from.batch == Batch(0) {
+        return Ok(State { cell: measure.new_cell(from.cell), history: History::new(disk), _lease: lease });
+    }
+    let file = checkpoints::obtain(site, from).await;
+    let read = move || {
+        let (cell, history) = checkpoint::read(&file, from, &*measure, disk)?;
+        Ok(State { cell, history, _lease: lease })
+    };
+    let loaded = site.host.blocking(read).await;
+    if loaded.is_err() {
+        checkpoints::recheck(site, from).await;
+    }
+    loaded
+}
+
+impl Copy<'_> {
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
+        let state = self.state.clone();
+        self.site.host.blocking(move || work(&mut state.lock())).await
+    }
+
+    /// Applies all but the last of a job's pages. The last goes to the other thread together with the first step.
+    async fn take_pages(&self, after: Batch) -> (Job, Page) {
+        let grid = self.site.measures[self.desk.measure.index()].setup().grid;
+        let relay = [Sender::Relay(grid.diagonal(self.id))];
+        let mut number = 0;
+        loop {
+            let stamp = Stamp { after, stage: Stage::Page(number) };
+            let body = self.desk.inbox.receive(self.site, self.desk, self.id, stamp, &relay).await.remove(0);
+            let page: Page = postcard::from_bytes(&body).expect("a relay sends pages");
+            match page.close {
+                Some(job) => return (job, page),
+                None => self.compute(move |state| state.apply(&page)).await,
+            }
+            number += 1;
+        }
+    }
+
+    async fn run_rounds(&self, after: Batch, job: Job, last_page: Page) -> io::Result<(Outcome, Round)> {
+        let peers = &self.desk.receivers;
+        let own_place = peers.binary_search(&self.id).expect("a cell is its own peer");
+        let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
+        let (mut page, mut inbox, mut round) = (Some(last_page), Vec::new(), Round(0));
+        loop {
+            let (desk, page) = (self.desk.clone(), page.take());
+            let stamp = Stamp { after, stage: Stage::Round(round) };
+            let stable = self.site.with_board(desk.measure, |board| board.stable.batch);
+            let stepped = self.compute(move |state| {
+                if let Some(page) = page {
+                    state.apply(&page);
+                    state.history.begin(job.batch);
+                    desk.outbox.trim(stable);
+                }
+                match state.cell.step(Moment { batch: job.batch, round }, inbox, &mut state.history) {
+                    Step::Send(mut bodies) => {
+                        // A replay makes this one again, so it is neither kept nor posted.
+                        let own = std::mem::take(&mut bodies[own_place]);
+                        desk.outbox.append(stamp, bodies).map(|letters| Stepped::Sent(letters, own))
+                    }
+                    Step::Done(outcome) => state.finish(&desk, job).map(|()| Stepped::Done(outcome)),
+                }
+            });
+            let own = match stepped.await? {
+                Stepped::Done(outcome) => return Ok((outcome, round)),
+                Stepped::Sent(letters, own) => {
+                    self.post(letters);
+                    own
+                }
+            };
+            inbox = self.desk.inbox.receive(self.site, self.desk, self.id, stamp, &others).await;
+            inbox.insert(own_place, own);
+            round = round.next();
+        }
+    }
+
+    fn post(&self, letters: Vec<Letter>) {
+        for (&peer, letter) in self.desk.receivers.iter().zip(letters) {
+            // A peer that is past this round has had the letter from a twin, or from this cell's earlier life.
+            if peer != self.id && !self.desk.inbox.has_heard_past(Sender::Cell(peer), letter.stamp) {
+                self.desk.post(self.site, peer, letter);
+            }
+        }
+    }
+
+    /// Writes to the page cache now, and syncs in the background. A failure is mended by [`checkpoints::keep`].
+    async fn write_checkpoint(&self, batch: Batch) {
+        let which = Holding { measure: self.desk.measure, cell: self.id, batch };
+        let Some(claim) = self.site.shelf.claim(which) else { return };
+        let written = self.compute(move |state| {
+            let file = claim.create()?;
+            checkpoint::write(&file, which, &*state.cell, &state.history).map(|()| (claim, file))
+        });
+        match written.await {
+            Ok((claim, file)) => drop(tokio::spawn(checkpoints::sync_in_turn(self.site.clone(), claim, file))),
+            Err(error) => self.site.note_disk_error("writing a checkpoint", &error),
+        }
+    }
+}
+
+impl State {
+    fn apply(&mut self, page: &Page) {
+        let mut updates = page.records.updates().peekable();
+        let mut piece: Vec<Update> = Vec::new();
+        while updates.peek().is_some() {
+            piece.clear();
+            piece.extend(updates.by_ref().take(UPDATES_PER_PIECE));
+            self.cell.apply(&piece);
+        }
+    }
+
+    fn finish(&mut self, desk: &Desk, job: Job) -> io::Result<()> {
+        self.history.commit()?;
+        if let Some(horizon) = job.checkpoint_keeping {
+            self.history.forget_before(horizon);
+            desk.outbox.seal();
+        }
+        desk.results.send_replace(Some(self.history.results()));
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! Keeping the checkpoints that the board asks of this node: making, fetching, checking and dropping them.
+
+mod fetch;
+mod shelf;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_host::File;
+use roundhouse_model::{Batch, CellId, MeasureId, mix};
+use roundhouse_protocol::{Board, Holding};
+use tokio::time::sleep;
+
+use crate::site::Site;
+use fetch::{Search, fetch};
+pub(crate) use shelf::{Claim, Shelf};
+
+const KEEP_PAUSE: Duration = Duration::from_millis(250);
+/// The keepers of a new checkpoint wait for its runners. They trouble the leader only on one look in this many.
+const LOOKS_PER_WIDE_SEARCH: u32 = 16;
+/// How often every checkpoint is read back, so that rot is found while the other copies are sound.
+const SCRUB_PAUSE: Duration = Duration::from_secs(60);
+/// All cells checkpoint together. Their syncs are spread out, or the log's syncs would queue behind them all.
+const SYNC_SPREAD_BYTES_PER_MS: u64 = 2_500;
+const SYNC_SPREAD_MS_MAX: u64 = 10_000;
+
+/// Checks what an earlier life of this node left on the disk.
+pub(crate) async fn take_stock(site: &Site) {
+    let shelf = site.shelf.clone();
+    if let Err(error) = site.host.blocking(move || shelf.take_stock()).await {
+        site.note_disk_error("looking for checkpoints", &error);
+    }
+}
+
+/// A checkpoint, from this disk or else from another, however long that takes.
+pub(crate) async fn obtain(site: &Site, which: Holding) -> Arc<dyn File> {
+    loop {
+        if let Ok(file) = site.shelf.open(which) {
+            return file;
+        }
+        recheck(site, which).await;
+        let Some(claim) = site.shelf.claim(which) else {
+            sleep(KEEP_PAUSE / 10).await;
+            continue;
+        };
+        if !fetch(site, claim, Search::Wide).await {
+            sleep(KEEP_PAUSE).await;
+        }
+    }
+}
+
+/// Drops a checkpoint if it is damaged, so that it is fetched again.
+pub(crate) async fn recheck(site: &Site, which: Holding) {
+    let shelf = site.shelf.clone();
+    site.host.blocking(move || shelf.recheck(which)).await;
+}
+
+/// Syncs a newly written checkpoint, when this node's turn comes.
+pub(crate) async fn sync_in_turn(site: Arc<Site>, claim: Claim, file: Arc<dyn File>) {
+    let spread_ms = (file.len_bytes().unwrap_or(0) / SYNC_SPREAD_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
+    sleep(Duration::from_millis(mix(site.host.id().0.into()) % (spread_ms + 1))).await;
+    if let Err(error) = site.host.blocking(move || claim.commit(&*file)).await {
+        site.note_disk_error("syncing a checkpoint", &error);
+    }
+}
+
+pub(crate) async fn scrub(site: &Site) {
+    loop {
+        sleep(SCRUB_PAUSE).await;
+        for which in site.shelf.held() {
+            recheck(site, which).await;
+        }
+    }
+}
+
+/// Fetches what this node should hold and does not, and drops what a newer stable checkpoint has replaced.
+pub(crate) async fn keep(site: &Site) {
+    for look in (0..LOOKS_PER_WIDE_SEARCH).cycle() {
+        sleep(KEEP_PAUSE).await;
+        let Some(board) = site.board.borrow().clone() else { continue };
+        // Stable only moves forward, so this is safe on any board, however old.
+        let is_replaced = |which: &Holding| stable(&board, which.measure).is_some_and(|stable| which.batch < stable);
+        for which in site.shelf.held().into_iter().filter(is_replaced) {
+            let shelf = site.shelf.clone();
+            site.host.blocking(move || shelf.discard(which)).await;
+        }
+        for which in duties(site, &board) {
+            let is_stable = stable(&board, which.measure) == Some(which.batch);
+            let runner = site.cell_desk(which.measure, which.cell).filter(|_| !is_stable);
+            if runner.as_ref().is_some_and(|desk| desk.reached() < which.batch) {
+                continue;
+            }
+            let Some(claim) = site.shelf.claim(which) else { continue };
+            let search = if is_stable || look == 0 { Search::Wide } else { Search::Near };
+            // This copy went past the checkpoint and lost the file. If it was the only one, a replay must make it.
+            if let (false, Some(desk)) = (fetch(site, claim, search).await, runner) {
+                desk.spoil();
+            }
+        }
+    }
+}
+
+fn stable(board: &Board, measure: MeasureId) -> Option<Batch> {
+    board.measures.get(measure.index()).map(|part| part.stable.batch)
+}
+
+/// The stable and pending checkpoints of the cells that this node keeps or runs.
+fn duties(site: &Site, board: &Board) -> Vec<Holding> {
+    let mut duties = Vec::new();
+    for (measure, part) in (0..).map(MeasureId).zip(&board.measures) {
+        let cells = (0..).map(CellId).zip(part.keepers.iter().zip(&part.runners));
+        let own = cells.filter(|(_, (keepers, runners))| keepers.iter().chain(*runners).any(|&n| n == site.host.id()));
+        for (cell, _) in own {
+            let batches = [Some(part.stable.batch).filter(|&batch| batch > Batch(0)), part.pending];
+            duties.extend(batches.into_iter().flatten().map(|batch| Holding { measure, cell, batch }));
+        }
+    }
+    duties
+}

@@ -1,0 +1,134 @@
+//! The checkpoints on this node's disk.
+//!
+//! The log is cut on the strength of [`Shelf::held`], so a checkpoint is listed only once it is checked and synced. It
+//! is made under another name and renamed after the sync, so that a crash leaves all of it or nothing.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roundhouse_host::{Disk, File};
+use roundhouse_protocol::{Holding, Piece};
+use roundhouse_store::checkpoint;
+
+const UNFINISHED_SUFFIX: &str = ".checkpoint.unfinished";
+
+pub(crate) struct Shelf {
+    disk: Arc<dyn Disk>,
+    entries: Mutex<BTreeMap<Holding, Entry>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Entry {
+    Claimed,
+    Held,
+}
+
+/// The sole right to make one checkpoint's file. Dropping it gives up.
+pub(crate) struct Claim {
+    shelf: Arc<Shelf>,
+    pub(super) which: Holding,
+}
+
+impl Shelf {
+    pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, entries: Mutex::default() }
+    }
+
+    pub(crate) fn held(&self) -> Vec<Holding> {
+        self.entries.lock().iter().filter(|&(_, &entry)| entry == Entry::Held).map(|(&which, _)| which).collect()
+    }
+
+    /// The right to make a checkpoint, unless it is here already or on its way.
+    pub(crate) fn claim(self: &Arc<Self>, which: Holding) -> Option<Claim> {
+        let mut entries = self.entries.lock();
+        (!entries.contains_key(&which)).then(|| {
+            entries.insert(which, Entry::Claimed);
+            Claim { shelf: self.clone(), which }
+        })
+    }
+
+    pub(crate) fn piece(&self, which: Holding, offset: u64) -> io::Result<Piece> {
+        let file = self.open(which)?;
+        let file_bytes = file.len_bytes()?;
+        let mut bytes = vec![0; file_bytes.saturating_sub(offset).min(Piece::BYTES_MAX) as usize];
+        file.read_at(offset, &mut bytes)?;
+        Ok(Piece { bytes: bytes.into(), file_bytes })
+    }
+
+    pub(super) fn open(&self, which: Holding) -> io::Result<Arc<dyn File>> {
+        if !self.is_held(which) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        self.disk.open(&checkpoint::name(which))
+    }
+
+    pub(super) fn take_stock(&self) -> io::Result<()> {
+        for name in self.disk.list()? {
+            if name.ends_with(UNFINISHED_SUFFIX) {
+                let _ = self.disk.remove(&name);
+            }
+            let Some(which) = checkpoint::parse_name(&name) else { continue };
+            // The last life may have died between the rename and its sync, or an operator may have copied the file here.
+            match self.verify(which).and_then(|file| file.sync()).and_then(|()| self.disk.sync_names()) {
+                Ok(()) => drop(self.entries.lock().insert(which, Entry::Held)),
+                Err(error) => {
+                    tracing::error!(%error, name, "a checkpoint cannot be trusted, and will be fetched again")
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn recheck(&self, which: Holding) {
+        if self.is_held(which)
+            && let Err(error) = self.verify(which)
+        {
+            tracing::error!(%error, ?which, "a checkpoint is damaged, and will be fetched again");
+            self.entries.lock().remove(&which);
+        }
+    }
+
+    pub(super) fn discard(&self, which: Holding) {
+        // A file that stays is found at the next start, and discarded again.
+        let _ = self.disk.remove(&checkpoint::name(which));
+        self.entries.lock().remove(&which);
+    }
+
+    fn is_held(&self, which: Holding) -> bool {
+        self.entries.lock().get(&which) == Some(&Entry::Held)
+    }
+
+    fn verify(&self, which: Holding) -> io::Result<Arc<dyn File>> {
+        let file = self.disk.open(&checkpoint::name(which))?;
+        checkpoint::verify(&file, which).map(|()| file)
+    }
+}
+
+impl Claim {
+    pub(crate) fn create(&self) -> io::Result<Arc<dyn File>> {
+        self.shelf.disk.create(&self.unfinished_name())
+    }
+
+    pub(super) fn commit(self, file: &dyn File) -> io::Result<()> {
+        file.sync()?;
+        self.shelf.disk.rename(&self.unfinished_name(), &checkpoint::name(self.which))?;
+        self.shelf.disk.sync_names()?;
+        self.shelf.entries.lock().insert(self.which, Entry::Held);
+        Ok(())
+    }
+
+    fn unfinished_name(&self) -> String {
+        checkpoint::name(self.which).replace(".checkpoint", UNFINISHED_SUFFIX)
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if !self.shelf.is_held(self.which) {
+            let _ = self.shelf.disk.remove(&self.unfinished_name());
+            self.shelf.entries.lock().remove(&self.which);
+        }
+    }
+}

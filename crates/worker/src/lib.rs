@@ -1,0 +1,74 @@
+//! The round runtime: runs the copies of cells and relays that the board gives this node. It knows no measure.
+//!
+//! A relay follows the log and sends each cell of its diagonal pages of updates. A cell applies a job's pages, steps
+//! through its rounds, and goes on to the next job. Every letter is posted once to every copy of its receiver and kept
+//! in the sender's outbox. A receiver takes the first copy to arrive, and asks again for one that does not.
+//!
+//! That is also all there is to recovery. A new copy loads the stable checkpoint and runs the same loop. It finds its
+//! letters missing and asks for them, and so replays alone, faster than they were first sent. If a sender was lost too,
+//! it is replaying too, and makes its letters again. A copy that wakes late can only send what was sent before, because
+//! a letter's bytes follow from its name. So copies need no fences, no leases and no agreement.
+
+mod cell;
+mod checkpoints;
+mod desk;
+mod mail;
+mod relay;
+mod report;
+mod serve;
+mod site;
+mod supervisor;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_host::Host;
+use roundhouse_protocol::{Board, LogClient, Pulse};
+use roundhouse_rounds::Measure;
+use tokio::sync::watch;
+
+use site::Site;
+
+/// What a worker is made from.
+pub struct Parts {
+    /// Its machine.
+    pub host: Host,
+    /// The way to the log.
+    pub log: LogClient,
+    /// The newest board that this node has heard of, if any.
+    pub board: watch::Receiver<Option<Arc<Board>>>,
+    /// The cluster's measures, in order of id.
+    pub measures: Vec<Arc<dyn Measure>>,
+    /// How long every message between workers is held, to stand in for a slow network.
+    pub round_delay: Duration,
+}
+
+/// A running worker.
+#[derive(Clone)]
+pub struct Worker(Arc<Site>);
+
+impl Worker {
+    /// Starts a worker. It runs nothing until it has a board.
+    pub fn start(parts: Parts) -> Self {
+        let site = Arc::new(Site::new(parts));
+        serve::register(&site);
+        tokio::spawn({
+            let site = site.clone();
+            async move {
+                checkpoints::take_stock(&site).await;
+                tokio::join!(supervisor::run(&site), checkpoints::keep(&site), checkpoints::scrub(&site))
+            }
+        });
+        Self(site)
+    }
+
+    /// What this node runs and holds, for its heartbeat.
+    pub fn pulse(&self) -> Pulse {
+        self.0.pulse()
+    }
+
+    /// Whether it has a board, and has loaded every cell that the board gives it.
+    pub fn is_ready(&self) -> bool {
+        self.0.is_ready()
+    }
+}

@@ -1,0 +1,86 @@
+//! When to ask for a letter again, and whom. No I/O, and no clock of its own.
+//!
+//! Asking costs a message and can do no harm, so none of these times matter to an answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roundhouse_protocol::{Sender, Stage, Stamp};
+use tokio::time::Instant;
+
+use super::mailbox::{EARLY_BYTES_MAX, Mailbox};
+
+/// How long a letter may simply be late, while nothing shows that it was sent.
+const PATIENCE: Duration = Duration::from_millis(150);
+/// The same for a page, which is usually missing because no batch has closed.
+const PAGE_PATIENCE: Duration = Duration::from_millis(300);
+const RETRY_FIRST: Duration = Duration::from_millis(40);
+const RETRY_MAX: Duration = Duration::from_millis(320);
+/// An idle cell asks its relay this often, because the page of a lone update may be lost with none to follow it.
+const PAGE_RETRY_MAX: Duration = Duration::from_millis(1280);
+
+/// A request to make.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Ask {
+    pub(super) from: Sender,
+    /// Picks one of the sender's copies. It stays the same while that copy helps.
+    pub(super) turn: usize,
+    pub(super) start: Stamp,
+    pub(super) bytes_max: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Chase {
+    waiting_since: Option<Instant>,
+    /// For the present wait: how often each sender was asked, and when last.
+    asked: BTreeMap<Sender, (u32, Instant)>,
+    turns: BTreeMap<Sender, usize>,
+}
+
+impl Chase {
+    pub(super) fn begin(&mut self, now: Instant) {
+        self.waiting_since = Some(now);
+        self.asked.clear();
+    }
+
+    /// What to ask for now, and when to look again if nothing comes.
+    pub(super) fn plan(&mut self, mailbox: &Mailbox, now: Instant, delay: Duration) -> (Vec<Ask>, Instant) {
+        let mut due: Vec<Sender> = mailbox.missing().filter(|&from| self.due_at(mailbox, from, delay) <= now).collect();
+        // In a replay, stock up from every sender at once. Otherwise each would run dry, and cost a round trip, in turn.
+        if !due.is_empty() && self.asked.is_empty() {
+            due.extend(mailbox.far_ahead());
+            due.sort();
+            due.dedup();
+        }
+        let cell_count = due.iter().filter(|from| matches!(from, Sender::Cell(_))).count();
+        let asks = due.into_iter().map(|from| self.ask(from, mailbox.wanted(), cell_count, now)).collect();
+        (asks, mailbox.missing().map(|from| self.due_at(mailbox, from, delay)).min().unwrap_or(now))
+    }
+
+    fn due_at(&self, mailbox: &Mailbox, from: Sender, delay: Duration) -> Instant {
+        let since = self.waiting_since.expect("a wait has begun");
+        let is_lost = mailbox.has_lost(from);
+        let is_idle = !is_lost && matches!(mailbox.wanted().stage, Stage::Page(_));
+        match self.asked.get(&from) {
+            Some(&(count, at)) => {
+                let pause = RETRY_FIRST * (1 << (count - 1).min(8));
+                at + delay + pause.min(if is_idle { PAGE_RETRY_MAX } else { RETRY_MAX })
+            }
+            // A new copy has heard nothing, and most likely has letters to catch up on.
+            None if is_lost || mailbox.heard(from).is_none() => since,
+            None => since + if is_idle { PAGE_PATIENCE } else { PATIENCE },
+        }
+    }
+
+    fn ask(&mut self, from: Sender, start: Stamp, cell_count: usize, now: Instant) -> Ask {
+        let (count, at) = self.asked.entry(from).or_insert((0, now));
+        let turn = self.turns.entry(from).or_default();
+        *turn += usize::from(*count > 0);
+        (*count, *at) = (*count + 1, now);
+        let bytes_max = match from {
+            Sender::Relay(_) => EARLY_BYTES_MAX / 3,
+            Sender::Cell(_) => EARLY_BYTES_MAX * 2 / 3 / cell_count.max(4),
+        };
+        Ask { from, turn: *turn, start, bytes_max: bytes_max as u32 }
+    }
+}

@@ -1,0 +1,134 @@
+//! The letters that a cell has not opened yet. No I/O, and no clock of its own.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use roundhouse_protocol::{Letter, Sender, Stamp};
+use tokio::time::Instant;
+
+/// The room for letters that are not wanted yet. At the cap the latest are dropped, to be asked for in their turn.
+///
+/// The wanted ones do not count: they are the cell's inbox, which the log has reserved room for.
+pub(super) const EARLY_BYTES_MAX: usize = 3 << 19;
+const OVERHEAD_BYTES: usize = 160;
+/// How many opened letters are remembered, to compare with a twin's copies that come later.
+const OPENED_MAX: usize = 256;
+
+pub(super) struct Mailbox {
+    wanted: Stamp,
+    /// Who the wanted letters are from. Empty once they are taken.
+    senders: Vec<Sender>,
+    is_taken: bool,
+    letters: BTreeMap<(Stamp, Sender), Waiting>,
+    early_bytes: usize,
+    /// The latest stamp that some copy of each sender is known to have sent.
+    heard: BTreeMap<Sender, Stamp>,
+    opened: VecDeque<(Stamp, Sender, u32)>,
+}
+
+struct Waiting {
+    letter: Letter,
+    ready_at: Instant,
+}
+
+impl Mailbox {
+    pub(super) fn new(first: Stamp) -> Self {
+        Self {
+            wanted: first,
+            senders: Vec::new(),
+            is_taken: false,
+            letters: BTreeMap::new(),
+            early_bytes: 0,
+            heard: BTreeMap::new(),
+            opened: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn wanted(&self) -> Stamp {
+        self.wanted
+    }
+
+    pub(super) fn want(&mut self, stamp: Stamp, senders: &[Sender]) {
+        if stamp > self.wanted {
+            let no_longer_early = self.letters.iter().take_while(|((sent, _), _)| *sent <= stamp);
+            self.early_bytes -= no_longer_early.map(|(_, waiting)| cost(&waiting.letter)).sum::<usize>();
+        }
+        (self.wanted, self.senders, self.is_taken) = (stamp, senders.to_vec(), false);
+    }
+
+    pub(super) fn hear(&mut self, from: Sender, stamp: Stamp) {
+        let heard = self.heard.entry(from).or_insert(stamp);
+        *heard = stamp.max(*heard);
+    }
+
+    pub(super) fn heard(&self, from: Sender) -> Option<Stamp> {
+        self.heard.get(&from).copied()
+    }
+
+    /// Keeps the first copy of a letter.
+    ///
+    /// # Panics
+    /// If two copies differ. A cell is then not deterministic, and going on could mix two computations.
+    pub(super) fn put(&mut self, from: Sender, letter: Letter, ready_at: Instant) {
+        let stamp = letter.stamp;
+        self.hear(from, stamp);
+        let is_opened = stamp < self.wanted || (stamp == self.wanted && self.is_taken);
+        let first_checksum = match is_opened {
+            true => self.opened.iter().rev().find(|old| (old.0, old.1) == (stamp, from)).map(|old| old.2),
+            false => self.letters.get(&(stamp, from)).map(|waiting| waiting.letter.checksum),
+        };
+        assert!(
+            first_checksum.is_none_or(|first| first == letter.checksum),
+            "copies of {from:?} disagree at {stamp:?}"
+        );
+        if is_opened || first_checksum.is_some() {
+            return;
+        }
+        self.early_bytes += if stamp > self.wanted { cost(&letter) } else { 0 };
+        self.letters.insert((stamp, from), Waiting { letter, ready_at });
+        while self.early_bytes > EARLY_BYTES_MAX {
+            let (_, latest) = self.letters.pop_last().expect("early bytes belong to letters");
+            self.early_bytes -= cost(&latest.letter);
+        }
+    }
+
+    /// The senders whose wanted letter is not here.
+    pub(super) fn missing(&self) -> impl Iterator<Item = Sender> {
+        self.senders.iter().copied().filter(|&from| !self.letters.contains_key(&(self.wanted, from)))
+    }
+
+    /// Whether the wanted letter of `from` has been sent, and yet is not here.
+    pub(super) fn has_lost(&self, from: Sender) -> bool {
+        self.heard(from) >= Some(self.wanted) && self.missing().any(|sender| sender == from)
+    }
+
+    /// The senders that are at least two jobs further on, which shows that this copy is replaying.
+    pub(super) fn far_ahead(&self) -> impl Iterator<Item = Sender> {
+        self.heard.iter().filter(|(_, heard)| heard.after > self.wanted.after.next()).map(|(&from, _)| from)
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        !self.is_taken && self.missing().next().is_none()
+    }
+
+    /// The wanted bodies in the order of their senders, and when the last may be opened, if all are here.
+    pub(super) fn take(&mut self) -> Option<(Vec<Bytes>, Option<Instant>)> {
+        if !self.is_complete() {
+            return None;
+        }
+        self.is_taken = true;
+        let (mut bodies, mut last_ready_at) = (Vec::with_capacity(self.senders.len() + 1), None);
+        for from in self.senders.drain(..) {
+            let Waiting { letter, ready_at } = self.letters.remove(&(self.wanted, from)).expect("all are here");
+            self.opened.push_back((self.wanted, from, letter.checksum));
+            last_ready_at = last_ready_at.max(Some(ready_at));
+            bodies.push(letter.body);
+        }
+        self.opened.drain(..self.opened.len().saturating_sub(OPENED_MAX));
+        Some((bodies, last_ready_at))
+    }
+}
+
+fn cost(letter: &Letter) -> usize {
+    letter.body.len() + OVERHEAD_BYTES
+}

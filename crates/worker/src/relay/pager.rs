@@ -1,0 +1,64 @@
+//! Cuts a diagonal's updates into pages for its cells. No I/O.
+//!
+//! A page ends at a count of bytes or at a job's end, and never where a reply from the log happened to end, so every
+//! copy of a relay cuts the same pages.
+
+use bytes::Bytes;
+use roundhouse_model::{Batch, Lane, LaneSet, RecordsBuilder};
+use roundhouse_protocol::{FeedItem, Job, Page, Stage, Stamp};
+
+/// The pages of one stamp hold about this much together.
+const PAGES_BYTES: usize = 240 << 10;
+
+/// One page for each cell.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Pages {
+    pub(super) stamp: Stamp,
+    pub(super) bodies: Vec<Bytes>,
+}
+
+pub(super) struct Pager {
+    cells: Vec<(LaneSet, RecordsBuilder)>,
+    after: Batch,
+    number: u32,
+    pending_bytes: usize,
+}
+
+impl Pager {
+    /// A pager for cells that listen to `lanes`, starting with the job after `after`.
+    pub(super) fn new(lanes: Vec<Vec<Lane>>, after: Batch) -> Self {
+        let cells = lanes.into_iter().map(|own| (own.into_iter().collect(), RecordsBuilder::default())).collect();
+        Self { cells, after, number: 0, pending_bytes: 0 }
+    }
+
+    /// The pages that `item` completes.
+    pub(super) fn take(&mut self, item: FeedItem) -> Vec<Pages> {
+        let records = match item {
+            FeedItem::Close(job) => return vec![self.cut(Some(job))],
+            FeedItem::Updates(records) => records,
+        };
+        let mut complete = Vec::new();
+        for record in records.iter() {
+            for (_, page) in self.cells.iter_mut().filter(|(lanes, _)| lanes.contains(record.lane())) {
+                self.pending_bytes -= page.len_bytes();
+                page.copy(record);
+                self.pending_bytes += page.len_bytes();
+            }
+            if self.pending_bytes >= PAGES_BYTES {
+                complete.push(self.cut(None));
+            }
+        }
+        complete
+    }
+
+    fn cut(&mut self, close: Option<Job>) -> Pages {
+        let stamp = Stamp { after: self.after, stage: Stage::Page(self.number) };
+        (self.after, self.number) = close.map_or((self.after, self.number + 1), |job| (job.batch, 0));
+        self.pending_bytes = 0;
+        let body = |(_, records): &mut (_, RecordsBuilder)| {
+            let page = Page { records: std::mem::take(records).finish(), close };
+            postcard::to_stdvec(&page).expect("a page is plain data").into_boxed_slice().into()
+        };
+        Pages { stamp, bodies: self.cells.iter_mut().map(body).collect() }
+    }
+}

@@ -1,0 +1,53 @@
+//! Tells the log what each job came to, in order, while the cell goes on with the next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_model::Batch;
+use roundhouse_protocol::Finished;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use crate::site::Site;
+
+/// With this many reports waiting, the cell waits too.
+const WAITING_MAX: usize = 256;
+/// This many reports wait only in a replay, and then most of them are old news.
+const REPLAY_SIGN: usize = 4;
+const TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+pub(crate) struct Reporter {
+    waiting: mpsc::Sender<Finished>,
+    task: JoinHandle<()>,
+}
+
+impl Reporter {
+    pub(crate) fn start(site: Arc<Site>) -> Self {
+        let (waiting, reports) = mpsc::channel(WAITING_MAX);
+        Self { waiting, task: tokio::spawn(send_all(site, reports)) }
+    }
+
+    pub(crate) async fn report(&self, finished: Finished) {
+        // It fails only while the node shuts down.
+        let _ = self.waiting.send(finished).await;
+    }
+}
+
+impl Drop for Reporter {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn send_all(site: Arc<Site>, mut reports: mpsc::Receiver<Finished>) {
+    let mut published = Batch(0);
+    while let Some(finished) = reports.recv().await {
+        if reports.len() >= REPLAY_SIGN && finished.batch > published {
+            published = site.published(finished.measure).await;
+        }
+        while finished.batch > published && site.log.ask(&finished, TIMEOUT).await != Ok(true) {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What all of a worker's tasks share.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_host::{Call, Host, NoAnswer};
+use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_protocol::{Board, GetStatus, Holding, LogClient, MeasureBoard, Pulse, Sender};
+use roundhouse_rounds::Measure;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::Parts;
+use crate::checkpoints::Shelf;
+use crate::desk::Desk;
+
+/// How long the heartbeat warns of a disk after its last error.
+const DISK_DOUBT: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+
+pub(crate) struct Site {
+    pub(crate) host: Host,
+    pub(crate) log: LogClient,
+    pub(crate) board: watch::Receiver<Option<Arc<Board>>>,
+    pub(crate) measures: Vec<Arc<dyn Measure>>,
+    pub(crate) round_delay: Duration,
+    pub(crate) shelf: Arc<Shelf>,
+    /// The copies that run here. Only the supervisor changes it.
+    pub(crate) desks: Mutex<BTreeMap<(MeasureId, Sender), Arc<Desk>>>,
+    /// The board that the supervisor last acted on.
+    pub(crate) board_version: AtomicU64,
+    disk_failed_at: Mutex<Option<Instant>>,
+}
+
+impl Site {
+    pub(crate) fn new(Parts { host, log, board, measures, round_delay }: Parts) -> Self {
+        Self {
+            shelf: Arc::new(Shelf::new(host.disk().clone())),
+            desks: Mutex::default(),
+            board_version: AtomicU64::new(0),
+            disk_failed_at: Mutex::default(),
+            host,
+            log,
+            board,
+            measures,
+            round_delay,
+        }
+    }
+
+    pub(crate) fn desk(&self, measure: MeasureId, sender: Sender) -> Option<Arc<Desk>> {
+        self.desks.lock().get(&(measure, sender)).cloned()
+    }
+
+    pub(crate) fn cell_desk(&self, measure: MeasureId, cell: CellId) -> Option<Arc<Desk>> {
+        self.desk(measure, Sender::Cell(cell))
+    }
+
+    /// Looks at one measure's part of the board. Nothing that calls this runs before there is one.
+    pub(crate) fn with_board<T>(&self, measure: MeasureId, look: impl FnOnce(&MeasureBoard) -> T) -> T {
+        look(&self.board.borrow().as_ref().expect("work starts from a board").measures[measure.index()])
+    }
+
+    /// The nodes that run a copy of `sender`.
+    pub(crate) fn copies(&self, measure: MeasureId, sender: Sender) -> Vec<NodeId> {
+        self.with_board(measure, |board| match sender {
+            Sender::Relay(diagonal) => board.relays[usize::from(diagonal)].clone(),
+            Sender::Cell(cell) => board.runners[cell.index()].clone(),
+        })
+    }
+
+    /// Holds a message between workers for the round delay.
+    pub(crate) async fn hold(&self) {
+        if !self.round_delay.is_zero() {
+            sleep(self.round_delay).await;
+        }
+    }
+
+    /// Calls another worker, holding the call for the round delay. The caller holds the answer.
+    pub(crate) async fn call<C: Call>(&self, to: NodeId, call: &C, timeout: Duration) -> Result<C::Reply, NoAnswer> {
+        self.hold().await;
+        self.host.call(to, call, timeout).await
+    }
+
+    /// A batch that `measure` has surely published: the newest, if the log answers promptly.
+    pub(crate) async fn published(&self, measure: MeasureId) -> Batch {
+        let status = self.log.ask_once(&GetStatus, STATUS_TIMEOUT).await;
+        status.ok().and_then(|status| status.published.get(measure.index()).copied()).unwrap_or_default()
+    }
+
+    pub(crate) fn note_disk_error(&self, doing: &str, error: &io::Error) {
+        tracing::error!(%error, "the disk failed while {doing}");
+        *self.disk_failed_at.lock() = Some(Instant::now());
+    }
+
+    pub(crate) fn pulse(&self) -> Pulse {
+        let running = |desk: &Arc<Desk>| match desk.sender {
+            Sender::Cell(cell) => Some(Holding { measure: desk.measure, cell, batch: desk.readable_through()? }),
+            Sender::Relay(_) => None,
+        };
+        Pulse {
+            node: self.host.id(),
+            incarnation: self.host.incarnation(),
+            board_version: self.board_version.load(Ordering::Relaxed),
+            running: self.desks.lock().values().filter_map(running).collect(),
+            keeping: self.shelf.held(),
+            disk_failing: self.disk_failed_at.lock().is_some_and(|at| at.elapsed() < DISK_DOUBT),
+        }
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        let is_loaded = |desk: &Arc<Desk>| matches!(desk.sender, Sender::Relay(_)) || desk.readable_through().is_some();
+        self.board_version.load(Ordering::Relaxed) > 0 && self.desks.lock().values().all(is_loaded)
+    }
+}
