@@ -1,0 +1,78 @@
+//! Carries every node's heartbeat up to the log's leader, and the board down, without the leader talking to them all.
+//!
+//! Nodes form about √N squads. Each node sends its pulse to two deputies in its squad, who pass on what they have
+//! gathered. With two, a deputy's failure does not make its whole squad look dead. Nobody is appointed: a node takes
+//! the first two of its squad that answer and can reach the leader, and is its own deputy if it comes first.
+
+mod deputy;
+mod squad;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_host::Host;
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{Board, LogClient, Pulse};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use deputy::{Deputy, Gather};
+use squad::Squad;
+
+const PULSE_PAUSE: Duration = Duration::from_millis(200);
+const GATHER_TIMEOUT: Duration = Duration::from_millis(600);
+
+/// The newest board that a node has heard of, if any.
+pub type BoardSender = watch::Sender<Option<Arc<Board>>>;
+
+/// Starts this node's heartbeat, which keeps `board`, the network's addresses and the log's members up to date.
+///
+/// `founders` are the members to assume until there is a board. `pulse` gives a worker's pulse, or `None` on a node
+/// that is no worker.
+pub fn start(
+    host: Host,
+    log: LogClient,
+    founders: Vec<NodeId>,
+    board: BoardSender,
+    pulse: impl Fn() -> Option<Pulse> + Send + 'static,
+) {
+    let mut boards = board.subscribe();
+    let deputy = Deputy::start(host.clone(), log, board);
+    let squad = Arc::new(Mutex::new(Squad::new(host.id(), &founders)));
+    tokio::spawn(async move {
+        loop {
+            if let Some(board) = &*boards.borrow_and_update() {
+                squad.lock().set_members(board.nodes.iter().map(|node| node.id));
+            }
+            let board_version = deputy.board_version();
+            let pulse = pulse().unwrap_or_else(|| idle_pulse(&host, board_version));
+            for node in squad.lock().deputies(Instant::now()) {
+                let call = Gather { pulse: pulse.clone(), board_version };
+                tokio::spawn(beat(host.clone(), deputy.clone(), squad.clone(), node, call));
+            }
+            sleep(PULSE_PAUSE).await;
+        }
+    });
+}
+
+async fn beat(host: Host, own: Arc<Deputy>, squad: Arc<Mutex<Squad>>, deputy: NodeId, call: Gather) {
+    let answer = host.call(deputy, &call, GATHER_TIMEOUT).await.ok();
+    if !answer.as_ref().is_some_and(|answer| answer.is_in_touch) {
+        squad.lock().shun(deputy, Instant::now());
+    }
+    if let Some(board) = answer.and_then(|answer| answer.board) {
+        own.adopt(board);
+    }
+}
+
+fn idle_pulse(host: &Host, board_version: u64) -> Pulse {
+    Pulse {
+        node: host.id(),
+        incarnation: host.incarnation(),
+        board_version,
+        running: Vec::new(),
+        keeping: Vec::new(),
+        disk_failing: false,
+    }
+}

@@ -1,0 +1,80 @@
+//! Whom a node sends its pulse to. No I/O, and no clock of its own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roundhouse_model::NodeId;
+use tokio::time::Instant;
+
+/// Up to this many nodes, each talks to the leader itself.
+const DIRECT_MAX: usize = 12;
+const DEPUTY_COUNT: usize = 2;
+const SHUN: Duration = Duration::from_secs(3);
+
+pub(crate) struct Squad {
+    own: NodeId,
+    /// The members of this node's squad that come before it.
+    seniors: Vec<NodeId>,
+    shunned_until: BTreeMap<NodeId, Instant>,
+}
+
+impl Squad {
+    pub(crate) fn new(own: NodeId, members: &[NodeId]) -> Self {
+        let mut squad = Self { own, seniors: Vec::new(), shunned_until: BTreeMap::new() };
+        squad.set_members(members.iter().copied());
+        squad
+    }
+
+    /// Takes the cluster's members, in order.
+    ///
+    /// A squad is every kth member, because neighbours often share a machine. Later members are senior, because the
+    /// first are the log's nodes and the gateways, which have enough to do.
+    pub(crate) fn set_members(&mut self, members: impl ExactSizeIterator<Item = NodeId> + DoubleEndedIterator + Clone) {
+        let place = members.clone().rev().position(|node| node == self.own).filter(|_| members.len() > DIRECT_MAX);
+        let (place, squad_count) = (place.unwrap_or(0), members.len().isqrt().max(1));
+        self.seniors = members.rev().take(place).skip(place % squad_count).step_by(squad_count).collect();
+    }
+
+    pub(crate) fn deputies(&mut self, now: Instant) -> Vec<NodeId> {
+        self.shunned_until.retain(|_, until| *until > now);
+        let willing = self.seniors.iter().copied().filter(|node| !self.shunned_until.contains_key(node));
+        willing.chain([self.own]).take(DEPUTY_COUNT).collect()
+    }
+
+    /// Passes over a deputy for a while. They come back at different times, or two dead ones would do so together.
+    pub(crate) fn shun(&mut self, deputy: NodeId, now: Instant) {
+        let latest = self.shunned_until.values().copied().max().filter(|_| !self.shunned_until.contains_key(&deputy));
+        let until = (now + SHUN).max(latest.map_or(now, |latest| latest + SHUN / 2));
+        self.shunned_until.entry(deputy).or_insert(until);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_the_leader_nor_a_deputy_hears_from_more_than_twice_the_root() {
+        for count in [64, 256, 1000] {
+            let members: Vec<_> = (0..count).map(NodeId).collect();
+            let mut callers = BTreeMap::<NodeId, u32>::new();
+            for &node in &members {
+                for deputy in Squad::new(node, &members).deputies(Instant::now()) {
+                    *callers.entry(deputy).or_default() += 1;
+                }
+            }
+            assert!(callers.len() as u32 <= 2 * count.isqrt());
+            assert!(callers.values().all(|&callers| callers <= 2 * count.isqrt()));
+        }
+    }
+
+    #[test]
+    fn a_node_whose_deputies_all_fail_goes_to_the_leader_itself() {
+        let members: Vec<_> = (0..16).map(NodeId).collect();
+        let (mut squad, now) = (Squad::new(NodeId(3), &members), Instant::now());
+        assert_eq!(squad.deputies(now), [NodeId(15), NodeId(11)]);
+        [15, 11, 7].into_iter().for_each(|node| squad.shun(NodeId(node), now));
+        assert_eq!(squad.deputies(now), [NodeId(3)]);
+        assert_eq!(squad.deputies(now + SHUN), [NodeId(15), NodeId(3)]);
+    }
+}
