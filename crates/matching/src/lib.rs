@@ -7,4 +7,4 @@ mod summary;
 
 pub use layout::Side;
 pub use measure::Matching;
-pub use summary::Summary;
+pub use summary::{Summary, digest_term};

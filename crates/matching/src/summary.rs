@@ -36,6 +36,6 @@ impl Summary {
 
 /// What one edge or pair adds to a digest.
 #[inline]
-pub(crate) fn digest_term(left: u64, right: u64) -> u64 {
+pub fn digest_term(left: u64, right: u64) -> u64 {
     mix(mix(left).wrapping_add(right))
 }
