@@ -1,0 +1,94 @@
+//! The contract's statuses, and the one body that they all have.
+
+use axum::Json;
+use axum::http::header::RETRY_AFTER;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use roundhouse_protocol::{NotServed, Refusal};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::BODY_BYTES_MAX;
+
+/// A message may quote the client, who must not be able to make it large.
+const MESSAGE_CHARS_MAX: usize = 400;
+
+/// Why a request was not served.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub(crate) struct Error {
+    #[serde(skip)]
+    status: StatusCode,
+    /// A word for programs, such as `bad_request`, `conflict`, `behind`, `full` or `unavailable`.
+    code: &'static str,
+    /// A sentence for people.
+    message: String,
+}
+
+/// The body of every error.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct ErrorBody {
+    error: Error,
+}
+
+impl Error {
+    pub fn new(status: StatusCode, code: &'static str, message: impl AsRef<str>) -> Self {
+        Self { status, code, message: message.as_ref().chars().take(MESSAGE_CHARS_MAX).collect() }
+    }
+
+    pub fn bad_request(message: impl AsRef<str>) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
+    }
+
+    pub fn not_found(message: impl AsRef<str>) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    pub fn gone(message: impl AsRef<str>) -> Self {
+        Self::new(StatusCode::GONE, "gone", message)
+    }
+
+    pub fn too_large() -> Self {
+        let message = format!("a body has at most {BODY_BYTES_MAX} bytes");
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
+    }
+
+    pub fn unavailable(message: impl AsRef<str>) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+    }
+}
+
+impl std::fmt::Display for Error {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.message.fmt(f)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        let (status, code) = match refusal {
+            Refusal::Conflict { .. } => (StatusCode::CONFLICT, "conflict"),
+            Refusal::Behind(_) => (StatusCode::TOO_MANY_REQUESTS, "behind"),
+            Refusal::Full => (StatusCode::INSUFFICIENT_STORAGE, "full"),
+        };
+        Self::new(status, code, refusal.to_string())
+    }
+}
+
+impl From<NotServed> for Error {
+    fn from(_: NotServed) -> Self {
+        Self::unavailable("no quorum of the log is within reach")
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = self.status;
+        let mut response = (status, Json(ErrorBody { error: self })).into_response();
+        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}

@@ -1,0 +1,58 @@
+//! How a gateway divides its share of the node's memory, and what happens when a part is used up.
+
+use roundhouse_model::NodeId;
+use roundhouse_plan::Plan;
+use roundhouse_plan::budget::MIB;
+
+/// The largest body of a request.
+pub const BODY_BYTES_MAX: usize = 1 << 20;
+
+/// A larger share would buy nothing, so it is left as slack.
+const USEFUL_BYTES_MAX: u64 = 32 * MIB;
+
+/// The caps of one gateway. The figures in brackets are for a share of 8 MiB.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Connections that are idle, have sent part of a small request, or wait their turn (3,584 of 0.7 KiB). At the cap
+    /// the one that has waited longest is closed.
+    pub idle_max: usize,
+    /// Large bodies on their way in (192 of 1 KiB, with a file each). At the cap the one stalled longest gets 503.
+    pub uploads_max: usize,
+    /// Answers on their way out (128 of 2 KiB, with a file each). At the cap the one stalled longest is cut off.
+    pub downloads_max: usize,
+    /// Bodies and answers that wait in memory for a client (256 KiB). The rest wait on disk.
+    pub spool_bytes: usize,
+    /// Requests with a body that are being worked on (96 of up to 6 KiB). More wait their turn.
+    pub writes_max: usize,
+    /// Requests without one that are being worked on (384 of 2 KiB). More wait their turn.
+    pub reads_max: usize,
+    /// Those of them that wait for a `min_batch` (256). At the cap the oldest gets its 503 early.
+    pub long_polls_max: usize,
+    /// Bodies being packed, and packed requests on their way to the log (3 MiB). More wait their turn, for a while.
+    pub packing_bytes: usize,
+    /// Pages of streams being fetched (6 of up to 192 KiB). More wait their turn.
+    pub pages_max: usize,
+}
+
+impl Limits {
+    /// The caps of the gateway on `node`.
+    pub fn of(plan: &Plan, node: NodeId) -> Self {
+        Self::within(plan.budget(plan.roles(node)).gateway_bytes)
+    }
+
+    /// The caps that fit in `share_bytes`.
+    pub fn within(share_bytes: u64) -> Self {
+        let scaled = |at_8_mib: u64| (at_8_mib * share_bytes.min(USEFUL_BYTES_MAX) / (8 * MIB)).max(1) as usize;
+        Self {
+            idle_max: scaled(3584),
+            uploads_max: scaled(192),
+            downloads_max: scaled(128),
+            spool_bytes: scaled(MIB / 4),
+            writes_max: scaled(96),
+            reads_max: scaled(384),
+            long_polls_max: scaled(256),
+            packing_bytes: scaled(3 * MIB),
+            pages_max: scaled(6),
+        }
+    }
+}

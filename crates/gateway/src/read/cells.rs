@@ -1,0 +1,111 @@
+//! Asking the copies of a cell, any of which gives the same answer, so that one slow copy is not noticed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use roundhouse_host::{Call, Host};
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{Board, Holding, ReadError};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::error::Error;
+
+/// How long a copy has to itself before the next one is asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(20);
+/// How long a copy that failed, or was overtaken, is asked last.
+const SHUN_FOR: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// How long to keep trying.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Patience(Duration);
+
+impl Patience {
+    /// For a second choice, after the first has already cost time.
+    pub const BRIEF: Self = Self(Duration::from_millis(200));
+    /// Before a client is told 503.
+    pub const USUAL: Self = Self(Duration::from_secs(3));
+    /// Before a stream is cut off, which wastes all that it has sent.
+    pub const LONG: Self = Self(Duration::from_secs(8));
+}
+
+/// The way to the cells' views.
+pub(crate) struct Cells {
+    host: Host,
+    board: watch::Receiver<Option<Arc<Board>>>,
+    shunned_until: Mutex<BTreeMap<NodeId, Instant>>,
+    /// One for each page that may be in memory.
+    pub(super) pages: Semaphore,
+}
+
+impl Cells {
+    pub fn new(host: Host, board: watch::Receiver<Option<Arc<Board>>>, pages_max: usize) -> Self {
+        Self { host, board, shunned_until: Mutex::default(), pages: Semaphore::new(pages_max) }
+    }
+
+    /// The newest board that this node has.
+    pub fn board(&self) -> Option<Arc<Board>> {
+        self.board.borrow().clone()
+    }
+
+    /// The answer to `call` from some copy of `view`'s cell.
+    pub async fn ask<C, T>(&self, view: Holding, call: &C, Patience(patience): Patience) -> Result<T, Error>
+    where
+        C: Call<Reply = Result<T, ReadError>>,
+    {
+        let attempts = async {
+            loop {
+                if let Some(answer) = self.ask_copies(&self.copies(view), call).await {
+                    return answer;
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        timeout(patience, attempts).await.map_err(|_| {
+            Error::unavailable(format!("no node within reach can serve cell {} at batch {}", view.cell, view.batch))
+        })
+    }
+
+    /// The nodes that run a cell, best first. Gateways start at different copies, to share out the work.
+    fn copies(&self, view: Holding) -> Vec<NodeId> {
+        let board = self.board();
+        let runners =
+            board.as_ref().and_then(|board| board.measures.get(view.measure.index())?.runners.get(view.cell.index()));
+        let mut copies = runners.cloned().unwrap_or_default();
+        let first = self.host.id().index() % copies.len().max(1);
+        copies.rotate_left(first);
+        let (shunned_until, now) = (self.shunned_until.lock(), Instant::now());
+        copies.sort_by_key(|node| (shunned_until.get(node).is_some_and(|&until| until > now), *node != self.host.id()));
+        copies
+    }
+
+    /// Asks each copy at most once, and the next as soon as the one before has failed or is late.
+    async fn ask_copies<C, T>(&self, copies: &[NodeId], call: &C) -> Option<T>
+    where
+        C: Call<Reply = Result<T, ReadError>>,
+    {
+        let mut calls = FuturesUnordered::new();
+        let mut asked = 0;
+        loop {
+            if let Some(&node) = copies.get(asked) {
+                calls.push(async move { (asked, self.host.call(node, call, CALL_TIMEOUT).await) });
+                asked += 1;
+            }
+            tokio::select! {
+                biased;
+                reply = calls.next() => if let (winner, Ok(Ok(answer))) = reply? {
+                    let until = Instant::now() + SHUN_FOR;
+                    self.shunned_until.lock().extend(copies[..winner].iter().map(|&loser| (loser, until)));
+                    return Some(answer);
+                },
+                () = sleep(HEDGE_AFTER), if asked < copies.len() => {}
+            }
+        }
+    }
+}

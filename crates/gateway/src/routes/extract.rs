@@ -1,0 +1,87 @@
+//! Paths and queries, with the contract's error body when they are wrong.
+
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use roundhouse_model::Batch;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use utoipa::{IntoParams, IntoResponses};
+
+use crate::error::{Error, ErrorBody};
+use crate::read::Wanted;
+
+const WAIT_MS_MAX: u64 = 30_000;
+
+/// The parameters of the query that `T` names. Others are ignored.
+pub(super) struct Params<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
+        let query = Query::try_from_uri(&parts.uri).map_err(|error| Error::bad_request(error.body_text()))?;
+        Ok(Self(query.0))
+    }
+}
+
+/// The one variable segment of the path.
+pub(super) struct Segment(pub String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Segment {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Error> {
+        let path = Path::from_request_parts(parts, state).await;
+        Ok(Self(path.map_err(|error| Error::bad_request(error.body_text()))?.0))
+    }
+}
+
+/// With none of these, the answer is at least as new as any that has been shown to anyone.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Which {
+    /// Answer for exactly this batch.
+    batch: Option<u64>,
+    /// Answer for the newest batch at hand, which may be stale, if it is this one or later.
+    min_batch: Option<u64>,
+    /// How long to wait for `min_batch`.
+    #[param(maximum = 30000, default = 0)]
+    wait_ms: Option<u64>,
+}
+
+impl<S: Sync> FromRequestParts<S> for Wanted {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Error> {
+        let Params(Which { batch, min_batch, wait_ms }) = Params::from_request_parts(parts, state).await?;
+        match (batch, min_batch, wait_ms.unwrap_or(0)) {
+            (.., wait_ms) if wait_ms > WAIT_MS_MAX => {
+                Err(Error::bad_request(format!("wait_ms is at most {WAIT_MS_MAX}")))
+            }
+            (Some(_), Some(_), _) => Err(Error::bad_request("give batch or min_batch, not both")),
+            (Some(batch), None, _) => Ok(Self::Exactly(Batch(batch))),
+            (None, Some(batch), wait_ms) => Ok(Self::AtLeast(Batch(batch), Duration::from_millis(wait_ms))),
+            (None, None, _) => Ok(Self::Newest),
+        }
+    }
+}
+
+/// The ways in which any read can fail.
+#[derive(IntoResponses)]
+#[expect(dead_code, reason = "it only describes")]
+pub(super) enum ReadErrors {
+    /// A parameter is wrong.
+    #[response(status = 400)]
+    BadRequest(ErrorBody),
+    /// That batch is surely not published.
+    #[response(status = 404)]
+    NotFound(ErrorBody),
+    /// That batch is no longer readable.
+    #[response(status = 410)]
+    Gone(ErrorBody),
+    /// The node cannot be sure of the batch, or cannot reach it.
+    #[response(status = 503)]
+    Unavailable(ErrorBody),
+}

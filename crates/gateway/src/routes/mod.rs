@@ -1,0 +1,66 @@
+//! The routes, each with the description that `/openapi.json` is made from.
+
+mod extract;
+mod matching;
+mod operate;
+mod streams;
+mod updates;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderName, Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use bytes::Bytes;
+use roundhouse_model::Batch;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::Gateway;
+use crate::error::{Error, ErrorBody};
+
+pub(crate) use operate::STATUS_TIMEOUT;
+
+type Shared = axum::extract::State<Arc<Gateway>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Roundhouse", description = "Graph measures that stay current while the graph keeps changing."),
+    components(schemas(ErrorBody))
+)]
+struct Api;
+
+pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
+    let (router, api) = OpenApiRouter::with_openapi(Api::openapi())
+        .routes(routes!(updates::post_updates))
+        .routes(routes!(updates::close_batch))
+        .routes(routes!(matching::summary))
+        .routes(routes!(matching::left))
+        .routes(routes!(matching::right))
+        .routes(routes!(streams::pairs))
+        .routes(routes!(streams::changes))
+        .routes(routes!(operate::healthz))
+        .routes(routes!(operate::status))
+        .split_for_parts();
+    let document = Bytes::from(api.to_json().expect("the description is plain data"));
+    router
+        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
+        .fallback(|uri: Uri| async move { Error::not_found(format!("there is no route {}", uri.path())) })
+        .method_not_allowed_fallback(|method: Method| async move {
+            Error::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", format!("this route takes no {method}"))
+        })
+        .with_state(gateway)
+}
+
+/// An answer with the label of the batch that it reflects.
+fn labelled(batch: Batch, answer: impl IntoResponse) -> Response {
+    ([(HeaderName::from_static("roundhouse-batch"), batch.0)], answer).into_response()
+}
+
+/// A digest as the contract writes it.
+fn hex(digest: u64) -> String {
+    format!("{digest:016x}")
+}

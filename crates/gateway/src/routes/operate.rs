@@ -1,0 +1,83 @@
+//! The routes for operators and load balancers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use roundhouse_protocol::Status;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::Shared;
+use crate::Gateway;
+use crate::error::{Error, ErrorBody};
+
+/// A request may wait for the call before its own too, and still gets its answer within the contract's 2 s.
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
+
+impl Gateway {
+    fn has_caught_up(&self) -> bool {
+        (self.caught_up)() && self.cells.board().is_some() && self.results.iter().all(|each| each.at_hand().is_some())
+    }
+}
+
+/// Whether this node has caught up.
+#[utoipa::path(
+    get, path = "/healthz", tag = "operate",
+    responses(
+        (status = 200, description = "It has.", body = String),
+        (status = 503, description = "Not yet.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn healthz(State(gateway): Shared) -> Result<&'static str, Error> {
+    if gateway.has_caught_up() { Ok("ok\n") } else { Err(Error::unavailable("this node is catching up")) }
+}
+
+/// How the cluster is doing. Only `healthy` and `problems` are known while the log's leader is out of reach.
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct ClusterStatus {
+    /// All saved data has its full number of replicas, and results are being published.
+    healthy: bool,
+    /// Why not, if not.
+    problems: Vec<String>,
+    /// The node that leads the log.
+    leader: Option<u32>,
+    /// The batch that takes updates now.
+    open_batch: Option<u64>,
+    /// For each graph, the newest batch that its measure has published.
+    published: BTreeMap<&'static str, u64>,
+    /// The nodes that have not been heard from lately.
+    silent: Vec<u32>,
+    /// The share of its room that the fullest node has given out.
+    fullness: Option<f64>,
+    /// The size of the log since it was last cut.
+    log_bytes: Option<u64>,
+}
+
+/// How the cluster is doing.
+#[utoipa::path(
+    get, path = "/v1/status", tag = "operate",
+    responses((status = 200, description = "As of less than 2 s ago.", body = ClusterStatus)),
+)]
+pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
+    let Some(Status { mut problems, leader, open_batch, published, silent, fullness, log_bytes }) =
+        gateway.status.ask().await
+    else {
+        let problems = vec!["this node cannot reach a leader of the log".to_owned()];
+        return Json(ClusterStatus { problems, ..ClusterStatus::default() });
+    };
+    if !gateway.has_caught_up() {
+        problems.push("this node is catching up".to_owned());
+    }
+    Json(ClusterStatus {
+        healthy: problems.is_empty(),
+        problems,
+        leader: Some(leader.0),
+        open_batch: Some(open_batch.0),
+        published: gateway.graphs.iter().zip(published).map(|(graph, batch)| (graph.name, batch.0)).collect(),
+        silent: silent.into_iter().map(|node| node.0).collect(),
+        fullness: Some(fullness),
+        log_bytes: Some(log_bytes),
+    })
+}

@@ -1,0 +1,131 @@
+//! The routes that write.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{FromRequestParts, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use roundhouse_protocol::CloseBatch;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Shared;
+use super::extract::{Params, Segment};
+use crate::Format;
+use crate::error::{Error, ErrorBody};
+
+const NAME_BYTES_MAX: usize = 64;
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Sender {
+    /// The sender's name for itself. With `seq`, it makes retries safe.
+    #[param(pattern = "^[A-Za-z0-9._-]{1,64}$")]
+    producer: Option<String>,
+    /// Counts the producer's requests from 1, across both graphs.
+    #[param(minimum = 1)]
+    seq: Option<u64>,
+}
+
+impl Sender {
+    fn checked(self) -> Result<Option<(String, u64)>, Error> {
+        let is_name = |name: &str| {
+            (1..=NAME_BYTES_MAX).contains(&name.len())
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
+        };
+        match (self.producer, self.seq) {
+            (None, None) => Ok(None),
+            (Some(name), _) if !is_name(&name) => Err(Error::bad_request("producer is 1 to 64 of A-Za-z0-9._-")),
+            (_, Some(0)) => Err(Error::bad_request("seq counts from 1")),
+            (Some(name), Some(seq)) => Ok(Some((name, seq))),
+            _ => Err(Error::bad_request("give both producer and seq, or neither")),
+        }
+    }
+}
+
+/// The format that the request's `Content-Type` names, if it is a known one.
+pub(super) struct Declared(Option<Format>);
+
+impl<S: Sync> FromRequestParts<S> for Declared {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
+        Ok(Self(parts.headers.get(CONTENT_TYPE).and_then(|value| Format::of_content_type(value.to_str().ok()?))))
+    }
+}
+
+/// Where a saved request stands in the order of all requests.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Receipt {
+    /// The batch that all of it is applied in.
+    batch: u64,
+    /// Orders the requests of one batch.
+    position: u64,
+}
+
+/// Save updates.
+///
+/// All of a request is applied, in one batch, or none of it. The ops are `insert` and `delete` on both graphs,
+/// `delete_left` and `delete_right` on `compat`, and `delete_vertex` on `routes`.
+#[utoipa::path(
+    post, path = "/v1/graphs/{graph}/updates", tag = "write",
+    params(("graph" = String, Path, description = "`compat` or `routes`"), Sender),
+    request_body(description = "Up to 1 MiB of updates", content(
+        (String = "text/csv", example = "insert,12,40\ndelete_left,7\n"),
+        (Object = "application/json", example = json!({"updates": [{"op": "insert", "src": 12, "dst": 40}]})),
+    )),
+    responses(
+        (status = 200, description = "It is on the disks of a majority.", body = Receipt),
+        (status = 400, description = "A line or a parameter is wrong. Not applied.", body = ErrorBody),
+        (status = 404, description = "There is no such graph.", body = ErrorBody),
+        (status = 409, description = "`seq` is old, skips ahead, or repeats with another body.", body = ErrorBody),
+        (status = 413, description = "The body is too large. Not applied.", body = ErrorBody),
+        (status = 415, description = "The body's type is unknown. Not applied.", body = ErrorBody),
+        (status = 429, description = "The cluster is behind. Not applied: retry after `Retry-After`.", body = ErrorBody),
+        (status = 503, description = "The outcome is unknown: retry with the same `seq`.", body = ErrorBody),
+        (status = 507, description = "The cluster is full, and takes only deletes. Not applied.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn post_updates(
+    State(gateway): Shared,
+    Segment(name): Segment,
+    Params(sender): Params<Sender>,
+    Declared(format): Declared,
+    body: Body,
+) -> Result<Json<Receipt>, Error> {
+    let graph = gateway.graphs.iter().find(|graph| graph.name == name);
+    let graph = graph.ok_or_else(|| Error::not_found(format!("there is no graph {name}")))?;
+    let sender = sender.checked()?;
+    let format = format.ok_or_else(|| {
+        let message = "the Content-Type must be text/csv or application/json";
+        Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
+    })?;
+    let receipt = gateway.writer.write(graph, format, sender, body).await?;
+    Ok(Json(Receipt { batch: receipt.batch.0, position: receipt.position }))
+}
+
+/// The batch that was closed.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Closed {
+    batch: u64,
+}
+
+/// Close the open batch.
+///
+/// Under `--manual-batches` nothing else closes one.
+#[utoipa::path(
+    post, path = "/v1/batches", tag = "write",
+    responses(
+        (status = 200, description = "It is closed, and will be published.", body = Closed),
+        (status = 429, description = "Too many closed batches are still waiting.", body = ErrorBody),
+        (status = 503, description = "Whether it was closed is unknown.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn close_batch(State(gateway): Shared) -> Result<Json<Closed>, Error> {
+    let batch = gateway.log.ask_once(&CloseBatch, CLOSE_TIMEOUT).await??;
+    Ok(Json(Closed { batch: batch.0 }))
+}

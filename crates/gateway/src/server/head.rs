@@ -1,0 +1,127 @@
+//! Where a request ends, and what its head says. The syntax is left to `httparse`.
+
+use axum::body::Body;
+use axum::http::{Request, StatusCode};
+use httparse::{EMPTY_HEADER, Status};
+
+use crate::BODY_BYTES_MAX;
+use crate::error::Error;
+use crate::write::decimal;
+
+/// The longest head.
+pub(super) const HEAD_BYTES_MAX: usize = 8 << 10;
+/// The longest body that is left in the kernel until all of it is there.
+pub(super) const SMALL_BODY_BYTES_MAX: usize = 4 << 10;
+const HEADERS_MAX: usize = 64;
+
+/// How to tell where a request ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Framing {
+    pub head_bytes: u32,
+    /// `None` if the body comes in chunks.
+    pub body_bytes: Option<u32>,
+    /// The client waits for `100 Continue` before it sends the body.
+    pub expects_continue: bool,
+    pub manners: Manners,
+}
+
+/// How a request wants to be answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Manners {
+    pub keeps_alive: bool,
+    pub knows_chunks: bool,
+    pub wants_body: bool,
+}
+
+impl Manners {
+    /// For the answer to a request that could not be read.
+    pub const LAST: Self = Self { keeps_alive: false, knows_chunks: false, wants_body: true };
+}
+
+/// Why a request cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Malformed {
+    Syntax,
+    Length,
+    HeadTooLarge,
+    BodyTooLarge,
+}
+
+impl From<Malformed> for Error {
+    fn from(malformed: Malformed) -> Self {
+        match malformed {
+            Malformed::Syntax => Self::bad_request("this is not an HTTP/1.1 request"),
+            Malformed::Length => Self::bad_request("give one Content-Length, or Transfer-Encoding: chunked"),
+            Malformed::HeadTooLarge => {
+                let message = format!("a head has at most {HEADERS_MAX} headers and {HEAD_BYTES_MAX} bytes");
+                Self::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "too_large", message)
+            }
+            Malformed::BodyTooLarge => Self::too_large(),
+        }
+    }
+}
+
+impl Framing {
+    pub fn has_body(&self) -> bool {
+        self.body_bytes != Some(0)
+    }
+
+    pub fn is_small(&self) -> bool {
+        !self.expects_continue && self.body_bytes.is_some_and(|bytes| bytes as usize <= SMALL_BODY_BYTES_MAX)
+    }
+
+    /// The length of the head and the body, or of the head alone if the body comes in chunks.
+    pub fn known_bytes(&self) -> usize {
+        (self.head_bytes + self.body_bytes.unwrap_or(0)) as usize
+    }
+}
+
+/// The framing of the request that `bytes` begin with, once they hold its head and, if it is small, its body.
+pub(super) fn frame_small(bytes: &[u8]) -> Option<Result<Framing, Malformed>> {
+    let mut headers = [EMPTY_HEADER; HEADERS_MAX];
+    let mut head = httparse::Request::new(&mut headers);
+    let framing = match head.parse(&bytes[..bytes.len().min(HEAD_BYTES_MAX)]) {
+        Ok(Status::Complete(head_bytes)) => frame(&head, head_bytes),
+        Ok(Status::Partial) if bytes.len() < HEAD_BYTES_MAX => return None,
+        Ok(Status::Partial) | Err(httparse::Error::TooManyHeaders) => Err(Malformed::HeadTooLarge),
+        Err(_) => Err(Malformed::Syntax),
+    };
+    let is_partial = framing.is_ok_and(|framing| framing.is_small() && bytes.len() < framing.known_bytes());
+    (!is_partial).then_some(framing)
+}
+
+fn frame(head: &httparse::Request, head_bytes: usize) -> Result<Framing, Malformed> {
+    let values = |name: &'static str| {
+        let named = head.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
+        named.flat_map(|header| header.value.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
+    };
+    let says = |name, word: &[u8]| values(name).any(|value| value.eq_ignore_ascii_case(word));
+    let is_current = head.version == Some(1);
+    // Anything but one plain length is refused, so that a proxy in front cannot see another end than this server does.
+    let body_bytes = match (values("content-length").count(), values("transfer-encoding").count()) {
+        (0, 0) => Some(0),
+        (1, 0) => match values("content-length").next().and_then(decimal).ok_or(Malformed::Length)? {
+            bytes if bytes <= BODY_BYTES_MAX as u64 => Some(bytes as u32),
+            _ => return Err(Malformed::BodyTooLarge),
+        },
+        (0, 1) if is_current && says("transfer-encoding", b"chunked") => None,
+        _ => return Err(Malformed::Length),
+    };
+    let manners = Manners {
+        keeps_alive: is_current && !says("connection", b"close"),
+        knows_chunks: is_current,
+        wants_body: head.method != Some("HEAD"),
+    };
+    let expects_continue = is_current && says("expect", b"100-continue");
+    Ok(Framing { head_bytes: head_bytes as u32, body_bytes, expects_continue, manners })
+}
+
+/// The request with a head that has been framed.
+pub(super) fn request(head_bytes: &[u8], body: Body) -> Result<Request<Body>, Malformed> {
+    let mut headers = [EMPTY_HEADER; HEADERS_MAX];
+    let mut head = httparse::Request::new(&mut headers);
+    head.parse(head_bytes).map_err(|_| Malformed::Syntax)?;
+    let line = Request::builder().method(head.method.unwrap_or_default()).uri(head.path.unwrap_or_default());
+    let whole = head.headers.iter().fold(line, |request, header| request.header(header.name, header.value));
+    whole.body(body).map_err(|_| Malformed::Syntax)
+}

@@ -1,0 +1,119 @@
+//! Taking a whole request off a socket.
+
+use std::io::{self, ErrorKind};
+
+use axum::body::Body;
+use axum::http::Request;
+use httparse::{EMPTY_HEADER, Status};
+use tokio::net::TcpStream;
+use tokio::sync::SemaphorePermit;
+
+use super::Server;
+use super::head::{self, Framing, Malformed};
+use super::socket::{self, Client};
+use super::spool::Spool;
+use crate::BODY_BYTES_MAX;
+use crate::error::Error;
+
+const TRAILERS_MAX: usize = 16;
+
+/// Why there is no request for the routes.
+pub(super) enum Failure {
+    /// The client is told why, and the connection is closed.
+    Refused(Error),
+    Disconnected(io::Error),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            // Not 408 or 429: this may repeat an applied request, and a repeat is never refused.
+            ErrorKind::TimedOut => Self::Refused(Error::unavailable("the body came too slowly for a busy gateway")),
+            _ => Self::Disconnected(error),
+        }
+    }
+}
+
+impl From<Malformed> for Failure {
+    fn from(malformed: Malformed) -> Self {
+        Self::Refused(malformed.into())
+    }
+}
+
+fn cannot_spool(error: io::Error) -> Failure {
+    Failure::Refused(Error::unavailable(format!("this node's disk cannot hold the body: {error}")))
+}
+
+impl Server {
+    /// The request that `framing` describes, and its turn to be worked on. A small one has its turn already.
+    pub(super) async fn receive<'a>(
+        &'a self,
+        socket: &TcpStream,
+        framing: Framing,
+        turn: Option<SemaphorePermit<'a>>,
+    ) -> Result<(Request<Body>, SemaphorePermit<'a>), Failure> {
+        let head_bytes = framing.head_bytes as usize;
+        if let Some(turn) = turn {
+            let request = socket::try_read(socket, framing.known_bytes(), |bytes| match bytes.len() {
+                count if count < framing.known_bytes() => Err(Malformed::Syntax),
+                _ => head::request(&bytes[..head_bytes], bytes[head_bytes..].to_vec().into()),
+            });
+            return Ok((request??, turn));
+        }
+        let mut client = Client::new(socket, self.uploads.take());
+        let bytes_max = head_bytes + framing.body_bytes.map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
+        let mut spool = self.spooler.spool(bytes_max).map_err(cannot_spool)?;
+        if framing.expects_continue {
+            client.wait(socket.writable()).await?;
+            client.try_write(&mut &b"HTTP/1.1 100 Continue\r\n\r\n"[..])?;
+        }
+        copy(&mut client, framing.known_bytes(), &mut spool).await?;
+        if framing.body_bytes.is_none() {
+            copy_chunks(&mut client, &mut spool).await?;
+        }
+        let turn = client.wait(async { self.turns(&framing).acquire().await.map_err(io::Error::other) }).await?;
+        let head = spool.take(head_bytes).map_err(cannot_spool)?;
+        Ok((head::request(&head, Body::new(spool))?, turn))
+    }
+}
+
+async fn copy(client: &mut Client<'_>, count: usize, spool: &mut Spool) -> Result<(), Failure> {
+    client.read(count, |bytes| spool.append(bytes).map_err(cannot_spool)).await
+}
+
+async fn copy_chunks(client: &mut Client<'_>, spool: &mut Spool) -> Result<(), Failure> {
+    let mut room_bytes = BODY_BYTES_MAX as u64;
+    loop {
+        let chunk_bytes = consume(client, |bytes| httparse::parse_chunk_size(bytes).ok()).await?;
+        room_bytes = room_bytes.checked_sub(chunk_bytes).ok_or(Malformed::BodyTooLarge)?;
+        copy(client, chunk_bytes as usize, spool).await?;
+        // The last chunk may have trailers before its empty line.
+        let trailers_max = if chunk_bytes == 0 { TRAILERS_MAX } else { 0 };
+        consume(client, |bytes| {
+            match httparse::parse_headers(bytes, &mut [EMPTY_HEADER; TRAILERS_MAX][..trailers_max]) {
+                Ok(Status::Complete((count, _))) => Some(Status::Complete((count, ()))),
+                Ok(Status::Partial) => Some(Status::Partial),
+                Err(_) => None,
+            }
+        })
+        .await?;
+        if chunk_bytes == 0 {
+            return Ok(());
+        }
+    }
+}
+
+/// Takes one piece of syntax off the socket. `parse` gives its length and its meaning, or `None` if it is wrong.
+async fn consume<T>(
+    client: &mut Client<'_>,
+    parse: impl Fn(&[u8]) -> Option<Status<(usize, T)>>,
+) -> Result<T, Failure> {
+    let settled = socket::peek(client.socket, |bytes| match parse(bytes) {
+        Some(Status::Complete(piece)) => Some(Ok(piece)),
+        Some(Status::Partial) => None,
+        None => Some(Err(Malformed::Syntax)),
+    });
+    let (count, meaning) = client.wait(settled).await??;
+    client.read(count, |_| Ok::<_, Failure>(())).await?;
+    Ok(meaning)
+}

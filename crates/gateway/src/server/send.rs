@@ -1,0 +1,102 @@
+//! Putting an answer on a socket.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use axum::body::HttpBody;
+use axum::http::header::CONTENT_LENGTH;
+use axum::http::response::Parts;
+use axum::response::Response;
+use bytes::{Buf, Bytes};
+use http_body_util::BodyExt;
+use tokio::task::coop::consume_budget;
+
+use super::head::Manners;
+use super::socket::Client;
+use super::spool::Spooler;
+
+/// Sends all of `response`. After an error the connection must be closed, and the client can tell that it was cut off.
+pub(super) async fn respond(
+    client: &mut Client<'_>,
+    spooler: &Spooler,
+    response: Response,
+    manners: Manners,
+) -> io::Result<()> {
+    let (parts, mut body) = response.into_parts();
+    let body_bytes = body.size_hint().exact();
+    let is_chunked = body_bytes.is_none() && manners.knows_chunks;
+    let mut before = head(parts, body_bytes, manners);
+    // Without a length or chunks the end of the connection is the end of the body, so a failure must be a reset.
+    let ends_by_closing = body_bytes.is_none() && !is_chunked;
+    if ends_by_closing {
+        rustix::net::sockopt::set_socket_linger(client.socket, Some(Duration::ZERO))?;
+    }
+    while let Some(frame) = client.place.during(body.frame()).await.ok_or(ErrorKind::TimedOut)? {
+        let data = frame.map_err(io::Error::other)?.into_data().unwrap_or_default();
+        if data.is_empty() {
+            continue;
+        }
+        if is_chunked {
+            before.extend_from_slice(format!("{:x}\r\n", data.len()).as_bytes());
+        }
+        let after: &[u8] = if is_chunked { b"\r\n" } else { b"" };
+        send(client, spooler, Bytes::from(std::mem::take(&mut before)).chain(data).chain(after)).await?;
+    }
+    if is_chunked {
+        before.extend_from_slice(b"0\r\n\r\n");
+    }
+    send(client, spooler, Bytes::from(before)).await?;
+    if ends_by_closing {
+        rustix::net::sockopt::set_socket_linger(client.socket, None)?;
+    }
+    Ok(())
+}
+
+fn head(mut parts: Parts, body_bytes: Option<u64>, manners: Manners) -> Vec<u8> {
+    let mut head = format!("HTTP/1.1 {}\r\n", parts.status).into_bytes();
+    match body_bytes {
+        // The router has emptied the body of an answer to HEAD, so its length is not the one to report.
+        Some(bytes) if manners.wants_body => drop(parts.headers.insert(CONTENT_LENGTH, bytes.into())),
+        None if manners.knows_chunks => head.extend_from_slice(b"Transfer-Encoding: chunked\r\n"),
+        _ => {}
+    }
+    if !manners.keeps_alive {
+        head.extend_from_slice(b"Connection: close\r\n");
+    }
+    for (name, value) in &parts.headers {
+        // The case of a name means nothing, but careless clients look for it as the contract spells it.
+        let mut starts_word = true;
+        for byte in name.as_str().bytes() {
+            head.push(if starts_word { byte.to_ascii_uppercase() } else { byte });
+            starts_word = byte == b'-';
+        }
+        for piece in [b": ", value.as_bytes(), b"\r\n"] {
+            head.extend_from_slice(piece);
+        }
+    }
+    head.extend_from_slice(b"\r\n");
+    head
+}
+
+/// Sends `bytes`, and moves what the client does not take at once to a spool before it waits.
+async fn send(client: &mut Client<'_>, spooler: &Spooler, mut bytes: impl Buf) -> io::Result<()> {
+    client.try_write(&mut bytes)?;
+    if !bytes.has_remaining() {
+        return Ok(());
+    }
+    let mut spool = spooler.spool(bytes.remaining())?;
+    while bytes.has_remaining() {
+        spool.append(bytes.chunk())?;
+        bytes.advance(bytes.chunk().len());
+    }
+    drop(bytes);
+    while spool.unread_bytes() > 0 {
+        consume_budget().await;
+        client.wait(client.socket.writable()).await?;
+        let piece = spool.peek(usize::MAX)?;
+        let mut unsent = &piece[..];
+        client.try_write(&mut unsent)?;
+        spool.advance(piece.len() - unsent.len());
+    }
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! A client's socket, used with no buffer of its own: bytes pass through the stack, between two awaits.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::mem::MaybeUninit;
+use std::time::Duration;
+
+use bytes::Buf;
+use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+use tokio::task::coop::consume_budget;
+use tokio::time::timeout;
+
+use super::head::{HEAD_BYTES_MAX, SMALL_BODY_BYTES_MAX};
+use crate::places::Place;
+
+const PEEK_BYTES: usize = HEAD_BYTES_MAX + SMALL_BODY_BYTES_MAX;
+const READ_BYTES: usize = 64 << 10;
+/// A client that neither sends nor takes anything for this long, in the middle of a message, is dropped.
+const STALL_TIMEOUT: Duration = Duration::from_secs(120);
+const HEAR_OUT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Waits until `parse` makes something of the bytes that have arrived, and leaves them in the kernel.
+pub(super) async fn peek<T>(socket: &TcpStream, parse: impl Fn(&[u8]) -> Option<T>) -> io::Result<T> {
+    loop {
+        std::future::poll_fn(|context| socket.poll_read_ready(context)).await?;
+        let parsed = socket.try_io(Interest::READABLE, || {
+            let mut buffer = [MaybeUninit::uninit(); PEEK_BYTES];
+            let ((bytes, _), _) = recv(socket, &mut buffer, RecvFlags::PEEK)?;
+            match parse(bytes) {
+                Some(parsed) => Ok(parsed),
+                None if bytes.len() == PEEK_BYTES => Err(ErrorKind::InvalidData.into()),
+                // Has the runtime wait for more, though there is something to read.
+                None if !bytes.is_empty() => Err(ErrorKind::WouldBlock.into()),
+                None => Err(ErrorKind::UnexpectedEof.into()),
+            }
+        });
+        match parsed {
+            Err(error) if error.kind() == ErrorKind::WouldBlock && !has_hung_up(socket) => {}
+            parsed => return parsed,
+        }
+    }
+}
+
+/// A socket stays ready for ever once its client has closed it, even though the rest of the message will never come.
+fn has_hung_up(socket: &TcpStream) -> bool {
+    let ready = futures::FutureExt::now_or_never(tokio::task::coop::unconstrained(socket.ready(Interest::READABLE)));
+    ready.is_some_and(|ready| ready.is_ok_and(|ready| ready.is_read_closed()))
+}
+
+/// A client in the middle of a message. Every wait ends in [`ErrorKind::TimedOut`] if it loses its place.
+pub(super) struct Client<'a> {
+    pub socket: &'a TcpStream,
+    pub place: Place,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(socket: &'a TcpStream, place: Place) -> Self {
+        Self { socket, place }
+    }
+
+    /// Waits for something that the client holds up.
+    pub async fn wait<T>(&self, event: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        match self.place.during(timeout(STALL_TIMEOUT, event)).await {
+            Some(Ok(outcome)) => outcome,
+            _ => Err(ErrorKind::TimedOut.into()),
+        }
+    }
+
+    /// Hands the next `count` bytes to `sink` as they arrive.
+    pub async fn read<E: From<io::Error>>(
+        &mut self,
+        mut count: usize,
+        mut sink: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        while count > 0 {
+            match try_read(self.socket, count, |bytes| sink(bytes).map(|()| bytes.len())) {
+                Ok(sunk) => {
+                    count -= sunk?;
+                    self.place.renew();
+                    consume_budget().await;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.wait(self.socket.readable()).await?,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes as much of `bytes` as the kernel takes now.
+    pub fn try_write(&mut self, bytes: &mut impl Buf) -> io::Result<()> {
+        while bytes.has_remaining() {
+            let mut slices = [IoSlice::new(&[]); 4];
+            let filled = bytes.chunks_vectored(&mut slices);
+            match self.socket.try_write_vectored(&slices[..filled]) {
+                Ok(count) => bytes.advance(count),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+            self.place.renew();
+        }
+        Ok(())
+    }
+
+    /// Discards what the client still sends. Closing on unread bytes would reset the connection, and a client that
+    /// reads only after it has sent everything would never see why it was refused.
+    pub async fn hear_out(&mut self) -> io::Result<()> {
+        shutdown(self.socket, Shutdown::Write)?;
+        timeout(HEAR_OUT_TIMEOUT, self.read(usize::MAX, |_| io::Result::Ok(()))).await?
+    }
+}
+
+/// Hands `sink` some of the bytes that have arrived: at least one, and at most `count_max`.
+pub(super) fn try_read<T>(socket: &TcpStream, count_max: usize, sink: impl FnOnce(&[u8]) -> T) -> io::Result<T> {
+    socket.try_io(Interest::READABLE, || {
+        let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
+        match recv(socket, &mut buffer[..count_max.min(READ_BYTES)], RecvFlags::empty())? {
+            (([], _), _) => Err(ErrorKind::UnexpectedEof.into()),
+            ((bytes, _), _) => Ok(sink(bytes)),
+        }
+    })
+}

@@ -1,0 +1,108 @@
+//! A client's updates, from a body to a receipt.
+
+mod csv;
+mod json;
+mod pack;
+mod parse;
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use http_body_util::BodyExt;
+use roundhouse_host::Host;
+use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Submit};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::BODY_BYTES_MAX;
+use crate::error::Error;
+
+pub(crate) use pack::Graph;
+pub(crate) use parse::decimal;
+pub use parse::{Format, Shape, parse_updates};
+
+/// How long a request waits for memory before it is sent away.
+const TURN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long it waits for the log: enough for an election, or two.
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A smaller body is packed in less time than it takes to hand it to another thread.
+const INLINE_BYTES_MAX: usize = 32 << 10;
+
+/// Packs requests and submits them, within a budget of memory.
+pub(crate) struct Writer {
+    host: Host,
+    log: LogClient,
+    memory: Semaphore,
+    memory_bytes: usize,
+}
+
+impl Writer {
+    pub fn new(host: Host, log: LogClient, memory_bytes: usize) -> Self {
+        Self { host, log, memory: Semaphore::new(memory_bytes), memory_bytes }
+    }
+
+    /// Has the log save `body`. `sender` is the producer's name and `seq`, if the client gave them.
+    pub async fn write(
+        &self,
+        graph: &Graph,
+        format: Format,
+        sender: Option<(String, u64)>,
+        body: Body,
+    ) -> Result<Receipt, Error> {
+        let body_bytes = body.size_hint().exact().map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
+        if body_bytes > BODY_BYTES_MAX {
+            return Err(Error::too_large());
+        }
+        // The body, and records of up to 1.8 times its size. The server has all of the body, so this is never held
+        // while a client dawdles.
+        let charge_bytes = (3 * body_bytes + graph.overhead_bytes()).min(self.memory_bytes);
+        let Ok(Ok(mut memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await else {
+            let busy = "this gateway has too many requests in hand";
+            // Only the log knows whether this repeats an applied request, and a repeat is never refused.
+            return Err(if sender.is_some() { Error::unavailable(busy) } else { Refusal::Behind(busy.into()).into() });
+        };
+        let (body, packer) = (collect(body, body_bytes).await?, graph.clone());
+        let pack = move || {
+            let producer = sender.map(|(name, seq)| Producer { name, seq, fingerprint: packer.fingerprint(&body) });
+            packer.pack(format, &body, producer)
+        };
+        let packed = if body_bytes <= INLINE_BYTES_MAX { pack() } else { self.host.blocking(pack).await };
+        let request = packed.map_err(Error::bad_request)?;
+        // What is left is the records, and their copy in a frame.
+        drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + graph.overhead_bytes())));
+        self.submit(&Submit(request)).await
+    }
+
+    async fn submit(&self, submit: &Submit) -> Result<Receipt, Error> {
+        let deadline = Instant::now() + LOG_TIMEOUT;
+        let mut is_retry = false;
+        loop {
+            match self.log.ask_once(submit, deadline - Instant::now()).await {
+                Ok(Ok(receipt)) => return Ok(receipt),
+                // A refusal promises that nothing was applied, but the earlier copy may still be on its way.
+                Ok(Err(refusal)) if is_retry => return Err(Error::unavailable(refusal.to_string())),
+                Ok(Err(refusal)) => return Err(refusal.into()),
+                // Without a producer the log could not tell a second copy from a new request.
+                Err(why) if submit.0.producer.is_none() || Instant::now() + RETRY_PAUSE >= deadline => {
+                    return Err(why.into());
+                }
+                Err(_) => is_retry = true,
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+async fn collect(mut body: Body, expected_bytes: usize) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::with_capacity(expected_bytes);
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| Error::unavailable(format!("the body could not be read: {error}")))?;
+        let data = frame.into_data().unwrap_or_default();
+        if bytes.len() + data.len() > BODY_BYTES_MAX {
+            return Err(Error::too_large());
+        }
+        bytes.extend_from_slice(&data);
+    }
+    Ok(bytes)
+}

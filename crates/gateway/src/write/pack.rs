@@ -1,0 +1,81 @@
+//! From a body to the log's form of it. The gateway does all that needs the measure, so the log only moves bytes.
+
+use std::sync::Arc;
+
+use roundhouse_model::{CellId, MeasureId, RecordsBuilder, Update};
+use roundhouse_protocol::{Producer, Request};
+use roundhouse_rounds::Measure;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::parse::{Format, Shape, parse_updates};
+
+/// Room is reserved for this many updates at a time, as if they were a request of their own, because a whole body of
+/// unpacked updates would be twice its size.
+const SLICE_UPDATES: usize = 4096;
+
+/// A graph that takes updates.
+#[derive(Clone)]
+pub(crate) struct Graph {
+    pub name: &'static str,
+    pub id: MeasureId,
+    shape: Shape,
+    measure: Arc<dyn Measure>,
+    /// For each lane, the diagonals that are handed its updates, as a set of bits.
+    diagonals: Arc<[u32]>,
+}
+
+impl Graph {
+    pub fn new(name: &'static str, shape: Shape, id: MeasureId, measure: Arc<dyn Measure>) -> Self {
+        let grid = measure.setup().grid;
+        let mut diagonals = Vec::new();
+        for cell in grid.cells() {
+            for lane in measure.lanes_of(cell).into_iter().map(|lane| usize::from(lane.0)) {
+                diagonals.resize(diagonals.len().max(lane + 1), 0);
+                diagonals[lane] |= 1 << grid.diagonal(cell);
+            }
+        }
+        Self { name, id, shape, measure, diagonals: diagonals.into() }
+    }
+
+    /// The memory that a request needs whatever its size.
+    pub fn overhead_bytes(&self) -> usize {
+        self.measure.setup().grid.cell_count() * size_of::<(CellId, u64)>()
+    }
+
+    /// Tells a retry of `body` from any other request.
+    pub fn fingerprint(&self, body: &[u8]) -> u128 {
+        xxh3_128_with_seed(body, u64::from(self.id.0))
+    }
+
+    /// The request that `body` makes, or what is wrong with it.
+    pub fn pack(&self, format: Format, body: &[u8], producer: Option<Producer>) -> Result<Request, String> {
+        let grid = self.measure.setup().grid;
+        let mut records = RecordsBuilder::default();
+        let mut lane_updates = vec![0u32; self.diagonals.len()];
+        let mut cell_bytes = vec![0u64; grid.cell_count()];
+        let mut slice: Vec<Update> = Vec::new();
+        parse_updates(format, self.shape, body, |update| {
+            let lane = self.measure.lane(&update);
+            records.push(lane, update);
+            lane_updates[usize::from(lane.0)] += 1;
+            slice.push(update);
+            if slice.len() == SLICE_UPDATES {
+                self.measure.reserve(&slice, &mut cell_bytes);
+                slice.clear();
+            }
+        })?;
+        self.measure.reserve(&slice, &mut cell_bytes);
+
+        let handed_to = |diagonal: u16| {
+            let lanes = self.diagonals.iter().zip(&lane_updates);
+            lanes.filter(|&(set, _)| (set >> diagonal) & 1 == 1).map(|(_, count)| count).sum()
+        };
+        Ok(Request {
+            measure: self.id,
+            producer,
+            records: records.finish(),
+            reserve_bytes: grid.cells().zip(cell_bytes).filter(|&(_, bytes)| bytes > 0).collect(),
+            diagonal_updates: (0..grid.diagonal_count()).map(handed_to).collect(),
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! What makes an update valid, whatever it is written in.
+
+use roundhouse_model::{Op, Update};
+
+use super::{csv, json};
+
+/// How a body is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// `text/csv`: a line for each update, and no header.
+    Csv,
+    /// `application/json`: `{"updates": [{"op", "src", "dst", "weight"}]}`.
+    Json,
+}
+
+impl Format {
+    /// The format that a `Content-Type` names.
+    pub fn of_content_type(content_type: &str) -> Option<Self> {
+        let essence = content_type.split(';').next()?.trim();
+        let known = [("text/csv", Self::Csv), ("application/json", Self::Json)];
+        known.into_iter().find(|(name, _)| essence.eq_ignore_ascii_case(name)).map(|(_, format)| format)
+    }
+}
+
+/// What kind of graph the updates are for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shape {
+    /// Edges go from a left vertex to a right one, and have no weights.
+    Bipartite,
+    /// Edges have weights, and two different ends.
+    Undirected,
+}
+
+/// Hands each update of `body` to `sink`, in order, and stops with a message that names the first bad line.
+pub fn parse_updates(format: Format, shape: Shape, body: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
+    let mut is_empty = true;
+    let sink = |update| {
+        is_empty = false;
+        sink(update);
+    };
+    match format {
+        Format::Csv => csv::parse(shape, body, sink)?,
+        Format::Json => json::parse(shape, body, sink)?,
+    }
+    if is_empty { Err("the body has no updates".into()) } else { Ok(()) }
+}
+
+/// What is wrong with one update.
+pub(super) type Fault = &'static str;
+
+pub(super) const BAD_NUMBER: Fault = "ids and weights are whole decimal numbers from 0 to 18446744073709551615";
+
+/// The operation called `name`.
+#[inline]
+pub(super) fn op_named(name: &[u8]) -> Result<Op, Fault> {
+    match name {
+        b"insert" => Ok(Op::Insert),
+        b"delete" => Ok(Op::Delete),
+        b"delete_left" => Ok(Op::DeleteLeft),
+        b"delete_right" => Ok(Op::DeleteRight),
+        b"delete_vertex" => Ok(Op::DeleteVertex),
+        _ => Err("the op is not insert, delete, delete_left, delete_right or delete_vertex"),
+    }
+}
+
+/// The number that `digits` spell, and nothing but digits: `str::parse` would take a sign too.
+#[inline]
+pub(crate) fn decimal(digits: &[u8]) -> Option<u64> {
+    leading_decimal(digits).filter(|(_, rest)| rest.is_empty()).map(|(number, _)| number)
+}
+
+/// The number that `text` starts with, and what follows it.
+#[inline]
+pub(super) fn leading_decimal(text: &[u8]) -> Option<(u64, &[u8])> {
+    let (mut number, mut rest) = (0u64, text);
+    while let [digit @ b'0'..=b'9', after @ ..] = rest {
+        number = number.checked_mul(10)?.checked_add(u64::from(digit - b'0'))?;
+        rest = after;
+    }
+    (rest.len() < text.len()).then_some((number, rest))
+}
+
+impl Shape {
+    /// The update with these fields, if this kind of graph takes it.
+    #[inline]
+    pub(super) fn update(self, op: Op, src: u64, dst: Option<u64>, weight: Option<u64>) -> Result<Update, Fault> {
+        let weight = weight.unwrap_or(1);
+        match (self, op, dst) {
+            (Self::Bipartite, Op::DeleteVertex, _) => Err("this graph takes delete_left and delete_right instead"),
+            (Self::Undirected, Op::DeleteLeft | Op::DeleteRight, _) => Err("this graph takes delete_vertex instead"),
+            (Self::Bipartite, ..) if weight != 1 => Err("this graph has no weights other than 1"),
+            _ if weight != 1 && op != Op::Insert => Err("only an insert has a weight"),
+            (_, Op::Insert | Op::Delete, None) => Err("dst is missing"),
+            (Self::Undirected, Op::Insert | Op::Delete, Some(dst)) if dst == src => Err("the graph has no self-loops"),
+            (_, Op::Insert | Op::Delete, Some(dst)) => match u32::try_from(weight) {
+                Ok(weight @ 1..) => Ok(Update { op, src, dst, weight }),
+                _ => Err("a weight is from 1 to 4294967295"),
+            },
+            (_, _, Some(_)) => Err("the deletion of a vertex has no dst"),
+            (_, _, None) => Ok(Update::on_vertex(op, src)),
+        }
+    }
+}
