@@ -1,0 +1,115 @@
+//! The cluster's answers, as the contract defines them.
+
+use roundhouse_model::{Batch, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Proof that a request is saved. Receipts sort in the order in which their requests apply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The batch that the request is in.
+    pub batch: Batch,
+    /// Its place in the order of requests.
+    pub position: u64,
+}
+
+/// The summary of a published matching.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Matching {
+    /// The last batch that it reflects.
+    pub batch: Batch,
+    /// How many pairs it has.
+    pub size: u64,
+    /// No matching of this graph is larger.
+    pub upper_bound: u64,
+    /// How many edges the graph has.
+    pub edges: u64,
+    /// The digest of those edges.
+    #[serde(with = "hex")]
+    pub graph_digest: u64,
+    /// The digest of the pairs.
+    #[serde(with = "hex")]
+    pub matching_digest: u64,
+    /// How many exchanges between nodes it had to wait for.
+    pub rounds: u32,
+}
+
+/// A matched (left, right).
+pub type Pair = (u64, u64);
+
+/// One difference between two matchings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Change {
+    /// Only the older one has this pair. Removals sort first, which is the order to apply changes in.
+    Removed(Pair),
+    /// Only the newer one has it.
+    Added(Pair),
+}
+
+/// One vertex and its partner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookup {
+    /// The batch that answered.
+    pub batch: Batch,
+    /// The left vertex; none if a right one was asked about and is unmatched.
+    pub left: Option<u64>,
+    /// The right vertex; none if a left one was asked about and is unmatched.
+    pub right: Option<u64>,
+}
+
+/// The most central vertices of `routes`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Betweenness {
+    /// The last batch that it reflects.
+    pub batch: Batch,
+    /// How many vertices the graph has.
+    pub vertices: u64,
+    /// How many edges it has.
+    pub edges: u64,
+    /// The digest of those edges.
+    #[serde(with = "hex")]
+    pub graph_digest: u64,
+    /// How many samples the estimate rests on.
+    pub samples: u64,
+    /// How far from the truth a score may be.
+    pub error_bound: f64,
+    /// The probability that every score is within that bound.
+    pub confidence: f64,
+    /// How many exchanges between nodes it had to wait for.
+    pub rounds: u32,
+    /// Best first.
+    pub top: Vec<Score>,
+}
+
+/// One vertex's betweenness.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Score {
+    /// Its id.
+    pub vertex: u64,
+    /// The share of shortest paths that pass through it.
+    pub score: f64,
+}
+
+/// How the cluster is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether all saved data has its full number of replicas, and results are being published.
+    pub healthy: bool,
+    /// The node that leads the log, if one is known to.
+    #[serde(default)]
+    pub leader: Option<NodeId>,
+    /// Whatever else the cluster said.
+    #[serde(flatten)]
+    pub details: serde_json::Map<String, serde_json::Value>,
+}
+
+mod hex {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(digest: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("{digest:016x}"))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        u64::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(D::Error::custom)
+    }
+}

@@ -1,0 +1,195 @@
+//! One call, made of as many attempts as it takes.
+//!
+//! A paused gateway and a slow cluster look alike, and a timeout short enough for the first would starve the second.
+//! So a slow attempt is not cancelled: another starts beside it, on another gateway, and the first answer wins.
+
+use std::collections::VecDeque;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Response, StatusCode};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
+
+use crate::error::with_causes;
+use crate::{Client, Error};
+
+/// To start one more, the oldest is dropped.
+const ATTEMPTS_IN_FLIGHT_MAX: usize = 3;
+/// Each failure after the first adds this to the time between the starts of two attempts.
+const BACKOFF_STEP: Duration = Duration::from_millis(10);
+const BACKOFF_MAX: Duration = Duration::from_millis(200);
+
+/// Whether a request may be sent again after an attempt whose outcome is unknown.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Repeat {
+    Safe,
+    /// It may, and such an attempt has been made already.
+    Owed,
+    Unsafe,
+}
+
+pub struct Call {
+    /// The path and the query.
+    pub target: String,
+    /// CSV to post. Without any, the call is a GET.
+    pub body: Option<Bytes>,
+    pub repeat: Repeat,
+}
+
+impl Call {
+    pub fn get(target: String) -> Self {
+        Self { target, body: None, repeat: Repeat::Safe }
+    }
+}
+
+/// How one attempt went wrong.
+enum Setback {
+    /// The request never left.
+    Unreachable(String),
+    /// It may or may not have taken effect.
+    Unknown(String),
+    Behind {
+        wait: Duration,
+        error: Error,
+    },
+    /// Unlike other refusals, this one says nothing of an earlier attempt that may still be on its way.
+    Full(Error),
+    Refused(Error),
+}
+
+impl From<reqwest::Error> for Setback {
+    fn from(error: reqwest::Error) -> Self {
+        if error.is_connect() { Self::Unreachable(with_causes(&error)) } else { Self::Unknown(with_causes(&error)) }
+    }
+}
+
+struct Attempt<'a, T> {
+    gateway: usize,
+    started: Instant,
+    outcome: BoxFuture<'a, Result<T, Setback>>,
+}
+
+impl Client {
+    pub(crate) async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
+        let body = self.call(&call, Response::bytes).await?;
+        serde_json::from_slice(&body).map_err(|error| Error::BadAnswer(error.to_string()))
+    }
+
+    /// Makes attempts until one gets a 200 and `finish` has read what it needs of it.
+    pub(crate) async fn call<T, F>(&self, call: &Call, finish: fn(Response) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = reqwest::Result<T>> + Send,
+    {
+        let deadline = Instant::now() + self.options.patience;
+        let (mut attempts, mut next_start) = (VecDeque::<Attempt<T>>::new(), Instant::now());
+        let (mut in_doubt, mut failures, mut last_word) = (call.repeat == Repeat::Owed, 0, "silence".to_owned());
+        loop {
+            let now = Instant::now();
+            if now >= deadline {
+                return Err(Error::Unavailable(last_word));
+            }
+            if now >= next_start {
+                let mut rotation = self.shared.rotation.lock();
+                attempts.iter().for_each(|slow| rotation.failed(slow.gateway, now));
+                in_doubt |= !attempts.is_empty();
+                let gateway = rotation.pick(now, self.options.sticky);
+                attempts.truncate(ATTEMPTS_IN_FLIGHT_MAX - 1);
+                attempts.push_front(Attempt {
+                    gateway,
+                    started: now,
+                    outcome: self.attempt(gateway, call, finish).boxed(),
+                });
+                let hedge_at = now + self.options.hedge_after * attempts.len() as u32;
+                next_start = if call.repeat == Repeat::Unsafe { deadline } else { hedge_at };
+            }
+            let Ok((gateway, started, outcome)) = timeout_at(next_start.min(deadline), first_done(&mut attempts)).await
+            else {
+                continue;
+            };
+            match outcome {
+                Err(Setback::Unreachable(_) | Setback::Unknown(_)) => {
+                    self.shared.rotation.lock().failed(gateway, Instant::now())
+                }
+                _ => self.shared.rotation.lock().answered(gateway),
+            }
+            next_start = started + BACKOFF_MAX.min(BACKOFF_STEP * failures);
+            failures += 1;
+            in_doubt |= matches!(outcome, Err(Setback::Unknown(_)));
+            last_word = match outcome {
+                Ok(answer) => return Ok(answer),
+                Err(Setback::Full(error)) if in_doubt => error.to_string(),
+                Err(Setback::Full(error) | Setback::Refused(error)) => return Err(error),
+                Err(Setback::Unknown(why)) if call.repeat == Repeat::Unsafe => return Err(Error::Unavailable(why)),
+                Err(Setback::Unknown(why) | Setback::Unreachable(why)) => why,
+                Err(Setback::Behind { wait, error }) => {
+                    next_start = Instant::now() + wait.min(self.options.patience);
+                    error.to_string()
+                }
+            };
+        }
+    }
+
+    async fn attempt<T, F>(&self, gateway: usize, call: &Call, finish: fn(Response) -> F) -> Result<T, Setback>
+    where
+        F: Future<Output = reqwest::Result<T>>,
+    {
+        let url = format!("{}{}", self.shared.base_urls[gateway], call.target);
+        let request = match &call.body {
+            Some(body) => self.shared.http.post(url).header(CONTENT_TYPE, "text/csv").body(body.clone()),
+            None => self.shared.http.get(url),
+        };
+        let response = request.send().await?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(finish(response).await?);
+        }
+        let wait_s = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let error = refusal(status, &response.bytes().await?);
+        Err(match status {
+            StatusCode::TOO_MANY_REQUESTS => {
+                Setback::Behind { wait: Duration::from_secs(wait_s.unwrap_or(1)).max(BACKOFF_STEP), error }
+            }
+            StatusCode::INSUFFICIENT_STORAGE => Setback::Full(error),
+            _ if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
+                Setback::Unknown(error.to_string())
+            }
+            _ => Setback::Refused(error),
+        })
+    }
+}
+
+/// Waits for an attempt to end, and takes it off the list. With no attempts, it waits for ever.
+async fn first_done<T>(attempts: &mut VecDeque<Attempt<'_, T>>) -> (usize, Instant, Result<T, Setback>) {
+    std::future::poll_fn(|context| {
+        for index in 0..attempts.len() {
+            if let Poll::Ready(outcome) = attempts[index].outcome.poll_unpin(context) {
+                let Attempt { gateway, started, .. } = attempts.remove(index).expect("it was just polled");
+                return Poll::Ready((gateway, started, outcome));
+            }
+        }
+        Poll::Pending
+    })
+    .await
+}
+
+fn refusal(status: StatusCode, body: &[u8]) -> Error {
+    #[derive(Deserialize)]
+    struct Envelope {
+        error: Details,
+    }
+    #[derive(Deserialize)]
+    struct Details {
+        code: String,
+        message: String,
+    }
+    // A proxy in between may answer in a form of its own.
+    let plain = |_| Details { code: "unknown".into(), message: String::from_utf8_lossy(body).into_owned() };
+    let Details { code, message } = serde_json::from_slice(body).map_or_else(plain, |body: Envelope| body.error);
+    Error::Refused { status: status.as_u16(), code, message }
+}

@@ -1,0 +1,97 @@
+//! The connection to a cluster, and its settings.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_model::Batch;
+use serde::Deserialize;
+
+use crate::call::{Call, Repeat};
+use crate::error::with_causes;
+use crate::rotation::Rotation;
+use crate::{Error, Status};
+
+/// How long a client waits, and whom it asks.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// After this long without an answer, the same request also goes to another gateway. The first answer wins.
+    pub hedge_after: Duration,
+    /// After this long, a call gives up with [`Error::Unavailable`].
+    pub patience: Duration,
+    /// A stream that sends nothing for this long counts as cut off.
+    pub stream_silence_max: Duration,
+    /// Whether to stay with one gateway while it answers, which needs fewer connections than taking them in turn.
+    pub sticky: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            hedge_after: Duration::from_millis(500),
+            patience: Duration::from_secs(60),
+            stream_silence_max: Duration::from_secs(5),
+            sticky: false,
+        }
+    }
+}
+
+/// A handle on a cluster. Its clones share their connections, and what they have learned about the gateways.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) options: Options,
+}
+
+pub(crate) struct Shared {
+    pub http: reqwest::Client,
+    pub base_urls: Vec<String>,
+    pub rotation: Mutex<Rotation>,
+    /// For each graph, the newest batch that a read has returned.
+    pub newest_seen: [AtomicU64; 2],
+}
+
+impl Client {
+    /// A client of these gateways, each a `host:port` or a URL. It connects when it first needs to.
+    pub fn new(gateways: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        let base_urls =
+            gateways.into_iter().map(|address| base_url(address.as_ref())).collect::<Result<Vec<_>, _>>()?;
+        if base_urls.is_empty() {
+            return Err(Error::BadInput("a client needs the address of at least one gateway".into()));
+        }
+        let http = reqwest::Client::builder().no_proxy().build().map_err(|e| Error::BadInput(with_causes(&e)))?;
+        let rotation = Mutex::new(Rotation::new(base_urls.len(), fastrand::usize(..base_urls.len())));
+        let shared = Shared { http, base_urls, rotation, newest_seen: Default::default() };
+        Ok(Self { shared: Arc::new(shared), options: Options::default() })
+    }
+
+    /// The same client with other settings.
+    pub fn with_options(self, options: Options) -> Self {
+        Self { options, ..self }
+    }
+
+    /// How the cluster is.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.json(Call::get("/v1/status".into())).await
+    }
+
+    /// Closes the open batch of a cluster with manual batches. If the outcome is unknown, it does not try again.
+    pub async fn close_batch(&self) -> Result<Batch, Error> {
+        #[derive(Deserialize)]
+        struct Closed {
+            batch: Batch,
+        }
+        let call = Call { target: "/v1/batches".into(), body: Some(Default::default()), repeat: Repeat::Unsafe };
+        Ok(self.json::<Closed>(call).await?.batch)
+    }
+}
+
+fn base_url(address: &str) -> Result<String, Error> {
+    let scheme = if address.contains("://") { "" } else { "http://" };
+    let url = format!("{scheme}{}", address.trim_end_matches('/'));
+    match reqwest::Url::parse(&url) {
+        Ok(_) => Ok(url),
+        Err(error) => Err(Error::BadInput(format!("`{address}` is not a gateway's address: {error}"))),
+    }
+}

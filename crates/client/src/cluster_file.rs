@@ -1,0 +1,53 @@
+//! The `cluster.json` that `roundhouse up` writes.
+
+use std::path::{Path, PathBuf};
+
+use roundhouse_model::NodeId;
+use serde::Deserialize;
+
+use crate::Error;
+
+/// A cluster's description of itself.
+#[derive(Clone, Debug, Deserialize)]
+pub struct ClusterFile {
+    /// Its nodes.
+    pub nodes: Vec<NodeEntry>,
+}
+
+/// One node in a [`ClusterFile`].
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeEntry {
+    /// Its number.
+    pub id: NodeId,
+    /// The process that was started for it.
+    pub pid: u32,
+    /// Where it serves clients, if it does.
+    pub http: Option<String>,
+    /// Where its files are.
+    pub data_dir: PathBuf,
+    /// Any of `gateway`, `log` and `worker`.
+    pub roles: Vec<String>,
+    /// A program and its arguments, which run the node again in the foreground.
+    pub command: Vec<String>,
+}
+
+impl ClusterFile {
+    /// Reads the file at `path`, or the `cluster.json` in that folder.
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let path = if path.is_dir() { path.join("cluster.json") } else { path.to_owned() };
+        let unreadable = |error: &dyn std::fmt::Display| Error::BadInput(format!("{}: {error}", path.display()));
+        serde_json::from_slice(&std::fs::read(&path).map_err(|e| unreadable(&e))?).map_err(|e| unreadable(&e))
+    }
+
+    /// The addresses that serve clients.
+    pub fn gateways(&self) -> impl Iterator<Item = &str> {
+        self.nodes.iter().filter_map(|node| node.http.as_deref())
+    }
+}
+
+impl NodeEntry {
+    /// Whether it has the role of this name.
+    pub fn has_role(&self, role: &str) -> bool {
+        self.roles.iter().any(|own| own == role)
+    }
+}

@@ -1,0 +1,33 @@
+//! What can go wrong.
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster said no, and asking again would not help. A refused write was not applied.
+    #[error("{message} ({status} {code})")]
+    Refused {
+        /// The HTTP status.
+        status: u16,
+        /// The error's short name.
+        code: String,
+        /// The cluster's explanation.
+        message: String,
+    },
+    /// No gateway gave an answer in time. A write may yet be applied: see [`Producer::settle`](crate::Producer::settle).
+    #[error("no gateway answered in time; the last attempt ended with: {0}")]
+    Unavailable(String),
+    /// A stream ended before it was whole.
+    #[error("the stream was cut off: {0}")]
+    CutOff(String),
+    /// An answer did not have the form that the contract gives it.
+    #[error("a gateway's answer makes no sense: {0}")]
+    BadAnswer(String),
+    /// The client was given something that it cannot use.
+    #[error("{0}")]
+    BadInput(String),
+}
+
+/// An error with all its causes. `reqwest` alone says little more than that sending failed.
+pub(crate) fn with_causes(error: &(dyn std::error::Error + 'static)) -> String {
+    std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}

@@ -1,0 +1,33 @@
+//! The Rust client. It numbers and repeats writes so that each is applied once, and moves on from a gateway that is
+//! dead, paused or cut off.
+//!
+//! ```no_run
+//! use roundhouse_client::{At, Client, Graph, Update};
+//!
+//! # async fn example() -> Result<(), roundhouse_client::Error> {
+//! let client = Client::new(["127.3.0.1:7400", "127.3.0.2:7400", "127.3.0.3:7400"])?;
+//! let receipt = client.producer().send(Graph::Compat, &[Update::insert(12, 40)]).await?;
+//! let load = client.left(12, At::showing(receipt)).await?;
+//! assert_eq!(load.right, Some(40));
+//! # Ok(())
+//! # }
+//! ```
+
+mod answers;
+mod call;
+mod client;
+mod cluster_file;
+mod error;
+mod producer;
+mod reads;
+mod rotation;
+mod rows;
+
+pub use answers::{Betweenness, Change, Lookup, Matching, Pair, Receipt, Score, Status};
+pub use client::{Client, Options};
+pub use cluster_file::{ClusterFile, NodeEntry};
+pub use error::Error;
+pub use producer::{Body, Graph, Producer};
+pub use reads::At;
+pub use roundhouse_model::{Batch, Op, Update};
+pub use rows::{Row, Rows};

@@ -1,0 +1,134 @@
+//! Writing: each request is applied exactly once, however often it has to be sent.
+
+use bytes::Bytes;
+use roundhouse_model::{Op, Update};
+
+use crate::call::{Call, Repeat};
+use crate::{Client, Error, Receipt};
+
+/// One of a cluster's graphs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Graph {
+    /// The bipartite one, whose measure is the matching.
+    Compat,
+    /// The weighted one, whose measure is betweenness.
+    Routes,
+}
+
+impl Graph {
+    /// Its name in the API.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Compat => "compat",
+            Self::Routes => "routes",
+        }
+    }
+}
+
+/// The updates of one request, ready to send.
+#[derive(Clone, Debug)]
+pub struct Body(Bytes);
+
+impl Body {
+    /// This many updates always fit the 1 MiB that a request may have.
+    pub const UPDATES_MAX: usize = (1 << 20) / Self::LINE_BYTES_MAX;
+    /// An insert with two ids of 20 digits and a weight of 10.
+    const LINE_BYTES_MAX: usize = 60;
+
+    /// Writes `updates` as CSV.
+    pub fn new(updates: &[Update]) -> Self {
+        let (mut csv, mut digits) = (Vec::with_capacity(updates.len() * Self::LINE_BYTES_MAX), itoa::Buffer::new());
+        for update in updates {
+            csv.extend_from_slice(match update.op {
+                Op::Insert => b"insert",
+                Op::Delete => b"delete",
+                Op::DeleteLeft => b"delete_left",
+                Op::DeleteRight => b"delete_right",
+                Op::DeleteVertex => b"delete_vertex",
+            });
+            let fields = if !update.op.is_on_edge() { 1 } else { 2 + usize::from(update.weight != 1) };
+            for &field in &[update.src, update.dst, update.weight.into()][..fields] {
+                csv.push(b',');
+                csv.extend_from_slice(digits.format(field).as_bytes());
+            }
+            csv.push(b'\n');
+        }
+        Self(csv.into())
+    }
+}
+
+/// A sender of numbered requests, one at a time. To send in parallel, use several.
+pub struct Producer {
+    client: Client,
+    name: String,
+    next_seq: u64,
+    /// The request that has `next_seq`, from when it is first sent until its outcome is known.
+    unsettled: Option<(Graph, Body)>,
+}
+
+impl Client {
+    /// A new producer with a random name.
+    pub fn producer(&self) -> Producer {
+        // The standard hasher's keys come from the operating system, so two processes never pick the same name.
+        use std::hash::{BuildHasher, RandomState};
+        let name = format!("rust-{:016x}", RandomState::new().hash_one(()));
+        Producer { client: self.clone(), name, next_seq: 1, unsettled: None }
+    }
+
+    /// The producer called `name`, whose next request is number `next_seq`: for a program that saves its place.
+    pub fn resume_producer(&self, name: &str, next_seq: u64) -> Result<Producer, Error> {
+        if !(1..=64).contains(&name.len()) || !name.bytes().all(|b| b.is_ascii_alphanumeric() || b"._-".contains(&b)) {
+            return Err(Error::BadInput(format!(
+                "a producer's name is 1 to 64 of A-Za-z0-9._-, which `{name}` is not"
+            )));
+        }
+        Ok(Producer { client: self.clone(), name: name.to_owned(), next_seq, unsettled: None })
+    }
+}
+
+impl Producer {
+    /// Its name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The number of the first request that is not known to be saved.
+    pub fn next_seq(&self) -> u64 {
+        self.next_seq
+    }
+
+    /// Saves up to [`Body::UPDATES_MAX`] updates as one atomic request.
+    ///
+    /// After [`Error::Unavailable`], or if the future is dropped, do not send them again: [`Self::settle`] them.
+    pub async fn send(&mut self, graph: Graph, updates: &[Update]) -> Result<Receipt, Error> {
+        self.send_body(graph, Body::new(updates)).await
+    }
+
+    /// As [`Self::send`], for updates that are written out already.
+    pub async fn send_body(&mut self, graph: Graph, body: Body) -> Result<Receipt, Error> {
+        if self.unsettled.is_some() {
+            // Its number would be the earlier request's, and only one of the two could be applied.
+            return Err(Error::BadInput(
+                "the outcome of this producer's last request is unknown; settle it first".into(),
+            ));
+        }
+        self.unsettled = Some((graph, body.clone()));
+        self.post(graph, body, Repeat::Safe).await
+    }
+
+    /// Repeats the request whose outcome is unknown, if there is one, and returns its receipt.
+    pub async fn settle(&mut self) -> Result<Option<Receipt>, Error> {
+        let Some((graph, body)) = self.unsettled.clone() else { return Ok(None) };
+        self.post(graph, body, Repeat::Owed).await.map(Some)
+    }
+
+    async fn post(&mut self, graph: Graph, Body(csv): Body, repeat: Repeat) -> Result<Receipt, Error> {
+        let target = format!("/v1/graphs/{}/updates?producer={}&seq={}", graph.name(), self.name, self.next_seq);
+        let outcome = self.client.json(Call { target, body: Some(csv), repeat }).await;
+        if matches!(outcome, Ok(_) | Err(Error::Refused { .. })) {
+            self.unsettled = None;
+            self.next_seq += u64::from(outcome.is_ok());
+        }
+        outcome
+    }
+}

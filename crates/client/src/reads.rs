@@ -1,0 +1,130 @@
+//! Reading results.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use reqwest::Response;
+use roundhouse_model::Batch;
+use serde::de::DeserializeOwned;
+
+use crate::call::Call;
+use crate::{Betweenness, Change, Client, Error, Graph, Lookup, Matching, Pair, Receipt, Row, Rows};
+
+/// How often a stream that is cut off is fetched from its start.
+const STREAM_ATTEMPTS: usize = 5;
+
+/// Which batch is to answer a read. Only [`At::Exactly`] can go back before one that the client has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum At {
+    /// One at least as new as any that anyone has been shown.
+    Latest,
+    /// The newest that the gateway has, stale or not, once that is this batch or a later one.
+    AtLeast(Batch),
+    /// This very batch.
+    Exactly(Batch),
+}
+
+impl At {
+    /// Whatever the gateway has. It costs least, and still answers when the gateway is cut off.
+    pub const CACHED: Self = Self::AtLeast(Batch(0));
+
+    /// Waits until a write shows.
+    pub fn showing(receipt: Receipt) -> Self {
+        Self::AtLeast(receipt.batch)
+    }
+}
+
+impl Client {
+    /// The matching's summary.
+    pub async fn matching(&self, at: At) -> Result<Matching, Error> {
+        self.read(Graph::Compat, "matching?", at).await
+    }
+
+    /// The partner of a left vertex.
+    pub async fn left(&self, id: u64, at: At) -> Result<Lookup, Error> {
+        self.read(Graph::Compat, &format!("matching/left/{id}?"), at).await
+    }
+
+    /// The partner of a right vertex.
+    pub async fn right(&self, id: u64, at: At) -> Result<Lookup, Error> {
+        self.read(Graph::Compat, &format!("matching/right/{id}?"), at).await
+    }
+
+    /// The `k` most central vertices.
+    pub async fn betweenness(&self, k: usize, at: At) -> Result<Betweenness, Error> {
+        self.read(Graph::Routes, &format!("betweenness?k={k}&"), at).await
+    }
+
+    /// The whole matching, as a stream.
+    pub async fn pairs(&self, at: At) -> Result<Rows<Pair>, Error> {
+        self.rows("matching/pairs?", at).await
+    }
+
+    /// The net change since the published batch `from`, as a stream.
+    pub async fn changes(&self, from: Batch, at: At) -> Result<Rows<Change>, Error> {
+        self.rows(&format!("matching/changes?from={from}&"), at).await
+    }
+
+    /// The whole matching in memory, and its batch. A stream that is cut off is fetched again.
+    pub async fn all_pairs(&self, at: At) -> Result<(Batch, Vec<Pair>), Error> {
+        whole(|| self.pairs(at)).await
+    }
+
+    /// As [`Self::all_pairs`], for changes. Removals come first, so they can be applied in order.
+    pub async fn all_changes(&self, from: Batch, at: At) -> Result<(Batch, Vec<Change>), Error> {
+        let (batch, mut changes) = whole(|| self.changes(from, at)).await?;
+        changes.sort_unstable_by_key(|change| matches!(change, Change::Added(_)));
+        Ok((batch, changes))
+    }
+
+    async fn read<T: DeserializeOwned>(&self, graph: Graph, route: &str, at: At) -> Result<T, Error> {
+        async fn labelled(response: Response) -> reqwest::Result<(Result<Batch, Error>, Bytes)> {
+            Ok((label(&response), response.bytes().await?))
+        }
+        let (batch, body) = self.call(&self.get(graph, route, at), labelled).await?;
+        self.shared.newest_seen[graph as usize].fetch_max(batch?.0, Relaxed);
+        serde_json::from_slice(&body).map_err(|error| Error::BadAnswer(error.to_string()))
+    }
+
+    async fn rows<T: Row>(&self, route: &str, at: At) -> Result<Rows<T>, Error> {
+        let response = self.call(&self.get(Graph::Compat, route, at), futures::future::ok).await?;
+        let batch = label(&response)?;
+        self.shared.newest_seen[Graph::Compat as usize].fetch_max(batch.0, Relaxed);
+        Ok(Rows::new(batch, response, self.options.stream_silence_max))
+    }
+
+    /// `route` ends in `?` or `&`, ready for another parameter.
+    fn get(&self, graph: Graph, route: &str, at: At) -> Call {
+        let query = match at {
+            At::Latest => String::new(),
+            At::Exactly(batch) => format!("batch={batch}"),
+            At::AtLeast(batch) => {
+                let batch = batch.0.max(self.shared.newest_seen[graph as usize].load(Relaxed));
+                // A healthy gateway then says "not yet" before it is taken for a paused one.
+                let wait_ms = (self.options.hedge_after.as_millis() * 4 / 5).min(30_000);
+                format!("min_batch={batch}&wait_ms={wait_ms}")
+            }
+        };
+        Call::get(format!("/v1/graphs/{}/{route}{query}", graph.name()).trim_end_matches(['?', '&']).to_owned())
+    }
+}
+
+fn label(response: &Response) -> Result<Batch, Error> {
+    let batch = response.headers().get("roundhouse-batch").and_then(|value| value.to_str().ok()?.parse().ok());
+    batch.map(Batch).ok_or_else(|| Error::BadAnswer("it has no Roundhouse-Batch header".into()))
+}
+
+async fn whole<T: Row, F>(open: impl Fn() -> F) -> Result<(Batch, Vec<T>), Error>
+where
+    F: Future<Output = Result<Rows<T>, Error>>,
+{
+    let mut attempts = 1;
+    loop {
+        let rows = open().await?;
+        let batch = rows.batch();
+        match rows.collect().await {
+            Err(Error::CutOff(_)) if attempts < STREAM_ATTEMPTS => attempts += 1,
+            outcome => return outcome.map(|rows| (batch, rows)),
+        }
+    }
+}

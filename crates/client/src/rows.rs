@@ -1,0 +1,87 @@
+//! Results that are streamed as lines of CSV.
+
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use roundhouse_model::Batch;
+
+use crate::error::with_causes;
+use crate::{Change, Error, Pair};
+
+/// No line of the contract's is this long, so an unfinished one is not buffered beyond it.
+const LINE_BYTES_MAX: usize = 256;
+
+/// What one line of a stream holds.
+pub trait Row: Sized {
+    /// Reads a line without its ending.
+    fn parse(line: &str) -> Option<Self>;
+}
+
+impl Row for Pair {
+    fn parse(line: &str) -> Option<Self> {
+        let (left, right) = line.split_once(',')?;
+        Some((left.parse().ok()?, right.parse().ok()?))
+    }
+}
+
+impl Row for Change {
+    fn parse(line: &str) -> Option<Self> {
+        match line.split_at_checked(2)? {
+            ("+,", pair) => Pair::parse(pair).map(Self::Added),
+            ("-,", pair) => Pair::parse(pair).map(Self::Removed),
+            _ => None,
+        }
+    }
+}
+
+/// A result that is being streamed. It is whole only once [`Rows::next`] has returned `None`.
+pub struct Rows<T> {
+    batch: Batch,
+    response: reqwest::Response,
+    silence_max: Duration,
+    unparsed: Vec<u8>,
+    row: PhantomData<fn() -> T>,
+}
+
+impl<T: Row> Rows<T> {
+    pub(crate) fn new(batch: Batch, response: reqwest::Response, silence_max: Duration) -> Self {
+        Self { batch, response, silence_max, unparsed: Vec::new(), row: PhantomData }
+    }
+
+    /// The batch that the rows belong to.
+    pub fn batch(&self) -> Batch {
+        self.batch
+    }
+
+    /// The rows that arrive next, which may be none.
+    pub async fn next(&mut self) -> Result<Option<Vec<T>>, Error> {
+        let chunk = tokio::time::timeout(self.silence_max, self.response.chunk()).await;
+        let chunk = chunk.map_err(|_| Error::CutOff("the gateway fell silent".into()))?;
+        let whole_bytes = match chunk.map_err(|error| Error::CutOff(with_causes(&error)))? {
+            Some(chunk) => {
+                self.unparsed.extend_from_slice(&chunk);
+                self.unparsed.iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1)
+            }
+            None if self.unparsed.is_empty() => return Ok(None),
+            None => self.unparsed.len(),
+        };
+        if self.unparsed.len() - whole_bytes > LINE_BYTES_MAX {
+            return Err(Error::BadAnswer("a line does not end".into()));
+        }
+        let text =
+            str::from_utf8(&self.unparsed[..whole_bytes]).map_err(|error| Error::BadAnswer(error.to_string()))?;
+        let parse = |line| T::parse(line).ok_or_else(|| Error::BadAnswer(format!("it has the line `{line}`")));
+        let rows = text.lines().map(parse).collect::<Result<_, _>>()?;
+        self.unparsed.drain(..whole_bytes);
+        Ok(Some(rows))
+    }
+
+    /// All the rows that are left.
+    pub async fn collect(mut self) -> Result<Vec<T>, Error> {
+        let mut all = Vec::new();
+        while let Some(rows) = self.next().await? {
+            all.extend(rows);
+        }
+        Ok(all)
+    }
+}

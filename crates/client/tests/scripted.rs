@@ -1,0 +1,149 @@
+//! The client against gateways that misbehave to a script.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::http::{Response, Uri};
+use parking_lot::Mutex;
+use roundhouse_client::{At, Batch, Body, Change, Client, Error, Graph, Op, Options, Receipt, Update};
+
+const SAVED: Reply = Reply::Chunks(&[r#"{"batch": 41, "position": 7}"#]);
+const RECEIPT: Receipt = Receipt { batch: Batch(41), position: 7 };
+const ONE_EDGE: &[Update] = &[Update { op: Op::Insert, src: 1, dst: 2, weight: 1 }];
+
+#[derive(Clone, Copy)]
+enum Reply {
+    /// A 200 of batch 41. The chunk `!` cuts the connection.
+    Chunks(&'static [&'static str]),
+    Status(u16),
+    Silence,
+}
+
+/// Three gateways that share one script. They log each request as (gateway, path and query, body).
+struct Script {
+    replies: Mutex<VecDeque<Reply>>,
+    requests: Mutex<Vec<(usize, String, String)>>,
+}
+
+impl Script {
+    async fn serve(replies: &[Reply], options: Options) -> (Arc<Self>, Client) {
+        let script =
+            Arc::new(Self { replies: Mutex::new(replies.iter().copied().collect()), requests: Mutex::default() });
+        let mut addresses = Vec::new();
+        for gateway in 0..3 {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            addresses.push(listener.local_addr().unwrap().to_string());
+            let script = script.clone();
+            let handler = move |uri: Uri, body: String| async move { script.answer(gateway, uri, body).await };
+            tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handler)).into_future());
+        }
+        (script, Client::new(addresses).unwrap().with_options(options))
+    }
+
+    async fn answer(&self, gateway: usize, uri: Uri, body: String) -> Response<axum::body::Body> {
+        self.requests.lock().push((gateway, uri.to_string(), body));
+        let reply = self.replies.lock().pop_front().unwrap_or(Reply::Silence);
+        let response = Response::builder().header("Roundhouse-Batch", 41).header("Retry-After", 1);
+        match reply {
+            Reply::Silence => std::future::pending().await,
+            Reply::Status(status) => response.status(status).body(r#"{"error": {"code": "c", "message": "m"}}"#.into()),
+            Reply::Chunks(chunks) => {
+                let send = |&chunk| async move {
+                    tokio::task::yield_now().await;
+                    if chunk == "!" { Err("cut") } else { Ok(chunk) }
+                };
+                response
+                    .body(axum::body::Body::from_stream(futures::StreamExt::then(futures::stream::iter(chunks), send)))
+            }
+        }
+        .unwrap()
+    }
+
+    /// What came after the last `=` of each request: a write's `seq`.
+    fn seqs(&self) -> Vec<String> {
+        self.requests.lock().iter().map(|(_, target, _)| target.rsplit('=').next().unwrap().to_owned()).collect()
+    }
+}
+
+/// Settings under which a busy test machine causes no extra attempts.
+fn unhurried() -> Options {
+    Options { hedge_after: Duration::from_secs(20), ..Options::default() }
+}
+
+#[tokio::test]
+async fn a_write_keeps_its_number_and_body_until_it_is_saved() {
+    let (script, client) = Script::serve(&[Reply::Status(503), Reply::Status(429), SAVED, SAVED], unhurried()).await;
+    let (mut producer, started) = (client.resume_producer("p", 1).unwrap(), Instant::now());
+    let updates =
+        [Update { weight: 250, ..Update::insert(3, 9) }, Update::delete(1, 2), Update::on_vertex(Op::DeleteVertex, 4)];
+    assert_eq!(producer.send(Graph::Routes, &updates).await.unwrap(), RECEIPT);
+    assert!(started.elapsed() >= Duration::from_secs(1), "Retry-After was not waited for");
+    producer.send(Graph::Compat, ONE_EDGE).await.unwrap();
+
+    assert_eq!(script.seqs(), ["1", "1", "1", "2"]);
+    for (_, target, body) in &script.requests.lock()[..3] {
+        assert_eq!(target, "/v1/graphs/routes/updates?producer=p&seq=1");
+        assert_eq!(body, "insert,3,9,250\ndelete,1,2\ndelete_vertex,4\n");
+    }
+}
+
+#[tokio::test]
+async fn a_silent_gateway_is_passed_over() {
+    let (script, client) = Script::serve(&[Reply::Silence, SAVED], Options::default()).await;
+    assert_eq!(client.producer().send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
+    let requests = script.requests.lock();
+    assert_ne!(requests[0].0, requests[1].0);
+    assert_eq!(requests[0].1, requests[1].1);
+}
+
+#[tokio::test]
+async fn a_full_cluster_is_believed_only_if_no_attempt_is_in_doubt() {
+    let replies = [Reply::Status(507), Reply::Status(503), Reply::Status(507), SAVED];
+    let (script, client) = Script::serve(&replies, unhurried()).await;
+    let mut producer = client.producer();
+    assert!(matches!(producer.send(Graph::Compat, ONE_EDGE).await, Err(Error::Refused { status: 507, .. })));
+    assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
+    assert_eq!(script.seqs(), ["1"; 4]);
+}
+
+#[tokio::test]
+async fn an_abandoned_write_must_be_settled_before_the_next() {
+    let (script, client) = Script::serve(&[Reply::Status(507), SAVED], unhurried()).await;
+    let mut producer = client.producer();
+    assert!(futures::FutureExt::now_or_never(producer.send(Graph::Compat, ONE_EDGE)).is_none());
+    assert!(matches!(producer.send(Graph::Compat, ONE_EDGE).await, Err(Error::BadInput(_))));
+    assert_eq!(producer.settle().await.unwrap(), Some(RECEIPT));
+    assert_eq!((script.seqs().len(), producer.next_seq()), (2, 2));
+    assert_eq!(producer.settle().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_call_gives_up_and_a_batch_is_never_closed_twice() {
+    let (script, client) = Script::serve(&[Reply::Status(503)], unhurried()).await;
+    assert!(matches!(client.close_batch().await, Err(Error::Unavailable(_))));
+    assert_eq!(script.requests.lock().len(), 1);
+    let hasty = client.with_options(Options { patience: Duration::from_millis(50), ..unhurried() });
+    assert!(matches!(hasty.status().await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn a_stream_that_is_cut_off_is_fetched_again_and_reads_never_go_back() {
+    let replies =
+        [Reply::Chunks(&["+,1,2\n", "!"]), Reply::Chunks(&["+,1", ",2\n-,3,", "4"]), Reply::Chunks(&["5,x\n"])];
+    let (script, client) = Script::serve(&replies, unhurried()).await;
+    let changes = client.all_changes(Batch(3), At::Latest).await.unwrap();
+    assert_eq!(changes, (Batch(41), vec![Change::Removed((3, 4)), Change::Added((1, 2))]));
+    assert!(matches!(client.all_pairs(At::CACHED).await, Err(Error::BadAnswer(_))));
+    let requests = script.requests.lock();
+    assert_eq!(requests[1].1, "/v1/graphs/compat/matching/changes?from=3");
+    assert_eq!(requests[2].1, "/v1/graphs/compat/matching/pairs?min_batch=41&wait_ms=16000");
+}
+
+#[tokio::test]
+async fn the_longest_request_fits_a_mebibyte() {
+    let (script, client) = Script::serve(&[SAVED], unhurried()).await;
+    let longest = Update { weight: u32::MAX, ..Update::insert(u64::MAX, u64::MAX) };
+    client.producer().send(Graph::Routes, &vec![longest; Body::UPDATES_MAX]).await.unwrap();
+    assert!(script.requests.lock()[0].2.len() <= 1 << 20);
+}
