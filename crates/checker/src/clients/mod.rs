@@ -1,0 +1,46 @@
+//! The clients: threads that load a cluster through its public routes, and record everything that they see.
+
+mod crowd;
+mod http;
+mod probes;
+mod producer;
+mod readers;
+mod session;
+mod settle;
+mod workload;
+mod writers;
+
+use std::thread;
+
+use fastrand::Rng;
+
+pub use crowd::besiege;
+pub use producer::{Producer, Sent};
+pub use session::{Gateway, Session};
+pub use settle::{await_healthy, await_published, settle};
+pub use workload::{Shape, vertex};
+
+/// Runs `story` while all kinds of clients load the cluster, and then lets each finish the write that it is in.
+pub fn under_load<T>(session: &Session, shape: Shape, rng: &mut Rng, story: impl FnOnce() -> T) -> T {
+    type Client = fn(&Session, Shape, Rng);
+    let clients: [(usize, Client); 8] = [
+        (4, writers::churn),
+        (1, writers::book_pairs),
+        (1, writers::anonymous),
+        (1, probes::misbehave),
+        (2, readers::tour),
+        (2, readers::glance),
+        (1, readers::look_back),
+        (1, readers::watch_status),
+    ];
+    thread::scope(|scope| {
+        for (count, client) in clients {
+            for rng in (0..count).map(|_| rng.fork()) {
+                scope.spawn(move || client(session, shape, rng));
+            }
+        }
+        let outcome = story();
+        session.stop_load();
+        outcome
+    })
+}

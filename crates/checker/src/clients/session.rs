@@ -1,0 +1,196 @@
+//! What all clients of one run share: the gateways, the clock, the record, and the batches seen so far.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write as _};
+use std::path::Path;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use fastrand::Rng;
+use parking_lot::Mutex;
+
+use super::http::{self, CSV, Wire};
+use crate::answers::{Closed, Content, Receipt, Status};
+use crate::record::{Answer, At, Event, Exchange, Goal, Graph, NodeId, Request, Route, Waited, Write};
+
+/// How long a client waits for an answer. Pauses and cuts last longer, so that many outcomes are unknown.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long it waits for a whole matching, which may have a million pairs.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause between two looks at something that is awaited, and between two attempts to write.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A node that serves clients.
+#[derive(Clone, Debug)]
+pub struct Gateway {
+    pub node: NodeId,
+    pub address: String,
+}
+
+pub struct Session {
+    /// How long the cluster is given for anything that has to happen once nothing stands in its way.
+    pub patience: Duration,
+    /// The graphs that are loaded and checked.
+    pub graphs: Vec<Graph>,
+    gateways: Mutex<Vec<Gateway>>,
+    agent: ureq::Agent,
+    epoch: Instant,
+    /// The record, or the first error in writing it.
+    record: Mutex<io::Result<BufWriter<File>>>,
+    load_stopped: OnceLock<Instant>,
+    /// For each graph, when each batch was first seen, in ascending order.
+    seen: [Mutex<Vec<(Instant, u64)>>; 2],
+    /// For each graph, the highest batch on a receipt.
+    saved: [AtomicU64; 2],
+}
+
+impl Session {
+    pub fn new(gateways: Vec<Gateway>, graphs: Vec<Graph>, patience: Duration, record: &Path) -> Result<Self> {
+        let file = File::create(record).with_context(|| format!("creating {}", record.display()))?;
+        let epoch = Instant::now();
+        Ok(Session {
+            patience,
+            graphs,
+            gateways: Mutex::new(gateways),
+            agent: http::agent(),
+            epoch,
+            record: Mutex::new(Ok(BufWriter::new(file))),
+            load_stopped: OnceLock::new(),
+            seen: [(); 2].map(|()| Mutex::new(vec![(epoch, 0)])),
+            saved: Default::default(),
+        })
+    }
+
+    /// Completes the record.
+    pub fn finish(self) -> Result<()> {
+        self.record.into_inner().and_then(|mut file| file.flush()).context("writing the record")
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.epoch.elapsed().as_micros() as u64
+    }
+
+    pub fn note(&self, event: &Event) {
+        let line = serde_json::to_string(event).expect("an event is plain data");
+        let mut record = self.record.lock();
+        if let Ok(Err(error)) = record.as_mut().map(|file| writeln!(file, "{line}")) {
+            *record = Err(error);
+        }
+    }
+
+    pub fn gateways(&self) -> Vec<Gateway> {
+        self.gateways.lock().clone()
+    }
+
+    pub fn any_gateway(&self, rng: &mut Rng) -> Gateway {
+        rng.choice(self.gateways()).expect("a cluster has gateways")
+    }
+
+    /// Stops asking a node that will never return.
+    pub fn forget_gateway(&self, node: NodeId) {
+        self.gateways.lock().retain(|gateway| gateway.node != node);
+    }
+
+    pub fn stop_load(&self) {
+        self.load_stopped.get_or_init(Instant::now);
+    }
+
+    /// How long ago the load was told to stop.
+    pub fn overtime(&self) -> Option<Duration> {
+        self.load_stopped.get().map(Instant::elapsed)
+    }
+
+    /// Sleeps, unless the load is stopped first. Says whether the load goes on.
+    pub fn rest(&self, duration: Duration) -> bool {
+        let until = Instant::now() + duration;
+        while self.overtime().is_none() && Instant::now() < until {
+            thread::sleep(until.saturating_duration_since(Instant::now()).min(RETRY_PAUSE));
+        }
+        self.overtime().is_none()
+    }
+
+    /// Tries until `attempt` succeeds or the patience is used up, and records which of the two it was.
+    pub fn insist(&self, goal: Goal, patience: Duration, mut attempt: impl FnMut() -> bool) -> bool {
+        let (began, began_us) = (Instant::now(), self.now_us());
+        let met = loop {
+            let met = attempt();
+            if met || began.elapsed() > patience {
+                break met;
+            }
+            thread::sleep(RETRY_PAUSE);
+        };
+        self.note(&Event::Waited(Waited { goal, met, began_us, done_us: self.now_us() }));
+        met
+    }
+
+    /// The newest batch that any client has seen.
+    pub fn newest(&self, graph: Graph) -> u64 {
+        self.seen_ago(graph, Duration::ZERO)
+    }
+
+    /// The newest batch that any client had seen a while ago.
+    pub fn seen_ago(&self, graph: Graph, age: Duration) -> u64 {
+        let seen = self.seen[graph as usize].lock();
+        seen.iter().rev().find(|(when, _)| when.elapsed() >= age).map_or(0, |&(_, batch)| batch)
+    }
+
+    /// The highest batch on any client's receipt.
+    pub fn saved(&self, graph: Graph) -> u64 {
+        self.saved[graph as usize].load(Ordering::Relaxed)
+    }
+
+    /// Makes and records one round trip. `None` means that the connection was refused.
+    pub fn exchange(&self, gateway: &Gateway, request: Request, wire: &Wire, timeout: Duration) -> Option<Exchange> {
+        let sent_us = self.now_us();
+        let outcome = http::round_trip(&self.agent, &gateway.address, wire, timeout)?;
+        let event =
+            Event::Exchange(Exchange { gateway: gateway.node, sent_us, done_us: self.now_us(), request, outcome });
+        self.note(&event);
+        if let Event::Exchange(exchange) = event { Some(exchange) } else { None }
+    }
+
+    pub fn write(&self, gateway: &Gateway, write: &Write, timeout: Duration) -> Option<Exchange> {
+        let exchange = self.exchange(gateway, Request::Write(write.clone()), &Wire::write(write), timeout)?;
+        if let Some(Ok(Receipt { batch, .. })) = exchange.success().map(Answer::json) {
+            self.saved[write.graph as usize].fetch_max(batch, Ordering::Relaxed);
+        }
+        Some(exchange)
+    }
+
+    /// A read's answer, whatever its status.
+    pub fn ask(&self, gateway: &Gateway, route: Route, at: At) -> Option<Answer> {
+        let timeout = if matches!(route, Route::Pairs | Route::Changes(_)) { STREAM_TIMEOUT } else { ANSWER_TIMEOUT };
+        let answer = self.exchange(gateway, Request::Read(route, at), &Wire::read(route, at), timeout)?.outcome.ok()?;
+        let mut seen = self.seen[route.graph() as usize].lock();
+        let is_news = |batch: &u64| answer.status == 200 && seen.last().is_none_or(|(_, newest)| batch > newest);
+        if let Some(batch) = answer.batch.filter(is_news) {
+            seen.push((Instant::now(), batch));
+        }
+        Some(answer)
+    }
+
+    /// A read's label and content, if it succeeded.
+    pub fn read(&self, gateway: &Gateway, route: Route, at: At) -> Option<(u64, Content)> {
+        Content::parse(route, &self.ask(gateway, route, at).filter(|answer| answer.status == 200)?).ok()
+    }
+
+    pub fn is_healthy(&self, gateway: &Gateway) -> bool {
+        let exchange = self.exchange(gateway, Request::Status, &Wire::get("/v1/status"), ANSWER_TIMEOUT);
+        exchange.is_some_and(|it| matches!(it.success().map(Answer::json), Some(Ok(Status { healthy: true }))))
+    }
+
+    pub fn has_caught_up(&self, gateway: &Gateway) -> bool {
+        let exchange = self.exchange(gateway, Request::CaughtUp, &Wire::get("/healthz"), ANSWER_TIMEOUT);
+        exchange.is_some_and(|exchange| exchange.success().is_some())
+    }
+
+    /// Closes a manual batch, and gives its number.
+    pub fn close_batch(&self, gateway: &Gateway) -> Option<u64> {
+        let exchange =
+            self.exchange(gateway, Request::CloseBatch, &Wire::post("/v1/batches", CSV, ""), self.patience)?;
+        exchange.success()?.json().ok().map(|Closed { batch }| batch)
+    }
+}

@@ -1,0 +1,70 @@
+//! The end of every run: once the faults are over, everything that was promised has to happen.
+
+use std::thread;
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use super::readers::headline;
+use super::{Gateway, Producer, Sent, Session};
+use crate::record::{At, Goal, Graph, Route};
+use crate::reference::Update;
+
+/// `healthy` may be this old, so an earlier answer says nothing of the last fault.
+const STATUS_AGE_MAX: Duration = Duration::from_secs(2);
+/// How long a healthy cluster is given to serve a recent batch. With the ages below, that ends before it may expire.
+const READ_PATIENCE: Duration = Duration::from_secs(15);
+const AGES_READ_AGAIN_S: [u64; 3] = [40, 20, 5];
+/// Long enough for a cluster without load to come to rest.
+const IDLE: Duration = Duration::from_secs(2);
+
+/// Waits until every gateway has caught up and says `healthy`, and calls `meanwhile` before each look.
+pub fn await_healthy(session: &Session, mut meanwhile: impl FnMut()) -> bool {
+    thread::sleep(STATUS_AGE_MAX);
+    session.insist(Goal::Healthy, session.patience, || {
+        meanwhile();
+        session.gateways().iter().all(|gateway| session.has_caught_up(gateway) && session.is_healthy(gateway))
+    })
+}
+
+/// Waits until a plain read on every gateway includes every write that has been acknowledged.
+pub fn await_published(session: &Session) -> bool {
+    session.graphs.iter().all(|&graph| {
+        let saved = session.saved(graph);
+        let shows =
+            |gateway: &Gateway| session.read(gateway, headline(graph), At::Plain).is_some_and(|it| it.0 >= saved);
+        session.insist(Goal::Published(graph, saved), session.patience, || session.gateways().iter().all(shows))
+    })
+}
+
+/// On a healthy cluster without load: all is published, recent batches can be read, and a lone update is published too.
+pub fn settle(session: &Session, rng: &mut Rng) -> bool {
+    await_published(session)
+        && read_recent_batches(session)
+        && session.graphs.iter().all(|&it| publish_lone(session, it, rng))
+}
+
+fn read_recent_batches(session: &Session) -> bool {
+    let gateways = session.gateways();
+    let is_served = |gateway: &Gateway, route: Route, age_s: u64| {
+        let batch = session.seen_ago(route.graph(), Duration::from_secs(age_s));
+        // Whether a 410 came too early is for the judge to say.
+        let is_answered =
+            || session.ask(gateway, route, At::Exact(batch)).is_some_and(|it| matches!(it.status, 200 | 410));
+        session.insist(Goal::Readable(route.graph(), batch), READ_PATIENCE, is_answered)
+    };
+    AGES_READ_AGAIN_S.into_iter().zip(gateways.iter().cycle()).all(|(age_s, one)| {
+        let mut routes = session.graphs.iter().map(|&graph| headline(graph));
+        routes.all(|route| gateways.iter().all(|each| is_served(each, route, age_s)))
+            && is_served(one, Route::Pairs, age_s)
+    })
+}
+
+fn publish_lone(session: &Session, graph: Graph, rng: &mut Rng) -> bool {
+    thread::sleep(IDLE);
+    let mut producer = Producer::new(session, rng);
+    let update = Update::Insert(rng.u64(..), rng.u64(..), 1);
+    session
+        .insist(Goal::Acknowledged, session.patience, || matches!(producer.send(graph, vec![update]), Sent::Saved(_)))
+        && await_published(session)
+}

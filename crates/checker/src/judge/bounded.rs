@@ -1,0 +1,28 @@
+//! P7: no process passes the memory cap, and only inserts are refused for want of room.
+
+use super::history::seconds;
+use super::{History, Rule, Verdict};
+use crate::record::Event;
+use crate::reference::Update;
+
+const MEMORY_CAP_KIB: u64 = 64 * 1024;
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    for event in history.events {
+        let Event::Peak(peak) = event else { continue };
+        verdict.raise("peak KiB", peak.peak_kib);
+        if peak.peak_kib > MEMORY_CAP_KIB {
+            let what =
+                format!("node {} had peaked at {} KiB by {:.3} s", peak.node, peak.peak_kib, seconds(peak.at_us));
+            verdict.breach(Rule::P7Bounded, what);
+        }
+    }
+    for submission in &history.submissions {
+        for attempt in submission.attempts.iter().filter(|attempt| attempt.status() == Some(507)) {
+            verdict.count("507");
+            if !submission.write.updates.iter().any(|update| matches!(update, Update::Insert(..))) {
+                verdict.breach(Rule::P7Bounded, format!("{attempt}: it holds only deletes"));
+            }
+        }
+    }
+}

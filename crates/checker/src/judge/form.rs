@@ -1,0 +1,48 @@
+//! Statuses, headers and error bodies are those of the contract.
+
+use anyhow::{Result, ensure};
+
+use super::{History, Rule, Verdict};
+use crate::answers::{Closed, Status};
+use crate::record::{Answer, At, Request, Route};
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    for exchange in &history.exchanges {
+        let Ok(answer) = &exchange.outcome else {
+            verdict.count("no answer");
+            continue;
+        };
+        match (&exchange.request, answer.status) {
+            (_, 429) => verdict.count("429"),
+            (_, 503) => verdict.count("503"),
+            (Request::Probe(_), _) => verdict.count("probes"),
+            _ => {}
+        }
+        if let Err(error) = check_answer(&exchange.request, answer) {
+            verdict.breach(Rule::Form, format!("{exchange}: {error:#}"));
+        }
+    }
+}
+
+fn check_answer(request: &Request, answer: &Answer) -> Result<()> {
+    let allowed: &[u16] = match request {
+        Request::Write(_) => &[200, 409, 429, 503, 507],
+        Request::Read(Route::Changes(_), _) | Request::Read(_, At::Exact(_)) => &[200, 404, 410, 503],
+        Request::Read(..) | Request::Status | Request::CaughtUp => &[200, 503],
+        Request::CloseBatch => &[200, 429, 503],
+        Request::Probe(probe) => &[probe.status, 429, 503],
+    };
+    ensure!(allowed.contains(&answer.status), "got {}, expected one of {allowed:?}", answer.status);
+    ensure!(answer.status != 429 || answer.retry_after.is_some(), "no Retry-After");
+    match (request, answer.status) {
+        (Request::Status, 200) => answer.json::<Status>().map(drop),
+        (Request::CloseBatch, 200) => answer.json::<Closed>().map(drop),
+        (_, 200) => Ok(()),
+        (Request::Probe(probe), status) if status == probe.status => {
+            let (message, mention) = (answer.error_message()?, probe.mention.as_deref().unwrap_or(""));
+            ensure!(message.contains(mention), "the message does not mention {mention}");
+            Ok(())
+        }
+        _ => answer.error_message().map(drop),
+    }
+}

@@ -1,0 +1,117 @@
+//! P5 and the status: what a node may not say while the nemesis keeps it from a majority of the log.
+//!
+//! Stale results are checked like all others, by the replay.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::history::seconds;
+use super::{History, Rule, Verdict};
+use crate::answers::Status;
+use crate::record::{Damage, Direction, Event, Exchange, Layout, NodeId, Request, SECOND_US, Step};
+
+/// The contract's limit on the age of `healthy`.
+const STATUS_AGE_MAX_US: u64 = 2 * SECOND_US;
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    for _ in history.sightings.values().flatten().filter(|sighting| history.is_stale(sighting)) {
+        verdict.count("stale reads");
+    }
+    let Some(layout) = history.events.iter().find_map(|it| if let Event::Layout(it) = it { Some(it) } else { None })
+    else {
+        return;
+    };
+    for node in 0..layout.nodes {
+        for span in spans(history, |state| state.lacks_quorum(node, layout)) {
+            check_writes(history, node, &span, verdict);
+        }
+        for span in spans(history, |state| state.lacks_quorum(node, layout) || state.lacks_replica(layout)) {
+            check_status(history, node, &span, verdict);
+        }
+    }
+}
+
+fn is_within(exchange: &Exchange, node: NodeId, span: &Range<u64>) -> bool {
+    exchange.gateway == node && span.start < exchange.sent_us && exchange.done_us < span.end
+}
+
+fn check_writes(history: &History, node: NodeId, span: &Range<u64>, verdict: &mut Verdict) {
+    for submission in &history.submissions {
+        // Another attempt might have been saved through another node, and repeating its receipt would be honest.
+        let first = submission.attempts[0];
+        let is_alone = submission.attempts.get(1).is_none_or(|second| second.sent_us > first.done_us);
+        if is_alone && is_within(first, node, span) {
+            verdict.count("writes without quorum");
+            if first.success().is_some() {
+                verdict.breach(Rule::P5Honest, format!("{first}: acknowledged with no majority within reach"));
+            }
+        }
+    }
+}
+
+fn check_status(history: &History, node: NodeId, span: &Range<u64>, verdict: &mut Verdict) {
+    let known = span.start + STATUS_AGE_MAX_US..span.end;
+    let asked = history.exchanges.iter().filter(|it| matches!(it.request, Request::Status));
+    for exchange in asked.filter(|exchange| is_within(exchange, node, &known)) {
+        verdict.count("statuses while unwell");
+        if exchange.success().is_some_and(|answer| answer.json().is_ok_and(|status: Status| status.healthy)) {
+            let since = seconds(span.start);
+            let what = format!("{exchange}: healthy, without a quorum or a replica of the log since {since:.3} s");
+            verdict.breach(Rule::Status, what);
+        }
+    }
+}
+
+/// The stretches of time throughout which a condition certainly held.
+fn spans(history: &History, holds: impl Fn(&State) -> bool) -> Vec<Range<u64>> {
+    let (mut state, mut since_us, mut spans) = (State::default(), None, Vec::new());
+    for event in history.events {
+        let Event::Fault(fault) = event else { continue };
+        state.follow(&fault.step);
+        if holds(&state) {
+            since_us.get_or_insert(fault.done_us);
+        } else {
+            spans.extend(since_us.take().map(|since_us| since_us..fault.began_us));
+        }
+    }
+    spans.extend(since_us.map(|since_us| since_us..u64::MAX));
+    spans
+}
+
+/// The faults in force.
+#[derive(Default)]
+struct State<'a> {
+    silent: BTreeSet<NodeId>,
+    /// Nodes that are down with an empty disk.
+    wiped: BTreeSet<NodeId>,
+    /// Two groups between which no round trip is possible.
+    split: Option<[&'a [NodeId]; 2]>,
+}
+
+impl<'a> State<'a> {
+    fn follow(&mut self, step: &'a Step) {
+        match step {
+            Step::Kill(nodes) | Step::Pause(nodes) => self.silent.extend(nodes),
+            Step::Start(nodes) | Step::Resume(nodes) => {
+                self.silent.retain(|node| !nodes.contains(node));
+                self.wiped.retain(|node| !nodes.contains(node));
+            }
+            Step::Damage(node, Damage::Wipe) => self.wiped.extend([node]),
+            Step::Cut(one, other, Direction::Both | Direction::OneWay) => self.split = Some([one, other]),
+            Step::Heal => self.split = None,
+            _ => {}
+        }
+    }
+
+    fn lacks_quorum(&self, node: NodeId, layout: &Layout) -> bool {
+        // A node in neither group could relay between them.
+        let groups = self.split.filter(|[one, other]| one.len() + other.len() == layout.nodes);
+        let is_near = |peer: &NodeId| groups.is_none_or(|[one, _]| one.contains(peer) == one.contains(&node));
+        let within_reach = layout.log.iter().filter(|peer| is_near(peer) && !self.silent.contains(peer));
+        within_reach.count() <= layout.log.len() / 2
+    }
+
+    fn lacks_replica(&self, layout: &Layout) -> bool {
+        layout.log.iter().any(|node| self.wiped.contains(node))
+    }
+}

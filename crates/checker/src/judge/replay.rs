@@ -1,0 +1,138 @@
+//! Replays the acknowledged writes in the order of their receipts, and holds each result against the graph of its label.
+//!
+//! A wrong digest is blamed on P2 if it is the right one for another batch (on P5 if the read was stale as well), and
+//! on P1 if no batch ever had it: then a write was lost, doubled, torn, or applied although it was refused.
+
+use std::collections::HashMap;
+
+use super::history::Sighting;
+use super::labelled::Known;
+use super::undecided::Undecided;
+use super::{History, Rule, Verdict, central, good};
+use crate::answers::Content;
+use crate::record::Graph;
+use crate::reference::{Compat, Routes};
+
+/// The exact measures are slow, so a large graph is solved only at every so many batches, and at the last.
+/// These are the totals for one record, in edges for the matcher and in vertices × edges for Brandes.
+const MATCHER_WORK_MAX: u64 = 10_000_000;
+const BRANDES_WORK_MAX: u64 = 100_000_000;
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    check_compat(history, verdict);
+    check_routes(history, verdict);
+}
+
+fn check_compat(history: &History, verdict: &mut Verdict) {
+    let batches = decidable_batches(history, Graph::Compat);
+    let work = batches.iter().filter_map(|(_, seen)| Known::from(seen).summary).map(|summary| summary.edges);
+    let mut schedule = Schedule::new(work.collect(), MATCHER_WORK_MAX);
+    let mut log = history.log(Graph::Compat).into_iter().peekable();
+    let (mut graph, mut digests) = (Compat::default(), Digests::default());
+    let mut undecided = Undecided::new(history);
+    for (batch, sightings) in batches {
+        while let Some((receipt, write)) = log.next_if(|(receipt, _)| receipt.batch <= batch) {
+            write.updates.iter().for_each(|&update| graph.apply(update));
+            digests.batch_of.insert(graph.digest(), receipt.batch);
+        }
+        let summary = Known::from(sightings).summary;
+        if let Some(summary) = summary.filter(|summary| summary.graph_digest != graph.digest()) {
+            undecided.explain(summary.graph_digest, &mut graph, verdict);
+        }
+        let is_right = digests.compare(sightings, (graph.digest(), graph.edges().len() as u64));
+        verdict.raise("most edges", graph.edges().len() as u64);
+        // Without a digest there is no telling which undecided writes this batch holds.
+        good::check_pairs(sightings, |pair| graph.edges().contains(&pair) || undecided.inserts(pair), verdict);
+        if let Some(summary) = summary {
+            verdict.count("matching batches");
+            good::check_size(summary, (schedule.is_due() && is_right).then_some(&graph), verdict);
+        }
+    }
+    digests.blame(history, verdict);
+}
+
+fn check_routes(history: &History, verdict: &mut Verdict) {
+    let batches = decidable_batches(history, Graph::Routes);
+    let rankings = batches.iter().filter_map(|(_, seen)| Known::from(seen).ranking);
+    let work = rankings.map(|ranking| ranking.head.vertices.saturating_mul(ranking.head.edges));
+    let mut schedule = Schedule::new(work.collect(), BRANDES_WORK_MAX);
+    let mut log = history.log(Graph::Routes).into_iter().peekable();
+    let (mut graph, mut digests) = (Routes::default(), Digests::default());
+    for (batch, sightings) in batches {
+        while let Some((_, write)) = log.next_if(|(receipt, _)| receipt.batch <= batch) {
+            write.updates.iter().for_each(|&update| graph.apply(update));
+        }
+        let digest = graph.digest();
+        digests.batch_of.insert(digest, batch);
+        let is_due = schedule.is_due();
+        if digests.compare(sightings, (digest, graph.edge_count())) {
+            verdict.count("betweenness batches");
+            central::check(sightings, &graph, is_due, verdict);
+        }
+    }
+    digests.blame(history, verdict);
+}
+
+/// The batches whose graph can be known. A named write that stayed undecided (which already breaks P8) may touch any
+/// edge, so the graph is known only up to the last batch that was shown before it was sent.
+fn decidable_batches<'a>(history: &'a History, graph: Graph) -> Vec<(u64, &'a [Sighting<'a>])> {
+    let mut named = history.submissions.iter().filter(|it| it.write.graph == graph && it.write.sender.is_some());
+    let horizon = named.find(|it| it.is_undecided()).map(|it| history.shown_before(graph, it.first_sent_us()));
+    history.batches(graph).filter(|&(batch, _)| horizon.is_none_or(|horizon| batch <= horizon)).collect()
+}
+
+/// Spreads a budget of work evenly over a known number of batches, counting back from the last.
+struct Schedule {
+    remaining: u64,
+    stride: u64,
+}
+
+impl Schedule {
+    fn new(work: Vec<u64>, work_max: u64) -> Self {
+        let total = work.iter().fold(0, |sum: u64, &more| sum.saturating_add(more));
+        Schedule { remaining: work.len() as u64, stride: total.div_ceil(work_max).max(1) }
+    }
+
+    fn is_due(&mut self) -> bool {
+        self.remaining -= 1;
+        self.remaining.is_multiple_of(self.stride)
+    }
+}
+
+/// A graph's digest and its number of edges.
+type Fingerprint = (u64, u64);
+
+/// Wrong digests are kept until the replay is over, since one may turn out to belong to a later batch.
+#[derive(Default)]
+struct Digests<'a> {
+    batch_of: HashMap<u64, u64>,
+    wrong: Vec<(&'a Sighting<'a>, Fingerprint, Fingerprint)>,
+}
+
+impl<'a> Digests<'a> {
+    /// Says whether every read of a batch described the expected graph.
+    fn compare(&mut self, sightings: &'a [Sighting], expected: Fingerprint) -> bool {
+        let mut stated = sightings.iter().filter_map(|sighting| match &sighting.content {
+            Content::Summary(summary) => Some((sighting, (summary.graph_digest, summary.edges), expected)),
+            Content::Ranking(it) => Some((sighting, (it.head.graph_digest, it.head.edges), expected)),
+            _ => None,
+        });
+        let wrong = stated.find(|&(_, stated, _)| stated != expected);
+        self.wrong.extend(wrong);
+        wrong.is_none()
+    }
+
+    fn blame(self, history: &History, verdict: &mut Verdict) {
+        for (sighting, (digest, edges), expected) in self.wrong {
+            let (rule, cause) = match self.batch_of.get(&digest) {
+                None => (Rule::P1Saved, "no batch has that digest".to_owned()),
+                Some(batch) if history.is_stale(sighting) => (Rule::P5Honest, format!("it is that of batch {batch}")),
+                Some(batch) => (Rule::P2Labelled, format!("it is that of batch {batch}")),
+            };
+            let (stated, expected) =
+                (format!("{digest:016x}, {edges}"), format!("{:016x}, {}", expected.0, expected.1));
+            let exchange = sighting.exchange;
+            verdict.breach(rule, format!("{exchange}: digest and edges are {stated}, not {expected}; {cause}"));
+        }
+    }
+}

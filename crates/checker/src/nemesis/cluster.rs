@@ -1,0 +1,157 @@
+//! A local cluster, handled only through `up`, `down` and what `cluster.json` says.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use super::process::Process;
+use crate::clients::{Gateway, Session};
+use crate::record::{Event, Exited, Goal, Layout, NodeId, Peak};
+
+/// A node that ends by itself is a breach, and is started again so that the run can find more. This many end the run.
+const REVIVALS_MAX: usize = 5;
+
+#[derive(Deserialize)]
+struct Manifest {
+    nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Node {
+    id: NodeId,
+    pid: i32,
+    host: String,
+    http: Option<String>,
+    data_dir: PathBuf,
+    roles: Vec<String>,
+    command: Vec<String>,
+}
+
+pub struct Cluster {
+    folder: PathBuf,
+    nodes: Vec<Node>,
+    /// For each node, its process unless the nemesis has killed it.
+    running: Vec<Option<Process>>,
+    restarted: Vec<Child>,
+    revivals: usize,
+    /// A shell that runs `down` when its input ends, so that even a killed checker leaves no node behind.
+    janitor: Child,
+}
+
+impl Cluster {
+    /// Starts a cluster in `folder/cluster`. What commands print, and copies of disks, go beside it.
+    pub fn up(binary: &Path, folder: &Path, nodes: usize, flags: &[String]) -> Result<Cluster> {
+        let dir = folder.join("cluster");
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", r#"read _; exec "$0" down --dir "$1""#]).args([binary, &dir]).process_group(0);
+        let janitor = logged(&mut janitor, &folder.join("down.log"))?.stdin(Stdio::piped()).spawn()?;
+        let (folder, running, restarted) = (folder.to_owned(), Vec::new(), Vec::new());
+        let mut cluster = Cluster { folder, nodes: Vec::new(), running, restarted, revivals: 0, janitor };
+        let mut up = Command::new(binary);
+        up.args(["up", "--nodes", &nodes.to_string(), "--dir"]).arg(&dir).args(flags);
+        let status = logged(&mut up, &cluster.folder.join("up.log"))?.status();
+        ensure!(status.with_context(|| format!("running {up:?}"))?.success(), "{up:?} failed: see up.log");
+        cluster.nodes = serde_json::from_slice::<Manifest>(&fs::read(dir.join("cluster.json"))?)?.nodes;
+        cluster.running = cluster.nodes.iter().map(|node| Some(Process::find(node.pid))).collect();
+        ensure!(cluster.nodes.iter().map(|node| node.id).eq(0..nodes), "cluster.json lists other nodes");
+        ensure!(cluster.gateways().len() >= nodes.min(3), "too few nodes serve clients");
+        Ok(cluster)
+    }
+
+    /// Reads every node's peak memory for the last time, and checks that `down` stops them all.
+    pub fn down(mut self, session: &Session) -> Result<()> {
+        let revived = self.revive(session);
+        let all = Vec::from_iter(0..self.nodes.len());
+        self.note_peaks(&all, session);
+        self.janitor.wait()?;
+        session.insist(Goal::Stopped, Duration::from_secs(10), || self.processes(&all).all(|it| !it.is_running()));
+        revived
+    }
+
+    pub fn layout(&self) -> Layout {
+        let with = |role: &str| {
+            self.nodes.iter().filter(|node| node.roles.iter().any(|it| it == role)).map(|node| node.id).collect()
+        };
+        Layout { nodes: self.nodes.len(), log: with("log"), workers: with("worker") }
+    }
+
+    pub fn gateways(&self) -> Vec<Gateway> {
+        self.nodes.iter().filter_map(|node| Some(Gateway { node: node.id, address: node.http.clone()? })).collect()
+    }
+
+    pub(super) fn hosts(&self, nodes: &[NodeId]) -> Vec<&str> {
+        nodes.iter().map(|&node| self.nodes[node].host.as_str()).collect()
+    }
+
+    pub(super) fn processes(&self, nodes: &[NodeId]) -> impl Iterator<Item = Process> {
+        nodes.iter().filter_map(|&node| self.running[node])
+    }
+
+    pub(super) fn data_dir(&self, node: NodeId) -> &Path {
+        &self.nodes[node].data_dir
+    }
+
+    pub(super) fn disk_copy(&self, node: NodeId) -> PathBuf {
+        self.folder.join(format!("copy-of-node-{node}"))
+    }
+
+    pub(super) fn kill(&mut self, nodes: &[NodeId], session: &Session) -> Result<()> {
+        self.note_peaks(nodes, session);
+        self.processes(nodes).for_each(Process::kill);
+        self.processes(nodes).try_for_each(Process::await_end)?;
+        nodes.iter().for_each(|&node| self.running[node] = None);
+        self.restarted.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+        Ok(())
+    }
+
+    pub(super) fn start(&mut self, node: NodeId) -> Result<()> {
+        let (program, arguments) = self.nodes[node].command.split_first().context("a node has no command")?;
+        let log = self.folder.join(format!("restarts-of-node-{node}.log"));
+        let child = logged(Command::new(program).args(arguments), &log)?.spawn()?;
+        self.running[node] = Some(Process::find(child.id() as i32));
+        self.restarted.push(child);
+        Ok(())
+    }
+
+    /// Records and restarts the nodes that have ended by themselves.
+    pub(super) fn revive(&mut self, session: &Session) -> Result<()> {
+        for node in 0..self.nodes.len() {
+            if self.running[node].take_if(|process| !process.is_running()).is_some() {
+                session.note(&Event::Exited(Exited { node, at_us: session.now_us() }));
+                self.revivals += 1;
+                ensure!(self.revivals <= REVIVALS_MAX, "nodes keep ending by themselves");
+                self.start(node)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn note_peaks(&self, nodes: &[NodeId], session: &Session) {
+        for &node in nodes {
+            if let Some(peak_kib) = self.running[node].and_then(Process::peak_kib) {
+                session.note(&Event::Peak(Peak { node, at_us: session.now_us(), peak_kib }));
+            }
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.janitor.wait().ok();
+        self.running.iter().flatten().for_each(|process| process.kill());
+        for child in &mut self.restarted {
+            child.wait().ok();
+        }
+    }
+}
+
+/// Appends all that a command prints to a file.
+fn logged<'a>(command: &'a mut Command, log: &Path) -> Result<&'a mut Command> {
+    let file = File::options().create(true).append(true).open(log)?;
+    Ok(command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file))
+}

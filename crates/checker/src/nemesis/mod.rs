@@ -1,0 +1,58 @@
+//! The nemesis: starts a local cluster with `roundhouse up`, and does to it what a list of steps says.
+
+mod cluster;
+mod disk;
+mod firewall;
+pub mod plan;
+mod process;
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+pub use cluster::Cluster;
+
+use crate::clients::{Session, await_healthy};
+use crate::record::{Event, Fault, Step};
+use firewall::Cut;
+
+/// Carries out steps and records them. A step that cannot be done, or a cluster that does not heal, ends the story.
+pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Result<()> {
+    let mut cut = None;
+    for step in steps {
+        cluster.revive(session)?;
+        let began_us = session.now_us();
+        match step {
+            Step::Kill(nodes) => cluster.kill(nodes, session)?,
+            Step::Start(nodes) => nodes.iter().try_for_each(|&node| cluster.start(node))?,
+            Step::Pause(nodes) => cluster.processes(nodes).try_for_each(|process| process.pause())?,
+            Step::Resume(nodes) => cluster.processes(nodes).for_each(|process| process.resume()),
+            Step::CopyDisk(node) => disk::copy(cluster.data_dir(*node), &cluster.disk_copy(*node))?,
+            Step::Damage(node, damage) => disk::damage(cluster.data_dir(*node), &cluster.disk_copy(*node), *damage)?,
+            Step::Cut(one, other, direction) => {
+                cut = Cut::make(&cluster.hosts(one), &cluster.hosts(other), *direction)?;
+                if cut.is_none() {
+                    continue;
+                }
+            }
+            Step::Heal => drop(cut.take()),
+            Step::Sleep(ms) => {
+                thread::sleep(Duration::from_millis(*ms));
+                continue;
+            }
+            Step::AwaitHealthy => {
+                let mut revived = Ok(());
+                let is_healthy = await_healthy(session, || {
+                    if revived.is_ok() {
+                        revived = cluster.revive(session);
+                    }
+                });
+                revived?;
+                ensure!(is_healthy, "the cluster did not heal");
+            }
+        }
+        session.note(&Event::Fault(Fault { began_us, done_us: session.now_us(), step: step.clone() }));
+    }
+    Ok(())
+}

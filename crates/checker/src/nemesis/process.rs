@@ -1,0 +1,87 @@
+//! A node's process, seen through `/proc`.
+
+use std::fs;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+
+/// A process stuck in `fsync` on a busy disk takes this long to notice a signal.
+const SIGNAL_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A process is known by its id and its start time, so that a stranger who inherits the id is never signalled.
+#[derive(Clone, Copy)]
+pub struct Process {
+    pid: i32,
+    started_ticks: u64,
+}
+
+/// The fields of a `stat` file that matter here.
+struct Stat {
+    state: char,
+    threads: u64,
+    started_ticks: u64,
+}
+
+fn stat(path: String) -> Option<Stat> {
+    let text = fs::read_to_string(path).ok()?;
+    let fields = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
+    let number = |at: usize| fields.get(at)?.parse().ok();
+    Some(Stat { state: fields.first()?.chars().next()?, threads: number(17)?, started_ticks: number(19)? })
+}
+
+impl Process {
+    pub fn find(pid: i32) -> Process {
+        Process { pid, started_ticks: stat(format!("/proc/{pid}/stat")).map_or(0, |stat| stat.started_ticks) }
+    }
+
+    /// A killed process keeps its sockets and file locks until its last thread is gone.
+    pub fn is_running(self) -> bool {
+        stat(format!("/proc/{}/stat", self.pid))
+            .is_some_and(|stat| stat.started_ticks == self.started_ticks && (stat.state != 'Z' || stat.threads > 1))
+    }
+
+    /// `VmHWM`, the most memory that has ever been resident.
+    pub fn peak_kib(self) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok().filter(|_| self.is_running())?;
+        status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?.parse().ok()
+    }
+
+    pub fn kill(self) {
+        self.signal(Signal::KILL);
+    }
+
+    pub fn await_end(self) -> Result<()> {
+        self.await_state(|| !self.is_running())
+    }
+
+    /// Returns once every thread has stopped.
+    pub fn pause(self) -> Result<()> {
+        self.signal(Signal::STOP);
+        self.await_state(|| {
+            let mut threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+            threads.all(|it| stat(format!("{}/stat", it.path().display())).is_none_or(|it| "TZ".contains(it.state)))
+        })
+    }
+
+    pub fn resume(self) {
+        self.signal(Signal::CONT);
+    }
+
+    fn signal(self, signal: Signal) {
+        if let Some(pid) = Pid::from_raw(self.pid).filter(|_| self.is_running()) {
+            // It fails only if the process has just ended, which the cluster notices in its own time.
+            kill_process(pid, signal).ok();
+        }
+    }
+
+    fn await_state(self, is_reached: impl Fn() -> bool) -> Result<()> {
+        let began = Instant::now();
+        while !is_reached() {
+            ensure!(began.elapsed() < SIGNAL_PATIENCE, "process {} ignores its signal", self.pid);
+            thread::sleep(Duration::from_millis(2));
+        }
+        Ok(())
+    }
+}

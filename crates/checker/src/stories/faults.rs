@@ -1,0 +1,37 @@
+//! The stories that are nothing but a plan for the nemesis.
+
+use anyhow::{Context, Result};
+
+use super::Stage;
+use crate::nemesis::plan;
+use crate::record::{Damage, Step};
+
+pub fn calm(stage: &mut Stage) -> Result<()> {
+    stage.perform(&[Step::Sleep(stage.load.seconds * 1000)])
+}
+
+pub fn chaos(stage: &mut Stage) -> Result<()> {
+    let steps = plan::chaos(&stage.cluster.layout(), stage.load.seconds * 1000, &mut stage.rng);
+    stage.perform(&steps)
+}
+
+/// Told once for every 20 s, with the parts dealt anew.
+pub fn old_disk(stage: &mut Stage) -> Result<()> {
+    (0..stage.load.seconds.div_ceil(20)).try_for_each(|_| {
+        let steps = plan::old_disk_beside_stale(&stage.cluster.layout(), &mut stage.rng);
+        stage.perform(&steps)
+    })
+}
+
+/// Once the cluster says that it has healed without the lost worker, it has to survive the loss of another disk.
+pub fn lost_for_good(stage: &mut Stage) -> Result<()> {
+    let layout = stage.cluster.layout();
+    let mut workers = Vec::from_iter(layout.workers.iter().copied().filter(|node| !layout.log.contains(node)));
+    stage.rng.shuffle(&mut workers);
+    let &[lost, wiped] = workers.first_chunk().context("this story needs two workers that hold no log")?;
+    stage.perform(&[Step::Sleep(stage.load.seconds * 500), Step::AwaitHealthy, Step::Kill(vec![lost])])?;
+    stage.session.forget_gateway(lost);
+    let wipe = [Step::Kill(vec![wiped]), Step::Damage(wiped, Damage::Wipe), Step::Start(vec![wiped])];
+    stage.perform(&[Step::Sleep(stage.load.seconds * 500), Step::AwaitHealthy])?;
+    stage.perform(&wipe)
+}

@@ -1,0 +1,224 @@
+//! Whole runs: start a cluster, tell one story on it under load, let it settle, and judge the record.
+
+mod bulk;
+mod campaign;
+mod faults;
+mod remote;
+mod repeat;
+
+use std::fmt;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+use fastrand::Rng;
+
+pub use campaign::{campaign, run_all};
+pub use remote::{Remote, record_remote};
+
+use crate::clients::{Session, Shape, settle, under_load};
+use crate::judge::{Verdict, compare, judge};
+use crate::nemesis::{Cluster, perform};
+use crate::record::{self, Event, Graph, Step};
+
+/// How long a local cluster is given to heal, acknowledge or publish. P8 names no time; this tells slow from stuck.
+const PATIENCE: Duration = Duration::from_secs(90);
+const RECORD_FILE: &str = "record.jsonl";
+
+/// What is done to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Story {
+    /// Load and no fault.
+    Calm,
+    /// Random kills, pauses, partitions and lost disks.
+    Chaos,
+    /// A and B acknowledge, both die, and B returns with an old disk beside a stale C.
+    OldDisk,
+    /// A worker that holds no log dies and never returns.
+    LostForGood,
+    /// The same manual batches on a cluster with a fault in each and on a calm one.
+    Repeat,
+    /// Inserts until 507, then faults, deletes and inserts again.
+    Full,
+    /// A vertex with 250,000 edges leaves and returns, on each side, among faults.
+    Hub,
+    /// Thousands of slow, half-sent and unread requests.
+    Crowd,
+}
+
+/// How the graphs are loaded.
+#[derive(Clone, Debug, Args)]
+pub struct Load {
+    /// The seed of the load and of the faults.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// About how long the story lasts, if it has no natural end.
+    #[arg(long, default_value_t = 60)]
+    pub seconds: u64,
+    /// Vertices on each side of `compat`.
+    #[arg(long, default_value_t = 3000, value_parser = clap::value_parser!(u64).range(1..))]
+    pub side: u64,
+    /// Vertices of `routes`, or 0 to leave that graph alone.
+    #[arg(long, default_value_t = DEPOTS)]
+    pub depots: u64,
+}
+
+/// Small enough that exact Brandes can check every batch.
+const DEPOTS: u64 = 0;
+
+impl Load {
+    fn shape(&self) -> Shape {
+        Shape { side: self.side, depots: self.depots.max(9) }
+    }
+
+    fn graphs(&self) -> Vec<Graph> {
+        if self.depots == 0 { vec![Graph::Compat] } else { vec![Graph::Compat, Graph::Routes] }
+    }
+}
+
+/// One story on one local cluster. It prints as the arguments that run it again.
+#[derive(Clone, Debug, Args)]
+pub struct Run {
+    /// What is done to the cluster.
+    pub story: Story,
+    /// How many nodes it has.
+    #[arg(long, default_value_t = 3)]
+    pub nodes: usize,
+    /// How it is loaded.
+    #[command(flatten)]
+    pub load: Load,
+    /// Further flags for `roundhouse up`.
+    #[arg(last = true)]
+    pub flags: Vec<String>,
+}
+
+impl Run {
+    /// A run with the usual load. `flags` are separated by spaces.
+    pub fn new(story: Story, nodes: usize, seconds: u64, seed: u64, flags: &str) -> Run {
+        let flags = flags.split_whitespace().map(str::to_owned).collect();
+        Run { story, nodes, load: Load { seed, seconds, side: 3000, depots: DEPOTS }, flags }
+    }
+
+    /// Runs the story on the given `roundhouse` binary, in a new folder below `parent` that is kept only on failure.
+    pub fn check(&self, binary: &Path, parent: &Path) -> Report {
+        let began = Instant::now();
+        let name = format!("{:?}-{}-nodes-seed-{}-pid-{}", self.story, self.nodes, self.load.seed, std::process::id());
+        let folder = parent.join(name.to_lowercase());
+        let mut report = Report { run: self.clone(), folder, seconds: 0, verdicts: Vec::new(), errors: Vec::new() };
+        if let Err(error) = self.tell(binary, &mut report) {
+            report.errors.push(error);
+        }
+        if report.passed() {
+            report.errors.extend(fs::remove_dir_all(&report.folder).err().map(Into::into));
+        }
+        report.seconds = began.elapsed().as_secs();
+        report
+    }
+
+    fn tell(&self, binary: &Path, report: &mut Report) -> Result<()> {
+        let story = match self.story {
+            Story::Calm => faults::calm,
+            Story::Chaos => faults::chaos,
+            Story::OldDisk => faults::old_disk,
+            Story::LostForGood => faults::lost_for_good,
+            Story::Full => bulk::full,
+            Story::Hub => bulk::hub,
+            Story::Crowd => bulk::crowd,
+            Story::Repeat => {
+                let mut manual = self.clone();
+                manual.flags.push("--manual-batches".to_owned());
+                let faulty = manual.record(binary, "faulty", report, repeat::with_faults)?;
+                let calm = manual.record(binary, "calm", report, |stage| repeat::again(stage, &faulty))?;
+                report.verdicts.push(compare(&faulty, &calm));
+                return Ok(());
+            }
+        };
+        self.record(binary, "run", report, |stage| stage.tell_under_load(story)).map(drop)
+    }
+
+    /// Starts a cluster, lets `story` use it, stops it, and judges the record even if the story broke off.
+    fn record(
+        &self,
+        binary: &Path,
+        name: &str,
+        report: &mut Report,
+        story: impl FnOnce(&mut Stage) -> Result<()>,
+    ) -> Result<Vec<Event>> {
+        let folder = report.folder.join(name);
+        ensure!(!folder.exists(), "{} is left from an earlier run", folder.display());
+        fs::create_dir_all(&folder)?;
+        let flags = [&["--seed".to_owned(), self.load.seed.to_string()], self.flags.as_slice()].concat();
+        let cluster = Cluster::up(binary, &folder, self.nodes, &flags)?;
+        let session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
+        session.note(&Event::Layout(cluster.layout()));
+        let mut stage = Stage { cluster, session: &session, load: &self.load, rng: Rng::with_seed(self.load.seed) };
+        let outcome = story(&mut stage).and(stage.cluster.down(&session));
+        session.finish()?;
+        let record = record::load(&folder.join(RECORD_FILE))?;
+        report.verdicts.push(judge(&record));
+        outcome.map(|()| record)
+    }
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let story = self.story.to_possible_value().ok_or(fmt::Error)?;
+        let Load { seed, seconds, side, depots } = self.load;
+        write!(out, "run {} --nodes {} --seed {seed} --seconds {seconds}", story.get_name(), self.nodes)?;
+        write!(out, " --side {side} --depots {depots} -- {}", self.flags.join(" "))
+    }
+}
+
+/// What a story has to work with.
+struct Stage<'a> {
+    cluster: Cluster,
+    session: &'a Session,
+    load: &'a Load,
+    rng: Rng,
+}
+
+impl Stage<'_> {
+    fn perform(&mut self, steps: &[Step]) -> Result<()> {
+        perform(steps, &mut self.cluster, self.session)
+    }
+
+    /// The cluster has to heal while the load is still on.
+    fn tell_under_load(&mut self, story: fn(&mut Stage) -> Result<()>) -> Result<()> {
+        under_load(self.session, self.load.shape(), &mut self.rng.fork(), || {
+            story(self)?;
+            self.perform(&[Step::AwaitHealthy])
+        })?;
+        ensure!(settle(self.session, &mut self.rng), "the cluster did not settle");
+        Ok(())
+    }
+}
+
+/// How a run went.
+pub struct Report {
+    run: Run,
+    folder: PathBuf,
+    seconds: u64,
+    verdicts: Vec<Verdict>,
+    errors: Vec<anyhow::Error>,
+}
+
+impl Report {
+    /// Whether the story was told to its end and no rule was broken.
+    pub fn passed(&self) -> bool {
+        self.errors.is_empty() && self.verdicts.iter().all(Verdict::is_clean)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(out, "{} in {} s: {}", if self.passed() { "ok" } else { "FAILED" }, self.seconds, self.run)?;
+        self.errors.iter().try_for_each(|error| writeln!(out, "  broke off: {error:#}"))?;
+        self.verdicts.iter().try_for_each(|verdict| write!(out, "{verdict}"))?;
+        if !self.passed() {
+            writeln!(out, "  the record, the logs and the disks are kept in {}", self.folder.display())?;
+        }
+        Ok(())
+    }
+}

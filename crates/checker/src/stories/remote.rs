@@ -1,0 +1,54 @@
+//! Recording a cluster that runs elsewhere, while somebody else breaks it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use fastrand::Rng;
+
+use super::Load;
+use crate::answers::Content;
+use crate::clients::{Gateway, Session, await_healthy, settle, under_load};
+use crate::record::{At, Goal, Route};
+
+/// A cluster on other machines. Its graphs have to be empty, and nobody else may write to it.
+#[derive(Clone, Debug, Args)]
+pub struct Remote {
+    /// Its gateways, as HOST:PORT with commas between them. All have to be back in the end.
+    #[arg(long, required = true, value_delimiter = ',')]
+    pub gateways: Vec<String>,
+    /// The file to write the record to.
+    #[arg(long)]
+    pub record: PathBuf,
+    /// How many seconds the cluster is given to heal after `--seconds` are over.
+    #[arg(long, default_value_t = 240)]
+    pub patience: u64,
+    /// How it is loaded.
+    #[command(flatten)]
+    pub load: Load,
+}
+
+/// Loads the cluster for a while, waits for it to heal and settle, and leaves the record for the judge.
+pub fn record_remote(remote: &Remote) -> Result<()> {
+    let gateways = remote.gateways.iter().cloned().enumerate().map(|(node, address)| Gateway { node, address });
+    let patience = Duration::from_secs(remote.patience);
+    let session = Session::new(gateways.collect(), remote.load.graphs(), patience, &remote.record)?;
+    let mut rng = Rng::with_seed(remote.load.seed);
+    let mut first = None;
+    session.insist(Goal::Published(Route::Summary.graph(), 0), patience, || {
+        first = session.read(&session.any_gateway(&mut rng), Route::Summary, At::Plain);
+        first.is_some()
+    });
+    let is_empty = matches!(&first, Some((_, Content::Summary(summary))) if summary.edges == 0);
+    ensure!(is_empty, "the checker needs a fresh cluster that answers, but its first read gave {first:?}");
+    let has_healed = under_load(&session, remote.load.shape(), &mut rng, || {
+        session.rest(Duration::from_secs(remote.load.seconds));
+        await_healthy(&session, || ())
+    });
+    // A wait that fails is in the record, and so is for the judge to report.
+    if has_healed {
+        settle(&session, &mut rng);
+    }
+    session.finish()
+}
