@@ -84,3 +84,35 @@ impl Chase {
         Ask { from, turn: *turn, start, bytes_max: bytes_max as u32 }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::mailbox::tests::{PEERS, put, wanting};
+    use super::*;
+
+    fn plan(chase: &mut Chase, mailbox: &Mailbox, now: Instant) -> (Vec<(Sender, usize)>, Instant) {
+        let (asks, next) = chase.plan(mailbox, now, Duration::ZERO);
+        (asks.iter().map(|ask| (ask.from, ask.turn)).collect(), next)
+    }
+
+    #[test]
+    fn a_late_letter_is_waited_for_and_then_asked_of_each_copy_in_turn() {
+        let (mut mailbox, mut chase, now) = (wanting(5), Chase::default(), Instant::now());
+        put(&mut mailbox, 0, 5, b"");
+        put(&mut mailbox, 1, 4, b"");
+        chase.begin(now);
+        assert_eq!(plan(&mut chase, &mailbox, now), (vec![], now + PATIENCE));
+        let (asks, next) = plan(&mut chase, &mailbox, now + PATIENCE);
+        assert_eq!(asks, [(PEERS[1], 0)]);
+        assert_eq!(plan(&mut chase, &mailbox, next).0, [(PEERS[1], 1)]);
+    }
+
+    #[test]
+    fn a_replay_stocks_up_from_every_sender_at_once() {
+        let (mut mailbox, mut chase, now) = (wanting(5), Chase::default(), Instant::now());
+        put(&mut mailbox, 0, 5, b"");
+        (0..2).for_each(|peer| put(&mut mailbox, peer, 90, b""));
+        chase.begin(now);
+        assert_eq!(plan(&mut chase, &mailbox, now).0, [(PEERS[0], 0), (PEERS[1], 0)]);
+    }
+}

@@ -132,3 +132,64 @@ impl Mailbox {
 fn cost(letter: &Letter) -> usize {
     letter.body.len() + OVERHEAD_BYTES
 }
+
+#[cfg(test)]
+pub(super) mod tests {
+    use roundhouse_model::{Batch, CellId, Round};
+    use roundhouse_protocol::Stage;
+
+    use super::*;
+
+    pub(in crate::mail) const PEERS: [Sender; 2] = [Sender::Cell(CellId(1)), Sender::Cell(CellId(2))];
+
+    pub(in crate::mail) fn stamp(after: u64) -> Stamp {
+        Stamp { after: Batch(after), stage: Stage::Round(Round(0)) }
+    }
+
+    pub(in crate::mail) fn put(mailbox: &mut Mailbox, peer: usize, after: u64, body: &[u8]) {
+        let checksum = body.iter().map(|&byte| u32::from(byte)).sum();
+        let letter = Letter { stamp: stamp(after), checksum, body: Bytes::copy_from_slice(body) };
+        mailbox.put(PEERS[peer], letter, Instant::now());
+    }
+
+    pub(in crate::mail) fn wanting(after: u64) -> Mailbox {
+        let mut mailbox = Mailbox::new(stamp(after));
+        mailbox.want(stamp(after), &PEERS);
+        mailbox
+    }
+
+    #[test]
+    fn letters_are_opened_in_sender_order_whatever_order_they_came_in() {
+        let mut mailbox = wanting(5);
+        put(&mut mailbox, 1, 6, b"early");
+        put(&mut mailbox, 1, 5, b"second");
+        put(&mut mailbox, 0, 4, b"stale");
+        assert!(mailbox.take().is_none());
+        put(&mut mailbox, 0, 5, b"first");
+        put(&mut mailbox, 0, 5, b"first");
+        assert_eq!(mailbox.take().unwrap().0, ["first", "second"]);
+    }
+
+    #[test]
+    fn at_the_cap_the_latest_letters_go_and_the_wanted_stay() {
+        let mut mailbox = wanting(0);
+        for after in (0..10).rev() {
+            (0..2).for_each(|peer| put(&mut mailbox, peer, after, &vec![0; EARLY_BYTES_MAX / 5]));
+        }
+        for after in 0..3 {
+            mailbox.want(stamp(after), &PEERS);
+            assert!(mailbox.take().is_some());
+        }
+        mailbox.want(stamp(3), &PEERS);
+        assert!(mailbox.has_lost(PEERS[0]) && mailbox.early_bytes == 0);
+    }
+
+    #[test]
+    #[should_panic = "disagree"]
+    fn a_twin_that_disagrees_stops_the_node_even_after_the_letter_was_opened() {
+        let mut mailbox = wanting(0);
+        (0..2).for_each(|peer| put(&mut mailbox, peer, 0, b"heads"));
+        mailbox.take().unwrap();
+        put(&mut mailbox, 1, 0, b"tails");
+    }
+}

@@ -62,3 +62,30 @@ impl Pager {
         Pages { stamp, bodies: self.cells.iter_mut().map(body).collect() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::Update;
+
+    use super::*;
+
+    #[test]
+    fn pages_keep_the_order_and_do_not_depend_on_how_the_feed_was_split() {
+        let lane = |id: u64| Lane((id % 3) as u16);
+        let ids: Vec<u64> = (0..40_000).collect();
+        let pages = |split: usize| {
+            let mut pager = Pager::new(vec![vec![Lane(0), Lane(2)], vec![Lane(1), Lane(2)]], Batch(7));
+            let updates = ids.chunks(split).map(|chunk| {
+                let mut records = RecordsBuilder::default();
+                chunk.iter().for_each(|&id| records.push(lane(id), Update::insert(id, id)));
+                FeedItem::Updates(records.finish())
+            });
+            let close = FeedItem::Close(Job { batch: Batch(9), checkpoint_keeping: None });
+            updates.chain([close]).flat_map(|item| pager.take(item)).collect::<Vec<_>>()
+        };
+        assert!(pages(1).len() > 2 && pages(1) == pages(9_999));
+        let second_cell = pages(100).into_iter().map(|pages| postcard::from_bytes::<Page>(&pages.bodies[1]).unwrap());
+        let handed = second_cell.flat_map(|page| page.records.updates().map(|update| update.src).collect::<Vec<_>>());
+        assert!(handed.eq(ids.iter().copied().filter(|&id| lane(id) != Lane(0))));
+    }
+}

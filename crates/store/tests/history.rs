@@ -1,0 +1,131 @@
+//! A history against a plain map for each batch (P2), and checkpoints against damage.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use roundhouse_host::{Disk, File};
+use roundhouse_matching::Matching;
+use roundhouse_model::{Batch, CellId, Coin, Grid, MeasureId};
+use roundhouse_protocol::Holding;
+use roundhouse_rounds::{Change, Key, Measure, Setup, View};
+use roundhouse_sim_machine::SimDisk;
+use roundhouse_store::{History, Results, checkpoint};
+
+type Map = BTreeMap<Key, u64>;
+
+fn measure() -> Matching {
+    Matching::new(Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max: 8 << 20, epsilon_thousandths: 100 })
+}
+
+fn at(batch: usize) -> Holding {
+    Holding { measure: MeasureId(0), cell: CellId(0), batch: Batch(batch as u64) }
+}
+
+/// Runs one job of `count` random changes on each history and on the model.
+fn run_job(histories: &mut [&mut History], maps: &mut Vec<Map>, coin: Coin, count: u64, ids: u64) {
+    let (mut map, coin) = (maps[maps.len() - 1].clone(), coin.with(maps.len() as u64));
+    histories.iter_mut().for_each(|history| history.begin(Batch(maps.len() as u64)));
+    for item in 0..count {
+        let key = Key { table: coin.with(1).below(item, 2) as u8, id: u64::MAX - coin.with(2).below(item, ids) };
+        let new = coin.with(3).below(item, 4).checked_sub(1);
+        let old = match new {
+            Some(value) => map.insert(key, value),
+            None => map.remove(&key),
+        };
+        histories.iter_mut().for_each(|history| history.record(Change { key, old, new }));
+    }
+    histories.iter_mut().for_each(|history| history.commit().unwrap());
+    maps.push(map);
+}
+
+fn assert_reads_right(results: &Results, maps: &[Map], since: usize, batch: usize) {
+    let (mut scanned, old, new) = (Vec::new(), &maps[since], &maps[batch]);
+    for table in 0..2 {
+        let mut start = Some(Key { table, id: 0 });
+        while let Some(key) = start {
+            let page = results.scan(Batch(since as u64), Batch(batch as u64), key).unwrap();
+            scanned.extend(page.changes);
+            start = page.next;
+        }
+    }
+    let change = |&key: &Key| (key, Change { key, old: old.get(&key).copied(), new: new.get(&key).copied() });
+    let all: BTreeMap<_, _> = old.keys().chain(new.keys()).map(change).collect();
+    assert_eq!(scanned, all.values().copied().filter(|change| change.old != change.new).collect::<Vec<_>>());
+    for change in all.values().step_by(all.len() / 20 + 1) {
+        assert_eq!(results.lookup(Batch(batch as u64), change.key).unwrap(), change.new);
+    }
+}
+
+fn saved(disk: &Arc<dyn Disk>, history: &History, batch: usize) -> (Arc<dyn File>, Vec<u8>) {
+    let file = disk.scratch().unwrap();
+    checkpoint::write(&file, at(batch), &*measure().new_cell(CellId(0)), history).unwrap();
+    let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    (file, bytes)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(40))]
+
+    #[test]
+    fn every_remembered_batch_reads_right_and_a_reloaded_twin_saves_the_same_bytes(
+        seed: u64,
+        ids in prop_oneof![1..20u64, 1000..20_000u64],
+        jobs in prop::collection::vec((prop_oneof![8 => 0..60u64, 1 => 0..20_000u64], any::<bool>()), 1..30),
+    ) {
+        let (disk, coin) = (SimDisk::new(seed).mount(), Coin::new(seed));
+        let (mut steady, mut reloaded) = (History::new(disk.clone()), History::new(disk.clone()));
+        let (mut maps, mut horizon) = (vec![Map::new()], 0);
+        for (count, has_checkpoint) in jobs {
+            run_job(&mut [&mut steady, &mut reloaded], &mut maps, coin, count, ids);
+            let newest = maps.len() - 1;
+            if has_checkpoint {
+                horizon = horizon.max(newest.saturating_sub(4));
+                [&mut steady, &mut reloaded].into_iter().for_each(|it| it.forget_before(Batch(horizon as u64)));
+                let (file, bytes) = saved(&disk, &reloaded, newest);
+                prop_assert!(bytes == saved(&disk, &steady, newest).1);
+                reloaded = checkpoint::read(&file, at(newest), &measure(), disk.clone()).unwrap().1;
+            }
+            let pick = |key, from: usize| from + coin.with(key).below(newest as u64, (newest - from + 1) as u64) as usize;
+            let since = pick(4, horizon);
+            for results in [steady.results(), reloaded.results()] {
+                assert_reads_right(&results, &maps, 0, since);
+                assert_reads_right(&results, &maps, since, pick(5, since));
+            }
+        }
+    }
+
+    #[test]
+    fn a_changed_or_missing_byte_of_a_checkpoint_is_an_error(place: prop::sample::Index, flip in 0..=255u8) {
+        let disk = SimDisk::new(0).mount();
+        let mut history = History::new(disk.clone());
+        run_job(&mut [&mut history], &mut vec![Map::new()], Coin::new(0), 20, 20);
+        let (sound, mut bytes) = saved(&disk, &history, 1);
+        prop_assert!(checkpoint::verify(&sound, at(1)).is_ok());
+        prop_assert!(checkpoint::verify(&sound, at(2)).is_err());
+        let place = place.index(bytes.len());
+        if flip == 0 { bytes.truncate(place) } else { bytes[place] ^= flip }
+        let file = disk.scratch().unwrap();
+        file.append(&bytes).unwrap();
+        prop_assert!(checkpoint::read(&file, at(1), &measure(), disk).is_err());
+    }
+}
+
+#[test]
+fn a_history_stays_the_same_size_when_ids_never_repeat() {
+    let disk = SimDisk::new(0).mount();
+    let mut history = History::new(disk.clone());
+    let mut sizes = Vec::new();
+    for batch in 1..=400 {
+        history.begin(Batch(batch));
+        history.record(Change { key: Key { table: 0, id: batch }, old: None, new: Some(1) });
+        if batch > 1 {
+            history.record(Change { key: Key { table: 0, id: batch - 1 }, old: Some(1), new: None });
+        }
+        history.commit().unwrap();
+        history.forget_before(Batch(batch.saturating_sub(10)));
+        sizes.push(saved(&disk, &history, 400).1.len());
+    }
+    assert_eq!(sizes[20], sizes[399]);
+}
