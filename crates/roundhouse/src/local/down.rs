@@ -1,0 +1,33 @@
+//! `roundhouse down`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use super::processes;
+
+/// The flags of `roundhouse down`.
+#[derive(clap::Args)]
+pub struct Down {
+    /// The cluster's folder.
+    #[arg(long)]
+    pub dir: PathBuf,
+}
+
+impl Down {
+    /// Stops every node of the cluster, even if its folder is gone, and says how many there were.
+    pub fn run(&self) -> Result<usize> {
+        let dir = self.dir.canonicalize().or_else(|_| std::path::absolute(&self.dir))?;
+        let _lock = super::lock(&dir);
+        let mut stopped_count = 0;
+        loop {
+            // Someone may have restarted a node while the others were stopping.
+            let running = processes::find(&super::config_path(&dir))?;
+            if running.is_empty() {
+                return Ok(stopped_count);
+            }
+            stopped_count += running.len();
+            processes::stop(running)?;
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! A whole cluster on this machine, in one folder:
+//!
+//! | | |
+//! |---|---|
+//! | `config.json` | the configuration, written once |
+//! | `cluster.json` | the nodes' addresses, processes and commands, for other programs |
+//! | `node-ID/` | a node's data |
+//! | `output/node-ID.txt` | its messages |
+
+mod addresses;
+mod down;
+mod manifest;
+mod processes;
+mod readiness;
+mod settings;
+mod up;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use roundhouse_model::NodeId;
+use rustix::fs::{FlockOperation, flock};
+
+pub use down::Down;
+pub use up::Up;
+
+fn config_path(dir: &Path) -> PathBuf {
+    dir.join("config.json")
+}
+
+fn output_path(dir: &Path, id: NodeId) -> PathBuf {
+    dir.join(format!("output/node-{id}.txt"))
+}
+
+/// Waits until no one else holds the folder, and holds it until the result is dropped.
+fn lock(folder: &Path) -> io::Result<File> {
+    let file = File::open(folder)?;
+    flock(&file, FlockOperation::LockExclusive)?;
+    Ok(file)
+}
+
+/// Replaces a file so that neither a reader nor a loss of power finds half of it.
+fn write_json(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
+    let draft = path.with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
+    file.sync_data()?;
+    fs::rename(draft, path)
+}

@@ -1,0 +1,73 @@
+//! Finding a cluster's processes, whoever started them.
+//!
+//! A stored process id may be out of date, or by now a stranger's. A node is known by its command line instead.
+
+use std::fs;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use roundhouse_model::NodeId;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+/// How long nodes are given to stop when asked, and then to die when killed.
+const STOP_PATIENCE: [(Signal, Duration); 2] =
+    [(Signal::TERM, Duration::from_secs(5)), (Signal::KILL, Duration::from_secs(60))];
+
+/// A running node.
+pub struct Process {
+    /// Which node.
+    pub id: NodeId,
+    /// Its process id.
+    pub pid: u32,
+    /// Names this very process, even after its id has gone to another.
+    handle: OwnedFd,
+}
+
+/// The processes that run a node of the configuration at `config`, paused ones too.
+pub fn find(config: &Path) -> Result<Vec<Process>> {
+    let pids = fs::read_dir("/proc")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse::<u32>().ok());
+    let mut found = Vec::new();
+    for pid in pids.filter(|&pid| node_run_by(pid, config).is_some()) {
+        match Pid::from_raw(pid as i32).map_or(Err(Errno::SRCH), |pid| pidfd_open(pid, PidfdFlags::empty())) {
+            // Look again, as the id may have changed hands before the handle was taken.
+            Ok(handle) => found.extend(node_run_by(pid, config).map(|id| Process { id, pid, handle })),
+            Err(Errno::SRCH) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(found)
+}
+
+fn node_run_by(pid: u32, config: &Path) -> Option<NodeId> {
+    let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+    let words: Vec<&str> = line.split('\0').collect();
+    let value = |flag| words.windows(2).find(|pair| pair[0] == flag).map(|pair| pair[1]);
+    let is_ours = words.get(1) == Some(&"node") && Path::new(value("--config")?) == config;
+    value("--id").filter(|_| is_ours)?.parse().ok().map(NodeId)
+}
+
+/// Stops the processes, and returns once they have let go of their ports and folders.
+pub fn stop(mut processes: Vec<Process>) -> Result<()> {
+    for (signal, patience) in STOP_PATIENCE {
+        for process in &processes {
+            // A paused process acts on the signal only once it runs. One that cannot be signalled is named below.
+            let _ = pidfd_send_signal(&process.handle, signal).and(pidfd_send_signal(&process.handle, Signal::CONT));
+        }
+        let deadline = Instant::now() + patience;
+        processes.retain(|process| !process.ends_by(deadline));
+    }
+    let left: Vec<u32> = processes.iter().map(|process| process.pid).collect();
+    ensure!(left.is_empty(), "the processes {left:?} would not stop");
+    Ok(())
+}
+
+impl Process {
+    fn ends_by(&self, deadline: Instant) -> bool {
+        let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).unwrap_or_default();
+        poll(&mut [PollFd::new(&self.handle, PollFlags::IN)], Some(&timeout)) == Ok(1)
+    }
+}

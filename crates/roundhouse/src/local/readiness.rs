@@ -1,0 +1,52 @@
+//! Waiting for a cluster that has just been started.
+
+use std::io::{Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+
+use super::manifest::Manifest;
+
+const ASK_EVERY: Duration = Duration::from_millis(25);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A cluster that takes updates is given this long to become healthy as well.
+const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Returns once every gateway takes updates. Gives up as soon as `check` fails.
+pub(super) fn wait(manifest: &Manifest, mut check: impl FnMut() -> Result<()>) -> Result<()> {
+    let (began, mut serving_since) = (Instant::now(), None);
+    loop {
+        check()?;
+        let all = |ask: fn(&str) -> Result<()>| {
+            manifest.gateways().try_for_each(|gateway| ask(gateway).with_context(|| format!("at {gateway}")))
+        };
+        match all(|gateway| get(gateway, "/healthz").map(drop)).map(|()| all(check_health)) {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(why)) if serving_since.get_or_insert_with(Instant::now).elapsed() > HEALTH_PATIENCE => {
+                eprintln!("warning: the cluster is not healthy yet: {why:#}");
+                return Ok(());
+            }
+            Err(why) if began.elapsed() > PATIENCE => return Err(why.context("the nodes run, but take no updates")),
+            _ => std::thread::sleep(ASK_EVERY),
+        }
+    }
+}
+
+fn check_health(gateway: &str) -> Result<()> {
+    let status: serde_json::Value = serde_json::from_str(&get(gateway, "/v1/status")?)?;
+    if status["healthy"] == true { Ok(()) } else { bail!("{status}") }
+}
+
+/// The body of an answer of 200.
+fn get(gateway: &str, path: &str) -> Result<String> {
+    let address = gateway.to_socket_addrs()?.next().context("the name has no address")?;
+    let mut stream = TcpStream::connect_timeout(&address, ANSWER_TIMEOUT)?;
+    stream.set_read_timeout(Some(ANSWER_TIMEOUT))?;
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer)?;
+    let (head, body) = answer.split_once("\r\n\r\n").context("the answer was cut short")?;
+    if head.split(' ').nth(1) == Some("200") { Ok(body.into()) } else { bail!("{path} answers {body}") }
+}

@@ -1,0 +1,60 @@
+//! The flags of `up` that become the cluster's configuration.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::builder::BoolishValueParser;
+use roundhouse_plan::Cluster;
+
+/// What is not given keeps its default in a new cluster, and its stored value in an old one.
+#[derive(clap::Args, Clone, Default)]
+pub struct Settings {
+    /// The source of all randomness that reaches a result [default: 1].
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// The cap on each node's resident memory [default: 64MiB].
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<ByteSize>,
+    /// Holds every message between workers for this long, such as 150ms, to stand in for a slow network.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub round_delay: Option<Duration>,
+    /// Closes a batch only on `POST /v1/batches`.
+    #[arg(long)]
+    pub manual_batches: bool,
+    /// Whether each matching cell runs on two nodes [default: on from eight nodes up].
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    pub twins: Option<bool>,
+    /// The matching is within 2+ε of the maximum [default: 0.1].
+    #[arg(long = "epsilon", value_name = "ε", value_parser = parse_thousandths)]
+    pub epsilon_thousandths: Option<u32>,
+    /// How much log may pass between checkpoints [default: grows with the graph].
+    #[arg(long, value_name = "SIZE")]
+    pub checkpoint_every: Option<ByteSize>,
+    /// The size of the log at which writes are told to wait for a checkpoint.
+    #[arg(long, value_name = "SIZE")]
+    pub log_max: Option<ByteSize>,
+}
+
+impl Settings {
+    /// `cluster`, with the settings that were given.
+    pub(super) fn applied_to(&self, cluster: Cluster) -> Cluster {
+        let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64());
+        Cluster {
+            seed: self.seed.unwrap_or(cluster.seed),
+            memory_bytes: bytes(self.memory).unwrap_or(cluster.memory_bytes),
+            round_delay_ms: self.round_delay.map_or(cluster.round_delay_ms, |delay| delay.as_millis() as u64),
+            manual_batches: self.manual_batches || cluster.manual_batches,
+            twins: self.twins.or(cluster.twins),
+            epsilon_thousandths: self.epsilon_thousandths.unwrap_or(cluster.epsilon_thousandths),
+            checkpoint_every_bytes: bytes(self.checkpoint_every).or(cluster.checkpoint_every_bytes),
+            log_bytes_max: bytes(self.log_max).or(cluster.log_bytes_max),
+            ..cluster
+        }
+    }
+}
+
+/// Rounds down, so that the guarantee is never weaker than what was asked for.
+fn parse_thousandths(text: &str) -> Result<u32, &'static str> {
+    let number = text.parse::<f64>().ok().filter(|number| (0.0..=100.0).contains(number));
+    number.map(|number| (number * 1000.0 + 1e-6) as u32).ok_or("it must be a number from 0 to 100")
+}

@@ -1,0 +1,103 @@
+//! `roundhouse up`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use roundhouse_model::NodeId;
+use roundhouse_plan::{Cluster, NodeConfig, Plan};
+
+use super::addresses::{Block, NODES_MAX};
+use super::manifest::{Manifest, Member};
+use super::settings::Settings;
+use super::{processes, readiness};
+use crate::{config, node, system};
+
+/// The flags of `roundhouse up`.
+#[derive(clap::Args)]
+pub struct Up {
+    /// How many nodes to run: 1, or 3 or more. A cluster that exists knows its own number.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(NODES_MAX)))]
+    pub nodes: Option<u32>,
+    /// The cluster's folder.
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The rest of its configuration.
+    #[command(flatten)]
+    pub settings: Settings,
+}
+
+impl Up {
+    /// Starts the nodes that are not running, and returns once the cluster takes updates.
+    pub fn run(&self) -> Result<Manifest> {
+        let dir = fs::create_dir_all(&self.dir).and_then(|()| self.dir.canonicalize());
+        let dir = dir.with_context(|| format!("cannot use {}", self.dir.display()))?;
+        ensure!(dir.to_str().is_some(), "the path of the cluster's folder must be UTF-8");
+        let lock = super::lock(&dir)?;
+        let plan = if super::config_path(&dir).exists() { self.stored_plan(&dir)? } else { self.new_plan(&dir)? };
+
+        let running = processes::find(&super::config_path(&dir))?;
+        let (mut manifest, mut children) = (Manifest { nodes: Vec::new() }, Vec::new());
+        for node in &plan.cluster().nodes {
+            let mut member = Member::new(&dir, &plan, node)?;
+            member.pid = match running.iter().find(|process| process.id == node.id) {
+                Some(process) => process.pid,
+                None => {
+                    children.push((node.id, start(&dir, &member)?));
+                    children[children.len() - 1].1.id()
+                }
+            };
+            manifest.nodes.push(member);
+        }
+        super::write_json(&dir.join("cluster.json"), &manifest)?;
+        drop(lock);
+
+        let check = || children.iter_mut().try_for_each(|(id, child)| check_running(&dir, *id, child));
+        if let Err(error) = readiness::wait(&manifest, check) {
+            children.iter_mut().for_each(|(_, child)| drop(child.kill().and_then(|()| child.wait())));
+            return Err(error);
+        }
+        Ok(manifest)
+    }
+
+    fn new_plan(&self, dir: &Path) -> Result<Plan> {
+        let count = self.nodes.with_context(|| format!("{} has no cluster yet: give --nodes", dir.display()))?;
+        let block = Block::claim(dir)?;
+        let node = |id| NodeConfig::new(NodeId(id), format!("{}:{}", block.address(id), config::PORT));
+        // Tools that read JSON numbers as floats can hold 53 bits.
+        let id = roundhouse_machine::random() >> 11;
+        let cluster = Cluster { id, nodes: (0..count).map(node).collect(), ..Cluster::default() };
+        let plan = Plan::new(&self.settings.applied_to(cluster))?;
+        super::write_json(&super::config_path(dir), plan.cluster())?;
+        Ok(plan)
+    }
+
+    fn stored_plan(&self, dir: &Path) -> Result<Plan> {
+        let path = super::config_path(dir);
+        let stored = config::read(&path)?;
+        let founder_count = stored.nodes.iter().filter(|node| !node.joined).count();
+        let is_same_size =
+            self.nodes.is_none_or(|count| [founder_count, stored.nodes.len()].contains(&(count as usize)));
+        ensure!(
+            is_same_size && self.settings.applied_to(stored.clone()) == stored,
+            "the flags differ from the cluster's own settings in {}: leave them out, or use another folder",
+            path.display()
+        );
+        Ok(Plan::new(&stored)?)
+    }
+}
+
+fn start(dir: &Path, member: &Member) -> Result<Child> {
+    let output = node::output::open(&super::output_path(dir, member.id))?;
+    let mut command = Command::new(&member.command[0]);
+    command.args(&member.command[1..]).current_dir("/").stdin(Stdio::null()).stdout(Stdio::null()).stderr(output);
+    system::detach(&mut command).spawn().with_context(|| format!("cannot start node {}", member.id))
+}
+
+fn check_running(dir: &Path, id: NodeId, child: &mut Child) -> Result<()> {
+    let Some(status) = child.try_wait()? else { return Ok(()) };
+    let path = super::output_path(dir, id);
+    let output = fs::read_to_string(&path).unwrap_or_default();
+    bail!("node {id} ended ({status}); {} ends with: {}", path.display(), output.lines().last().unwrap_or_default())
+}

@@ -1,0 +1,32 @@
+//! The `roundhouse` command.
+
+mod config;
+mod local;
+mod node;
+mod system;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Keeps a matching and betweenness current on a huge graph that never stops changing.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Starts a cluster on this machine, or starts it again, and leaves it running.
+    Up(local::Up),
+    /// Stops a cluster that `up` started. Its data stays.
+    Down(local::Down),
+    /// Runs one node in the foreground, or all the nodes that a configuration places on this machine.
+    Node(node::Run),
+}
+
+fn main() -> ExitCode {
+    system::raise_open_file_limit();
+    let outcome = match Command::parse() {
+        Command::Up(up) => up.run().map(|manifest| println!("{manifest}")),
+        Command::Down(down) => down.run().map(|count| println!("stopped {count} nodes")),
+        Command::Node(node) => node.run(),
+    };
+    outcome.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}

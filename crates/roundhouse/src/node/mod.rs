@@ -1,0 +1,123 @@
+//! `roundhouse node`: one process of a cluster.
+//!
+//! A node has no orderly way to stop. It must survive being killed at any moment, so that is also how it ends.
+
+pub mod output;
+mod siblings;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use roundhouse_consensus::Storage;
+use roundhouse_machine::{Folder, Identity, Port};
+use roundhouse_model::NodeId;
+use roundhouse_node::Node;
+use roundhouse_plan::Plan;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
+
+use crate::{config, system};
+
+/// Syncs and computations share these. A thousand nodes must fit one machine's process table.
+const BLOCKING_THREADS_MAX: usize = 4;
+const RELEASE_MEMORY_EVERY: Duration = Duration::from_secs(2);
+/// How long a node waits for its previous process, which may have been killed just now, to let go of a port.
+const PORT_PATIENCE: Duration = Duration::from_secs(3);
+
+/// The flags of `roundhouse node`.
+#[derive(clap::Args)]
+pub struct Run {
+    /// The cluster's configuration, the same file on every machine.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Where nodes keep their data, each in a folder `node-ID`.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The node to run. Without it, every node with an address of this machine runs, each in a process of its own.
+    #[arg(long)]
+    id: Option<u32>,
+    /// Writes messages to this file, of bounded size, and not to standard error. `RUST_LOG` selects them.
+    #[arg(long, value_name = "FILE", requires = "id")]
+    output: Option<PathBuf>,
+    /// Starts a node again when it ends.
+    #[arg(long, conflicts_with = "id")]
+    restart: bool,
+    /// Trusts this node's copy of the log without hearing from the other log nodes. THIS MAY LOSE SAVED UPDATES.
+    #[arg(long, requires = "id")]
+    force_recovery: bool,
+}
+
+/// The data folder of node `id`.
+pub fn data_dir(dir: &Path, id: NodeId) -> PathBuf {
+    dir.join(format!("node-{id}"))
+}
+
+/// The arguments that run node `id`, after the program's name.
+pub fn arguments(config: &Path, dir: &Path, id: NodeId) -> Vec<String> {
+    let [config, dir] = [config, dir].map(|path| path.display().to_string());
+    ["node", "--config", &config, "--dir", &dir, "--id", &id.to_string()].map(String::from).into()
+}
+
+impl Run {
+    /// Runs until a signal says to stop.
+    pub fn run(self) -> Result<()> {
+        system::tune_allocator();
+        output::begin(self.output.as_deref())?;
+        let plan = Plan::new(&config::read(&self.config)?)?;
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_all().max_blocking_threads(BLOCKING_THREADS_MAX).build()?;
+        let outcome = runtime.block_on(async {
+            let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+            // Once this is caught, a file that reaches the system's limit on size is a failed write like any other.
+            drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
+            let running = async {
+                match self.id {
+                    Some(id) => self.serve(plan, NodeId(id)).await,
+                    None => siblings::run(&self, plan.cluster()).await,
+                }
+            };
+            tokio::select! {
+                outcome = running => outcome,
+                _ = terminate.recv() => Ok(()),
+                _ = interrupt.recv() => Ok(()),
+            }
+        });
+        tracing::info!("stopped");
+        // Dropping the tasks would run code that a crash does not, and wait for any computation under way.
+        std::mem::forget(runtime);
+        outcome
+    }
+
+    async fn serve(&self, plan: Plan, id: NodeId) -> Result<()> {
+        let config = plan.cluster().node(id).with_context(|| format!("the configuration has no node {id}"))?;
+        let roles = plan.roles(id);
+        let port = bind(&config.address).await?;
+        let http = if roles.gateway { Some(bind(&config::http_address(config)?).await?) } else { None };
+        let (identity, path) = (Identity { cluster: config::fingerprint(&plan), node: id }, data_dir(&self.dir, id));
+        let folder = Folder::open(&path, identity).with_context(|| format!("cannot use {}", path.display()))?;
+        tracing::info!(address = port.address(), ?roles, "starting {identity}");
+
+        let storage = Storage::RaftEngine(folder.log_path());
+        let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize);
+        let measures = roundhouse_node::measures(&plan);
+        let routes = Node { host, plan, measures, storage, force_recovery: self.force_recovery }.start();
+        if let Some((routes, http)) = routes.zip(http) {
+            tokio::spawn(axum::serve(http.into_listener(), routes).into_future());
+        }
+        loop {
+            sleep(RELEASE_MEMORY_EVERY).await;
+            system::release_free_memory();
+        }
+    }
+}
+
+async fn bind(address: &str) -> Result<Port> {
+    let deadline = Instant::now() + PORT_PATIENCE;
+    loop {
+        match Port::bind(address).await {
+            Err(_) if Instant::now() < deadline => sleep(PORT_PATIENCE / 100).await,
+            bound => return bound.with_context(|| format!("cannot listen on {address}")),
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Running all the nodes that a configuration places on this machine, so that every host takes the same command.
+
+use std::collections::BTreeMap;
+use std::net::UdpSocket;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use roundhouse_model::NodeId;
+use roundhouse_plan::Cluster;
+
+use super::Run;
+use crate::config;
+
+/// Also the pause before a restart.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+
+/// A node's process, which ends with this one.
+struct Sibling(Child);
+
+impl Drop for Sibling {
+    fn drop(&mut self) {
+        let _already_ended = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Runs this machine's nodes until all have ended.
+pub(super) async fn run(flags: &Run, cluster: &Cluster) -> Result<()> {
+    let program = std::env::current_exe()?;
+    let start = |id| Command::new(&program).args(super::arguments(&flags.config, &flags.dir, id)).spawn().map(Sibling);
+    let mut running = BTreeMap::new();
+    for id in nodes_here(cluster)? {
+        running.insert(id, start(id)?);
+    }
+    while !running.is_empty() {
+        tokio::time::sleep(WATCH_EVERY).await;
+        for (id, mut sibling) in std::mem::take(&mut running) {
+            if let Some(status) = sibling.0.try_wait()? {
+                tracing::warn!("node {id} ended ({status})");
+                if !flags.restart {
+                    continue;
+                }
+                sibling = start(id)?;
+            }
+            running.insert(id, sibling);
+        }
+    }
+    bail!("every node on this machine has ended")
+}
+
+/// A host is this machine if a socket can be bound to it.
+fn nodes_here(cluster: &Cluster) -> Result<Vec<NodeId>> {
+    let (mut is_here, mut nodes) = (BTreeMap::new(), Vec::new());
+    for node in &cluster.nodes {
+        let (host, _) = config::host_and_port(node)?;
+        if *is_here.entry(host).or_insert_with(|| UdpSocket::bind(format!("{host}:0")).is_ok()) {
+            nodes.push(node.id);
+        }
+    }
+    ensure!(!nodes.is_empty(), "no node of the configuration has an address of this machine");
+    Ok(nodes)
+}

@@ -1,0 +1,42 @@
+//! What a process asks of Linux for itself. All of the program's `unsafe` is here.
+#![allow(unsafe_code)]
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, setsid};
+
+/// Lifts the customary limit of 1,024 open files as far as is allowed.
+pub fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    // Most clusters fit the old limit, and one that does not will say so.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Has a child run in a session of its own, beyond the reach of this terminal's signals.
+pub fn detach(command: &mut Command) -> &mut Command {
+    // SAFETY: the hook makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) }
+}
+
+/// Makes resident memory follow the live heap. Call it before there is a second thread.
+///
+/// By default glibc keeps a heap for each thread, and stops handing large blocks back once it has seen one freed.
+pub fn tune_allocator() {
+    #[cfg(target_env = "gnu")]
+    for (setting, value) in
+        [(libc::M_ARENA_MAX, 1), (libc::M_MMAP_THRESHOLD, 256 << 10), (libc::M_TRIM_THRESHOLD, 1 << 20)]
+    {
+        // SAFETY: it only sets a number, and no other thread is allocating.
+        unsafe { libc::mallopt(setting, value) };
+    }
+}
+
+/// Hands back the free pages in the middle of the heap, which `free` never does.
+pub fn release_free_memory() {
+    // SAFETY: it takes the allocator's own lock, and touches only free memory.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
