@@ -1,17 +1,36 @@
 //! One node, wired from its parts: the same on a real machine and in the simulation.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use roundhouse_consensus::Storage;
 use roundhouse_host::Host;
 use roundhouse_matching::Matching;
 use roundhouse_plan::{MATCHING, Plan};
+use roundhouse_protocol::LogClient;
 use roundhouse_rounds::Measure;
+use roundhouse_worker::Worker;
+use tokio::sync::watch;
 
-/// The cluster's measures, in the order of their ids.
-pub fn measures(plan: &Plan) -> Vec<Arc<dyn Measure>> {
-    vec![Arc::new(Matching::new(plan.setup(MATCHING)))]
+/// The cluster's measures.
+pub struct Measures {
+    /// That of the `compat` graph.
+    pub matching: Arc<Matching>,
+    /// That of the `routes` graph.
+    pub betweenness: Option<Arc<dyn Measure>>,
+}
+
+impl Measures {
+    /// The measures that `plan` calls for.
+    pub fn new(plan: &Plan) -> Self {
+        Self { matching: Arc::new(Matching::new(plan.setup(MATCHING))), betweenness: None }
+    }
+
+    /// All of them, in the order of their ids.
+    pub fn all(&self) -> Vec<Arc<dyn Measure>> {
+        [Some(self.matching.clone() as _), self.betweenness.clone()].into_iter().flatten().collect()
+    }
 }
 
 /// All that a node is made from.
@@ -19,9 +38,9 @@ pub struct Node {
     /// Its machine.
     pub host: Host,
     /// Its cluster.
-    pub plan: Plan,
-    /// What [`measures`] makes of the plan.
-    pub measures: Vec<Arc<dyn Measure>>,
+    pub plan: Arc<Plan>,
+    /// What it computes.
+    pub measures: Measures,
     /// Where it keeps the log, if it holds it.
     pub storage: Storage,
     /// An operator's word that its copy of the log is to be trusted as it is.
@@ -31,9 +50,31 @@ pub struct Node {
 impl Node {
     /// Starts the parts that the node's roles call for. A gateway's routes are returned, for the caller to serve.
     pub fn start(self) -> Option<Router> {
-        for node in &self.plan.cluster().nodes {
-            self.host.net().learn(node.id, &node.address);
-        }
-        self.plan.roles(self.host.id()).gateway.then(Router::new)
+        let Self { host, plan, measures, .. } = self;
+        let (cluster, roles) = (plan.cluster(), plan.roles(host.id()));
+        cluster.nodes.iter().for_each(|node| host.net().learn(node.id, &node.address));
+        let log = LogClient::start(host.clone(), plan.log_nodes());
+        let (board_sender, board) = watch::channel(None);
+
+        let worker = roles.worker.then(|| {
+            Worker::start(roundhouse_worker::Parts {
+                host: host.clone(),
+                log: log.clone(),
+                board: board.clone(),
+                measures: measures.all(),
+                round_delay: Duration::from_millis(cluster.round_delay_ms),
+            })
+        });
+
+        let mut members: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
+        members.sort();
+        let pulsing = worker.clone();
+        let pulse = move || pulsing.as_ref().map(Worker::pulse);
+        roundhouse_pulse::start(host.clone(), log.clone(), members, board_sender, pulse);
+
+        let caught_up = Arc::new(move || worker.as_ref().is_none_or(Worker::is_ready));
+        let Measures { matching, betweenness } = measures;
+        let gateway = roundhouse_gateway::Parts { host, plan, log, board, caught_up, matching, betweenness };
+        roles.gateway.then(|| roundhouse_gateway::router(gateway))
     }
 }

@@ -66,7 +66,7 @@ pub fn http_address(node: &NodeConfig) -> Result<String> {
 ///
 /// Nodes and disks that differ in it refuse each other: a slip in one host's file would otherwise mix two computations.
 pub fn fingerprint(plan: &Plan) -> u64 {
-    let setups = roundhouse_node::measures(plan).into_iter().map(|measure| measure.setup());
+    let setups = roundhouse_node::Measures::new(plan).all().into_iter().map(|measure| measure.setup());
     let settings = setups.flat_map(|setup| {
         let sides = [setup.grid.rows, setup.grid.columns].map(u64::from);
         [setup.seed, setup.cell_bytes_max, setup.epsilon_thousandths.into(), sides[0], sides[1]]

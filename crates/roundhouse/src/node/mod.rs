@@ -6,13 +6,15 @@ pub mod output;
 mod siblings;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roundhouse_consensus::Storage;
+use roundhouse_gateway::Limits;
 use roundhouse_machine::{Folder, Identity, Port};
 use roundhouse_model::NodeId;
-use roundhouse_node::Node;
+use roundhouse_node::{Measures, Node};
 use roundhouse_plan::Plan;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
@@ -100,10 +102,11 @@ impl Run {
 
         let storage = Storage::RaftEngine(folder.log_path());
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize);
-        let measures = roundhouse_node::measures(&plan);
-        let routes = Node { host, plan, measures, storage, force_recovery: self.force_recovery }.start();
+        let (measures, limits, disk) = (Measures::new(&plan), Limits::of(&plan, id), host.disk().clone());
+        let routes =
+            Node { host, plan: Arc::new(plan), measures, storage, force_recovery: self.force_recovery }.start();
         if let Some((routes, http)) = routes.zip(http) {
-            tokio::spawn(axum::serve(http.into_listener(), routes).into_future());
+            tokio::spawn(roundhouse_gateway::serve(http.into_listener(), routes, limits, disk));
         }
         loop {
             sleep(RELEASE_MEMORY_EVERY).await;
