@@ -213,6 +213,8 @@ pub enum Step {
     Kill(Vec<NodeId>),
     /// Runs killed nodes again through their `command`.
     Start(Vec<NodeId>),
+    /// `roundhouse down`, and then `roundhouse up` on the same folder.
+    DownAndUp,
     /// SIGSTOP.
     Pause(Vec<NodeId>),
     /// SIGCONT.

@@ -15,6 +15,7 @@ use crate::record::{Event, Exited, Goal, Layout, NodeId, Peak};
 
 /// A node that ends by itself is a breach, and is started again so that the run can find more. This many end the run.
 const REVIVALS_MAX: usize = 5;
+const DOWN_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 struct Manifest {
@@ -34,43 +35,59 @@ struct Node {
 
 pub struct Cluster {
     folder: PathBuf,
+    up: Command,
+    /// A shell that runs `down` when its input ends, so that even a killed checker leaves no node behind.
+    down: Command,
+    /// That shell, while the cluster is up.
+    janitor: Option<Child>,
     nodes: Vec<Node>,
     /// For each node, its process unless the nemesis has killed it.
     running: Vec<Option<Process>>,
     restarted: Vec<Child>,
     revivals: usize,
-    /// A shell that runs `down` when its input ends, so that even a killed checker leaves no node behind.
-    janitor: Child,
 }
 
 impl Cluster {
     /// Starts a cluster in `folder/cluster`. What commands print, and copies of disks, go beside it.
-    pub fn up(binary: &Path, folder: &Path, nodes: usize, flags: &[String]) -> Result<Cluster> {
-        let dir = folder.join("cluster");
-        let mut janitor = Command::new("sh");
-        janitor.args(["-c", r#"read _; exec "$0" down --dir "$1""#]).args([binary, &dir]).process_group(0);
-        let janitor = logged(&mut janitor, &folder.join("down.log"))?.stdin(Stdio::piped()).spawn()?;
-        let (folder, running, restarted) = (folder.to_owned(), Vec::new(), Vec::new());
-        let mut cluster = Cluster { folder, nodes: Vec::new(), running, restarted, revivals: 0, janitor };
-        let mut up = Command::new(binary);
+    pub fn new(binary: &Path, folder: &Path, nodes: usize, flags: &[String]) -> Result<Cluster> {
+        let (mut up, mut down, dir) = (Command::new(binary), Command::new("sh"), folder.join("cluster"));
+        logged(&mut up, &folder.join("up.log"))?;
         up.args(["up", "--nodes", &nodes.to_string(), "--dir"]).arg(&dir).args(flags);
-        let status = logged(&mut up, &cluster.folder.join("up.log"))?.status();
-        ensure!(status.with_context(|| format!("running {up:?}"))?.success(), "{up:?} failed: see up.log");
-        cluster.nodes = serde_json::from_slice::<Manifest>(&fs::read(dir.join("cluster.json"))?)?.nodes;
-        cluster.running = cluster.nodes.iter().map(|node| Some(Process::find(node.pid))).collect();
+        logged(&mut down, &folder.join("down.log"))?.stdin(Stdio::piped()).process_group(0);
+        down.args(["-c", r#"read _; exec "$0" down --dir "$1""#]).args([binary, &dir]);
+        let (folder, running, restarted) = (folder.to_owned(), Vec::new(), Vec::new());
+        let mut cluster =
+            Cluster { folder, up, down, janitor: None, nodes: Vec::new(), running, restarted, revivals: 0 };
+        cluster.up()?;
         ensure!(cluster.nodes.iter().map(|node| node.id).eq(0..nodes), "cluster.json lists other nodes");
         ensure!(cluster.gateways().len() >= nodes.min(3), "too few nodes serve clients");
         Ok(cluster)
     }
 
+    fn up(&mut self) -> Result<()> {
+        self.janitor = Some(self.down.spawn()?);
+        let status = self.up.status().with_context(|| format!("running {:?}", self.up))?;
+        ensure!(status.success(), "{:?} failed: see up.log", self.up);
+        self.nodes = serde_json::from_slice::<Manifest>(&fs::read(self.folder.join("cluster/cluster.json"))?)?.nodes;
+        self.running = self.nodes.iter().map(|node| Some(Process::find(node.pid))).collect();
+        Ok(())
+    }
+
     /// Reads every node's peak memory for the last time, and checks that `down` stops them all.
-    pub fn down(mut self, session: &Session) -> Result<()> {
-        let revived = self.revive(session);
+    pub fn down(&mut self, session: &Session) -> Result<()> {
+        self.revive(session)?;
         let all = Vec::from_iter(0..self.nodes.len());
         self.note_peaks(&all, session);
-        self.janitor.wait()?;
-        session.insist(Goal::Stopped, Duration::from_secs(10), || self.processes(&all).all(|it| !it.is_running()));
-        revived
+        if let Some(mut janitor) = self.janitor.take() {
+            ensure!(janitor.wait()?.success(), "down failed: see down.log");
+        }
+        session.insist(Goal::Stopped, DOWN_PATIENCE, || self.processes(&all).all(|process| !process.is_running()));
+        self.kill(&all, session)
+    }
+
+    pub(super) fn down_and_up(&mut self, session: &Session) -> Result<()> {
+        self.down(session)?;
+        self.up()
     }
 
     pub fn layout(&self) -> Layout {
@@ -142,7 +159,10 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        self.janitor.wait().ok();
+        self.running.iter().flatten().for_each(|process| process.resume());
+        if let Some(janitor) = &mut self.janitor {
+            janitor.wait().ok();
+        }
         self.running.iter().flatten().for_each(|process| process.kill());
         for child in &mut self.restarted {
             child.wait().ok();

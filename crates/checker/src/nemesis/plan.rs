@@ -15,7 +15,7 @@ type Episode = fn(&Layout, &mut Rng) -> Vec<Step>;
 
 /// About `duration_ms` of all kinds of faults. The kinds are dealt like cards, so that even a short plan has variety.
 pub fn chaos(layout: &Layout, duration_ms: u64, rng: &mut Rng) -> Vec<Step> {
-    let alone: [Episode; 4] = [crash, pause, crash_all, flap];
+    let alone: [Episode; 5] = [crash, pause, crash_all, flap, |_, _| vec![Step::DownAndUp]];
     let in_company: [Episode; 6] = [partition, partition, crash_while_cut, lose_disk, lose_disk, lose_disk];
     let (mut steps, mut deck) = (vec![Sleep(2000)], Vec::new());
     while steps.iter().map(reckoned_ms).sum::<u64>() < duration_ms {

@@ -150,11 +150,12 @@ impl Run {
         ensure!(!folder.exists(), "{} is left from an earlier run", folder.display());
         fs::create_dir_all(&folder)?;
         let flags = [&["--seed".to_owned(), self.load.seed.to_string()], self.flags.as_slice()].concat();
-        let cluster = Cluster::up(binary, &folder, self.nodes, &flags)?;
+        let cluster = Cluster::new(binary, &folder, self.nodes, &flags)?;
         let session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
         session.note(&Event::Layout(cluster.layout()));
         let mut stage = Stage { cluster, session: &session, load: &self.load, rng: Rng::with_seed(self.load.seed) };
         let outcome = story(&mut stage).and(stage.cluster.down(&session));
+        drop(stage);
         session.finish()?;
         let record = record::load(&folder.join(RECORD_FILE))?;
         report.verdicts.push(judge(&record));

@@ -10,7 +10,7 @@ use fastrand::Rng;
 use super::Load;
 use crate::answers::Content;
 use crate::clients::{Gateway, Session, await_healthy, settle, under_load};
-use crate::record::{At, Goal, Route};
+use crate::record::{At, Goal, Graph, Route};
 
 /// A cluster on other machines. Its graphs have to be empty, and nobody else may write to it.
 #[derive(Clone, Debug, Args)]
@@ -36,7 +36,7 @@ pub fn record_remote(remote: &Remote) -> Result<()> {
     let session = Session::new(gateways.collect(), remote.load.graphs(), patience, &remote.record)?;
     let mut rng = Rng::with_seed(remote.load.seed);
     let mut first = None;
-    session.insist(Goal::Published(Route::Summary.graph(), 0), patience, || {
+    session.insist(Goal::Published(Graph::Compat, 0), patience, || {
         first = session.read(&session.any_gateway(&mut rng), Route::Summary, At::Plain);
         first.is_some()
     });
