@@ -1,0 +1,37 @@
+# Judging a record in which some outcomes are unknown
+
+## The problem
+
+A client that gets 503 or no answer cannot know whether its write was applied. The judge still has to say exactly
+which graph each batch has, because one digest is all that it is shown.
+
+## Options
+
+| option | why, or why not |
+|---|---|
+| A general linearizability search | Not needed: receipts give the order of everything that was acknowledged, so a replay is linear. |
+| Only named producers, retried until 200 | Leaves no doubt, and is what most of the load does. But it never tests an anonymous write, which is the one that a gateway must not retry by itself. |
+| Skip the digest while any write is in doubt | An anonymous write stays in doubt for ever, so nothing would be checked after the first fault. |
+| Give each write edges of its own | Doubts become independent, but a write applied twice or out of order then changes nothing, and P1 goes untested. |
+| **Both kinds of edges** (chosen) | Named producers fight over shared edges and always learn their outcome. The anonymous client uses edges of its own, and abandons them after a doubt. |
+
+Digests are sums, so each anonymous write in doubt shifts the digest by a known amount whenever it lands. When a digest
+differs from the replay's, the judge looks for a subset of those writes that explains the difference exactly, by
+meeting in the middle. The client stops after 32 doubts, which bounds the search at 2 × 2^16 sums, and the chance of
+excusing a wrong digest at 2^-32.
+
+Before the engine ran, the checker was tried on a throwaway stand-in server. With one repeat in five applied again
+under its old receipt, it reported P1 within the first second of the record. With gateways that kept answering while cut
+off, it reported P5 and a false `healthy`. With neither, it passed, and explained all six writes that were left in doubt.
+
+## P6 when closing a batch can fail
+
+`POST /v1/batches` is not idempotent, so a retry under faults may close two batches, and two clusters given the same
+script could rightly disagree. The faulty cluster therefore runs first, and the calm one is given the batches that its
+receipts name.
+
+## Leaving nothing behind
+
+A checker that is killed must not leave a firewall rule or a cluster on the machine, and release builds abort on a panic
+without running destructors. So each cut is a table with `flags owner`, held by an `nft -i` that ends with its input, and
+`down` is run by a shell that waits for the end of its input in the same way.
