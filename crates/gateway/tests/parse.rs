@@ -1,0 +1,139 @@
+//! The two parsers: what is written is read back, what is wrong names its line, and no bytes make them panic.
+
+use proptest::prelude::*;
+use roundhouse_gateway::{Format, Shape, parse_updates};
+use roundhouse_model::{Op, Update};
+use serde_json::json;
+
+const NAMES: [&str; 5] = ["insert", "delete", "delete_left", "delete_right", "delete_vertex"];
+
+fn parse(format: Format, shape: Shape, body: impl AsRef<[u8]>) -> Result<Vec<Update>, String> {
+    let mut updates = Vec::new();
+    parse_updates(format, shape, body.as_ref(), |update| updates.push(update)).map(|()| updates)
+}
+
+fn valid_updates() -> impl Strategy<Value = (Shape, Vec<Update>)> {
+    let id = || prop_oneof![0..20u64, any::<u64>(), Just(u64::MAX)];
+    let fields = (0..4usize, id(), id(), prop_oneof![Just(1), 1..=u32::MAX]);
+    (any::<bool>(), prop::collection::vec(fields, 1..30)).prop_map(|(is_bipartite, list)| {
+        let update = |(kind, src, dst, weight): (usize, u64, u64, u32)| match (is_bipartite, kind) {
+            (true, 0) => Update::insert(src, dst),
+            (true, 1) => Update::delete(src, dst),
+            (true, _) => Update::on_vertex(Op::ALL[kind], src),
+            (false, 0 | 1) if src != dst => Update { weight, ..Update::insert(src, dst) },
+            (false, 2) if src != dst => Update::delete(src, dst),
+            (false, _) => Update::on_vertex(Op::DeleteVertex, src),
+        };
+        (if is_bipartite { Shape::Bipartite } else { Shape::Undirected }, list.into_iter().map(update).collect())
+    })
+}
+
+fn line(&Update { op, src, dst, weight }: &Update) -> String {
+    let name = NAMES[op as usize];
+    match (op.is_on_edge(), weight) {
+        (false, _) => format!("{name},{src}"),
+        (true, 1) => format!("{name},{src},{dst}"),
+        (true, _) => format!("{name},{src},{dst},{weight}"),
+    }
+}
+
+fn document(updates: &[Update], ids_are_strings: bool) -> serde_json::Value {
+    let id = |id: u64| if ids_are_strings { json!(id.to_string()) } else { json!(id) };
+    let entry = |update: &Update| match update.op.is_on_edge() {
+        true => {
+            json!({"op": NAMES[update.op as usize], "src": id(update.src), "dst": id(update.dst), "weight": update.weight})
+        }
+        false => json!({"op": NAMES[update.op as usize], "src": id(update.src)}),
+    };
+    json!({"note": [{}], "updates": updates.iter().map(entry).collect::<Vec<_>>()})
+}
+
+proptest! {
+    #[test]
+    fn csv_is_read_back((shape, updates) in valid_updates(), newline in "\r?\n", is_ended: bool) {
+        let body = updates.iter().map(line).collect::<Vec<_>>().join(&newline) + if is_ended { &newline } else { "" };
+        prop_assert_eq!(parse(Format::Csv, shape, body), Ok(updates));
+    }
+
+    #[test]
+    fn json_is_read_back((shape, updates) in valid_updates(), ids_are_strings: bool) {
+        let body = document(&updates, ids_are_strings).to_string();
+        prop_assert_eq!(parse(Format::Json, shape, body), Ok(updates));
+    }
+
+    #[test]
+    fn a_stray_byte_names_its_line((shape, updates) in valid_updates(), at: prop::sample::Index, stray in "[ +.;xé\t-]") {
+        let mut body = updates.iter().map(line).collect::<Vec<_>>().join("\n");
+        let at = at.index(body.len() + 1);
+        body.insert_str(at, &stray);
+        let named = format!("line {}: ", body[..at].matches('\n').count() + 1);
+        prop_assert!(parse(Format::Csv, shape, body).unwrap_err().starts_with(&named));
+    }
+
+    #[test]
+    fn damaged_bodies_do_not_panic((shape, updates) in valid_updates(), damage: Vec<(prop::sample::Index, u8)>) {
+        let csv = updates.iter().map(line).collect::<Vec<_>>().join("\n");
+        for (format, body) in [(Format::Csv, csv), (Format::Json, document(&updates, false).to_string())] {
+            let mut body = body.into_bytes();
+            for (at, byte) in damage.iter().take(3) {
+                *at.get_mut(&mut body) = *byte;
+            }
+            let _ = parse(format, shape, body);
+        }
+    }
+}
+
+#[test]
+fn each_kind_of_bad_line_is_refused() {
+    let on_both = [
+        "upsert,1,2",
+        "INSERT,1,2",
+        "insert",
+        "insert,1",
+        "insert,1,",
+        "insert,,2",
+        "insert,1,2,",
+        "insert,1,2,0",
+        "insert,1,2,1,1",
+        "insert,-1,2",
+        "insert,18446744073709551616,2",
+        "insert,1,2,4294967296",
+        "insert,1,2,4294967297",
+        "delete,1",
+        "delete,1,2,3",
+        "op,src,dst",
+    ];
+    let bipartite =
+        ["insert,1,2,2", "delete_vertex,1", "delete_left", "delete_left,1,2"].map(|line| (Shape::Bipartite, line));
+    let undirected = ["insert,7,7", "delete_left,1", "delete_right,1"].map(|line| (Shape::Undirected, line));
+    let cases = on_both.into_iter().flat_map(|line| [(Shape::Bipartite, line), (Shape::Undirected, line)]);
+    for (shape, line) in cases.chain(bipartite).chain(undirected) {
+        let error = parse(Format::Csv, shape, format!("insert,1,2,1\r\n\n{line}\ninsert,3,4")).expect_err(line);
+        assert!(error.starts_with("line 3: "), "{line}: {error}");
+    }
+}
+
+#[test]
+fn each_kind_of_bad_document_is_refused() {
+    let good = r#"{"op": "insert", "src": 1, "dst": 2}"#;
+    for entry in [
+        r#"{"op": "insert", "src": 1}"#,
+        r#"{"op": "insert", "src": 1.5, "dst": 2}"#,
+        r#"{"op": "insert", "src": -1, "dst": 2}"#,
+        r#"{"op": "insert", "src": "+1", "dst": 2}"#,
+        r#"{"op": "insert", "src": 18446744073709551616, "dst": 2}"#,
+        r#"{"op": "insert", "src": 1, "dst": 2, "wieght": 3}"#,
+        r#"{"src": 1, "dst": 2}"#,
+        "7",
+    ] {
+        let error =
+            parse(Format::Json, Shape::Undirected, format!("{{\"updates\": [{good},\n{entry}]}}")).expect_err(entry);
+        assert!(error.starts_with("line 2, update 2: "), "{entry}: {error}");
+    }
+    let (twice, trailing) =
+        (format!(r#"{{"updates": [{good}], "updates": []}}"#), format!(r#"{{"updates": [{good}]}} x"#));
+    for body in ["", "{}", "[]", r#"{"updates": []}"#, &twice, &trailing, &format!(r#"{{"a": {}"#, "[".repeat(500_000))]
+    {
+        assert!(parse(Format::Json, Shape::Bipartite, body).is_err());
+    }
+}

@@ -1,0 +1,243 @@
+//! A gateway against a log and two copies of a cell that follow a script: the turns that real nodes take only rarely.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use parking_lot::Mutex;
+use roundhouse_gateway::{Parts, router};
+use roundhouse_matching::{Matching, Summary, digest_term};
+use roundhouse_model::{Batch, Grid, NodeId};
+use roundhouse_plan::{Cluster, MATCHING, Plan};
+use roundhouse_protocol::*;
+use roundhouse_rounds::{Change, Key};
+use roundhouse_sim_machine::{Task, World};
+use tower::ServiceExt;
+
+const GATEWAY: NodeId = NodeId(0);
+const LEADER: NodeId = NodeId(1);
+const COPIES: [NodeId; 2] = [NodeId(2), NodeId(3)];
+const SUMMARY: &str = "/v1/graphs/compat/matching";
+const RECEIPT: Receipt = Receipt { batch: Batch(4), position: 9 };
+
+/// In batch `b`, each left vertex below `b` is matched to `b`.
+#[derive(Default)]
+struct Script {
+    oldest: u64,
+    published: Vec<u64>,
+    /// The leader's answers to the next submissions.
+    verdicts: VecDeque<FromLeader<Result<Receipt, Refusal>>>,
+    confirmations: usize,
+    /// The copies have not reached this batch.
+    unreached: Option<u64>,
+    /// The copies serve no page that starts here.
+    unreadable: Option<u64>,
+    /// The copies leave out this vertex.
+    dropped: Option<u64>,
+}
+
+struct Stage {
+    world: World,
+    router: axum::Router,
+    script: Arc<Mutex<Script>>,
+}
+
+/// A status, and the body unless it was cut off.
+type Answer = (u16, Option<String>);
+
+fn published(batch: u64) -> Published {
+    let matching_digest = (0..batch).map(|left| digest_term(left, batch)).fold(0, u64::wrapping_add);
+    let summary = Summary { size: batch, matching_digest, ..Summary::default() };
+    Published { batch: Batch(batch), summary: summary.encode(), rounds: 4 }
+}
+
+fn play_leader(host: &roundhouse_host::Host, script: Arc<Mutex<Script>>) {
+    host.serve(|_, WhoLeads| async { Some(Leadership { term: 1, node: LEADER }) });
+    let verdicts = script.clone();
+    host.serve(move |_, Submit(_)| std::future::ready(verdicts.lock().verdicts.pop_front().expect("one too many")));
+    host.serve(move |_, Newest { after, wait_ms, .. }| {
+        let mut script = script.lock();
+        script.confirmations += usize::from(wait_ms == 0);
+        let fresh = script.published.iter().filter(|&&batch| batch >= script.oldest && Some(Batch(batch)) > after);
+        let news = Publishing { oldest: Batch(script.oldest), results: fresh.copied().map(published).collect() };
+        // The answer is fixed now and comes later, so it can be out of date on arrival.
+        async move {
+            tokio::time::sleep(Duration::from_millis(u64::from(wait_ms) + 30)).await;
+            Ok(news)
+        }
+    });
+}
+
+fn play_copy(host: &roundhouse_host::Host, script: Arc<Mutex<Script>>) {
+    let lookups = script.clone();
+    host.serve(move |_, Lookup { view, key }| {
+        let is_reached = lookups.lock().unreached != Some(view.batch.0);
+        std::future::ready(
+            is_reached.then_some((key.id < view.batch.0).then_some(view.batch.0)).ok_or(ReadError::Unable),
+        )
+    });
+    host.serve(move |_, Scan { view, since, start }| {
+        let script = script.lock();
+        let mate = |batch: Batch| (start.id < batch.0).then_some(batch.0);
+        let change = (script.dropped != Some(start.id)).then_some(Change {
+            key: start,
+            old: mate(since),
+            new: mate(view.batch),
+        });
+        let next = (start.id + 1 < view.batch.0).then_some(Key { id: start.id + 1, ..start });
+        let page = ScanPage { changes: change.into_iter().collect(), next };
+        std::future::ready(if script.unreadable == Some(start.id) { Err(ReadError::Unable) } else { Ok(page) })
+    });
+}
+
+impl Stage {
+    fn new(published: &[u64]) -> Self {
+        let script = Arc::new(Mutex::new(Script { published: published.to_vec(), ..Script::default() }));
+        let mut world = World::new(1);
+        world.start(LEADER, |host| play_leader(&host, script.clone()));
+        for copy in COPIES {
+            world.start(copy, |host| play_copy(&host, script.clone()));
+        }
+        let plan =
+            Arc::new(Plan::new(&Cluster { matching_grid: Some(Grid::new(1, 1)), ..Cluster::of_size(4) }).unwrap());
+        let mut board = plan.first_board(1);
+        board.measures[0].runners = vec![COPIES.to_vec()];
+        let router = world.start(GATEWAY, |host| {
+            router(Parts {
+                log: LogClient::start(host.clone(), vec![LEADER]),
+                host,
+                board: tokio::sync::watch::channel(Some(Arc::new(board))).1,
+                caught_up: Arc::new(|| true),
+                matching: Arc::new(Matching::new(plan.setup(MATCHING))),
+                betweenness: None,
+                plan,
+            })
+        });
+        world.run_for(Duration::from_secs(1));
+        Self { world, router, script }
+    }
+
+    fn begin(&self, request: Request<Body>) -> Task<Answer> {
+        let response = self.router.clone().oneshot(request);
+        self.world.spawn(GATEWAY, |_| async move {
+            let (parts, body) = response.await.unwrap().into_parts();
+            let body = to_bytes(body, usize::MAX).await.ok();
+            (parts.status.as_u16(), body.map(|bytes| String::from_utf8(bytes.into()).unwrap()))
+        })
+    }
+
+    fn begin_get(&self, tail: &str) -> Task<Answer> {
+        self.begin(Request::get(format!("{SUMMARY}{tail}")).body(Body::empty()).unwrap())
+    }
+
+    fn finish(&mut self, mut task: Task<Answer>) -> Answer {
+        self.world.run_until(Duration::from_secs(60), |_| task.poll()).unwrap().unwrap()
+    }
+
+    fn get(&mut self, tail: &str) -> Answer {
+        self.finish(self.begin_get(tail))
+    }
+
+    /// The status of a post, and how many of `verdicts` the gateway did not ask for.
+    fn post(&mut self, query: &str, verdicts: &[FromLeader<Result<Receipt, Refusal>>]) -> (u16, usize) {
+        self.script.lock().verdicts = verdicts.iter().cloned().collect();
+        let request = Request::post(format!("/v1/graphs/compat/updates{query}")).header("content-type", "text/csv");
+        let (status, _) = self.finish(self.begin(request.body("insert,1,2".into()).unwrap()));
+        (status, self.script.lock().verdicts.len())
+    }
+}
+
+fn label((status, body): Answer) -> u64 {
+    assert_eq!(status, 200, "{body:?}");
+    serde_json::from_str::<serde_json::Value>(&body.unwrap()).unwrap()["batch"].as_u64().unwrap()
+}
+
+#[test]
+fn p1_only_a_request_with_a_producer_is_sent_again_after_an_unknown_outcome() {
+    let mut stage = Stage::new(&[0]);
+    let unsure = [Err(NotServed::Unsure), Ok(Ok(RECEIPT))];
+    assert_eq!(stage.post("", &unsure), (503, 1));
+    assert_eq!(stage.post("?producer=p&seq=1", &unsure), (200, 0));
+    assert_eq!(stage.post("", &[Err(NotServed::NotLeader(None)), Ok(Ok(RECEIPT))]), (200, 0));
+}
+
+#[test]
+fn a_refusal_is_passed_on_only_if_no_earlier_copy_can_still_be_applied() {
+    let mut stage = Stage::new(&[0]);
+    for (refusal, status) in
+        [(Refusal::Full, 507), (Refusal::Behind("busy".into()), 429), (Refusal::Conflict { latest: 3 }, 409)]
+    {
+        assert_eq!(stage.post("?producer=p&seq=1", &[Ok(Err(refusal.clone()))]), (status, 0));
+        assert_eq!(stage.post("?producer=p&seq=1", &[Err(NotServed::Unsure), Ok(Err(refusal))]), (503, 0));
+    }
+}
+
+#[test]
+fn p3_a_plain_read_does_not_trust_a_call_that_began_before_it() {
+    let mut stage = Stage::new(&[0, 1]);
+    let early = stage.begin_get("");
+    stage.world.run_for(Duration::from_millis(15));
+    stage.script.lock().published.push(2);
+    let late: Vec<_> = (0..50).map(|_| stage.begin_get("")).collect();
+    assert_eq!(label(stage.finish(early)), 1);
+    for reader in late {
+        assert_eq!(label(stage.finish(reader)), 2);
+    }
+    assert_eq!(stage.script.lock().confirmations, 2);
+}
+
+#[test]
+fn p5_a_gateway_that_is_cut_off_says_only_what_it_is_sure_of() {
+    let mut stage = Stage::new(&[0, 2, 5]);
+    stage.script.lock().oldest = 2;
+    stage.world.run_for(Duration::from_secs(1));
+    assert_eq!(stage.get("?batch=6").0, 404);
+    stage.world.partition(&[GATEWAY], &[LEADER]);
+    let tails = ["", "?batch=6", "?min_batch=6&wait_ms=100", "?batch=0", "?batch=3", "/changes?from=3&batch=5"];
+    assert_eq!(tails.map(|tail| stage.get(tail).0), [503, 503, 503, 410, 404, 404]);
+    assert_eq!(["?min_batch=3", "?batch=2", "/left/1?min_batch=0"].map(|tail| label(stage.get(tail))), [5, 2, 5]);
+
+    stage.script.lock().unreached = Some(5);
+    assert_eq!(label(stage.get("/left/1?min_batch=2")), 2);
+    assert_eq!(["/left/1?min_batch=3", "/left/1?batch=5"].map(|tail| stage.get(tail).0), [503, 503]);
+}
+
+#[test]
+fn a_long_poll_is_answered_when_its_batch_comes() {
+    let mut stage = Stage::new(&[0]);
+    let waiting = stage.begin_get("?min_batch=1&wait_ms=30000");
+    stage.world.run_for(Duration::from_secs(5));
+    stage.script.lock().published.push(3);
+    assert_eq!(label(stage.finish(waiting)), 3);
+    assert!(stage.world.now() < Duration::from_secs(7));
+}
+
+#[test]
+fn a_paused_copy_costs_one_hedge_and_is_then_asked_last() {
+    let mut stage = Stage::new(&[0, 2]);
+    stage.world.set_paused(COPIES[0], true);
+    let waits_ms = [(); 2].map(|()| {
+        let start = stage.world.now();
+        assert_eq!(stage.get("/left/1?batch=2"), (200, Some(r#"{"batch":2,"left":1,"right":2}"#.into())));
+        (stage.world.now() - start).as_millis()
+    });
+    assert!((20..50).contains(&waits_ms[0]) && waits_ms[1] < 20, "{waits_ms:?}");
+}
+
+#[test]
+fn a_stream_is_whole_or_is_cut_off() {
+    let mut stage = Stage::new(&[0, 1, 3]);
+    assert_eq!(stage.get("/pairs"), (200, Some("0,3\n1,3\n2,3\n".into())));
+    assert_eq!(stage.get("/changes?from=1"), (200, Some("-,0,1\n+,0,3\n+,1,3\n+,2,3\n".into())));
+    assert_eq!(stage.get("/changes?from=3&batch=1"), (200, Some("+,0,1\n-,0,3\n-,1,3\n-,2,3\n".into())));
+    assert_eq!(stage.get("/changes?from=3"), (200, Some(String::new())));
+
+    stage.script.lock().dropped = Some(1);
+    assert_eq!(stage.get("/pairs"), (200, None));
+    *stage.script.lock() = Script { unreadable: Some(2), ..Script::default() };
+    assert_eq!(stage.get("/pairs?batch=3"), (200, None));
+    stage.script.lock().unreadable = Some(0);
+    assert_eq!(stage.get("/pairs?batch=3").0, 503);
+}

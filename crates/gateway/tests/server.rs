@@ -1,0 +1,170 @@
+//! The server on real sockets: the corners of HTTP/1.1, and clients who take a place and do nothing with it.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::routing::{get, post};
+use futures::stream;
+use proptest::prelude::*;
+use roundhouse_gateway::{BODY_BYTES_MAX, Limits, serve};
+use roundhouse_machine::{Folder, Identity};
+use roundhouse_model::NodeId;
+
+const GET: &str = "GET /hello HTTP/1.1\r\nHost: x\r\n\r\n";
+const CLOSE: &str = "GET /hello HTTP/1.1\r\nConnection: close\r\n\r\n";
+const LONG_PIECES: usize = 64;
+
+/// A server with an eighth of the usual caps. It lasts as long as the tests' process.
+fn start() -> SocketAddr {
+    let pieces = |last: fn() -> io::Result<&'static str>| {
+        move || async move { Body::from_stream(stream::iter([Ok("one"), last()])) }
+    };
+    let long = || async {
+        Body::from_stream(stream::iter((0..LONG_PIECES).map(|piece| io::Result::Ok(vec![piece as u8; 300_000]))))
+    };
+    let router = axum::Router::new()
+        .route("/hello", get("hello"))
+        .route("/echo", post(|body: Bytes| async { body }))
+        .route("/whole", get(pieces(|| Ok("two"))))
+        .route("/broken", get(pieces(|| Err(io::Error::other("lost")))))
+        .route("/long", get(long));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let address = listener.local_addr().unwrap();
+    let folder = Arc::new(
+        Folder::open(
+            &std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("server-{}", address.port())),
+            Identity { cluster: 1, node: NodeId(0) },
+        )
+        .unwrap(),
+    );
+    std::thread::spawn(move || {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            serve(listener.try_into().unwrap(), router, Limits::within(1 << 20), folder).await;
+        })
+    });
+    address
+}
+
+fn open(address: SocketAddr, sent: impl AsRef<[u8]>) -> TcpStream {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket.set_nodelay(true).unwrap();
+    socket.write_all(sent.as_ref()).unwrap();
+    socket
+}
+
+fn rest(mut socket: TcpStream) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    socket.read_to_end(&mut bytes).map(|_| String::from_utf8_lossy(&bytes).into_owned())
+}
+
+fn echo_head(body_bytes: usize) -> String {
+    format!("POST /echo HTTP/1.1\r\nConnection: close\r\nContent-Length: {body_bytes}\r\n\r\n")
+}
+
+#[test]
+fn pipelined_requests_are_answered_in_order_wherever_the_packets_end() {
+    let chunked = "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;x=y\r\nab\r\n1\r\nc\r\n0\r\nT: 1\r\n\r\n";
+    let sent = format!("{GET}HEAD /hello HTTP/1.1\r\n\r\n{chunked}GET /whole HTTP/1.1\r\n\r\n{}def", echo_head(3));
+    let address = start();
+    for piece_bytes in [1, 7, sent.len()] {
+        let mut socket = open(address, "");
+        for piece in sent.as_bytes().chunks(piece_bytes) {
+            socket.write_all(piece).unwrap();
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        let answers = rest(socket).unwrap();
+        let bodies: Vec<_> =
+            answers.split("HTTP/1.1 200 OK").skip(1).map(|answer| answer.split_once("\r\n\r\n").unwrap().1).collect();
+        assert_eq!(bodies, ["hello", "", "abc", "3\r\none\r\n3\r\ntwo\r\n0\r\n\r\n", "def"]);
+    }
+}
+
+#[test]
+fn a_client_that_expects_100_continue_gets_it() {
+    let mut socket = open(start(), echo_head(2).replace("\r\n\r\n", "\r\nExpect: 100-continue\r\n\r\n"));
+    let mut interim = [0; 25];
+    socket.read_exact(&mut interim).unwrap();
+    assert_eq!(&interim, b"HTTP/1.1 100 Continue\r\n\r\n");
+    socket.write_all(b"ok").unwrap();
+    assert!(rest(socket).unwrap().ends_with("\r\n\r\nok"));
+}
+
+#[test]
+fn what_cannot_be_read_gets_an_error_body_even_if_the_client_sends_it_all_first() {
+    let post = |headers: &str, body: &str| format!("POST /echo HTTP/1.1\r\n{headers}\r\n\r\n{body}");
+    let address = start();
+    for (status, sent) in [
+        (400, "nonsense\r\n\r\n".into()),
+        (400, post("Content-Length: -1", "")),
+        (400, post("Content-Length: 1\r\nContent-Length: 2", "ab")),
+        (400, post("Content-Length: 1\r\nTransfer-Encoding: chunked", "0\r\n\r\n")),
+        (400, post("Transfer-Encoding: gzip, chunked", "0\r\n\r\n")),
+        (400, post("Transfer-Encoding: chunked", "1\r\nab\r\n0\r\n\r\n")),
+        (413, post("Transfer-Encoding: chunked", "ffffffffffffffff\r\n")),
+        (413, post("Content-Length: 18446744073709551615", "")),
+        (413, echo_head(20 * BODY_BYTES_MAX) + &"x".repeat(20 * BODY_BYTES_MAX)),
+        (431, post(&format!("Padding: {}", "x".repeat(100_000)), "")),
+    ] {
+        let answer = rest(open(address, sent)).unwrap();
+        assert!(
+            answer.starts_with(&format!("HTTP/1.1 {status} ")) && answer.contains(r#"{"error":{"code":"#),
+            "{answer}"
+        );
+    }
+}
+
+#[test]
+fn a_broken_stream_never_looks_whole() {
+    let address = start();
+    assert!(rest(open(address, "GET /broken HTTP/1.1\r\n\r\n")).unwrap().ends_with("3\r\none\r\n"));
+    assert!(rest(open(address, "GET /whole HTTP/1.0\r\n\r\n")).unwrap().ends_with("\r\n\r\nonetwo"));
+    assert!(rest(open(address, "GET /broken HTTP/1.0\r\n\r\n")).is_err());
+}
+
+#[test]
+fn a_reader_who_falls_behind_gets_every_byte() {
+    let socket = open(start(), "GET /long HTTP/1.0\r\n\r\n");
+    std::thread::sleep(Duration::from_millis(200));
+    let expected: String = (0..LONG_PIECES).map(|piece| char::from(piece as u8).to_string().repeat(300_000)).collect();
+    assert!(rest(socket).unwrap().split_once("\r\n\r\n").unwrap().1 == expected);
+}
+
+#[test]
+fn p7_clients_who_dawdle_give_way_to_those_who_do_not() {
+    let (address, limits) = (start(), Limits::within(1 << 20));
+    let dawdlers = [
+        (limits.idle_max, "GET /hello HTTP/1.1\r\nHalf: ".to_owned()),
+        (limits.uploads_max, echo_head(BODY_BYTES_MAX) + "half"),
+        (limits.downloads_max, "GET /long HTTP/1.1\r\n\r\n".to_owned()),
+    ];
+    for (count_max, sent) in dawdlers {
+        let mut crowd: Vec<_> = (0..count_max + 10).map(|_| open(address, &sent)).collect();
+        std::thread::sleep(Duration::from_millis(300));
+        assert!(rest(open(address, CLOSE)).unwrap().ends_with("hello"));
+        let body = "y".repeat(BODY_BYTES_MAX);
+        assert!(rest(open(address, echo_head(body.len()) + &body)).unwrap().ends_with(&body));
+        let first = rest(crowd.remove(0));
+        assert!(!first.as_ref().is_ok_and(|answer| answer.ends_with("0\r\n\r\n")));
+        assert!(!first.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock), "the oldest was not dropped");
+    }
+}
+
+#[test]
+fn damaged_requests_leave_it_serving() {
+    let address = start();
+    let sound =
+        format!("POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n{GET}{}ab", echo_head(2));
+    proptest!(|(damage in prop::collection::vec((0..sound.len(), any::<u8>()), 0..4), length in 0..=sound.len())| {
+        let mut sent = sound.clone().into_bytes();
+        damage.into_iter().for_each(|(at, byte)| sent[at] = byte);
+        let socket = open(address, &sent[..length]);
+        let _ = socket.shutdown(Shutdown::Write);
+        prop_assert!(!rest(socket).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock));
+        prop_assert!(rest(open(address, CLOSE)).unwrap().ends_with("hello"));
+    });
+}
