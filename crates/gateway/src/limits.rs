@@ -13,20 +13,20 @@ const USEFUL_BYTES_MAX: u64 = 32 * MIB;
 /// The caps of one gateway. The figures in brackets are for a share of 8 MiB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// Connections that are idle, have sent part of a small request, or wait their turn (3,584 of 0.7 KiB). At the cap
-    /// the one that has waited longest is closed.
-    pub idle_max: usize,
-    /// Large bodies on their way in (192 of 1 KiB, with a file each). At the cap the one stalled longest gets 503.
+    /// Connections that are idle, have sent part of a small request, or wait their turn (12,288 of 32 bytes). At the
+    /// cap the one that has been idle longest is closed.
+    pub waiting_max: usize,
+    /// Large bodies on their way in (256 of 2 KiB, with a file each). At the cap the one stalled longest gets 503.
     pub uploads_max: usize,
-    /// Answers on their way out (128 of 2 KiB, with a file each). At the cap the one stalled longest is cut off.
+    /// Answers on their way out (128 of 3 KiB, with a file each). At the cap the one stalled longest is cut off.
     pub downloads_max: usize,
     /// Bodies and answers that wait in memory for a client (256 KiB). The rest wait on disk.
     pub spool_bytes: usize,
-    /// Requests with a body that are being worked on (96 of up to 6 KiB). More wait their turn.
+    /// Requests with a body that are being worked on (96 of up to 8 KiB). More wait their turn.
     pub writes_max: usize,
-    /// Requests without one that are being worked on (384 of 2 KiB). More wait their turn.
+    /// Requests without one that are being worked on (512 of 3 KiB). More wait their turn.
     pub reads_max: usize,
-    /// Those of them that wait for a `min_batch` (256). At the cap the oldest gets its 503 early.
+    /// Those of them that wait for a `min_batch` (384). At the cap the oldest gets its 503 early.
     pub long_polls_max: usize,
     /// Bodies being packed, and packed requests on their way to the log (3 MiB). More wait their turn, for a while.
     pub packing_bytes: usize,
@@ -44,13 +44,13 @@ impl Limits {
     pub fn within(share_bytes: u64) -> Self {
         let scaled = |at_8_mib: u64| (at_8_mib * share_bytes.min(USEFUL_BYTES_MAX) / (8 * MIB)).max(1) as usize;
         Self {
-            idle_max: scaled(3584),
-            uploads_max: scaled(192),
+            waiting_max: scaled(12_288),
+            uploads_max: scaled(256),
             downloads_max: scaled(128),
             spool_bytes: scaled(MIB / 4),
             writes_max: scaled(96),
-            reads_max: scaled(384),
-            long_polls_max: scaled(256),
+            reads_max: scaled(512),
+            long_polls_max: scaled(384),
             packing_bytes: scaled(3 * MIB),
             pages_max: scaled(6),
         }

@@ -17,7 +17,11 @@ const GET: &str = "GET /hello HTTP/1.1\r\nHost: x\r\n\r\n";
 const CLOSE: &str = "GET /hello HTTP/1.1\r\nConnection: close\r\n\r\n";
 const LONG_PIECES: usize = 64;
 
-/// A server with an eighth of the usual caps. It lasts as long as the tests' process.
+fn limits() -> Limits {
+    Limits { waiting_max: 100, ..Limits::within(1 << 20) }
+}
+
+/// A server with small caps. It lasts as long as the tests' process.
 fn start() -> SocketAddr {
     let pieces = |last: fn() -> io::Result<&'static str>| {
         move || async move { Body::from_stream(stream::iter([Ok("one"), last()])) }
@@ -43,7 +47,7 @@ fn start() -> SocketAddr {
     );
     std::thread::spawn(move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            serve(listener.try_into().unwrap(), router, Limits::within(1 << 20), folder).await;
+            serve(listener.try_into().unwrap(), router, limits(), folder).await.unwrap();
         })
     });
     address
@@ -136,9 +140,9 @@ fn a_reader_who_falls_behind_gets_every_byte() {
 
 #[test]
 fn p7_clients_who_dawdle_give_way_to_those_who_do_not() {
-    let (address, limits) = (start(), Limits::within(1 << 20));
+    let (address, limits) = (start(), limits());
     let dawdlers = [
-        (limits.idle_max, "GET /hello HTTP/1.1\r\nHalf: ".to_owned()),
+        (limits.waiting_max, "GET /hello HTTP/1.1\r\nHalf: ".to_owned()),
         (limits.uploads_max, echo_head(BODY_BYTES_MAX) + "half"),
         (limits.downloads_max, "GET /long HTTP/1.1\r\n\r\n".to_owned()),
     ];

@@ -7,6 +7,7 @@
 //! That is why connections are not left to hyper, which gives each its buffers for as long as it is open.
 
 mod head;
+mod lobby;
 mod receive;
 mod send;
 mod socket;
@@ -21,10 +22,12 @@ use axum::response::IntoResponse;
 use roundhouse_host::Disk;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::yield_now;
 use tower::ServiceExt;
 
 use self::head::{Framing, Manners};
+use self::lobby::{Arrival, Lobby};
 use self::receive::Failure;
 use self::socket::Client;
 use self::spool::Spooler;
@@ -35,105 +38,114 @@ use crate::places::Places;
 const BACKLOG: i32 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 
+/// The right to have a request worked on.
+type Turn = OwnedSemaphorePermit;
+
 struct Server {
     router: Router,
     spooler: Spooler,
-    idle: Places,
     uploads: Places,
     downloads: Places,
-    reads: Semaphore,
-    writes: Semaphore,
+    /// Requests with a body and those without take turns apart, so that a flood of one does not hold up the other.
+    reads: Arc<Semaphore>,
+    writes: Arc<Semaphore>,
+    to_lobby: mpsc::UnboundedSender<std::net::TcpStream>,
 }
 
-/// Serves `router` to the clients of `listener` for ever, with scratch files on `disk`.
-pub async fn serve(listener: TcpListener, router: Router, limits: Limits, disk: Arc<dyn Disk>) {
-    if let Err(error) = rustix::net::listen(&listener, BACKLOG) {
-        tracing::warn!(%error, "cannot lengthen the queue of new connections");
-    }
+/// Serves `router` to the clients of `listener`, with scratch files on `disk`. It ends only if it cannot poll sockets.
+pub async fn serve(listener: TcpListener, router: Router, limits: Limits, disk: Arc<dyn Disk>) -> io::Result<()> {
+    rustix::net::listen(&listener, BACKLOG)?;
+    let (to_lobby, mut entrants) = mpsc::unbounded_channel();
     let server = Arc::new(Server {
         router,
         spooler: Spooler::new(disk, limits.spool_bytes),
-        idle: Places::new(idle_max(limits)),
         uploads: Places::new(limits.uploads_max),
         downloads: Places::new(limits.downloads_max),
-        reads: Semaphore::new(limits.reads_max),
-        writes: Semaphore::new(limits.writes_max),
+        reads: Arc::new(Semaphore::new(limits.reads_max)),
+        writes: Arc::new(Semaphore::new(limits.writes_max)),
+        to_lobby,
     });
+    tokio::spawn(server.clone().accept(listener));
+    let waiting_max = waiting_max(limits);
+    let queues = [&server.reads, &server.writes].map(|turns| {
+        let (queue, queued) = mpsc::channel(waiting_max);
+        tokio::spawn(server.clone().call_in_turn(queued, turns.clone()));
+        queue
+    });
+    let (mut lobby, mut sockets) = (Lobby::new()?, Vec::new());
     loop {
-        match listener.accept().await {
-            Ok((socket, _)) => drop(tokio::spawn(converse(server.clone(), socket))),
-            Err(error) => {
-                tracing::debug!(%error, "cannot accept a client");
-                tokio::time::sleep(ACCEPT_PAUSE).await;
+        tokio::select! {
+            biased;
+            _ = entrants.recv_many(&mut sockets, usize::MAX) => {
+                let queued: usize = queues.iter().map(|queue| waiting_max - queue.capacity()).sum();
+                sockets.drain(..).for_each(|socket| lobby.admit(socket, waiting_max.saturating_sub(queued)));
+            }
+            arrivals = lobby.arrivals() => {
+                for arrival in arrivals? {
+                    match arrival.framing.ok().filter(Framing::is_small) {
+                        Some(framing) => drop(queues[usize::from(framing.has_body())].try_send(arrival)),
+                        None => drop(tokio::spawn(server.clone().attend(arrival, None))),
+                    }
+                }
+                // Lets the new tasks take their places, and displace others, before there are more of them.
+                yield_now().await;
             }
         }
     }
 }
 
 /// Clients must never take the file descriptors that the node needs for its peers and its disk.
-fn idle_max(limits: Limits) -> usize {
+fn waiting_max(limits: Limits) -> usize {
     let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |count| count as usize);
     let busy = 2 * (limits.uploads_max + limits.downloads_max + limits.writes_max) + limits.reads_max;
-    limits.idle_max.min((descriptors - descriptors / 8).saturating_sub(busy).max(descriptors / 4))
-}
-
-/// One connection, from its first request to its last. This future is all that an idle one costs, so the rest is boxed.
-async fn converse(server: Arc<Server>, socket: TcpStream) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    loop {
-        let place = server.idle.take();
-        let framing = tokio::select! {
-            biased;
-            framing = socket::peek(&socket, head::frame_small) => framing?,
-            () = place.lost() => return Ok(()),
-        };
-        // A small request waits for its turn here too, while its bytes are still the kernel's.
-        let turn = match &framing {
-            Ok(framing) if framing.is_small() => tokio::select! {
-                biased;
-                turn = server.turns(framing).acquire() => turn.ok(),
-                () = place.lost() => return Ok(()),
-            },
-            _ => None,
-        };
-        drop(place);
-        if !Box::pin(server.exchange(&socket, framing, turn)).await? {
-            return Ok(());
-        }
-    }
+    limits.waiting_max.min((descriptors - descriptors / 8).saturating_sub(busy).max(descriptors / 4))
 }
 
 impl Server {
-    /// Reads and writes take turns apart, so that a flood of one does not hold up the other.
-    fn turns(&self, framing: &Framing) -> &Semaphore {
-        if framing.has_body() { &self.writes } else { &self.reads }
+    async fn accept(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).and(socket.into_std())) {
+                Ok(socket) => drop(self.to_lobby.send(socket)),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot accept a client");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
     }
 
-    /// Answers one request, and says whether the connection can take another.
-    async fn exchange<'a>(
-        &'a self,
-        socket: &TcpStream,
-        framing: Result<Framing, head::Malformed>,
-        turn: Option<tokio::sync::SemaphorePermit<'a>>,
-    ) -> io::Result<bool> {
-        let received = match framing {
-            Ok(framing) => self.receive(socket, framing, turn).await.map(|received| (received, framing.manners)),
-            Err(malformed) => Err(Failure::Refused(malformed.into())),
-        };
-        match received {
-            Ok(((request, turn), manners)) => {
-                let Ok(response) = Box::pin(self.router.clone().oneshot(request)).await;
-                drop(turn);
-                let mut client = Client::new(socket, self.downloads.take());
-                send::respond(&mut client, &self.spooler, response, manners).await?;
-                Ok(manners.keeps_alive)
-            }
-            Err(Failure::Refused(error)) => {
-                let mut client = Client::new(socket, self.downloads.take());
-                send::respond(&mut client, &self.spooler, error.into_response(), Manners::LAST).await?;
-                client.hear_out().await.map(|()| false)
-            }
-            Err(Failure::Disconnected(error)) => Err(error),
+    /// Small requests wait for their turn in a queue, while their bytes are still the kernel's.
+    async fn call_in_turn(self: Arc<Self>, mut queued: mpsc::Receiver<Arrival>, turns: Arc<Semaphore>) {
+        while let Some(arrival) = queued.recv().await {
+            let turn = turns.clone().acquire_owned().await.ok();
+            tokio::spawn(self.clone().attend(arrival, turn));
         }
+    }
+
+    /// Answers one request, and sends its connection back to the lobby if it can take another.
+    async fn attend(self: Arc<Self>, Arrival { socket, framing }: Arrival, turn: Option<Turn>) -> io::Result<()> {
+        let socket = TcpStream::from_std(socket)?;
+        let received = match framing {
+            Ok(framing) => self.receive(&socket, framing, turn).await.map(|received| (received, framing.manners)),
+            Err(malformed) => Err(malformed.into()),
+        };
+        let is_refused = received.is_err();
+        let (response, manners) = match received {
+            Ok(((request, _turn), manners)) => {
+                let Ok(response) = Box::pin(self.router.clone().oneshot(request)).await;
+                (response, manners)
+            }
+            Err(Failure::Refused(error)) => (error.into_response(), Manners::LAST),
+            Err(Failure::Disconnected(error)) => return Err(error),
+        };
+        let mut client = Client::new(&socket, self.downloads.take());
+        send::respond(&mut client, &self.spooler, response, manners).await?;
+        if is_refused {
+            client.hear_out().await?;
+        }
+        if manners.keeps_alive {
+            let _ = self.to_lobby.send(socket.into_std()?);
+        }
+        Ok(())
     }
 }

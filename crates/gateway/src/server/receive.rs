@@ -6,12 +6,11 @@ use axum::body::Body;
 use axum::http::Request;
 use httparse::{EMPTY_HEADER, Status};
 use tokio::net::TcpStream;
-use tokio::sync::SemaphorePermit;
 
-use super::Server;
 use super::head::{self, Framing, Malformed};
 use super::socket::{self, Client};
 use super::spool::Spool;
+use super::{Server, Turn};
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 
@@ -46,12 +45,12 @@ fn cannot_spool(error: io::Error) -> Failure {
 
 impl Server {
     /// The request that `framing` describes, and its turn to be worked on. A small one has its turn already.
-    pub(super) async fn receive<'a>(
-        &'a self,
+    pub(super) async fn receive(
+        &self,
         socket: &TcpStream,
         framing: Framing,
-        turn: Option<SemaphorePermit<'a>>,
-    ) -> Result<(Request<Body>, SemaphorePermit<'a>), Failure> {
+        turn: Option<Turn>,
+    ) -> Result<(Request<Body>, Turn), Failure> {
         let head_bytes = framing.head_bytes as usize;
         if let Some(turn) = turn {
             let request = socket::try_read(socket, framing.known_bytes(), |bytes| match bytes.len() {
@@ -64,14 +63,13 @@ impl Server {
         let bytes_max = head_bytes + framing.body_bytes.map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
         let mut spool = self.spooler.spool(bytes_max).map_err(cannot_spool)?;
         if framing.expects_continue {
-            client.wait(socket.writable()).await?;
             client.try_write(&mut &b"HTTP/1.1 100 Continue\r\n\r\n"[..])?;
         }
         copy(&mut client, framing.known_bytes(), &mut spool).await?;
         if framing.body_bytes.is_none() {
             copy_chunks(&mut client, &mut spool).await?;
         }
-        let turn = client.wait(async { self.turns(&framing).acquire().await.map_err(io::Error::other) }).await?;
+        let turn = client.wait(async { self.writes.clone().acquire_owned().await.map_err(io::Error::other) }).await?;
         let head = spool.take(head_bytes).map_err(cannot_spool)?;
         Ok((head::request(&head, Body::new(spool))?, turn))
     }

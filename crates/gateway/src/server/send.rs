@@ -94,9 +94,12 @@ async fn send(client: &mut Client<'_>, spooler: &Spooler, mut bytes: impl Buf) -
         consume_budget().await;
         client.wait(client.socket.writable()).await?;
         let piece = spool.peek(usize::MAX)?;
-        let mut unsent = &piece[..];
-        client.try_write(&mut unsent)?;
-        spool.advance(piece.len() - unsent.len());
+        match client.socket.try_write(&piece) {
+            Ok(count) => spool.advance(count),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => continue,
+            Err(error) => return Err(error),
+        }
+        client.place.renew();
     }
     Ok(())
 }

@@ -2,9 +2,11 @@
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use bytes::Buf;
+use rustix::io::Errno;
 use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
@@ -20,32 +22,27 @@ const READ_BYTES: usize = 64 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 const HEAR_OUT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Waits until `parse` makes something of the bytes that have arrived, and leaves them in the kernel.
+/// What `parse` makes of the bytes that have arrived, which stay in the kernel. It would block if `parse` needs more.
+pub(super) fn try_peek<T>(socket: impl AsFd, parse: impl FnOnce(&[u8]) -> Option<T>) -> io::Result<T> {
+    let mut buffer = [MaybeUninit::uninit(); PEEK_BYTES];
+    let ((bytes, _), _) = recv(socket, &mut buffer, RecvFlags::PEEK)?;
+    parse(bytes).ok_or_else(|| match bytes.len() {
+        0 => ErrorKind::UnexpectedEof.into(),
+        PEEK_BYTES => ErrorKind::InvalidData.into(),
+        _ => ErrorKind::WouldBlock.into(),
+    })
+}
+
+/// Waits until [`try_peek`] has an outcome.
 pub(super) async fn peek<T>(socket: &TcpStream, parse: impl Fn(&[u8]) -> Option<T>) -> io::Result<T> {
     loop {
-        std::future::poll_fn(|context| socket.poll_read_ready(context)).await?;
-        let parsed = socket.try_io(Interest::READABLE, || {
-            let mut buffer = [MaybeUninit::uninit(); PEEK_BYTES];
-            let ((bytes, _), _) = recv(socket, &mut buffer, RecvFlags::PEEK)?;
-            match parse(bytes) {
-                Some(parsed) => Ok(parsed),
-                None if bytes.len() == PEEK_BYTES => Err(ErrorKind::InvalidData.into()),
-                // Has the runtime wait for more, though there is something to read.
-                None if !bytes.is_empty() => Err(ErrorKind::WouldBlock.into()),
-                None => Err(ErrorKind::UnexpectedEof.into()),
-            }
-        });
-        match parsed {
-            Err(error) if error.kind() == ErrorKind::WouldBlock && !has_hung_up(socket) => {}
+        // A closed socket stays ready for ever, though the rest of the message will never come.
+        let is_closed = socket.ready(Interest::READABLE).await?.is_read_closed();
+        match socket.try_io(Interest::READABLE, || try_peek(socket, &parse)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock && !is_closed => {}
             parsed => return parsed,
         }
     }
-}
-
-/// A socket stays ready for ever once its client has closed it, even though the rest of the message will never come.
-fn has_hung_up(socket: &TcpStream) -> bool {
-    let ready = futures::FutureExt::now_or_never(tokio::task::coop::unconstrained(socket.ready(Interest::READABLE)));
-    ready.is_some_and(|ready| ready.is_ok_and(|ready| ready.is_read_closed()))
 }
 
 /// A client in the middle of a message. Every wait ends in [`ErrorKind::TimedOut`] if it loses its place.
@@ -74,7 +71,8 @@ impl<'a> Client<'a> {
         mut sink: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         while count > 0 {
-            match try_read(self.socket, count, |bytes| sink(bytes).map(|()| bytes.len())) {
+            let read = || try_read(self.socket, count, |bytes| sink(bytes).map(|()| bytes.len()));
+            match self.socket.try_io(Interest::READABLE, read) {
                 Ok(sunk) => {
                     count -= sunk?;
                     self.place.renew();
@@ -92,10 +90,11 @@ impl<'a> Client<'a> {
         while bytes.has_remaining() {
             let mut slices = [IoSlice::new(&[]); 4];
             let filled = bytes.chunks_vectored(&mut slices);
-            match self.socket.try_write_vectored(&slices[..filled]) {
+            // Not through the runtime, which holds a socket that it has not polled yet to be full.
+            match rustix::io::writev(self.socket, &slices[..filled]) {
                 Ok(count) => bytes.advance(count),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
+                Err(Errno::WOULDBLOCK) => break,
+                Err(error) => return Err(error.into()),
             }
             self.place.renew();
         }
@@ -111,12 +110,10 @@ impl<'a> Client<'a> {
 }
 
 /// Hands `sink` some of the bytes that have arrived: at least one, and at most `count_max`.
-pub(super) fn try_read<T>(socket: &TcpStream, count_max: usize, sink: impl FnOnce(&[u8]) -> T) -> io::Result<T> {
-    socket.try_io(Interest::READABLE, || {
-        let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
-        match recv(socket, &mut buffer[..count_max.min(READ_BYTES)], RecvFlags::empty())? {
-            (([], _), _) => Err(ErrorKind::UnexpectedEof.into()),
-            ((bytes, _), _) => Ok(sink(bytes)),
-        }
-    })
+pub(super) fn try_read<T>(socket: impl AsFd, count_max: usize, sink: impl FnOnce(&[u8]) -> T) -> io::Result<T> {
+    let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
+    match recv(socket, &mut buffer[..count_max.min(READ_BYTES)], RecvFlags::empty())? {
+        (([], _), _) => Err(ErrorKind::UnexpectedEof.into()),
+        ((bytes, _), _) => Ok(sink(bytes)),
+    }
 }
