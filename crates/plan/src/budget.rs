@@ -4,7 +4,7 @@
 //! |---|--:|
 //! | the process: code, stacks, the allocator's waste | 8 |
 //! | connections, and a worker's buffers | 6 |
-//! | the log, on a log node | 10 |
+//! | the log, where it shares its node; alone, it has all the rest | 10 |
 //! | the gateway, where it shares its node; alone, it has all the rest | 8 |
 //! | each copy of a cell, beyond its own heap: its view and its kept messages | 2 |
 //! | each relay | 1 |
@@ -13,6 +13,7 @@
 //! the room grows; with less, all but the process shrink in proportion.
 
 use roundhouse_protocol::Roles;
+use serde::{Deserialize, Serialize};
 
 /// Bytes in a mebibyte.
 pub const MIB: u64 = 1 << 20;
@@ -23,7 +24,7 @@ const PROCESS_BYTES: u64 = 8 * MIB;
 const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
 
 /// One node's memory, by use. A part that the node has no role for is zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Budget {
     /// Connections, frames on their way, and the buffers that a worker's cells share.
     pub network_bytes: u64,
@@ -49,7 +50,11 @@ impl Budget {
                 / (USUAL_MEMORY_BYTES - PROCESS_BYTES)
         };
         let network_bytes = share(6);
-        let log_bytes = if roles.log { share(10) } else { 0 };
+        let log_bytes = match roles {
+            Roles { log: false, .. } => 0,
+            Roles { gateway: false, worker: false, .. } => memory_bytes - PROCESS_BYTES - network_bytes,
+            _ => share(10),
+        };
         let rest_bytes = memory_bytes - PROCESS_BYTES - network_bytes - log_bytes;
         let gateway_bytes = match roles {
             Roles { gateway: false, .. } => 0,

@@ -3,6 +3,7 @@
 use roundhouse_model::{Grid, MeasureId, NodeId};
 use roundhouse_protocol::{Board, NodeEntry, Roles};
 use roundhouse_rounds::Setup;
+use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
 use crate::seating::Seating;
@@ -17,7 +18,7 @@ const ONLY_WORKER: Roles = Roles { log: false, gateway: false, worker: true };
 const REPLICAS: usize = 3;
 
 /// How one measure is run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// The shape of its cells.
     pub grid: Grid,
@@ -25,6 +26,8 @@ pub struct Policy {
     pub copies: usize,
     /// Whether it has a job for every batch. If not, it takes the newest batch whenever it is free.
     pub every_batch: bool,
+    /// How long a job may take before the cluster calls itself unhealthy.
+    pub overdue_ms: u64,
 }
 
 /// A checked [`Cluster`], and what follows from it.
@@ -58,8 +61,8 @@ impl Plan {
         let betweenness = (cluster.betweenness_grid)
             .unwrap_or_else(|| shape::betweenness_grid(worker_count, matching.cell_count() * copies));
         let policies = vec![
-            Policy { grid: matching, copies, every_batch: true },
-            Policy { grid: betweenness, copies: 1, every_batch: cluster.manual_batches },
+            Policy { grid: matching, copies, every_batch: true, overdue_ms: 5_000 + 10 * cluster.round_delay_ms },
+            Policy { grid: betweenness, copies: 1, every_batch: cluster.manual_batches, overdue_ms: 120_000 },
         ];
         let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(node, roles)).collect();
         Ok(Self { cluster: cluster.clone(), founders, policies })

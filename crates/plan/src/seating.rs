@@ -13,7 +13,10 @@ struct Seat {
     machine: usize,
     /// It also holds the log or serves clients, and so has less room.
     is_shared: bool,
+    /// Cells of the measure that is being placed.
     cells: usize,
+    /// Cells of the measures before it.
+    other_cells: usize,
     kept: usize,
 }
 
@@ -26,7 +29,10 @@ impl Seating {
             let (machine, seated) = machines.entry(&node.machine).or_insert(unseen);
             *seated += 1;
             let is_shared = node.roles.log || node.roles.gateway;
-            seats.push((*seated, Seat { node: node.id, machine: *machine, is_shared, cells: 0, kept: 0 }));
+            seats.push((
+                *seated,
+                Seat { node: node.id, machine: *machine, is_shared, cells: 0, other_cells: 0, kept: 0 },
+            ));
         }
         // Machines take turns, or the last free seats would all be on one machine, where twins cannot both sit.
         seats.sort_by_key(|&(turn, _)| turn);
@@ -35,6 +41,7 @@ impl Seating {
 
     /// Places one measure, with `copies` runners and `replicas` keepers of each cell.
     pub fn place(&mut self, grid: Grid, copies: usize, replicas: usize) -> MeasureBoard {
+        self.0.iter_mut().for_each(|seat| seat.other_cells += std::mem::take(&mut seat.cells));
         let mut seats = vec![Vec::new(); grid.cell_count()];
         for chosen in &mut seats {
             self.fill(chosen, copies, |seat| &mut seat.cells);
@@ -59,8 +66,9 @@ impl Seating {
         while chosen.len() < count {
             let machines: Vec<usize> = chosen.iter().map(|&seat| self.0[seat].machine).collect();
             let free = self.0.iter_mut().enumerate().filter(|(index, _)| !chosen.contains(index));
-            let ranked =
-                free.map(|(index, seat)| (machines.contains(&seat.machine), *load(seat), seat.is_shared, index));
+            let ranked = free.map(|(index, seat)| {
+                (machines.contains(&seat.machine), *load(seat), seat.other_cells, seat.is_shared, index)
+            });
             let Some((.., best)) = ranked.min() else { return };
             *load(&mut self.0[best]) += 1;
             chosen.push(best);

@@ -13,6 +13,7 @@ macro_rules! call {
     };
 }
 
+mod admin;
 mod board;
 mod feed;
 mod leader;
@@ -20,6 +21,7 @@ mod letters;
 mod read;
 mod write;
 
+pub use admin::{Admin, AdminError, Progress};
 pub use board::{Board, Checkpoint, Heartbeats, Holders, Holding, MeasureBoard, NodeEntry, Pulse, Roles};
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
 pub use leader::{Leadership, LogClient, WhoLeads};

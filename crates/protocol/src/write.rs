@@ -25,6 +25,13 @@ pub struct Request {
     pub diagonal_updates: Vec<u32>,
 }
 
+impl Request {
+    /// At least what it takes in memory or in the log.
+    pub fn weight_bytes(&self) -> u64 {
+        (256 + self.records.as_bytes().len() + 16 * self.reserve_bytes.len() + 4 * self.diagonal_updates.len()) as u64
+    }
+}
+
 /// Which of a producer's requests this is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Producer {

@@ -1,0 +1,124 @@
+//! Whether a request is applied.
+//!
+//! The producer's history is asked first, so that a repeat gets its receipt however full or far behind the cluster is.
+
+use roundhouse_protocol::{Receipt, Refusal, Request};
+
+use crate::cuts::Point;
+use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX};
+use crate::{DIAGONAL_UPDATES_MAX, Ledger, REQUESTS_PER_ENTRY_MAX};
+
+/// What the ledger would do with a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Apply it.
+    Accept,
+    /// Apply nothing, as it is the producer's latest request again.
+    Repeat(Receipt),
+    /// Apply nothing.
+    Refuse(Obstacle),
+}
+
+/// Why a request is refused, or a batch not closed. Those that pass sooner come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message says what it is")]
+pub enum Obstacle {
+    #[error("too many requests are on their way into the log")]
+    Busy,
+    #[error("the open batch is full")]
+    OpenBatch,
+    #[error("too many batches are waiting for their results")]
+    Jobs,
+    #[error("the remaining room is reserved for inserts that are not published yet")]
+    Reservations,
+    #[error("the remaining room is held for a replay until the next checkpoint")]
+    Past,
+    #[error("the log is waiting for a checkpoint")]
+    Log,
+    #[error("a node is short of room while it stands in for another")]
+    Crowded,
+    #[error("too many batches were published in the last minute")]
+    Results,
+    #[error("too many producers were seen in the last hour: use an existing name")]
+    Producers,
+    #[error("this cluster does not run that graph's measure")]
+    NoMeasure,
+    #[error("the remaining room is held for a replay until another batch is closed")]
+    FullUntilCheckpoint,
+    #[error("there is no room")]
+    Full,
+    #[error("the producer's latest seq is {latest}")]
+    Conflict { latest: u64 },
+}
+
+impl From<Obstacle> for Refusal {
+    fn from(obstacle: Obstacle) -> Self {
+        match obstacle {
+            Obstacle::Conflict { latest } => Self::Conflict { latest },
+            Obstacle::Full | Obstacle::FullUntilCheckpoint => Self::Full,
+            passing => Self::Behind(passing.to_string()),
+        }
+    }
+}
+
+impl Ledger {
+    /// What would become of `request` if it were the next to be applied. It does not look at the records.
+    pub fn judge(&self, request: &Request, now_ms: u64) -> Verdict {
+        match request.producer.as_ref().map_or(Verdict::Accept, |producer| self.producers.judge(producer)) {
+            #[cfg(feature = "planted-bugs")]
+            Verdict::Repeat(_) if self.applies_retries_twice => Verdict::Accept,
+            Verdict::Accept => self.obstacle(request, now_ms).map_or(Verdict::Accept, Verdict::Refuse),
+            verdict => verdict,
+        }
+    }
+
+    /// Whether `request` must go through the log whatever its verdict, to keep its producer remembered.
+    pub fn needs_refresh(&self, request: &Request, now_ms: u64) -> bool {
+        request.producer.as_ref().is_some_and(|producer| self.producers.needs_refresh(producer, now_ms))
+    }
+
+    /// Judges the requests of the entry `index`, and applies those that pass.
+    pub(crate) fn save(&mut self, requests: &[Request], index: u64) -> Vec<Result<Receipt, Refusal>> {
+        assert!(requests.len() <= REQUESTS_PER_ENTRY_MAX, "the leader packed too many requests");
+        let start = self.end;
+        requests.iter().enumerate().map(|(slot, request)| self.save_one(request, start, index, slot)).collect()
+    }
+
+    fn save_one(&mut self, request: &Request, start: Point, index: u64, slot: usize) -> Result<Receipt, Refusal> {
+        let verdict = self.judge(request, self.now_ms);
+        if let Some(producer) = &request.producer {
+            self.producers.refresh(producer, self.now_ms);
+        }
+        match verdict {
+            Verdict::Repeat(receipt) => Ok(receipt),
+            Verdict::Refuse(obstacle) => Err(obstacle.into()),
+            Verdict::Accept => {
+                self.position += 1;
+                let receipt = Receipt { batch: self.open_batch, position: self.position };
+                self.tracks[request.measure.index()].take(request, start, index, slot);
+                if let Some(producer) = &request.producer {
+                    self.producers.remember(producer, receipt, self.now_ms);
+                }
+                Ok(receipt)
+            }
+        }
+    }
+
+    fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
+        let Some(track) = self.tracks.get(request.measure.index()) else { return Some(Obstacle::NoMeasure) };
+        let mut diagonals = track.open_updates.iter().zip(&request.diagonal_updates);
+        let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > DIAGONAL_UPDATES_MAX);
+        // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
+        let can_wait = !self.is_manual || self.is_checkpointing();
+        let is_long = self.log_bytes() >= self.limits.log_bytes_max(self.state_bytes())
+            || track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
+        [
+            self.room_obstacle(request, now_ms),
+            (overfills && track.has_updates).then_some(Obstacle::OpenBatch),
+            ((is_long && can_wait) || self.log_entries() >= ENTRIES_MAX).then_some(Obstacle::Log),
+        ]
+        .into_iter()
+        .max()
+        .flatten()
+    }
+}

@@ -1,0 +1,117 @@
+//! Closing a batch, and choosing the jobs that end in checkpoints.
+
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::Checkpoint;
+
+use crate::limits::{
+    CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, CHECKPOINT_EVERY_WORK_MS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
+    JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, TWIN_CHECKPOINT_EVERY_WORK_MS,
+};
+use crate::{Closing, Ledger, Obstacle};
+
+impl Ledger {
+    /// What keeps the open batch from being closed, if anything does.
+    pub fn closing_obstacle(&self) -> Option<Obstacle> {
+        let bound = self.measures().filter(|&measure| self.track(measure).policy.every_batch);
+        bound.filter_map(|measure| self.job_obstacle(measure)).max()
+    }
+
+    /// What keeps `measure` from taking another job, if anything does.
+    pub(crate) fn job_obstacle(&self, measure: MeasureId) -> Option<Obstacle> {
+        let track = self.track(measure);
+        let in_flight_max = if self.is_manual { MANUAL_JOBS_IN_FLIGHT_MAX } else { JOBS_IN_FLIGHT_MAX };
+        let is_long = track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
+        // Saved updates always get their job. Requests are refused by now, so there are no more after those.
+        if is_long && !track.has_updates && self.pending(measure).is_some() {
+            Some(Obstacle::Log)
+        } else if track.results.count() + track.in_flight.len() >= RESULTS_MAX {
+            Some(Obstacle::Results)
+        } else {
+            (track.in_flight.len() >= in_flight_max).then_some(Obstacle::Jobs)
+        }
+    }
+
+    /// Closes the open batch in the entry that has just been counted.
+    pub(crate) fn close(&mut self, closing: &Closing) -> Result<Batch, Obstacle> {
+        if let Some(obstacle) = self.closing_obstacle() {
+            return Err(obstacle);
+        }
+        let batch = self.open_batch;
+        self.open_batch = batch.next();
+        for measure in self.measures() {
+            let track = self.track(measure);
+            let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
+            if !track.policy.every_batch && !is_joining {
+                continue;
+            }
+            let expected_ms = if track.has_updates { track.typical(|timing| timing.ran_ms) } else { 0 };
+            let checkpoint =
+                self.is_checkpoint_due(measure, expected_ms) || (closing.checkpoint && self.pending(measure).is_none());
+            self.tracks[measure.index()].close(batch, checkpoint, self.end.index, self.now_ms);
+            if checkpoint {
+                self.seats.edit(measure).pending = Some(batch);
+                self.cuts.lay(self.end);
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Whether the next job of `measure`, which should take `expected_ms`, is to end in a checkpoint.
+    pub(crate) fn is_checkpoint_due(&self, measure: MeasureId, expected_ms: u64) -> bool {
+        let track = self.track(measure);
+        let state_bytes = self.state_bytes();
+        // The whole log counts, not the measure's share: one update of a quiet measure would otherwise pin it for ever.
+        let pins_log = track.wear.first_update.is_some_and(|first| {
+            self.end.bytes - first.bytes >= self.limits.checkpoint_every_bytes(state_bytes)
+                || self.end.index - first.index >= CHECKPOINT_EVERY_ENTRIES
+                || self.log_bytes() >= self.limits.log_bytes_max(state_bytes) / 2
+                || self.log_entries() >= ENTRIES_MAX / 2
+        });
+        let work_ms_max =
+            if track.policy.copies > 1 { TWIN_CHECKPOINT_EVERY_WORK_MS } else { CHECKPOINT_EVERY_WORK_MS };
+        let is_worn = track.wear.jobs >= CHECKPOINT_EVERY_JOBS || track.wear.work_ms + expected_ms >= work_ms_max;
+        self.pending(measure).is_none() && (pins_log || is_worn)
+    }
+
+    /// Makes the pending checkpoint stable, if it is the one at `batch`.
+    pub(crate) fn stabilize(&mut self, measure: MeasureId, batch: Batch) {
+        // If it were not yet published, its outcome would have to be found again by a replay from before it.
+        if self.pending(measure) == Some(batch) && self.track(measure).results.newest() >= batch {
+            let closed_at = self.tracks[measure.index()].stabilize(batch);
+            let board = self.seats.edit(measure);
+            (board.stable, board.pending) = (Checkpoint { batch, closed_at }, None);
+        }
+    }
+
+    /// Moves the cut, and lays a cut point if none has been laid for long, as entries without updates also add up.
+    pub(crate) fn cut_what_is_done(&mut self) {
+        let first_needed = self.tracks.iter().filter_map(|track| track.trail.first_needed()).min().unwrap_or(u64::MAX);
+        self.cuts.advance(first_needed);
+        let newest = self.cuts.newest();
+        if self.end.bytes - newest.bytes >= 2 * self.limits.checkpoint_every_bytes(self.state_bytes())
+            || self.end.index - newest.index >= 2 * CHECKPOINT_EVERY_ENTRIES
+        {
+            self.cuts.lay(self.end);
+            self.cuts.advance(first_needed);
+        }
+    }
+
+    pub(crate) fn pending(&self, measure: MeasureId) -> Option<Batch> {
+        self.board().measures[measure.index()].pending
+    }
+
+    /// Whether some checkpoint is being made.
+    pub(crate) fn is_checkpointing(&self) -> bool {
+        self.measures().any(|measure| self.pending(measure).is_some())
+    }
+
+    /// Whether entries are piling up behind a checkpoint, so that each had better carry many requests.
+    pub fn is_short_of_entries(&self) -> bool {
+        self.is_checkpointing() && self.log_entries() >= 2 * CHECKPOINT_EVERY_ENTRIES
+    }
+
+    /// About what one copy of every cell takes.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        self.tracks.iter().map(|track| track.needs.settled_bytes * track.policy.grid.cell_count() as u64).sum()
+    }
+}

@@ -1,0 +1,78 @@
+//! What the log holds.
+
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::{AdminError, Finished, Receipt, Refusal, Request};
+use serde::{Deserialize, Serialize};
+
+use crate::{Limits, Membership, Move};
+
+/// One entry of the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// When the leader proposed it.
+    pub stamp: Stamp,
+    /// What it says.
+    pub command: Command,
+}
+
+/// A reading of the ledger's clock, which only leaders advance, and never faster than real time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The time.
+    pub at_ms: u64,
+    /// An entry that had committed by then. An entry's own stamp cannot say when it committed: that may be much later.
+    pub committed: u64,
+}
+
+/// One change to the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Judges up to [`REQUESTS_PER_ENTRY_MAX`](crate::REQUESTS_PER_ENTRY_MAX) requests, one after another.
+    Save(Vec<Request>),
+    /// Closes the open batch.
+    Close(Closing),
+    /// Publishes a measure's oldest unpublished job.
+    Publish(Finished),
+    /// Notes that a measure's pending checkpoint is whole on enough disks.
+    Stabilize(MeasureId, Batch),
+    /// Moves work between nodes.
+    Place(Vec<Move>),
+    /// Changes the members.
+    Enrol(Membership),
+    /// Sets the configurable caps.
+    Limit(Limits),
+    /// Only lets time pass.
+    Tick,
+}
+
+/// What goes with the end of a batch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    /// The measures that get a job, beside those that get one for every batch.
+    pub joining: Vec<MeasureId>,
+    /// Whether the jobs end in checkpoints even if none is due.
+    pub checkpoint: bool,
+}
+
+/// What a command came to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// The fate of each request of a [`Command::Save`].
+    Saved(Vec<Result<Receipt, Refusal>>),
+    /// The batch that a [`Command::Close`] closed.
+    Closed(Result<Batch, Refusal>),
+    /// Whether a [`Command::Enrol`] was carried out.
+    Enrolled(Result<(), AdminError>),
+    /// Any other command was carried out, as far as it still made sense.
+    Noted,
+}
+
+impl Command {
+    /// About how much of the log it takes.
+    pub fn weight_bytes(&self) -> u64 {
+        match self {
+            Self::Save(requests) => requests.iter().map(Request::weight_bytes).sum(),
+            _ => 64,
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Whether the cluster is healthy.
+//!
+//! An operator who sees `healthy` may destroy the next disk. So nothing is taken on trust: every copy that counts is
+//! one that a live node has just said it has.
+
+use super::Survey;
+use crate::{Duty, Task};
+
+/// The most problems that are spelled out. The rest are counted.
+const PROBLEMS_MAX: usize = 12;
+
+impl Survey<'_> {
+    /// What is wrong with the workers and the results, in words for an operator.
+    pub fn problems(&self) -> Vec<String> {
+        let stalls = self.ledger.measures().filter_map(|measure| {
+            let track = self.ledger.track(measure);
+            let (batch, ran_ms) = (track.in_flight.front()?.job.batch, self.now_ms - track.running_since_ms()?);
+            let limit_ms = track.policy.overdue_ms.max(4 * track.typical(|timing| timing.ran_ms));
+            (ran_ms > limit_ms)
+                .then(|| format!("measure {measure} has worked on batch {batch} for {} s", ran_ms / 1000))
+        });
+        let mut all = stalls.chain(self.ledger.seats.duties().filter_map(|duty| self.shortfall(duty)));
+        let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
+        problems.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
+        problems
+    }
+
+    fn shortfall(&self, duty: Duty) -> Option<String> {
+        let doing = self.holders_where(duty, |node| self.is_doing(node, duty));
+        // A twin holds no saved data, so one that is lost for good, with no room to rebuild it, is no lasting problem.
+        let expected = self.holders_where(duty, |node| self.is_trusted(node, duty.task)).len();
+        let is_done = match duty.task {
+            Task::Keep => self.is_enough(&doing),
+            Task::Run | Task::Relay => doing.len() >= expected.clamp(1, self.ledger.track(duty.measure).policy.copies),
+        };
+        let (what, state) = match duty.task {
+            _ if is_done => return None,
+            Task::Run => ("cell", "is not caught up"),
+            Task::Relay => ("relay", "is not running"),
+            Task::Keep => ("the checkpoint of cell", "is not confirmed"),
+        };
+        let missing: Vec<u32> =
+            self.holders_where(duty, |node| !doing.contains(&node)).iter().map(|node| node.0).collect();
+        let place = if missing.is_empty() { "enough machines".to_owned() } else { format!("nodes {missing:?}") };
+        Some(format!("{what} {} of measure {} {state} on {place}", duty.number, duty.measure))
+    }
+}

@@ -1,0 +1,11 @@
+//! What the leader decides from the ledger, the time and the nodes' pulses.
+
+mod health;
+mod pace;
+mod placement;
+mod roll;
+mod survey;
+
+pub use pace::{Pace, Turn};
+pub use roll::Roll;
+pub use survey::Survey;

@@ -1,0 +1,101 @@
+//! When to close a batch.
+//!
+//! An update waits for its batch to close and then for its job. So a batch closes as soon as the cells can start on
+//! it, and no sooner: a job that has to queue only keeps later updates out. Slow jobs thus get large batches.
+
+use roundhouse_model::MeasureId;
+
+use crate::track::{Timing, Track};
+use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
+
+/// The least time between two closes, as every job costs each cell a few rounds of messages however small it is.
+const CLOSE_PAUSE_MS: u64 = 100;
+/// The same for a measure that skips batches.
+const SKIPPING_PAUSE_MS: u64 = 1_000;
+/// With shorter hops, closing early gains less than a wrong guess loses.
+const OVERLAP_HOP_MS_MIN: u64 = 50;
+
+/// What the pace depends on beside the ledger.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pace {
+    /// The time that a message between workers is known to take.
+    pub round_delay_ms: u64,
+    /// Whether an insert is waiting for room that only checkpoints can free.
+    pub wants_checkpoints: bool,
+}
+
+/// What to do about the open batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// Close it now.
+    Close(Closing),
+    /// Ask again at this time, or when the ledger changes.
+    WaitUntil(u64),
+    /// Ask again when the ledger changes.
+    Rest,
+}
+
+impl Pace {
+    /// What to do at `now_ms`.
+    pub fn turn(self, ledger: &Ledger, now_ms: u64) -> Turn {
+        if ledger.is_manual || ledger.closing_obstacle().is_some() {
+            return Turn::Rest;
+        }
+        let is_bound = |&measure: &MeasureId| ledger.track(measure).policy.every_batch;
+        let wanted = ledger.measures().filter_map(|measure| self.wants_job_ms(ledger, measure)).min();
+        let free = ledger.measures().filter(is_bound).map(|measure| self.free_ms(ledger.track(measure)));
+        match wanted.map(|wanted_ms| free.fold(wanted_ms, u64::max)) {
+            None | Some(u64::MAX) => Turn::Rest,
+            Some(at_ms) if at_ms > now_ms => Turn::WaitUntil(at_ms),
+            Some(_) => {
+                let is_ready = |&measure: &MeasureId| self.wants_job_ms(ledger, measure).is_some_and(|at| at <= now_ms);
+                let joining = ledger.measures().filter(|measure| !is_bound(measure)).filter(is_ready).collect();
+                Turn::Close(Closing { joining, checkpoint: self.wants_checkpoints })
+            }
+        }
+    }
+
+    /// From when `measure` would like a job, if it has a use for one.
+    fn wants_job_ms(self, ledger: &Ledger, measure: MeasureId) -> Option<u64> {
+        let track = ledger.track(measure);
+        let wants_checkpoint = ledger.is_checkpoint_due(measure, 0)
+            || (self.wants_checkpoints && ledger.pending(measure).is_none() && track.needs.has_larger_past());
+        let has_work = track.has_updates || (track.is_unfinished && track.in_flight.is_empty()) || wants_checkpoint;
+        if track.policy.every_batch {
+            return has_work.then_some(0);
+        }
+        // A reader may wait for any batch that a receipt named, so in the end every measure publishes the last one.
+        let is_behind = track.newest_job().next() < ledger.open_batch();
+        let since_ms = if track.has_updates { track.closed_updates_ms } else { track.closed_ms };
+        match since_ms {
+            _ if ledger.job_obstacle(measure).is_some() => None,
+            _ if is_filling(track) => Some(0),
+            _ if !track.in_flight.is_empty() || !(has_work || is_behind) => None,
+            since_ms => Some(since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS)),
+        }
+    }
+
+    /// From when another job would find the cells of `track` free by the time it reached them.
+    fn free_ms(self, track: &Track) -> u64 {
+        let paced_ms = track.closed_ms.map_or(0, |closed_ms| closed_ms + CLOSE_PAUSE_MS);
+        let round_ms = |timing: &Timing| timing.ran_ms / (u64::from(timing.rounds) + 1);
+        let hop_ms = track.timings.iter().map(round_ms).min().map_or(0, |hop_ms| hop_ms.max(self.round_delay_ms));
+        match (track.in_flight.front(), track.in_flight.len()) {
+            _ if is_filling(track) => 0,
+            (None, _) => paced_ms,
+            (Some(running), 1) if hop_ms >= OVERLAP_HOP_MS_MIN => {
+                // A job that queued had its relay hop while it waited.
+                let rounds_ms =
+                    track.typical(|timing| timing.ran_ms.saturating_sub(hop_ms.saturating_sub(timing.waited_ms)));
+                let started_ms = (running.closed_ms + hop_ms).max(track.results.newest_ms());
+                (started_ms + rounds_ms - hop_ms).max(paced_ms)
+            }
+            _ => u64::MAX,
+        }
+    }
+}
+
+/// Whether the next job is so large that the largest request might not fit any more.
+fn is_filling(track: &Track) -> bool {
+    track.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 2)
+}

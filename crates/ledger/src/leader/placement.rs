@@ -1,0 +1,231 @@
+//! Moving work between nodes.
+//!
+//! Every change is two steps: a copy is *added* where a duty is short of copies or badly placed, and the worst copy is
+//! *dropped* once the others are doing the duty in full. Silence alone never removes anything. So a wrong guess about a
+//! slow node costs a needless copy for a while, and never the last copy of anything.
+//!
+//! A copy is moved only to a place of strictly better [`Rank`], so a cluster at rest stops moving.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::NodeId;
+
+use super::Survey;
+use crate::seats::Member;
+use crate::{Duty, Move, Task};
+
+/// The most moves in one entry, which also bounds how many rebuilds start at once.
+const MOVES_MAX: usize = 64;
+/// How many copies beyond its number a cell or a relay may have before silent ones are dropped unreplaced.
+const SPARE_COPIES_MAX: usize = 2;
+/// Work is moved for the sake of balance only to a node that has been up for this long.
+const STEADY_MS: u64 = 3_000;
+/// A node is given work only if it was heard this lately.
+const CANDIDATE_SILENCE_MS: u64 = 700;
+
+/// How bad a place for a duty is, counting the duty itself.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    /// Another copy is on the same machine.
+    shares_machine: bool,
+    /// Duties of this task and measure. A measure's cells are all of one size, so two on a node halve its capacity.
+    siblings: usize,
+    /// For a cell: the cells of all measures.
+    cells: usize,
+    /// For a cell: the node also holds the log or serves clients.
+    shares_node: bool,
+}
+
+const BEST_RANK: Rank = Rank { shares_machine: false, siblings: 1, cells: 1, shares_node: false };
+
+/// Why a copy is added.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    /// Work has stopped, or an operator wants a node back. Any room will do.
+    Pressing,
+    /// A twin is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
+    Twin,
+    /// There may be a better place.
+    Balance,
+}
+
+struct Planner<'a> {
+    survey: &'a Survey<'a>,
+    /// The members as they will be after `moves`.
+    members: BTreeMap<NodeId, Member>,
+    moves: Vec<Move>,
+}
+
+impl Survey<'_> {
+    /// The moves that restart stopped work. Cheap when there are none, and meant to be asked for often.
+    pub fn rescues(&self) -> Vec<Move> {
+        let seats = &self.ledger.seats;
+        let mut orphans = seats.duties().filter(|&duty| duty.task != Task::Keep && self.is_orphan(duty)).peekable();
+        if orphans.peek().is_none() {
+            return Vec::new();
+        }
+        Planner::new(self).plan(orphans, |planner, duty| planner.add_copy(duty, Need::Pressing))
+    }
+
+    /// All other moves: those that restore copies, drop spare ones, even out the load and finish drains.
+    pub fn upkeep(&self) -> Vec<Move> {
+        let mut planner = Planner::new(self);
+        for (&node, member) in &self.ledger.seats.members {
+            match self.current(node) {
+                Some(heard) if !member.vacated.is_empty() => {
+                    planner.moves.push(Move::Release(node, heard.pulse.board_version));
+                }
+                _ if member.is_draining && member.duties.is_empty() => planner.moves.push(Move::Dismiss(node)),
+                _ => {}
+            }
+        }
+        planner.plan(self.ledger.seats.duties(), |planner, duty| match duty.task {
+            Task::Run | Task::Relay => planner.tend_copies(duty),
+            Task::Keep => planner.tend_keepers(duty),
+        })
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn new(survey: &'a Survey<'a>) -> Self {
+        Self { survey, members: survey.ledger.seats.members.clone(), moves: Vec::new() }
+    }
+
+    fn plan(mut self, duties: impl Iterator<Item = Duty>, tend: impl Fn(&mut Self, Duty)) -> Vec<Move> {
+        for duty in duties {
+            if self.moves.len() >= MOVES_MAX {
+                break;
+            }
+            tend(&mut self, duty);
+        }
+        self.moves
+    }
+
+    fn tend_copies(&mut self, duty: Duty) {
+        let survey = self.survey;
+        let holders = survey.ledger.seats.holders(duty);
+        let copies = survey.ledger.track(duty.measure).policy.copies;
+        let doing = survey.holders_where(duty, |node| survey.is_fit(node) && survey.is_doing(node, duty));
+        let worst = self.worst(duty, holders).expect("a duty always has a holder");
+        if survey.holders_where(duty, |node| survey.is_trusted(node, duty.task)).len() < copies {
+            let is_drain = holders.iter().any(|node| self.members[node].is_draining);
+            self.add_copy(duty, if is_drain { Need::Pressing } else { Need::Twin });
+        } else if without(&doing, worst).len() >= copies {
+            self.take(worst, duty);
+        } else if holders.len() == copies && doing.len() == copies {
+            let others = without(holders, worst);
+            let rank = self.rank(worst, duty, &others);
+            let better = (rank > BEST_RANK).then(|| self.best(duty, &others, Need::Balance)).flatten();
+            if let Some(node) = better.filter(|&node| self.rank(node, duty, &others) < rank) {
+                self.give(node, duty);
+            }
+        }
+    }
+
+    fn add_copy(&mut self, duty: Duty, need: Need) {
+        let survey = self.survey;
+        let holders = survey.ledger.seats.holders(duty);
+        let staying = survey.holders_where(duty, |node| survey.is_fit(node) && survey.is_live(node));
+        let Some(node) = self.best(duty, &staying, need) else { return };
+        self.give(node, duty);
+        if holders.len() >= survey.ledger.track(duty.measure).policy.copies + SPARE_COPIES_MAX {
+            self.take(self.worst(duty, holders).expect("there are spare copies"), duty);
+        }
+    }
+
+    fn tend_keepers(&mut self, duty: Duty) {
+        let survey = self.survey;
+        // A runner that this plan adds is a keeper already, and the board does not show it yet.
+        if self.moves.iter().any(|step| matches!(step, Move::Give(_, given) if given.with(Task::Keep) == duty)) {
+            return;
+        }
+        let trusted = survey.holders_where(duty, |node| survey.is_trusted(node, Task::Keep));
+        if !survey.is_enough(&trusted) {
+            let is_short = trusted.len() < survey.ledger.seats.replicas;
+            let best = self.best(duty, &trusted, Need::Pressing);
+            if let Some(node) = best.filter(|&node| is_short || !self.rank(node, duty, &trusted).shares_machine) {
+                self.give(node, duty);
+            }
+            return;
+        }
+        let doing = survey.holders_where(duty, |node| survey.is_fit(node) && survey.is_doing(node, duty));
+        let pending = survey.ledger.pending(duty.measure);
+        let has_pending =
+            survey.holders_where(duty, |node| pending.is_some_and(|batch| survey.keeps(node, duty, batch)));
+        let spare = survey.holders_where(duty, |node| {
+            !self.members[&node].duties.contains(&duty.with(Task::Run))
+                && survey.is_enough(&without(&doing, node))
+                && (!has_pending.contains(&node) || survey.is_enough(&without(&has_pending, node)))
+        });
+        if let Some(node) = self.worst(duty, &spare) {
+            self.take(node, duty);
+        }
+    }
+
+    /// The one of `nodes` that would be missed least.
+    fn worst(&self, duty: Duty, nodes: &[NodeId]) -> Option<NodeId> {
+        let survey = self.survey;
+        let holders = survey.ledger.seats.holders(duty);
+        nodes.iter().copied().max_by_key(|&node| {
+            let rank = self.rank(node, duty, &without(holders, node));
+            (!survey.is_live(node), !survey.is_fit(node), rank, !survey.is_doing(node, duty))
+        })
+    }
+
+    /// The best node for a new copy beside those on `others`.
+    fn best(&self, duty: Duty, others: &[NodeId], need: Need) -> Option<NodeId> {
+        let survey = self.survey;
+        let is_steady =
+            |node| survey.roll.heard(node).is_some_and(|heard| heard.steady_since_ms + STEADY_MS <= survey.now_ms);
+        let candidates = self.members.iter().filter(|&(&node, member)| {
+            !member.duties.contains(&duty)
+                && survey.is_fit(node)
+                && survey.is_live_within(node, CANDIDATE_SILENCE_MS)
+                && (need != Need::Balance || is_steady(node))
+        });
+        // Among equals, a node that has the checkpoint starts sooner.
+        let mut ranked: Vec<_> = candidates
+            .map(|(&node, member)| {
+                let lacks_checkpoint = !member.duties.contains(&duty.with(Task::Keep));
+                (self.rank(node, duty, others), duty.task == Task::Run && lacks_checkpoint, member.duties.len(), node)
+            })
+            .collect();
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(.., node)| node).find(|node| self.has_room(&self.members[node], duty, need))
+    }
+
+    fn has_room(&self, member: &Member, duty: Duty, need: Need) -> bool {
+        let mut after = member.clone();
+        after.give(duty);
+        let is_doubling = need == Need::Twin && duty.task == Task::Run && after.tenants(Task::Run).count() > 1;
+        let room_bytes = if is_doubling { after.room_bytes() / 4 * 3 } else { after.room_bytes() };
+        duty.task == Task::Keep || self.survey.ledger.claimed_bytes(&after) <= room_bytes
+    }
+
+    fn rank(&self, node: NodeId, duty: Duty, others: &[NodeId]) -> Rank {
+        let survey = self.survey;
+        let beside = || self.members[&node].duties.iter().filter(|&&held| held != duty && held.task == duty.task);
+        let is_cell = duty.task == Task::Run;
+        let roles = survey.ledger.seats.entry(node).expect("only members are ranked").roles;
+        Rank {
+            shares_machine: others.iter().any(|&other| survey.machine(other) == survey.machine(node)),
+            siblings: 1 + beside().filter(|held| held.measure == duty.measure).count(),
+            cells: 1 + if is_cell { beside().count() } else { 0 },
+            shares_node: is_cell && (roles.log || roles.gateway),
+        }
+    }
+
+    fn give(&mut self, node: NodeId, duty: Duty) {
+        self.members.entry(node).and_modify(|member| member.give(duty));
+        self.moves.push(Move::Give(node, duty));
+    }
+
+    fn take(&mut self, node: NodeId, duty: Duty) {
+        self.members.entry(node).and_modify(|member| member.take(duty));
+        self.moves.push(Move::Take(node, duty));
+    }
+}
+
+fn without(nodes: &[NodeId], node: NodeId) -> Vec<NodeId> {
+    nodes.iter().copied().filter(|&other| other != node).collect()
+}

@@ -1,0 +1,160 @@
+//! The ledger and the pulses side by side: which nodes are really doing what the board says.
+
+use std::collections::BTreeSet;
+
+use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_protocol::Holding;
+
+use super::Roll;
+use super::roll::{Heard, SILENT_MS};
+use crate::{Command, Duty, Ledger, Limits, Task};
+
+/// A copy has caught up if it has finished what was published this long before its pulse arrived.
+const LAG_MS_MAX: u64 = 1_500;
+/// A keeper that has been silent for this long is replaced. It holds up checkpoints, and is cheap to replace.
+const KEEPER_PATIENCE_MS: u64 = 5_000;
+/// The same for a copy whose twin carries on. It is dear to replace, and its node is probably restarting.
+const TWIN_PATIENCE_MS: u64 = 15_000;
+/// The same for the only copy of something that a job is waiting for.
+const WAITING_PATIENCE_MS: u64 = 700;
+/// The same when only readers can be waiting.
+const IDLE_PATIENCE_MS: u64 = 2_000;
+/// Added to each of those while many nodes are silent: they are starting, or the trouble is on the leader's side.
+const UPHEAVAL_PATIENCE_MS: u64 = 15_000;
+/// Entries that only let time pass are at least this far apart.
+const TICK_PAUSE_MS: u64 = 1_000;
+
+/// The cluster at one moment, as the leader sees it.
+pub struct Survey<'a> {
+    pub(super) ledger: &'a Ledger,
+    pub(super) roll: &'a Roll,
+    pub(super) now_ms: u64,
+    /// How much longer than usual silence is put up with.
+    slack_ms: u64,
+    /// On how many machines each checkpoint should be.
+    machine_count: usize,
+}
+
+impl<'a> Survey<'a> {
+    /// Looks at the cluster at `now_ms`.
+    pub fn new(ledger: &'a Ledger, roll: &'a Roll, now_ms: u64) -> Self {
+        let mut survey = Self { ledger, roll, now_ms, slack_ms: 0, machine_count: 0 };
+        let busy = || ledger.seats.members.iter().filter(|(_, member)| !member.duties.is_empty());
+        let missing_count = busy().filter(|&(&node, _)| !survey.is_live_within(node, WAITING_PATIENCE_MS)).count();
+        let is_upheaval = missing_count > (busy().count() / 8).max(2);
+        // Pulses take longer, and come less evenly, in a large cluster.
+        survey.slack_ms = 2 * ledger.seats.members.len() as u64 + if is_upheaval { UPHEAVAL_PATIENCE_MS } else { 0 };
+        let workers = ledger.seats.members.keys().filter(|&&node| survey.is_trusted(node, Task::Keep));
+        survey.machine_count = survey.machines(workers.copied()).min(ledger.seats.replicas);
+        survey
+    }
+
+    /// The entry that is called for apart from closes and moves, if any is.
+    pub fn chore(&self, limits: Limits) -> Option<Command> {
+        let ledger = self.ledger;
+        let is_tick_wanted = || {
+            let is_ageing = ledger.tracks.iter().any(|track| track.results.wants_tick(self.now_ms));
+            ledger.now_ms + TICK_PAUSE_MS <= self.now_ms && (is_ageing || ledger.producers.wants_sweep(self.now_ms))
+        };
+        let stabilize = |measure| self.whole_checkpoint(measure).map(|batch| Command::Stabilize(measure, batch));
+        (ledger.limits != limits)
+            .then_some(Command::Limit(limits))
+            .or_else(|| ledger.measures().find_map(stabilize))
+            .or_else(|| is_tick_wanted().then_some(Command::Tick))
+    }
+
+    /// The members that have not been heard from lately.
+    pub fn silent(&self) -> Vec<NodeId> {
+        self.ledger.seats.members.keys().copied().filter(|&node| !self.is_live(node)).collect()
+    }
+
+    /// The pending checkpoint of `measure`, if it is published and every cell of it has been synced often enough.
+    ///
+    /// A keeper counts even if it has fallen silent since it said so, which is no worse than its doing so a moment
+    /// later. Otherwise one failure after another could keep a large cluster from ever having a stable checkpoint.
+    fn whole_checkpoint(&self, measure: MeasureId) -> Option<Batch> {
+        let batch = self.ledger.pending(measure).filter(|&batch| batch <= self.ledger.newest(measure))?;
+        let mut keeps = self.ledger.seats.duties().filter(|duty| (duty.measure, duty.task) == (measure, Task::Keep));
+        keeps
+            .all(|duty| self.is_enough(&self.holders_where(duty, |node| self.keeps(node, duty, batch))))
+            .then_some(batch)
+    }
+
+    pub(super) fn is_live(&self, node: NodeId) -> bool {
+        self.is_live_within(node, SILENT_MS)
+    }
+
+    pub(super) fn is_live_within(&self, node: NodeId, silence_ms: u64) -> bool {
+        self.roll.heard(node).is_some() && self.roll.silence_ms(node, self.now_ms) < silence_ms
+    }
+
+    /// Whether `node` is a worker that is meant to stay, and whose disk works.
+    pub(super) fn is_fit(&self, node: NodeId) -> bool {
+        self.ledger.seats.is_worker(node) && !self.is_disk_failing(node)
+    }
+
+    pub(super) fn is_disk_failing(&self, node: NodeId) -> bool {
+        self.roll.heard(node).is_some_and(|heard| heard.pulse.disk_failing)
+    }
+
+    /// Whether `node` is still expected to do its part of a `task` that others also do.
+    pub(super) fn is_trusted(&self, node: NodeId, task: Task) -> bool {
+        let patience_ms = if task == Task::Keep { KEEPER_PATIENCE_MS } else { TWIN_PATIENCE_MS };
+        self.is_fit(node) && self.roll.silence_ms(node, self.now_ms) < patience_ms + self.slack_ms
+    }
+
+    /// Whether no node seems to be doing `duty` at all.
+    pub(super) fn is_orphan(&self, duty: Duty) -> bool {
+        let is_idle = self.ledger.track(duty.measure).in_flight.is_empty();
+        let patience_ms = if is_idle { IDLE_PATIENCE_MS } else { WAITING_PATIENCE_MS } + self.slack_ms;
+        let is_gone =
+            |&node: &NodeId| self.is_disk_failing(node) || self.roll.silence_ms(node, self.now_ms) >= patience_ms;
+        self.ledger.seats.holders(duty).iter().all(is_gone)
+    }
+
+    /// Whether `node` is alive and doing `duty` in full: it has caught up, or it has the stable checkpoint.
+    pub(super) fn is_doing(&self, node: NodeId, duty: Duty) -> bool {
+        let Some(heard) = self.current(node).filter(|_| self.is_live(node)) else { return false };
+        let stable = self.ledger.board().measures[duty.measure.index()].stable.batch;
+        match duty.task {
+            Task::Relay => true,
+            Task::Keep => stable == Batch(0) || self.keeps(node, duty, stable),
+            Task::Run => {
+                let due = self.ledger.track(duty.measure).results.newest_at(heard.at_ms.saturating_sub(LAG_MS_MAX));
+                heard.pulse.running.iter().any(|&cell| cell == holding(duty, cell.batch) && cell.batch >= due)
+            }
+        }
+    }
+
+    /// Whether `node` last said that it has the checkpoint at `batch` of the cell of `duty`.
+    pub(super) fn keeps(&self, node: NodeId, duty: Duty, batch: Batch) -> bool {
+        self.current(node).is_some_and(|heard| heard.pulse.keeping.contains(&holding(duty, batch)))
+    }
+
+    /// Whether copies on `nodes` are enough for a checkpoint.
+    pub(super) fn is_enough(&self, nodes: &[NodeId]) -> bool {
+        nodes.len() >= self.ledger.seats.replicas && self.machines(nodes.iter().copied()) >= self.machine_count
+    }
+
+    pub(super) fn holders_where(&self, duty: Duty, is_wanted: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        self.ledger.seats.holders(duty).iter().copied().filter(|&node| is_wanted(node)).collect()
+    }
+
+    pub(super) fn machine(&self, node: NodeId) -> &'a str {
+        &self.ledger.seats.entry(node).expect("only members are surveyed").machine
+    }
+
+    fn machines(&self, nodes: impl Iterator<Item = NodeId>) -> usize {
+        nodes.map(|node| self.machine(node)).collect::<BTreeSet<_>>().len()
+    }
+
+    /// The last pulse of `node`, unless its duties have changed since.
+    pub(super) fn current(&self, node: NodeId) -> Option<&'a Heard> {
+        let changed_version = self.ledger.seats.members.get(&node)?.changed_version;
+        self.roll.heard(node).filter(|heard| heard.pulse.board_version >= changed_version.max(1))
+    }
+}
+
+fn holding(duty: Duty, batch: Batch) -> Holding {
+    Holding { measure: duty.measure, cell: CellId(duty.number), batch }
+}

@@ -1,0 +1,180 @@
+//! The replicated state, and what may be read from it.
+
+use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_plan::Plan;
+use roundhouse_protocol::{AdminError, Board, FeedError, Finished, LogIndex, Progress, Publishing};
+use roundhouse_rounds::Outcome;
+use serde::{Deserialize, Serialize};
+
+use crate::cuts::{Cuts, Point};
+use crate::producers::Producers;
+use crate::seats::Seats;
+use crate::track::Track;
+use crate::{Answer, Command, Entry, Limits, Membership, Stamp, Stretch};
+
+/// Everything that the log's nodes agree on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ledger {
+    pub(crate) is_manual: bool,
+    pub(crate) limits: Limits,
+    /// The latest stamp.
+    pub(crate) now_ms: u64,
+    /// The end of the last entry applied.
+    pub(crate) end: Point,
+    pub(crate) cuts: Cuts,
+    pub(crate) open_batch: Batch,
+    /// How many requests have been applied.
+    pub(crate) position: u64,
+    pub(crate) producers: Producers,
+    pub(crate) tracks: Vec<Track>,
+    pub(crate) seats: Seats,
+    #[cfg(feature = "planted-bugs")]
+    pub(crate) applies_retries_twice: bool,
+}
+
+/// How a report of a finished job stands to the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// An earlier job must be published first, or this ledger does not know the job.
+    Early,
+    /// It is the next to be published.
+    Next,
+    /// Its batch is published.
+    Published,
+    /// Its batch is published with another result. Two copies of a cell disagree, which is a bug.
+    Contradicted,
+}
+
+impl Ledger {
+    /// The ledger of a new cluster, whose measures have the given outcomes for the empty graph.
+    pub fn new(plan: &Plan, empty: &[Outcome]) -> Self {
+        Self {
+            is_manual: plan.cluster().manual_batches,
+            limits: Limits::default(),
+            now_ms: 0,
+            end: Point::default(),
+            cuts: Cuts::default(),
+            open_batch: Batch(1),
+            position: 0,
+            producers: Producers::default(),
+            tracks: (0..).zip(empty).map(|(id, empty)| Track::new(plan.policy(MeasureId(id)), empty)).collect(),
+            seats: Seats::new(plan, empty.len()),
+            #[cfg(feature = "planted-bugs")]
+            applies_retries_twice: false,
+        }
+    }
+
+    /// Plants a bug: the repeat of a producer's latest request is applied again.
+    #[cfg(feature = "planted-bugs")]
+    pub fn apply_retries_twice(&mut self) {
+        self.applies_retries_twice = true;
+    }
+
+    /// Applies the entry at `index`.
+    pub fn apply(&mut self, index: u64, entry: &Entry) -> Answer {
+        assert!(index > self.end.index, "entry {index} comes after entry {}", self.end.index);
+        self.now_ms = self.now_ms.max(entry.stamp.at_ms);
+        self.producers.sweep(self.now_ms);
+        self.tracks.iter_mut().for_each(|track| track.results.age(Stamp { at_ms: self.now_ms, ..entry.stamp }));
+
+        // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
+        let mut answer = Answer::Noted;
+        if let Command::Save(requests) = &entry.command {
+            answer = Answer::Saved(self.save(requests, index));
+        }
+        self.end = Point { index, bytes: self.end.bytes + entry.command.weight_bytes() };
+        match &entry.command {
+            Command::Close(closing) => answer = Answer::Closed(self.close(closing).map_err(Into::into)),
+            Command::Enrol(change) => answer = Answer::Enrolled(self.seats.enrol(change)),
+            Command::Publish(report) => self.tracks[report.measure.index()].publish(report, index, self.now_ms),
+            Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
+            Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
+            Command::Limit(limits) => self.limits = *limits,
+            Command::Save(_) | Command::Tick => {}
+        }
+        self.cut_what_is_done();
+        answer
+    }
+
+    /// The time of the latest entry, and its index.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { at_ms: self.now_ms, committed: self.end.index }
+    }
+
+    /// The newest entry after which the log may some day be cut.
+    pub fn cut_point(&self) -> u64 {
+        self.cuts.newest().index
+    }
+
+    /// The entry through which the log is no longer needed.
+    pub fn cut(&self) -> u64 {
+        self.cuts.cut.index
+    }
+
+    /// The size of the log since the cut.
+    pub fn log_bytes(&self) -> u64 {
+        self.end.bytes - self.cuts.cut.bytes
+    }
+
+    pub(crate) fn log_entries(&self) -> u64 {
+        self.end.index - self.cuts.cut.index
+    }
+
+    /// The batch that takes updates now.
+    pub fn open_batch(&self) -> Batch {
+        self.open_batch
+    }
+
+    /// Who does what.
+    pub fn board(&self) -> &Board {
+        &self.seats.board
+    }
+
+    /// The measures that the cluster runs. The methods that take a measure take only these.
+    pub fn measures(&self) -> impl Iterator<Item = MeasureId> + use<> {
+        (0..self.tracks.len() as u8).map(MeasureId)
+    }
+
+    /// The newest published batch of `measure`.
+    pub fn newest(&self, measure: MeasureId) -> Batch {
+        self.track(measure).results.newest()
+    }
+
+    /// The readable results of `measure` after some batch.
+    pub fn publishing(&self, measure: MeasureId, after: Option<Batch>) -> Publishing {
+        self.track(measure).results.after(after)
+    }
+
+    /// The first entries after `after` that matter to `measure`.
+    pub fn stretch(&self, measure: MeasureId, after: LogIndex) -> Result<Stretch, FeedError> {
+        self.track(measure).trail.stretch(after, self.end.index)
+    }
+
+    /// How `report` stands.
+    pub fn standing(&self, report: &Finished) -> Standing {
+        let track = self.track(report.measure);
+        match track.results.get(report.batch) {
+            Some(result) if result.summary != report.outcome.summary => Standing::Contradicted,
+            _ if report.batch <= track.results.newest() => Standing::Published,
+            _ if track.in_flight.front().is_some_and(|oldest| oldest.job.batch == report.batch) => Standing::Next,
+            _ => Standing::Early,
+        }
+    }
+
+    /// Whether `change` would be carried out.
+    pub fn check(&self, change: &Membership) -> Result<(), AdminError> {
+        self.seats.check(change)
+    }
+
+    /// How far the draining of `node` has come, or `None` if it is a worker that is not being drained.
+    pub fn draining(&self, node: NodeId) -> Option<Progress> {
+        match self.seats.members.get(&node) {
+            Some(member) if member.is_draining => Some(Progress::Moving(member.duties.len() as u32)),
+            _ => (!self.seats.is_worker(node)).then_some(Progress::Done),
+        }
+    }
+
+    pub(crate) fn track(&self, measure: MeasureId) -> &Track {
+        &self.tracks[measure.index()]
+    }
+}

@@ -1,0 +1,42 @@
+//! The state that the log replicates, and the decisions that its leader makes.
+//!
+//! Whatever depends on time or luck is decided once, by the leader, and written down as an [`Entry`]. Every log node
+//! applies the same entries to its [`Ledger`], which gives requests their receipts, cuts them into batches, reserves
+//! room for them, and records what is published and who does which work. Nothing here has a clock, a socket or a file.
+//!
+//! The leader's decisions ([`leader`]) may be late, stale or repeated. Safety rests only on what the ledger checks as
+//! it applies them.
+//!
+//! ```
+//! use roundhouse_ledger::{Answer, Closing, Command, Entry, Ledger, Stamp};
+//! use roundhouse_model::Batch;
+//! use roundhouse_plan::{Cluster, Plan};
+//! use roundhouse_rounds::Outcome;
+//!
+//! let empty = Outcome { summary: Default::default(), cell_bytes: 0, unfinished: false };
+//! let mut ledger = Ledger::new(&Plan::new(&Cluster::of_size(3))?, &[empty]);
+//! let close = Entry { stamp: Stamp::default(), command: Command::Close(Closing::default()) };
+//! assert_eq!(ledger.apply(1, &close), Answer::Closed(Ok(Batch(1))));
+//! # Ok::<(), roundhouse_plan::PlanError>(())
+//! ```
+
+mod admission;
+mod batches;
+mod cuts;
+mod entry;
+pub mod leader;
+mod ledger;
+mod limits;
+mod producers;
+mod results;
+mod room;
+mod seats;
+mod track;
+mod trail;
+
+pub use admission::{Obstacle, Verdict};
+pub use entry::{Answer, Closing, Command, Entry, Stamp};
+pub use ledger::{Ledger, Standing};
+pub use limits::{DIAGONAL_UPDATES_MAX, Limits, REQUESTS_PER_ENTRY_MAX};
+pub use seats::{Duty, Membership, Move, Task};
+pub use trail::{Mark, Stretch};

@@ -1,0 +1,64 @@
+//! Every cap of the ledger, and what happens at it.
+//!
+//! These decide which requests are applied, so all log nodes must use the same ones for the same entries. That is why
+//! the two that can be configured reach the ledger through the log, and never straight from a file.
+
+use roundhouse_plan::Cluster;
+use roundhouse_plan::budget::MIB;
+use serde::{Deserialize, Serialize};
+
+/// The most updates that one job hands to one diagonal. Further requests are told to wait for the next batch.
+pub const DIAGONAL_UPDATES_MAX: u32 = 262_144;
+/// The most requests in one entry, so that one word says which of them were applied.
+pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
+
+/// The most producers that are remembered, at about 85 bytes each. New ones are told to wait.
+pub(crate) const PRODUCERS_MAX: usize = 40_000;
+/// The most unpublished jobs of a measure. The open batch stays open, and then fills.
+pub(crate) const JOBS_IN_FLIGHT_MAX: usize = 4;
+/// The same when clients close batches, and may close many in a row. They are told to wait.
+pub(crate) const MANUAL_JOBS_IN_FLIGHT_MAX: usize = 256;
+/// The most readable results of a measure. No batch closes until some expire.
+pub(crate) const RESULTS_MAX: usize = 4_096;
+/// The most jobs that a new copy of a cell may have to replay. Requests are told to wait for a checkpoint.
+pub(crate) const JOBS_SINCE_STABLE_MAX: usize = 8_192;
+/// The most entries since the cut, each of which costs the log's index memory. Requests are told to wait.
+pub(crate) const ENTRIES_MAX: u64 = 40_000;
+/// The most members. No more can be added.
+pub(crate) const NODES_MAX: usize = 4_096;
+
+/// A checkpoint is due when this many entries depend on it.
+pub(crate) const CHECKPOINT_EVERY_ENTRIES: u64 = 8_192;
+/// It is also due after this many jobs.
+pub(crate) const CHECKPOINT_EVERY_JOBS: u32 = 256;
+/// It is also due after this much work, which a replay would repeat while every other cell waits.
+pub(crate) const CHECKPOINT_EVERY_WORK_MS: u64 = 10_000;
+/// The same when a twin carries on during the replay.
+pub(crate) const TWIN_CHECKPOINT_EVERY_WORK_MS: u64 = 25_000;
+
+/// The caps that an operator may set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    checkpoint_every_bytes: Option<u64>,
+    log_bytes_max: Option<u64>,
+}
+
+impl Limits {
+    /// The limits that `cluster` asks for.
+    pub fn of(cluster: &Cluster) -> Self {
+        Self { checkpoint_every_bytes: cluster.checkpoint_every_bytes, log_bytes_max: cluster.log_bytes_max }
+    }
+
+    /// How much log may pass between checkpoints of cells that take `state_bytes` in all.
+    ///
+    /// A fixed share of the state keeps the cost of checkpoints per update the same at every size of graph.
+    pub(crate) fn checkpoint_every_bytes(self, state_bytes: u64) -> u64 {
+        let wanted = self.checkpoint_every_bytes.unwrap_or((state_bytes / 4).max(8 * MIB));
+        wanted.min(self.log_bytes_max(state_bytes) / 4).max(1)
+    }
+
+    /// The size of the log at which requests are told to wait.
+    pub(crate) fn log_bytes_max(self, state_bytes: u64) -> u64 {
+        self.log_bytes_max.unwrap_or((2 * state_bytes).max(1024 * MIB)).max(4)
+    }
+}

@@ -1,0 +1,293 @@
+//! The members, and who does which work: the board, and the same again by node.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_plan::Plan;
+use roundhouse_plan::budget::Budget;
+use roundhouse_protocol::{AdminError, Board, MeasureBoard, NodeEntry, Roles};
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::limits::NODES_MAX;
+
+/// A kind of work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Task {
+    /// Running a copy of a cell. A runner always keeps the cell's checkpoints too.
+    Run,
+    /// Running a copy of a diagonal's relay.
+    Relay,
+    /// Keeping a cell's checkpoints.
+    Keep,
+}
+
+/// One piece of work, which several nodes may do at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duty {
+    /// Whose work.
+    pub measure: MeasureId,
+    /// What kind.
+    pub task: Task,
+    /// Which cell, or for a relay which diagonal.
+    pub number: u16,
+}
+
+/// One step of a change of placement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Move {
+    /// Gives a node a duty, if it still has the room.
+    Give(NodeId, Duty),
+    /// Takes a duty from a node. The room stays taken until a [`Move::Release`].
+    Take(NodeId, Duty),
+    /// Frees the room of all that was taken from a node, which has acted on the board of this version.
+    Release(NodeId, u64),
+    /// Ends a drained node's time as a worker.
+    Dismiss(NodeId),
+}
+
+/// A change of members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Membership {
+    /// Adds a node.
+    Join(NodeEntry, Budget),
+    /// Starts moving all work off a worker.
+    Drain(NodeId),
+    /// Notes that a node no longer votes, and drains it if the cluster can spare it.
+    LeaveLog(NodeId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Seats {
+    pub board: Board,
+    pub members: BTreeMap<NodeId, Member>,
+    /// On how many nodes a checkpoint must be.
+    pub replicas: usize,
+}
+
+/// One node's part of the board.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Member {
+    budget: Budget,
+    pub duties: Vec<Duty>,
+    /// Duties that it may still be doing: a node that was cut off goes on with its cells, and they go on growing.
+    pub vacated: Vec<Duty>,
+    /// The board that last changed its duties. An older pulse may tell of files that it has deleted since.
+    pub changed_version: u64,
+    pub is_draining: bool,
+    /// When it was last given a cell, unless that was at the start.
+    given_cell_ms: Option<u64>,
+}
+
+impl Duty {
+    pub(crate) fn index(self) -> usize {
+        self.number.into()
+    }
+
+    /// The duty of the same cell with another task.
+    pub(crate) fn with(self, task: Task) -> Self {
+        Self { task, ..self }
+    }
+}
+
+impl Member {
+    fn new(budget: Budget) -> Self {
+        let (duties, vacated) = Default::default();
+        Self { budget, duties, vacated, changed_version: 0, is_draining: false, given_cell_ms: None }
+    }
+
+    /// The duties of one kind that may be taking its memory.
+    pub fn tenants(&self, task: Task) -> impl Iterator<Item = Duty> {
+        self.duties.iter().chain(&self.vacated).copied().filter(move |duty| duty.task == task)
+    }
+
+    pub fn room_bytes(&self) -> u64 {
+        self.budget.room_bytes(self.tenants(Task::Run).count() as u64, self.tenants(Task::Relay).count() as u64)
+    }
+
+    /// When it was last given a cell, if it now has two of one measure.
+    pub fn crowded_since_ms(&self) -> Option<u64> {
+        let has_sibling = |one: Duty| self.tenants(Task::Run).any(|other| other != one && other.measure == one.measure);
+        self.given_cell_ms.filter(|_| self.tenants(Task::Run).any(has_sibling))
+    }
+
+    pub fn give(&mut self, duty: Duty) {
+        self.vacated.retain(|&vacated| vacated != duty);
+        if !self.duties.contains(&duty) {
+            self.duties.push(duty);
+        }
+        if duty.task == Task::Run {
+            self.give(duty.with(Task::Keep));
+        }
+    }
+
+    pub fn take(&mut self, duty: Duty) {
+        self.duties.retain(|&held| held != duty);
+        if duty.task != Task::Keep {
+            self.vacated.push(duty);
+        }
+    }
+}
+
+impl Seats {
+    pub fn new(plan: &Plan, measure_count: usize) -> Self {
+        let board = plan.first_board(measure_count);
+        let members = board.nodes.iter().map(|node| (node.id, Member::new(plan.budget(node.roles)))).collect();
+        let mut seats = Self { board, members, replicas: plan.replicas() };
+        for duty in seats.duties().collect::<Vec<_>>() {
+            for node in seats.holders(duty).to_vec() {
+                seats.members.get_mut(&node).expect("the plan seats only members").give(duty);
+            }
+        }
+        seats
+    }
+
+    /// Every duty: for each measure its cells, its relays and its checkpoints.
+    pub fn duties(&self) -> impl Iterator<Item = Duty> {
+        (0..).map(MeasureId).zip(&self.board.measures).flat_map(|(measure, board)| {
+            let tasks = [(Task::Run, &board.runners), (Task::Relay, &board.relays), (Task::Keep, &board.keepers)];
+            tasks.into_iter().flat_map(move |(task, lists)| {
+                (0..lists.len() as u16).map(move |number| Duty { measure, task, number })
+            })
+        })
+    }
+
+    /// The nodes that have `duty`.
+    pub fn holders(&self, duty: Duty) -> &[NodeId] {
+        let board = &self.board.measures[duty.measure.index()];
+        match duty.task {
+            Task::Run => &board.runners[duty.index()],
+            Task::Relay => &board.relays[duty.index()],
+            Task::Keep => &board.keepers[duty.index()],
+        }
+    }
+
+    pub fn entry(&self, node: NodeId) -> Option<&NodeEntry> {
+        self.board.nodes.binary_search_by_key(&node, |entry| entry.id).ok().map(|at| &self.board.nodes[at])
+    }
+
+    /// Whether `node` may be given work.
+    pub fn is_worker(&self, node: NodeId) -> bool {
+        self.entry(node).is_some_and(|entry| entry.roles.worker) && !self.members[&node].is_draining
+    }
+
+    /// One measure's part of the next version of the board.
+    pub fn edit(&mut self, measure: MeasureId) -> &mut MeasureBoard {
+        self.board.version += 1;
+        &mut self.board.measures[measure.index()]
+    }
+
+    /// Replaces a member, and brings the board's lists for `duty` into line with it.
+    fn reseat(&mut self, node: NodeId, mut member: Member, duty: Duty) {
+        let board = self.edit(duty.measure);
+        let lists = match duty.task {
+            Task::Relay => vec![(Task::Relay, &mut board.relays)],
+            Task::Run | Task::Keep => vec![(Task::Run, &mut board.runners), (Task::Keep, &mut board.keepers)],
+        };
+        for (task, lists) in lists {
+            let holders = &mut lists[duty.index()];
+            if !member.duties.contains(&duty.with(task)) {
+                holders.retain(|&holder| holder != node);
+            } else if !holders.contains(&node) {
+                holders.push(node);
+            }
+        }
+        member.changed_version = self.board.version;
+        self.members.insert(node, member);
+    }
+
+    /// Whether the cluster would make `change`.
+    pub fn check(&self, change: &Membership) -> Result<(), AdminError> {
+        match change {
+            Membership::Join(new, _) => {
+                let rival = self.board.nodes.iter().find(|node| node.id == new.id || node.address == new.address);
+                match rival {
+                    Some(rival) if rival != new => Err(AdminError::Taken(rival.id)),
+                    None if new.roles == Roles::default() => Err(AdminError::Roles),
+                    None if self.members.len() >= NODES_MAX => Err(AdminError::TooManyNodes),
+                    _ => Ok(()),
+                }
+            }
+            &Membership::Drain(node) => {
+                let others = self.members.keys().filter(|&&other| other != node && self.is_worker(other));
+                if others.count() < self.replicas {
+                    Err(AdminError::TooFewWorkers(self.replicas as u32))
+                } else {
+                    Ok(())
+                }
+            }
+            Membership::LeaveLog(_) => Ok(()),
+        }
+    }
+
+    pub fn enrol(&mut self, change: &Membership) -> Result<(), AdminError> {
+        self.check(change)?;
+        match change {
+            Membership::Join(new, budget) => {
+                if let Err(at) = self.board.nodes.binary_search_by_key(&new.id, |entry| entry.id) {
+                    self.board.nodes.insert(at, new.clone());
+                    self.board.version += 1;
+                }
+                self.members.entry(new.id).or_insert_with(|| Member::new(*budget)).is_draining = false;
+            }
+            &Membership::Drain(node) if self.is_worker(node) => {
+                self.members.entry(node).and_modify(|member| member.is_draining = true);
+            }
+            Membership::Drain(_) => {}
+            &Membership::LeaveLog(node) => {
+                self.drop_role(node, |roles| roles.log = false);
+                // With too few workers it stays one, and the cluster is unhealthy until it returns or one is added.
+                self.enrol(&Membership::Drain(node)).ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a role from a node, and forgets the node if that was its last.
+    fn drop_role(&mut self, node: NodeId, drop: fn(&mut Roles)) {
+        let Ok(at) = self.board.nodes.binary_search_by_key(&node, |entry| entry.id) else { return };
+        drop(&mut self.board.nodes[at].roles);
+        if self.board.nodes[at].roles == Roles::default() {
+            self.board.nodes.remove(at);
+            self.members.remove(&node);
+        }
+        self.board.version += 1;
+    }
+}
+
+impl Ledger {
+    /// Makes a move, unless something has changed since the leader chose it that makes it unsafe.
+    pub(crate) fn make_move(&mut self, step: Move) {
+        let (Move::Give(node, _) | Move::Take(node, _) | Move::Release(node, _) | Move::Dismiss(node)) = step;
+        let Some(mut member) = self.seats.members.get(&node).cloned() else { return };
+        match step {
+            Move::Give(_, duty) if self.seats.is_worker(node) => {
+                member.give(duty);
+                if duty.task == Task::Run {
+                    member.given_cell_ms = Some(self.now_ms);
+                }
+                if duty.task == Task::Keep || self.claimed_bytes(&member) <= member.room_bytes() {
+                    self.seats.reseat(node, member, duty);
+                }
+            }
+            Move::Take(_, duty) if member.duties.contains(&duty) => {
+                let (needed, is_bound) = match duty.task {
+                    Task::Keep => (self.seats.replicas, member.duties.contains(&duty.with(Task::Run))),
+                    Task::Run | Task::Relay => (self.track(duty.measure).policy.copies, false),
+                };
+                if self.seats.holders(duty).len() > needed && !is_bound {
+                    member.take(duty);
+                    self.seats.reseat(node, member, duty);
+                }
+            }
+            Move::Release(_, version) if version >= member.changed_version => {
+                self.seats.members.insert(node, Member { vacated: Vec::new(), ..member });
+            }
+            Move::Dismiss(_) if member.is_draining && member.duties.is_empty() => {
+                self.seats.members.insert(node, Member::new(member.budget));
+                self.seats.drop_role(node, |roles| roles.worker = false);
+            }
+            _ => {}
+        }
+    }
+}

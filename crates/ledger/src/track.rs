@@ -1,0 +1,156 @@
+//! One measure's way from saved updates through jobs to results.
+
+use std::collections::VecDeque;
+
+use roundhouse_model::Batch;
+use roundhouse_plan::Policy;
+use roundhouse_protocol::{Finished, Job, LogIndex, Published, Request};
+use roundhouse_rounds::Outcome;
+use serde::{Deserialize, Serialize};
+
+use crate::cuts::Point;
+use crate::results::Results;
+use crate::room::Needs;
+use crate::trail::Trail;
+
+/// How many of the latest jobs predict the next.
+const TIMINGS_KEPT: usize = 5;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Track {
+    pub policy: Policy,
+    /// How many updates each diagonal has for the next job.
+    pub open_updates: Vec<u32>,
+    /// Whether the next job has any request.
+    pub has_updates: bool,
+    /// The jobs that are closed and not published, oldest first.
+    pub in_flight: VecDeque<InFlight>,
+    /// Whether the newest result's cells had work left over.
+    pub is_unfinished: bool,
+    /// When the newest job was closed, and the newest that had updates.
+    pub closed_ms: Option<u64>,
+    pub closed_updates_ms: Option<u64>,
+    pub timings: VecDeque<Timing>,
+    pub wear: Wear,
+    pub needs: Needs,
+    pub results: Results,
+    pub trail: Trail,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct InFlight {
+    pub job: Job,
+    pub closed_ms: u64,
+}
+
+/// How long one job took.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Timing {
+    /// From its close to the publishing of the job before it; zero if it did not have to wait.
+    pub waited_ms: u64,
+    /// From then to its own publishing.
+    pub ran_ms: u64,
+    pub rounds: u32,
+}
+
+/// What has happened since the newest job that was given a checkpoint.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Wear {
+    /// That job.
+    since: Batch,
+    pub jobs: u32,
+    pub work_ms: u64,
+    /// The end of the log before the first update.
+    pub first_update: Option<Point>,
+}
+
+impl Track {
+    pub fn new(policy: Policy, empty: &Outcome) -> Self {
+        Self {
+            policy,
+            open_updates: vec![0; policy.grid.diagonal_count().into()],
+            has_updates: false,
+            in_flight: VecDeque::new(),
+            is_unfinished: false,
+            closed_ms: None,
+            closed_updates_ms: None,
+            timings: VecDeque::new(),
+            wear: Wear::default(),
+            needs: Needs::new(policy.grid.cell_count(), empty.cell_bytes),
+            results: Results::new(Published { batch: Batch(0), summary: empty.summary.clone(), rounds: 0 }),
+            trail: Trail::default(),
+        }
+    }
+
+    /// The batch of the newest job, published or not.
+    pub fn newest_job(&self) -> Batch {
+        self.in_flight.back().map_or(self.results.newest(), |newest| newest.job.batch)
+    }
+
+    /// Since when the oldest unpublished job has had the cells to itself.
+    pub fn running_since_ms(&self) -> Option<u64> {
+        self.in_flight.front().map(|oldest| oldest.closed_ms.max(self.results.newest_ms()))
+    }
+
+    /// The median of some figure of the latest jobs, which ignores one that met a fault.
+    pub fn typical(&self, figure: impl Fn(&Timing) -> u64) -> u64 {
+        let mut figures: Vec<u64> = self.timings.iter().map(figure).collect();
+        figures.sort_unstable();
+        figures.get(figures.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// Adds a request to the next job. It is at `slot` of the entry `index`, which begins at `start`.
+    pub fn take(&mut self, request: &Request, start: Point, index: u64, slot: usize) {
+        for (open, more) in self.open_updates.iter_mut().zip(&request.diagonal_updates) {
+            *open = open.saturating_add(*more);
+        }
+        self.has_updates = true;
+        self.needs.reserve(&request.reserve_bytes);
+        self.wear.first_update.get_or_insert(start);
+        self.trail.save(index, slot);
+    }
+
+    /// Ends the updates of the job for `batch`.
+    pub fn close(&mut self, batch: Batch, checkpoint: bool, index: u64, now_ms: u64) {
+        let job = Job { batch, checkpoint_keeping: checkpoint.then(|| self.results.oldest()) };
+        self.in_flight.push_back(InFlight { job, closed_ms: now_ms });
+        self.trail.close(index, job);
+        self.needs.close();
+        self.open_updates.fill(0);
+        self.closed_ms = Some(now_ms);
+        if std::mem::take(&mut self.has_updates) {
+            self.closed_updates_ms = Some(now_ms);
+        }
+        self.wear.jobs += 1;
+        if checkpoint {
+            self.wear = Wear { since: batch, ..Wear::default() };
+        }
+    }
+
+    /// Publishes the oldest job in flight, if that is the one reported.
+    pub fn publish(&mut self, report: &Finished, index: u64, now_ms: u64) {
+        let Some(&InFlight { job, closed_ms }) =
+            self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)
+        else {
+            return;
+        };
+        self.in_flight.pop_front();
+        let started_ms = closed_ms.max(self.results.newest_ms());
+        let timing = Timing { waited_ms: started_ms - closed_ms, ran_ms: now_ms - started_ms, rounds: report.rounds };
+        self.timings.truncate(TIMINGS_KEPT - 1);
+        self.timings.push_front(timing);
+        if job.batch > self.wear.since {
+            self.wear.work_ms += timing.ran_ms;
+        }
+        self.is_unfinished = report.outcome.unfinished;
+        self.needs.settle(report.outcome.cell_bytes, job.checkpoint_keeping.is_some());
+        let result = Published { batch: job.batch, summary: report.outcome.summary.clone(), rounds: report.rounds };
+        self.results.push(result, index, now_ms);
+    }
+
+    /// Forgets what only a replay from before the checkpoint at `batch` needed. Returns the entry that closed it.
+    pub fn stabilize(&mut self, batch: Batch) -> LogIndex {
+        self.needs.forget_before_checkpoint();
+        self.trail.drop_through(batch)
+    }
+}

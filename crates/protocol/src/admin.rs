@@ -1,0 +1,53 @@
+//! From an operator to the log: changes to the cluster's members.
+
+use roundhouse_model::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{FromLeader, NodeEntry};
+
+/// Asks the leader for a change of members. It is safe to repeat, which is how its progress is followed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admin {
+    /// Adds a worker or a gateway. Work moves to a worker from nodes that have more than their share.
+    Add(NodeEntry),
+    /// Moves all cells, relays and checkpoints off a worker, and then forgets it.
+    Drain(NodeId),
+    /// Has a running node that has never voted take over from a log node, which is usually lost.
+    ReplaceLogNode {
+        /// The voter that leaves. If it was also a worker, it is drained.
+        old: NodeId,
+        /// The voter that joins.
+        new: NodeEntry,
+    },
+}
+call!(29, Admin => FromLeader<Result<Progress, AdminError>>);
+
+/// How far a change has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Progress {
+    /// It is complete.
+    Done,
+    /// This many cells, relays and checkpoints have still to be moved.
+    Moving(u32),
+}
+
+/// Why a change was not made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AdminError {
+    /// Another member has the new node's id or address.
+    #[error("node {0} already has that id or address")]
+    Taken(NodeId),
+    /// The node's roles do not suit the change.
+    #[error("a node has the role log exactly when it replaces a log node, and must have some role")]
+    Roles,
+    /// The node to be replaced is no voter.
+    #[error("node {0} does not hold the log")]
+    NotLogNode(NodeId),
+    /// Checkpoints would have too few places left.
+    #[error("the cluster needs at least {0} workers: add one first")]
+    TooFewWorkers(u32),
+    /// The board has no space for another node.
+    #[error("the cluster has as many nodes as it can")]
+    TooManyNodes,
+}
