@@ -46,7 +46,7 @@ impl Ledger {
             }
             let expected_ms = if track.has_updates { track.typical(|timing| timing.ran_ms) } else { 0 };
             let checkpoint =
-                self.is_checkpoint_due(measure, expected_ms) || (closing.checkpoint && self.pending(measure).is_none());
+                self.is_checkpoint_due(measure, expected_ms) || (closing.frees_room && self.can_free_room(measure));
             self.tracks[measure.index()].close(batch, checkpoint, self.end.index, self.now_ms);
             if checkpoint {
                 self.seats.edit(measure).pending = Some(batch);
@@ -71,6 +71,11 @@ impl Ledger {
             if track.policy.copies > 1 { TWIN_CHECKPOINT_EVERY_WORK_MS } else { CHECKPOINT_EVERY_WORK_MS };
         let is_worn = track.wear.jobs >= CHECKPOINT_EVERY_JOBS || track.wear.work_ms + expected_ms >= work_ms_max;
         self.pending(measure).is_none() && (pins_log || is_worn)
+    }
+
+    /// Whether a checkpoint of `measure` could start now, and would free some room.
+    pub(crate) fn can_free_room(&self, measure: MeasureId) -> bool {
+        self.pending(measure).is_none() && self.track(measure).needs.has_larger_past()
     }
 
     /// Makes the pending checkpoint stable, if it is the one at `batch`.

@@ -50,8 +50,8 @@ pub enum Command {
 pub struct Closing {
     /// The measures that get a job, beside those that get one for every batch.
     pub joining: Vec<MeasureId>,
-    /// Whether the jobs end in checkpoints even if none is due.
-    pub checkpoint: bool,
+    /// Whether a job also ends in a checkpoint if that would free room.
+    pub frees_room: bool,
 }
 
 /// What a command came to.

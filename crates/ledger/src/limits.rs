@@ -21,7 +21,7 @@ pub(crate) const MANUAL_JOBS_IN_FLIGHT_MAX: usize = 256;
 /// The most readable results of a measure. No batch closes until some expire.
 pub(crate) const RESULTS_MAX: usize = 4_096;
 /// The most jobs that a new copy of a cell may have to replay. Requests are told to wait for a checkpoint.
-pub(crate) const JOBS_SINCE_STABLE_MAX: usize = 8_192;
+pub(crate) const JOBS_SINCE_STABLE_MAX: usize = 16_384;
 /// The most entries since the cut, each of which costs the log's index memory. Requests are told to wait.
 pub(crate) const ENTRIES_MAX: u64 = 40_000;
 /// The most members. No more can be added.

@@ -10,6 +10,8 @@ use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
 
 /// The least time between two closes, as every job costs each cell a few rounds of messages however small it is.
 const CLOSE_PAUSE_MS: u64 = 100;
+/// The same while the log cannot be cut and is running out of entries, as on three nodes with one down.
+const SPARING_PAUSE_MS: u64 = 500;
 /// The same for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
 /// With shorter hops, closing early gains less than a wrong guess loses.
@@ -21,7 +23,7 @@ pub struct Pace {
     /// The time that a message between workers is known to take.
     pub round_delay_ms: u64,
     /// Whether an insert is waiting for room that only checkpoints can free.
-    pub wants_checkpoints: bool,
+    pub wants_room: bool,
 }
 
 /// What to do about the open batch.
@@ -43,14 +45,15 @@ impl Pace {
         }
         let is_bound = |&measure: &MeasureId| ledger.track(measure).policy.every_batch;
         let wanted = ledger.measures().filter_map(|measure| self.wants_job_ms(ledger, measure)).min();
-        let free = ledger.measures().filter(is_bound).map(|measure| self.free_ms(ledger.track(measure)));
+        let pause_ms = if ledger.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS };
+        let free = ledger.measures().filter(is_bound).map(|measure| self.free_ms(ledger.track(measure), pause_ms));
         match wanted.map(|wanted_ms| free.fold(wanted_ms, u64::max)) {
             None | Some(u64::MAX) => Turn::Rest,
             Some(at_ms) if at_ms > now_ms => Turn::WaitUntil(at_ms),
             Some(_) => {
                 let is_ready = |&measure: &MeasureId| self.wants_job_ms(ledger, measure).is_some_and(|at| at <= now_ms);
                 let joining = ledger.measures().filter(|measure| !is_bound(measure)).filter(is_ready).collect();
-                Turn::Close(Closing { joining, checkpoint: self.wants_checkpoints })
+                Turn::Close(Closing { joining, frees_room: self.wants_room })
             }
         }
     }
@@ -58,8 +61,8 @@ impl Pace {
     /// From when `measure` would like a job, if it has a use for one.
     fn wants_job_ms(self, ledger: &Ledger, measure: MeasureId) -> Option<u64> {
         let track = ledger.track(measure);
-        let wants_checkpoint = ledger.is_checkpoint_due(measure, 0)
-            || (self.wants_checkpoints && ledger.pending(measure).is_none() && track.needs.has_larger_past());
+        let wants_checkpoint =
+            ledger.is_checkpoint_due(measure, 0) || (self.wants_room && ledger.can_free_room(measure));
         let has_work = track.has_updates || (track.is_unfinished && track.in_flight.is_empty()) || wants_checkpoint;
         if track.policy.every_batch {
             return has_work.then_some(0);
@@ -76,8 +79,8 @@ impl Pace {
     }
 
     /// From when another job would find the cells of `track` free by the time it reached them.
-    fn free_ms(self, track: &Track) -> u64 {
-        let paced_ms = track.closed_ms.map_or(0, |closed_ms| closed_ms + CLOSE_PAUSE_MS);
+    fn free_ms(self, track: &Track, pause_ms: u64) -> u64 {
+        let paced_ms = track.closed_ms.map_or(0, |closed_ms| closed_ms + pause_ms);
         let round_ms = |timing: &Timing| timing.ran_ms / (u64::from(timing.rounds) + 1);
         let hop_ms = track.timings.iter().map(round_ms).min().map_or(0, |hop_ms| hop_ms.max(self.round_delay_ms));
         match (track.in_flight.front(), track.in_flight.len()) {

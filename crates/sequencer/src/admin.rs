@@ -1,0 +1,108 @@
+//! What operators ask: who leads, how the cluster is doing, and changes of members.
+
+use std::sync::Arc;
+
+use roundhouse_ledger::leader::Survey;
+use roundhouse_ledger::{Answer, Command, Membership};
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{
+    Admin, AdminError, FromLeader, GetStatus, Leadership, NodeEntry, Progress, Status, WhoLeads,
+};
+
+use crate::office::{Office, ask_again, not_served};
+
+type Changed<T> = FromLeader<Result<T, AdminError>>;
+
+pub(crate) fn serve(office: &Arc<Office>) {
+    let log_status = office.status.clone();
+    office.host.serve(move |_, WhoLeads| {
+        let status = log_status.borrow();
+        std::future::ready(status.leader.map(|node| Leadership { term: status.term, node }))
+    });
+    let server = office.clone();
+    office.serve(ask_again, move |GetStatus| status(server.clone()));
+    let server = office.clone();
+    office.serve(ask_again, move |call| change(server.clone(), call));
+}
+
+async fn status(office: Arc<Office>) -> FromLeader<Status> {
+    office.confirm().await?;
+    let log = office.status.borrow().clone();
+    let lagging = log.lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
+    let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
+    office.lead(|ledger, tenure| {
+        let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
+        Status {
+            problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
+            leader: office.host.id(),
+            open_batch: ledger.open_batch(),
+            published: ledger.measures().map(|measure| ledger.newest(measure)).collect(),
+            silent: survey.silent(),
+            fullness: ledger.fullness(),
+            log_bytes: ledger.log_bytes(),
+        }
+    })
+}
+
+async fn change(office: Arc<Office>, call: Admin) -> Changed<Progress> {
+    office.confirm().await?;
+    match call {
+        Admin::Add(new) if new.roles.log => Ok(Err(AdminError::Roles)),
+        Admin::Add(new) => Ok(join(&office, new).await?.map(|()| Progress::Done)),
+        Admin::Drain(node) => drain(&office, node).await,
+        Admin::ReplaceLogNode { new, .. } if !new.roles.log => Ok(Err(AdminError::Roles)),
+        Admin::ReplaceLogNode { old, new } => replace(&office, old, new).await,
+    }
+}
+
+async fn join(office: &Office, new: NodeEntry) -> Changed<()> {
+    let budget = office.plan.budget(new.roles);
+    enrol(office, Membership::Join(new, budget)).await
+}
+
+async fn drain(office: &Office, node: NodeId) -> Changed<Progress> {
+    if office.lead(|ledger, _| ledger.draining(node))?.is_none()
+        && let Err(error) = enrol(office, Membership::Drain(node)).await?
+    {
+        return Ok(Err(error));
+    }
+    progress(office, node)
+}
+
+/// Each step is skipped if it has been made, so a repeat picks up where a deposed leader left off.
+async fn replace(office: &Office, old: NodeId, new: NodeEntry) -> Changed<Progress> {
+    let holds_log = |id| office.read(|ledger| ledger.board().nodes.iter().any(|node| node.id == id && node.roles.log));
+    let new_id = new.id;
+    if !holds_log(old) {
+        return if holds_log(new_id) { progress(office, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
+    }
+    let voters = office.status.borrow().voters.clone();
+    // Replacing a voter by another voter would leave the group one short.
+    if old == new_id || (voters.contains(&new_id) && office.plan.log_nodes().contains(&new_id)) {
+        return Ok(Err(AdminError::Taken(new_id)));
+    }
+    let address = new.address.clone();
+    if let Err(error) = join(office, new).await? {
+        return Ok(Err(error));
+    }
+    office.host.net().learn(new_id, &address);
+    office.log.replace_voter(old, new_id).await.map_err(not_served)?;
+    match enrol(office, Membership::LeaveLog(old)).await? {
+        Ok(()) => progress(office, old),
+        Err(error) => Ok(Err(error)),
+    }
+}
+
+fn progress(office: &Office, node: NodeId) -> Changed<Progress> {
+    office.lead(|ledger, _| Ok(ledger.draining(node).unwrap_or(Progress::Done)))
+}
+
+async fn enrol(office: &Office, change: Membership) -> Changed<()> {
+    if let Err(error) = office.lead(|ledger, _| ledger.check(&change))? {
+        return Ok(Err(error));
+    }
+    match office.propose(Command::Enrol(change)).await? {
+        Answer::Enrolled(enrolled) => Ok(enrolled),
+        answer => unreachable!("a change of members was answered with {answer:?}"),
+    }
+}

@@ -1,0 +1,76 @@
+//! A log node: the ledger on the replicated log, the services that other nodes call, and the leader's loops.
+//!
+//! The decisions are the ledger's. This crate only brings it the calls, the pulses and the time, and proposes what it
+//! decides. Any log node feeds relays; all else is served by the leader.
+//!
+//! ```no_run
+//! # use std::sync::Arc;
+//! # use roundhouse_consensus::Storage;
+//! # use roundhouse_sequencer::{Parts, Sequencer};
+//! # fn wire(host: roundhouse_host::Host, plan: Arc<roundhouse_plan::Plan>, matching: Arc<dyn roundhouse_rounds::Measure>) {
+//! let storage = Storage::RaftEngine("node-0/log".into());
+//! let sequencer = Sequencer::start(Parts { host, plan, measures: vec![matching], storage, force_recovery: false });
+//! assert!(!sequencer.is_caught_up());
+//! # }
+//! ```
+
+mod admin;
+mod feed;
+mod office;
+#[cfg(feature = "planted-bugs")]
+pub mod planted;
+mod results;
+mod steward;
+mod writes;
+
+use std::sync::Arc;
+
+use roundhouse_consensus::{Log, Settings, Storage};
+use roundhouse_host::Host;
+use roundhouse_ledger::Ledger;
+use roundhouse_plan::Plan;
+use roundhouse_rounds::Measure;
+
+use office::{Office, Replicated};
+
+/// All that a log node is made from.
+pub struct Parts {
+    /// Its machine.
+    pub host: Host,
+    /// Its cluster.
+    pub plan: Arc<Plan>,
+    /// The cluster's measures, in the order of their ids.
+    pub measures: Vec<Arc<dyn Measure>>,
+    /// Where it keeps its copy of the log.
+    pub storage: Storage,
+    /// An operator's word that this copy is to be trusted as it is. It may lose saved data.
+    pub force_recovery: bool,
+}
+
+/// A running log node.
+#[derive(Clone)]
+pub struct Sequencer(Arc<Office>);
+
+impl Sequencer {
+    /// Starts the log and its services on the current runtime.
+    pub fn start(Parts { host, plan, measures, storage, force_recovery }: Parts) -> Self {
+        let empty: Vec<_> = measures.iter().map(|measure| measure.empty()).collect();
+        let ledger = Ledger::new(&plan, &empty);
+        #[cfg(feature = "planted-bugs")]
+        let ledger = planted::plant(ledger);
+        let settings = Settings { storage, first_voters: plan.log_nodes(), force_recovery };
+        let log = Log::start(host.clone(), settings, Replicated(ledger));
+        let office = Arc::new(Office::new(host, plan, log));
+        writes::serve(&office);
+        feed::serve(&office);
+        results::serve(&office);
+        admin::serve(&office);
+        steward::start(&office);
+        Self(office)
+    }
+
+    /// Whether its copy of the log is recovered and current.
+    pub fn is_caught_up(&self) -> bool {
+        self.0.status.borrow().is_caught_up
+    }
+}

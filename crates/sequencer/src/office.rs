@@ -1,0 +1,194 @@
+//! What the services share: the log, and what only its leader knows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_consensus::{Failure, Log, StateMachine, Status};
+use roundhouse_host::{Call, Host};
+use roundhouse_ledger::leader::Roll;
+use roundhouse_ledger::{Answer, Command, Entry, Ledger, Stamp};
+use roundhouse_model::MeasureId;
+use roundhouse_plan::Plan;
+use roundhouse_protocol::{FromLeader, NotServed};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, timeout_at};
+
+/// The most that the ledger's clock moves between two looks at it, which the steward takes ten times a second.
+///
+/// A leader that was paused, or whose clock jumped, must not expire results or take every node for silent.
+const CLOCK_STEP_MAX: Duration = Duration::from_millis(400);
+/// The most calls of one kind that are served at once. Others are turned away.
+const CALLS_MAX: usize = 1_024;
+
+/// The ledger, as the log wants it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Replicated(pub Ledger);
+
+impl StateMachine for Replicated {
+    type Command = Entry;
+    type Answer = Answer;
+
+    fn apply(&mut self, index: u64, entry: &Entry) -> Answer {
+        self.0.apply(index, entry)
+    }
+
+    fn cut_point(&self) -> u64 {
+        self.0.cut_point()
+    }
+
+    fn cut(&self) -> u64 {
+        self.0.cut()
+    }
+}
+
+pub(crate) struct Office {
+    pub host: Host,
+    pub plan: Arc<Plan>,
+    pub log: Log<Replicated>,
+    pub status: watch::Receiver<Status>,
+    tenure: Mutex<Option<Tenure>>,
+}
+
+/// What the leader of one term knows beside the ledger.
+pub(crate) struct Tenure {
+    term: u64,
+    /// The ledger's clock. It goes on from the last leader's last entry, so it loses time and never gains any.
+    clock: Duration,
+    looked_at: Instant,
+    pub roll: Roll,
+    /// When an insert last found room that only a checkpoint can free.
+    pub wanted_room_ms: Option<u64>,
+    /// A report that contradicted a published result, in words.
+    pub contradiction: Option<String>,
+}
+
+impl Tenure {
+    fn new(term: u64, now_ms: u64) -> Self {
+        let (clock, looked_at, roll) = (Duration::from_millis(now_ms), Instant::now(), Roll::new(now_ms));
+        Self { term, clock, looked_at, roll, wanted_room_ms: None, contradiction: None }
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.clock.as_millis() as u64
+    }
+}
+
+impl Office {
+    pub fn new(host: Host, plan: Arc<Plan>, log: Log<Replicated>) -> Self {
+        Self { host, plan, status: log.status(), log, tenure: Mutex::new(None) }
+    }
+
+    /// Looks at this node's ledger, which holds only what was committed and may be stale.
+    pub fn read<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
+        self.log.read(|state| look(&state.0))
+    }
+
+    pub fn has_measure(&self, measure: MeasureId) -> bool {
+        self.read(|ledger| ledger.measures().any(|known| known == measure))
+    }
+
+    /// Acts as the leader, if this node thinks that it is. It may have been deposed without knowing.
+    pub fn lead<T>(&self, act: impl FnOnce(&Ledger, &mut Tenure) -> T) -> FromLeader<T> {
+        let term = match &*self.status.borrow() {
+            status if status.is_leading => status.term,
+            status => return Err(NotServed::NotLeader(status.leader)),
+        };
+        Ok(self.read(|ledger| {
+            let mut slot = self.tenure.lock();
+            let stamped_ms = ledger.stamp().at_ms;
+            slot.take_if(|tenure| tenure.term != term);
+            let tenure = slot.get_or_insert_with(|| Tenure::new(term, stamped_ms));
+            let now = Instant::now();
+            let step = (now - std::mem::replace(&mut tenure.looked_at, now)).min(CLOCK_STEP_MAX);
+            tenure.clock = (tenure.clock + step).max(Duration::from_millis(stamped_ms));
+            act(ledger, tenure)
+        }))
+    }
+
+    /// Stamps a command and commits it.
+    pub async fn propose(&self, command: Command) -> FromLeader<Answer> {
+        let stamp = self.lead(|ledger, tenure| Stamp { at_ms: tenure.now_ms(), ..ledger.stamp() })?;
+        self.log.propose(Entry { stamp, command }).await.map_err(not_served)
+    }
+
+    /// Returns once the ledger holds everything that was committed before the call.
+    pub async fn confirm(&self) -> FromLeader<()> {
+        // A failed proof did nothing, so the caller is free to ask another node.
+        self.log.confirm().await.map_err(|_| NotServed::NotLeader(self.status.borrow().leader))
+    }
+
+    /// Waits, as the leader, until `is_ready` holds or `deadline` has passed. Says whether it holds.
+    pub async fn lead_until(
+        &self,
+        deadline: Instant,
+        is_ready: impl Fn(&Ledger, &mut Tenure) -> bool,
+    ) -> FromLeader<bool> {
+        let mut news = self.news();
+        loop {
+            if self.lead(&is_ready)? {
+                return Ok(true);
+            }
+            if !news.wait(deadline).await {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Starts listening for changes. Call it before looking, so that none is missed.
+    pub fn news(&self) -> News {
+        let mut news = News { applied: self.log.applied(), status: self.status.clone() };
+        news.applied.mark_unchanged();
+        news.status.mark_unchanged();
+        news
+    }
+
+    /// Serves one kind of call, answering `turned_away` when too many are being served already.
+    pub fn serve<C: Call, F>(&self, turned_away: fn() -> C::Reply, handler: impl Fn(C) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        let places = Arc::new(Semaphore::new(CALLS_MAX));
+        self.host.serve(move |_, call| {
+            let work = places.clone().try_acquire_owned().map(|place| (place, handler(call)));
+            async move {
+                let Ok((_place, work)) = work else { return turned_away() };
+                work.await
+            }
+        });
+    }
+}
+
+/// Tells when the ledger or the log's status has changed.
+pub(crate) struct News {
+    applied: watch::Receiver<u64>,
+    status: watch::Receiver<Status>,
+}
+
+impl News {
+    /// Waits for a change since the last call. Says whether one came before `deadline`.
+    pub async fn wait(&mut self, deadline: Instant) -> bool {
+        let change = async {
+            tokio::select! {
+                biased;
+                Ok(()) = self.applied.changed() => {}
+                Ok(()) = self.status.changed() => {}
+                else => std::future::pending().await,
+            }
+        };
+        Instant::now() < deadline && timeout_at(deadline, change).await.is_ok()
+    }
+}
+
+pub(crate) fn not_served(failure: Failure) -> NotServed {
+    match failure {
+        Failure::NotLeader(leader) => NotServed::NotLeader(leader),
+        Failure::Unsure => NotServed::Unsure,
+    }
+}
+
+/// The answer to a call that was turned away untouched. The caller pauses, and asks again.
+pub(crate) fn ask_again<T>() -> FromLeader<T> {
+    Err(NotServed::NotLeader(None))
+}

@@ -1,0 +1,92 @@
+//! The leader's loops: one closes batches, and one looks after checkpoints and placement from the nodes' pulses.
+//!
+//! Every log node runs them. They do nothing while it does not lead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_ledger::leader::{Pace, Survey, Turn};
+use roundhouse_ledger::{Answer, Command, Ledger, Limits};
+use roundhouse_protocol::{Board, FromLeader, Heartbeats, Holders};
+use tokio::time::{Instant, sleep};
+
+use crate::office::{Office, Tenure, ask_again};
+
+const LOOK_PAUSE: Duration = Duration::from_millis(100);
+/// The time between two rounds of moves that can wait. Each sends the board to every node.
+const UPKEEP_PAUSE_MS: u64 = 500;
+/// For this long after an insert needed a checkpoint, jobs get one. It spans the pause of a measure that skips batches.
+const WANTS_ROOM_MS: u64 = 2_000;
+
+pub(crate) fn start(office: &Arc<Office>) {
+    let server = office.clone();
+    office.serve(ask_again, move |call| std::future::ready(hear(&server, call)));
+    let server = office.clone();
+    office
+        .serve(ask_again, move |Holders(held)| std::future::ready(server.lead(|_, tenure| tenure.roll.holders(held))));
+    tokio::spawn(close_batches(office.clone()));
+    tokio::spawn(keep_house(office.clone()));
+}
+
+fn hear(office: &Office, Heartbeats { pulses, board_version }: Heartbeats) -> FromLeader<Option<Board>> {
+    office.lead(|ledger, tenure| {
+        let now_ms = tenure.now_ms();
+        pulses.into_iter().for_each(|pulse| tenure.roll.hear(ledger, pulse, now_ms));
+        (ledger.board().version > board_version).then(|| ledger.board().clone())
+    })
+}
+
+async fn close_batches(office: Arc<Office>) {
+    let round_delay_ms = office.plan.cluster().round_delay_ms;
+    let mut news = office.news();
+    loop {
+        let turn = office.lead(|ledger, tenure| {
+            let now_ms = tenure.now_ms();
+            let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
+            (Pace { round_delay_ms, wants_room }.turn(ledger, now_ms), now_ms)
+        });
+        let pause = match turn {
+            Ok((Turn::Close(closing), _)) => {
+                if !matches!(office.propose(Command::Close(closing)).await, Ok(Answer::Closed(Ok(_)))) {
+                    sleep(LOOK_PAUSE).await;
+                }
+                continue;
+            }
+            Ok((Turn::WaitUntil(at_ms), now_ms)) => Duration::from_millis(at_ms - now_ms),
+            Ok((Turn::Rest, _)) | Err(_) => Duration::from_millis(WANTS_ROOM_MS / 4),
+        };
+        news.wait(Instant::now() + pause).await;
+    }
+}
+
+async fn keep_house(office: Arc<Office>) {
+    let limits = Limits::of(office.plan.cluster());
+    let (mut upkept_ms, mut learned_version) = (0, 0);
+    loop {
+        // A follower too must know where a new voter is, even if no leader is there to tell it.
+        office.read(|ledger| {
+            if std::mem::replace(&mut learned_version, ledger.board().version) != learned_version {
+                ledger.board().nodes.iter().for_each(|node| office.host.net().learn(node.id, &node.address));
+            }
+        });
+        if let Ok(Some(command)) = office.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
+            match &command {
+                Command::Place(moves) => tracing::info!(?moves, "moving work"),
+                Command::Stabilize(measure, batch) => tracing::debug!(%measure, %batch, "a checkpoint is stable"),
+                _ => {}
+            }
+            // If it fails it is decided afresh, by this leader or the next.
+            let _ = office.propose(command).await;
+        }
+        sleep(LOOK_PAUSE).await;
+    }
+}
+
+fn next_chore(ledger: &Ledger, tenure: &Tenure, limits: Limits, upkept_ms: &mut u64) -> Option<Command> {
+    let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
+    let place = |moves: Vec<_>| (!moves.is_empty()).then_some(Command::Place(moves));
+    place(survey.rescues()).or_else(|| survey.chore(limits)).or_else(|| {
+        (upkept_ms.abs_diff(tenure.now_ms()) >= UPKEEP_PAUSE_MS).then(|| *upkept_ms = tenure.now_ms())?;
+        place(survey.upkeep())
+    })
+}

@@ -1,0 +1,156 @@
+//! Clients' writes: held while they are about to fit, refused early where that is safe, and packed into entries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_ledger::{Answer, Closing, Command, Ledger, Obstacle, REQUESTS_PER_ENTRY_MAX, Verdict};
+use roundhouse_model::{Batch, Records};
+use roundhouse_protocol::{CloseBatch, FromLeader, NotServed, Receipt, Refusal, Request, Submit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep};
+
+use crate::office::{Office, Tenure, ask_again};
+
+/// How long a request may wait for a job to end. A refusal would cost its writer a whole second.
+const HOLD: Duration = Duration::from_millis(700);
+/// How long a client's close may wait for the jobs before it.
+const CLOSE_HOLD: Duration = Duration::from_secs(8);
+/// The most entries of requests that are being committed. Requests that arrive meanwhile share the next.
+const ENTRIES_IN_FLIGHT_MAX: usize = 4;
+/// No request is added to an entry that it would take past this size.
+const ENTRY_BYTES: u64 = 512 << 10;
+/// How long requests are gathered for one entry while the log is running out of entries.
+const SPARING_PAUSE: Duration = Duration::from_millis(100);
+
+type Saved = FromLeader<Result<Receipt, Refusal>>;
+
+struct Writes {
+    office: Arc<Office>,
+    /// The bytes of all requests that are held, queued or being committed. Beyond it they are refused.
+    memory: Arc<Semaphore>,
+    memory_bytes: u64,
+    queue: mpsc::UnboundedSender<Queued>,
+}
+
+struct Queued {
+    request: Request,
+    reply: oneshot::Sender<Saved>,
+}
+
+pub(crate) fn serve(office: &Arc<Office>) {
+    // A third of the log's memory, as a request is also in the log's buffers and in a frame for each follower.
+    let memory_bytes = (office.plan.budget(office.plan.roles(office.host.id())).log_bytes / 3).clamp(1, 16 << 20);
+    let (queue, queued) = mpsc::unbounded_channel();
+    let memory = Arc::new(Semaphore::new(memory_bytes as usize));
+    let writes = Arc::new(Writes { office: office.clone(), memory, memory_bytes, queue });
+    tokio::spawn(pack(office.clone(), queued));
+    office.serve(ask_again, move |Submit(mut request)| {
+        // Taken before the call's task runs, or a burst of bodies would all be in memory by then.
+        let weight_bytes = request.weight_bytes().min(writes.memory_bytes);
+        let memory = writes.memory.clone().try_acquire_many_owned(weight_bytes as u32).ok();
+        if memory.is_none() {
+            request.records = Records::default();
+        }
+        writes.clone().submit(request, memory)
+    });
+    let closer = office.clone();
+    office.serve(ask_again, move |CloseBatch| close(closer.clone()));
+}
+
+impl Writes {
+    async fn submit(self: Arc<Self>, mut request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
+        let office = &self.office;
+        let mut verdict = office.lead(|ledger, tenure| judge(ledger, tenure, &request))?;
+        if memory.is_some() {
+            if is_passing(office, &request, verdict) {
+                let has_passed = |ledger: &Ledger, tenure: &mut Tenure| {
+                    !is_passing(office, &request, judge(ledger, tenure, &request))
+                };
+                office.lead_until(Instant::now() + HOLD, has_passed).await?;
+                verdict = office.lead(|ledger, tenure| judge(ledger, tenure, &request))?;
+            }
+            if verdict == Verdict::Accept
+                || office.lead(|ledger, tenure| ledger.needs_refresh(&request, tenure.now_ms()))?
+            {
+                let (reply, saved) = oneshot::channel();
+                self.queue.send(Queued { request, reply }).map_err(|_| NotServed::Unsure)?;
+                return saved.await.unwrap_or(Err(NotServed::Unsure));
+            }
+        }
+        request.records = Records::default();
+        drop(memory);
+        // A deposed leader does not know what its successor applied, and might refuse a repeat that is owed a receipt.
+        office.confirm().await?;
+        Ok(match office.lead(|ledger, tenure| judge(ledger, tenure, &request))? {
+            Verdict::Repeat(receipt) => Ok(receipt),
+            Verdict::Refuse(obstacle) => Err(obstacle.into()),
+            Verdict::Accept => Err(Obstacle::Busy.into()),
+        })
+    }
+}
+
+fn judge(ledger: &Ledger, tenure: &mut Tenure, request: &Request) -> Verdict {
+    let verdict = ledger.judge(request, tenure.now_ms());
+    if matches!(verdict, Verdict::Refuse(Obstacle::Past | Obstacle::FullUntilCheckpoint)) {
+        tenure.wanted_room_ms = Some(tenure.now_ms());
+    }
+    verdict
+}
+
+/// Whether the obstacle is likely to be gone within [`HOLD`]. A slow measure's requests would only crowd out others.
+fn is_passing(office: &Office, request: &Request, verdict: Verdict) -> bool {
+    matches!(verdict, Verdict::Refuse(Obstacle::OpenBatch | Obstacle::Reservations))
+        && office.plan.policy(request.measure).every_batch
+}
+
+/// Turns the queue into entries.
+async fn pack(office: Arc<Office>, mut queue: mpsc::UnboundedReceiver<Queued>) {
+    let places = Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT_MAX));
+    let mut left_over = None;
+    loop {
+        let first = if left_over.is_some() { left_over.take() } else { queue.recv().await };
+        let (Some(first), Ok(place)) = (first, places.clone().acquire_owned().await) else { return };
+        let mut entry_bytes = first.request.weight_bytes();
+        if entry_bytes < ENTRY_BYTES / 2
+            && queue.len() < REQUESTS_PER_ENTRY_MAX
+            && office.read(Ledger::is_short_of_entries)
+        {
+            sleep(SPARING_PAUSE).await;
+        }
+        let mut entry = vec![first];
+        while entry.len() < REQUESTS_PER_ENTRY_MAX && left_over.is_none() {
+            let Ok(next) = queue.try_recv() else { break };
+            entry_bytes += next.request.weight_bytes();
+            if entry_bytes > ENTRY_BYTES { left_over = Some(next) } else { entry.push(next) }
+        }
+        tokio::spawn(commit(office.clone(), entry, place));
+    }
+}
+
+async fn commit(office: Arc<Office>, entry: Vec<Queued>, _place: OwnedSemaphorePermit) {
+    let (requests, replies): (Vec<_>, Vec<_>) = entry.into_iter().map(|queued| (queued.request, queued.reply)).unzip();
+    let fates = match office.propose(Command::Save(requests)).await {
+        Ok(Answer::Saved(fates)) => fates.into_iter().map(Ok).collect(),
+        Ok(answer) => unreachable!("requests were answered with {answer:?}"),
+        Err(why) => vec![Err(why); replies.len()],
+    };
+    for (reply, fate) in replies.into_iter().zip(fates) {
+        // It fails only while the node shuts down.
+        let _ = reply.send(fate);
+    }
+}
+
+async fn close(office: Arc<Office>) -> FromLeader<Result<Batch, Refusal>> {
+    office.lead_until(Instant::now() + CLOSE_HOLD, |ledger, _| ledger.closing_obstacle().is_none()).await?;
+    let closing = office.lead(|ledger, tenure| match ledger.closing_obstacle() {
+        Some(obstacle) => Err(obstacle),
+        None => Ok(Closing { joining: Vec::new(), frees_room: tenure.wanted_room_ms.take().is_some() }),
+    })?;
+    match closing {
+        Err(obstacle) => Ok(Err(obstacle.into())),
+        Ok(closing) => match office.propose(Command::Close(closing)).await? {
+            Answer::Closed(closed) => Ok(closed),
+            answer => unreachable!("a close was answered with {answer:?}"),
+        },
+    }
+}
