@@ -10,6 +10,7 @@ use roundhouse_matching::Matching;
 use roundhouse_plan::{MATCHING, Plan};
 use roundhouse_protocol::LogClient;
 use roundhouse_rounds::Measure;
+use roundhouse_sequencer::Sequencer;
 use roundhouse_worker::Worker;
 use tokio::sync::watch;
 
@@ -50,11 +51,16 @@ pub struct Node {
 impl Node {
     /// Starts the parts that the node's roles call for. A gateway's routes are returned, for the caller to serve.
     pub fn start(self) -> Option<Router> {
-        let Self { host, plan, measures, .. } = self;
+        let Self { host, plan, measures, storage, force_recovery } = self;
         let (cluster, roles) = (plan.cluster(), plan.roles(host.id()));
         cluster.nodes.iter().for_each(|node| host.net().learn(node.id, &node.address));
         let log = LogClient::start(host.clone(), plan.log_nodes());
         let (board_sender, board) = watch::channel(None);
+
+        let sequencer = roles.log.then(|| {
+            let (host, plan, measures) = (host.clone(), plan.clone(), measures.all());
+            Sequencer::start(roundhouse_sequencer::Parts { host, plan, measures, storage, force_recovery })
+        });
 
         let worker = roles.worker.then(|| {
             Worker::start(roundhouse_worker::Parts {
@@ -72,7 +78,9 @@ impl Node {
         let pulse = move || pulsing.as_ref().map(Worker::pulse);
         roundhouse_pulse::start(host.clone(), log.clone(), members, board_sender, pulse);
 
-        let caught_up = Arc::new(move || worker.as_ref().is_none_or(Worker::is_ready));
+        let caught_up = Arc::new(move || {
+            sequencer.as_ref().is_none_or(Sequencer::is_caught_up) && worker.as_ref().is_none_or(Worker::is_ready)
+        });
         let Measures { matching, betweenness } = measures;
         let gateway = roundhouse_gateway::Parts { host, plan, log, board, caught_up, matching, betweenness };
         roles.gateway.then(|| roundhouse_gateway::router(gateway))

@@ -65,7 +65,8 @@ async fn keep_house(office: Arc<Office>) {
     loop {
         // A follower too must know where a new voter is, even if no leader is there to tell it.
         office.read(|ledger| {
-            if std::mem::replace(&mut learned_version, ledger.board().version) != learned_version {
+            if ledger.board().version != learned_version {
+                learned_version = ledger.board().version;
                 ledger.board().nodes.iter().for_each(|node| office.host.net().learn(node.id, &node.address));
             }
         });
