@@ -91,6 +91,12 @@ impl World {
         self.network.cuts.clear();
     }
 
+    /// Whether there are other nodes, and everything that `node` sends to them is lost.
+    pub fn is_muted(&self, node: NodeId) -> bool {
+        let is_unreachable = |&other: &NodeId| other == node || self.network.cuts.contains(&(node, other));
+        self.disks.len() > 1 && self.disks.keys().all(is_unreachable)
+    }
+
     /// Sets the delay and the loss of the frames sent from now on.
     pub fn set_weather(&mut self, weather: Weather) {
         self.network.weather = weather;
@@ -166,6 +172,7 @@ impl World {
         self.now_ms += step_ms;
         let mut dark = Vec::new();
         for (&from, process) in &mut self.processes {
+            let _span = tracing::info_span!("node", id = from.0, ms = self.now_ms).entered();
             process.advance(Duration::from_millis(step_ms));
             for (to, frame) in process.outbox.frames.lock().drain(..) {
                 self.network.send(self.now_ms, Packet { from, to, frame: Some(frame) });

@@ -1,0 +1,22 @@
+//! P7: no node gives out more room than it has, and a full cluster still takes deletes.
+//!
+//! All nodes share one process here, so resident memory is for the tests with real processes to check.
+
+use roundhouse_model::Op;
+
+use super::{Verdict, require};
+use crate::{Answer, Record};
+
+pub(super) fn check(record: &Record) -> Verdict {
+    for (exchange, request) in record.writes().filter(|(exchange, _)| matches!(exchange.answer, Answer::Error(507, _)))
+    {
+        let has_insert = record.requests[request].updates.iter().any(|update| update.op == Op::Insert);
+        require!(has_insert, "a request that only deletes was refused as too much: {exchange:?}");
+    }
+    for exchange in &record.exchanges {
+        if let Answer::Health(health) = &exchange.answer {
+            require!(health.fullness <= Some(1.0), "a node has given out more room than it has: {exchange:?}");
+        }
+    }
+    Ok(())
+}

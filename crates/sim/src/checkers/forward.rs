@@ -1,0 +1,19 @@
+//! P3: a client never sees the batch number go backward, whichever nodes it asks.
+
+use super::truth::HighWater;
+use super::{Verdict, require};
+use crate::{Ask, Record, When};
+
+pub(super) fn check(record: &Record) -> Verdict {
+    let shown = HighWater::of_labels(record);
+    for (exchange, label, _) in record.results() {
+        let Ask::Read(_, when) = exchange.ask else { continue };
+        let allowed = match when {
+            When::Newest => shown.before(exchange.sent).unwrap_or(0)..=u64::MAX,
+            When::AtLeast(batch) => batch..=u64::MAX,
+            When::Exactly(batch) => batch..=batch,
+        };
+        require!(allowed.contains(&label), "the label must be in {allowed:?}: {exchange:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,74 @@
+//! One checker for each promise of the contract.
+
+mod bounded;
+mod forward;
+mod good;
+mod honest;
+mod labelled;
+pub(crate) mod live;
+mod repeatable;
+mod saved;
+mod truth;
+
+use roundhouse_plan::Plan;
+
+use crate::Record;
+use truth::Truth;
+
+/// A promise of the contract, P1 to P8.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// An acknowledged update is never lost, and is applied exactly once, in the batch that its receipt names.
+    Saved,
+    /// A result reflects exactly the graph through its batch, and one batch has one result.
+    Labelled,
+    /// A client never sees the batch number go backward.
+    Forward,
+    /// A matching is valid, and within 2+ε of the maximum.
+    Good,
+    /// A node that is cut off refuses or goes stale, and makes nothing up.
+    Honest,
+    /// A result depends only on the batches, the seed and the configuration.
+    Repeatable,
+    /// A full cluster refuses inserts before it acknowledges them, and still takes deletes.
+    Bounded,
+    /// Once faults end, the cluster heals and publishes every saved update.
+    Live,
+}
+
+/// A promise that was not kept.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{promise:?} is broken: {evidence}")]
+pub struct Broken {
+    /// Which.
+    pub promise: Promise,
+    /// What shows it.
+    pub evidence: String,
+}
+
+/// What a checker finds wrong.
+type Verdict = Result<(), String>;
+
+/// Returns the evidence, unless a condition holds.
+macro_rules! require {
+    ($condition:expr, $($evidence:tt)+) => {
+        match $condition {
+            true => {}
+            false => return Err(format!($($evidence)+)),
+        }
+    };
+}
+use require;
+
+/// Checks P1 to P7 on a record in which every request is settled.
+pub(crate) fn check_safety(record: &Record, plan: &Plan) -> Result<(), Broken> {
+    let of = |promise| move |evidence| Broken { promise, evidence };
+    let truth = Truth::new(record);
+    saved::check(record, &truth).map_err(of(Promise::Saved))?;
+    labelled::check(record, &truth).map_err(of(Promise::Labelled))?;
+    forward::check(record).map_err(of(Promise::Forward))?;
+    good::check(&truth, plan).map_err(of(Promise::Good))?;
+    honest::check(record).map_err(of(Promise::Honest))?;
+    repeatable::check(&truth, plan).map_err(of(Promise::Repeatable))?;
+    bounded::check(record).map_err(of(Promise::Bounded))
+}

@@ -1,0 +1,57 @@
+//! P6: a result depends only on the batches, the seed and the configuration.
+//!
+//! Every result must equal, to the bit, what the same cells make of the same batches in one process with no faults.
+
+use std::collections::BTreeSet;
+
+use roundhouse_matching::Side;
+use roundhouse_model::Batch;
+use roundhouse_node::Measures;
+use roundhouse_plan::Plan;
+use roundhouse_rounds::{Lockstep, Measure};
+use roundhouse_workload::Edge;
+
+use super::truth::Truth;
+use super::{Verdict, require};
+use crate::{Ask, Content, Summary, What};
+
+pub(super) fn check(truth: &Truth, plan: &Plan) -> Verdict {
+    let matching = Measures::new(plan).matching;
+    let (mut calm, mut outcome) = (Lockstep::new(matching.clone()), matching.empty());
+    let mut matchings: Vec<BTreeSet<Edge>> = Vec::new();
+    for batch in &truth.batches {
+        if batch.number > 0 {
+            outcome = calm.run(Batch(batch.number), &batch.updates).outcome;
+        }
+        matchings.push(calm.table(Side::Left.table()).collect());
+        let figures = roundhouse_matching::Summary::decode(&outcome.summary).expect("a summary decodes");
+        for &(exchange, content) in &batch.shown {
+            let Ask::Read(what, _) = exchange.ask else { continue };
+            let expected = match content {
+                Content::Summary(shown) => Content::Summary(Summary {
+                    size: figures.size,
+                    upper_bound: figures.upper_bound,
+                    matching_digest: format!("{:016x}", figures.matching_digest),
+                    ..shown.clone()
+                }),
+                _ => part(what, &matchings),
+            };
+            require!(*content == expected, "without faults it is {expected:?}: {exchange:?}");
+        }
+    }
+    Ok(())
+}
+
+/// One part of the last of `matchings`.
+fn part(what: What, matchings: &[BTreeSet<Edge>]) -> Content {
+    let pairs = &matchings[matchings.len() - 1];
+    match what {
+        What::Summary | What::Pairs => Content::Pairs(pairs.iter().copied().collect()),
+        What::Changes(from) => {
+            let before = &matchings[from as usize];
+            Content::Changes(before.difference(pairs).copied().collect(), pairs.difference(before).copied().collect())
+        }
+        What::Left(id) => Content::Mate(pairs.iter().find(|pair| pair.0 == id).map(|pair| pair.1)),
+        What::Right(id) => Content::Mate(pairs.iter().find(|pair| pair.1 == id).map(|pair| pair.0)),
+    }
+}

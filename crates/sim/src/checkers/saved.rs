@@ -1,0 +1,46 @@
+//! P1: an acknowledged update is never lost, and is applied exactly once, in the batch that its receipt names.
+
+use std::collections::BTreeMap;
+
+use super::truth::{HighWater, Truth};
+use super::{Verdict, require};
+use crate::{Answer, Content, Record};
+
+pub(super) fn check(record: &Record, truth: &Truth) -> Verdict {
+    let (mut receipt_of, mut owner_of) = (BTreeMap::new(), BTreeMap::new());
+    for (exchange, request, receipt) in record.receipts() {
+        let first = *receipt_of.entry(request).or_insert(receipt);
+        require!(first == receipt, "a request with the receipt {first:?} got another: {exchange:?}");
+        let owner = *owner_of.entry(receipt).or_insert(request);
+        require!(owner == request, "request {owner} has the same receipt as {exchange:?}");
+    }
+
+    let acknowledged = HighWater::new(record.receipts().map(|(exchange, _, receipt)| (exchange.ended, receipt)));
+    let shown = HighWater::of_labels(record);
+    let mut was_acknowledged = BTreeMap::new();
+    for (exchange, request) in record.writes() {
+        let is_first_attempt = !was_acknowledged.contains_key(&request);
+        if let Some(&receipt) = receipt_of.get(&request).filter(|_| is_first_attempt) {
+            let (earlier, batch) = (acknowledged.before(exchange.sent), shown.before(exchange.sent));
+            require!(earlier < Some(receipt), "{receipt:?} is before the older {earlier:?}: {exchange:?}");
+            require!(batch < Some(receipt.batch), "{receipt:?} is in a batch already shown: {exchange:?}");
+        }
+        let was_acknowledged = was_acknowledged.entry(request).or_insert(false);
+        // Producers number their requests properly, so a conflict means that the log has forgotten or invented one.
+        let is_wrongly_refused = matches!(exchange.answer, Answer::Error(status, _) if status == 409 || (status != 503 && *was_acknowledged));
+        require!(!is_wrongly_refused, "{exchange:?}");
+        *was_acknowledged |= matches!(exchange.answer, Answer::Saved(_));
+    }
+
+    // Whether each update came at its time is P2's to check. This is whether it is there in the end.
+    let last = truth.batches.len() as u64 - 1;
+    truth.replay(|batch, graph| {
+        for (exchange, content) in batch.shown.iter().filter(|_| batch.number == last) {
+            if let Content::Summary(summary) = content {
+                let digest = format!("{:016x}", graph.digest());
+                require!(summary.graph_digest == digest, "the saved updates make the graph {digest}: {exchange:?}");
+            }
+        }
+        Ok(())
+    })
+}

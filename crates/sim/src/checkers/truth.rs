@@ -1,0 +1,70 @@
+//! The batches as the receipts tell them, and what was shown of each.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::Update;
+use roundhouse_workload::reference::Graph;
+
+use super::Verdict;
+use crate::{Content, Exchange, Moment, Record};
+
+pub(super) struct Truth<'a> {
+    /// From batch 0 to the last that anyone has heard of.
+    pub(super) batches: Vec<BatchTruth<'a>>,
+}
+
+#[derive(Default)]
+pub(super) struct BatchTruth<'a> {
+    pub(super) number: u64,
+    pub(super) updates: Vec<Update>,
+    /// The results that carried its label.
+    pub(super) shown: Vec<(&'a Exchange, &'a Content)>,
+}
+
+impl<'a> Truth<'a> {
+    pub(super) fn new(record: &'a Record) -> Self {
+        let order: BTreeMap<_, _> = record.receipts().map(|(_, request, receipt)| (receipt, request)).collect();
+        let numbers = order.keys().map(|receipt| receipt.batch).chain(record.results().map(|(_, batch, _)| batch));
+        let mut batches: Vec<_> =
+            (0..=numbers.max().unwrap_or(0)).map(|number| BatchTruth { number, ..BatchTruth::default() }).collect();
+        for (receipt, request) in order {
+            batches[receipt.batch as usize].updates.extend(&record.requests[request].updates);
+        }
+        for (exchange, batch, content) in record.results() {
+            batches[batch as usize].shown.push((exchange, content));
+        }
+        Self { batches }
+    }
+
+    /// Hands `check` each batch in turn, with the graph through it.
+    pub(super) fn replay(&self, mut check: impl FnMut(&BatchTruth<'a>, &Graph) -> Verdict) -> Verdict {
+        let mut graph = Graph::default();
+        self.batches.iter().try_for_each(|batch| {
+            graph.extend(batch.updates.iter().copied());
+            check(batch, &graph)
+        })
+    }
+}
+
+/// The greatest of some values that had been seen by any given moment.
+pub(super) struct HighWater<T>(Vec<(Moment, T)>);
+
+impl<T: Copy + Ord> HighWater<T> {
+    pub(super) fn new(seen: impl Iterator<Item = (Moment, T)>) -> Self {
+        let mut marks: Vec<_> = seen.collect();
+        marks.sort();
+        marks.dedup_by(|later, earlier| later.1 <= earlier.1);
+        Self(marks)
+    }
+
+    pub(super) fn before(&self, moment: Moment) -> Option<T> {
+        self.0[..self.0.partition_point(|&(at, _)| at < moment)].last().map(|&(_, mark)| mark)
+    }
+}
+
+impl HighWater<u64> {
+    /// The batches that clients have been shown.
+    pub(super) fn of_labels(record: &Record) -> Self {
+        Self::new(record.results().map(|(exchange, batch, _)| (exchange.ended, batch)))
+    }
+}

@@ -1,0 +1,100 @@
+//! The clients that write.
+
+use fastrand::Rng;
+use roundhouse_model::{Op, Update, mix};
+
+use super::{Client, Shared};
+use crate::{Answer, Ask, Request};
+
+/// What producers send. They all change the same few vertices, so that the order of their requests shows in the graph.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Load {
+    /// The number of vertices on each side.
+    pub(crate) vertices: u64,
+    pub(crate) updates_max: usize,
+    pub(crate) rest_ms_max: u64,
+}
+
+impl Load {
+    /// Low numbers come up far more often than high ones.
+    pub(crate) fn vertex(self, rng: &mut Rng) -> u64 {
+        let bound = rng.u64(1..=self.vertices);
+        mix(rng.u64(..bound))
+    }
+
+    fn updates(self, shared: &mut Shared) -> Vec<Update> {
+        let Shared { rng, pairs, .. } = shared;
+        let count = if rng.u8(..8) == 0 { rng.usize(1..=self.updates_max) } else { rng.usize(1..=8) };
+        let is_storm = rng.u8(..8) == 0;
+        let update = |_| match (rng.u8(..100), rng.choice(pairs.iter())) {
+            (roll, Some(&(left, right))) if roll < 15 || is_storm => Update::delete(left, right),
+            (15..25, _) => Update::delete(self.vertex(rng), self.vertex(rng)),
+            (25..27, _) => Update::on_vertex(Op::DeleteLeft, self.vertex(rng)),
+            (27..29, _) => Update::on_vertex(Op::DeleteRight, self.vertex(rng)),
+            _ => Update::insert(self.vertex(rng), self.vertex(rng)),
+        };
+        (0..count).map(update).collect()
+    }
+}
+
+/// Numbers its requests, and repeats each until it is saved or surely refused. At times it repeats a saved one too.
+pub(crate) struct Producer {
+    name: usize,
+    load: Load,
+    saved_count: u64,
+    last_saved: Option<usize>,
+    /// The request that is not settled, and whether an attempt at it may have been applied.
+    current: Option<(usize, bool)>,
+}
+
+impl Producer {
+    pub(crate) fn new(name: usize, load: Load) -> Self {
+        Self { name, load, saved_count: 0, last_saved: None, current: None }
+    }
+}
+
+impl Client for Producer {
+    fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
+        if self.current.is_none() && shared.is_loading {
+            if let Some(saved) = self.last_saved.filter(|_| shared.rng.u8(..8) == 0) {
+                return Some(Ask::Write(saved));
+            }
+            let updates = self.load.updates(shared);
+            self.current = Some((shared.record.requests.len(), false));
+            shared.record.requests.push(Request { producer: self.name, seq: self.saved_count + 1, updates });
+            shared.unsettled_count += 1;
+        }
+        self.current.map(|(request, _)| Ask::Write(request))
+    }
+
+    fn hear(&mut self, answer: &Answer, shared: &mut Shared) -> u64 {
+        let Some((request, is_in_doubt)) = self.current.take() else { return 0 };
+        if let Answer::Saved(_) = answer {
+            (self.saved_count, self.last_saved) = (self.saved_count + 1, Some(request));
+        } else if is_in_doubt || answer.is_unknown() {
+            self.current = Some((request, true));
+            return shared.rng.u64(5..200);
+        }
+        shared.unsettled_count -= 1;
+        shared.rng.u64(..=self.load.rest_ms_max)
+    }
+}
+
+/// Closes batches in a cluster that does not do so by itself: at random, and in the end only for saved updates.
+pub(crate) struct Closer {
+    pub(crate) closed_batch: u64,
+}
+
+impl Client for Closer {
+    fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
+        (shared.is_loading || shared.unsettled_count > 0 || self.closed_batch < shared.saved_batch)
+            .then_some(Ask::CloseBatch)
+    }
+
+    fn hear(&mut self, answer: &Answer, shared: &mut Shared) -> u64 {
+        if let Answer::Closed(batch) = answer {
+            self.closed_batch = *batch;
+        }
+        shared.rng.u64(20..600)
+    }
+}

@@ -1,0 +1,102 @@
+//! From an [`Ask`] to an HTTP request, and from the response to an [`Answer`]. One that breaks the format panics.
+
+use std::fmt::Write;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use roundhouse_model::{Op, Update};
+use roundhouse_workload::Edge;
+use serde_json::Value;
+use tower::ServiceExt;
+
+use crate::{Answer, Ask, Content, Record, What, When};
+
+const WAIT_MS: u32 = 700;
+
+pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
+    let request = match ask {
+        Ask::Write(index) => {
+            let crate::Request { producer, seq, updates } = &record.requests[index];
+            let url = format!("/v1/graphs/compat/updates?producer=p{producer}&seq={seq}");
+            Request::post(url).header("content-type", "text/csv").body(csv(updates).into())
+        }
+        Ask::CloseBatch => Request::post("/v1/batches").body(Body::empty()),
+        Ask::Read(what, when) => Request::get(read_url(what, when)).body(Body::empty()),
+        Ask::Status => Request::get("/v1/status").body(Body::empty()),
+    };
+    request.expect("the request is well formed")
+}
+
+fn csv(updates: &[Update]) -> String {
+    let mut text = String::new();
+    for &Update { op, src, dst, weight } in updates {
+        let written = match op {
+            Op::Insert => writeln!(text, "insert,{src},{dst},{weight}"),
+            Op::Delete => writeln!(text, "delete,{src},{dst}"),
+            Op::DeleteLeft => writeln!(text, "delete_left,{src}"),
+            Op::DeleteRight => writeln!(text, "delete_right,{src}"),
+            Op::DeleteVertex => writeln!(text, "delete_vertex,{src}"),
+        };
+        written.expect("a string takes any text");
+    }
+    text
+}
+
+fn read_url(what: What, when: When) -> String {
+    let route = match what {
+        What::Summary => "compat/matching?".into(),
+        What::Pairs => "compat/matching/pairs?".into(),
+        What::Changes(from) => format!("compat/matching/changes?from={from}&"),
+        What::Left(id) => format!("compat/matching/left/{id}?"),
+        What::Right(id) => format!("compat/matching/right/{id}?"),
+    };
+    let query = match when {
+        When::Newest => String::new(),
+        When::AtLeast(batch) => format!("min_batch={batch}&wait_ms={WAIT_MS}"),
+        When::Exactly(batch) => format!("batch={batch}"),
+    };
+    format!("/v1/graphs/{route}{query}").trim_end_matches(['?', '&']).into()
+}
+
+/// Has a gateway's routes answer `request`, which was made from `ask`.
+pub(crate) async fn call(routes: Router, ask: Ask, request: Request<Body>) -> Answer {
+    let Ok(response) = routes.oneshot(request).await;
+    let (head, body) = response.into_parts();
+    let Ok(body) = to_bytes(body, usize::MAX).await else { return Answer::Silence };
+    let body = str::from_utf8(&body).expect("answers are text");
+    if head.status != 200 {
+        return Answer::Error(head.status.as_u16(), json::<Value>(body)["error"]["message"].to_string());
+    }
+    match ask {
+        Ask::Write(_) => Answer::Saved(json(body)),
+        Ask::CloseBatch => Answer::Closed(json::<Value>(body)["batch"].as_u64().expect("a batch is a number")),
+        Ask::Status => Answer::Health(json(body)),
+        Ask::Read(what, _) => {
+            let label = head.headers.get("roundhouse-batch").and_then(|label| label.to_str().ok()?.parse().ok());
+            Answer::Result(label.expect("a result has a label"), content(what, body))
+        }
+    }
+}
+
+fn content(what: What, body: &str) -> Content {
+    match what {
+        What::Summary => Content::Summary(json(body)),
+        What::Pairs => Content::Pairs(pairs(body, "")),
+        What::Changes(_) => Content::Changes(pairs(body, "-,"), pairs(body, "+,")),
+        What::Left(_) => Content::Mate(json::<Value>(body)["right"].as_u64()),
+        What::Right(_) => Content::Mate(json::<Value>(body)["left"].as_u64()),
+    }
+}
+
+fn json<T: serde::de::DeserializeOwned>(body: &str) -> T {
+    serde_json::from_str(body).unwrap_or_else(|error| panic!("{error} in {body}"))
+}
+
+/// The pairs on the lines that begin with `mark`, in order.
+fn pairs(body: &str, mark: &str) -> Vec<Edge> {
+    let pair = |line: &str| line.split_once(',').map(|(left, right)| (json(left), json(right))).expect("a pair");
+    let mut pairs: Vec<Edge> = body.lines().filter_map(|line| line.strip_prefix(mark)).map(pair).collect();
+    pairs.sort_unstable();
+    pairs
+}

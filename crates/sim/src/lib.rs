@@ -1,0 +1,41 @@
+//! The whole cluster on simulated machines, under seeded load and faults, with a checker for each promise.
+//!
+//! The nodes are the production code, down to the HTTP routes. Only the machines under them are fake, and the log keeps
+//! its entries on the fake disk and not in raft-engine. Clients write and read while nodes fail, and all that they send
+//! and get back goes into a [`Record`]. Then the faults end, the cluster must heal, and each promise of the contract
+//! is checked against that record. One seed decides everything, so a failure is replayed by its seed alone:
+//!
+//! ```text
+//! cargo run -p roundhouse-sim -- --seed 17 --verbose
+//! ```
+//!
+//! A [`Simulation`] can also be led by hand, to tell one particular story.
+//!
+//! ```
+//! use roundhouse_model::{NodeId, Update};
+//! use roundhouse_plan::Cluster;
+//! use roundhouse_sim::Simulation;
+//!
+//! let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+//! let receipt = sim.save(vec![Update::insert(12, 40)]);
+//! sim.machines.world.cut_power(NodeId(0));
+//! assert_eq!(sim.summary_through(receipt.batch).size, 1);
+//! sim.finish().expect("every promise is kept");
+//! ```
+
+mod checkers;
+mod clients;
+mod faults;
+mod http;
+mod machines;
+mod record;
+mod scenario;
+mod simulation;
+mod sweep;
+
+pub use checkers::{Broken, Promise};
+pub use machines::Machines;
+pub use record::{Answer, Ask, Content, Exchange, Health, Moment, Receipt, Record, Request, Summary, What, When};
+pub use scenario::Scenario;
+pub use simulation::{Report, Simulation};
+pub use sweep::{Failure, sweep};

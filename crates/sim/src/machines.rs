@@ -1,0 +1,80 @@
+//! Production nodes on simulated machines.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use axum::Router;
+use roundhouse_consensus::Storage;
+use roundhouse_model::NodeId;
+use roundhouse_node::{Measures, Node};
+use roundhouse_plan::{Cluster, Plan};
+use roundhouse_sim_machine::{Task, Weather, World};
+
+use crate::{Answer, Ask, Record, http};
+
+/// A cluster's machines, and the hands of whoever runs them.
+pub struct Machines {
+    /// The machines and their network. Faults are done to it directly.
+    pub world: World,
+    /// What the nodes are started from.
+    pub plan: Arc<Plan>,
+    /// The nodes that will never be started again.
+    pub lost: BTreeSet<NodeId>,
+    /// A planted bug: nodes that start from now on compute with this other plan's seed.
+    pub replay_plan: Option<Plan>,
+    routes: BTreeMap<NodeId, Router>,
+}
+
+impl Machines {
+    pub(crate) fn new(cluster: &Cluster, seed: u64) -> Self {
+        let plan = Arc::new(Plan::new(cluster).expect("the configuration is sound"));
+        let mut machines =
+            Self { world: World::new(seed), plan, lost: BTreeSet::new(), replay_plan: None, routes: BTreeMap::new() };
+        machines.start_all();
+        machines
+    }
+
+    /// Every node of the configuration.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.plan.cluster().nodes.iter().map(|node| node.id).collect()
+    }
+
+    /// The nodes that serve clients.
+    pub fn gateways(&self) -> Vec<NodeId> {
+        self.routes.keys().copied().collect()
+    }
+
+    /// Starts `node` on whatever its disk holds, unless it is up or lost.
+    pub fn start(&mut self, node: NodeId) {
+        if self.world.is_up(node) || self.lost.contains(&node) {
+            return;
+        }
+        let (plan, measures) = (self.plan.clone(), Measures::new(self.replay_plan.as_ref().unwrap_or(&self.plan)));
+        let boot = |host| Node { host, plan, measures, storage: Storage::HostDisk, force_recovery: false }.start();
+        self.routes.extend(self.world.start(node, boot).map(|routes| (node, routes)));
+    }
+
+    /// Starts every node that is down and not lost.
+    pub fn start_all(&mut self) {
+        self.nodes().into_iter().for_each(|node| self.start(node));
+    }
+
+    /// Ends every fault but the loss of a node for good.
+    pub fn mend(&mut self) {
+        self.world.heal();
+        self.world.set_weather(Weather::CALM);
+        for node in self.nodes() {
+            self.world.disk(node).set_trouble(None);
+            self.world.disk(node).keep_power();
+            self.world.set_paused(node, false);
+            self.world.set_clock_rate(node, 1);
+        }
+        self.start_all();
+    }
+
+    /// Hands a request to a gateway, if it is up. Giving up on the task does not stop the gateway's work.
+    pub(crate) fn send(&self, gateway: NodeId, ask: Ask, record: &Record) -> Option<Task<Answer>> {
+        let call = |_| http::call(self.routes[&gateway].clone(), ask, http::request(ask, record));
+        self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
+    }
+}

@@ -1,0 +1,53 @@
+//! Runs seeds of the simulation, or replays one.
+
+use std::num::NonZero;
+use std::process::ExitCode;
+
+use clap::Parser;
+use roundhouse_sim::{Report, Scenario, sweep};
+use tracing::Level;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+/// Runs a whole cluster under seeded load and faults, and checks every promise.
+#[derive(Parser)]
+struct Flags {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// How many to run at once [default: one for each core].
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Prints the scenario, the faults and the nodes' messages. `RUST_LOG=debug` adds every exchange with a client.
+    #[arg(long, conflicts_with = "count")]
+    verbose: bool,
+}
+
+fn main() -> ExitCode {
+    let Flags { seed, count, threads, verbose } = Flags::parse();
+    if verbose {
+        let chosen = std::env::var("RUST_LOG").ok().and_then(|chosen| chosen.parse().ok());
+        let filter =
+            chosen.unwrap_or(Targets::new().with_default(Level::INFO)).with_target("openraft", LevelFilter::OFF);
+        tracing_subscriber::registry().with(filter).with(tracing_subscriber::fmt::layer().without_time()).init();
+        println!("{:?}", Scenario::new(seed));
+    }
+    let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let outcomes = sweep(seed..seed + count, threads, |seed| Scenario::new(seed).run());
+
+    outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).for_each(|failure| println!("{failure}"));
+    let reports: Vec<&Report> = outcomes.iter().flatten().collect();
+    let sum = |part: fn(&Report) -> u64| reports.iter().copied().map(part).sum::<u64>();
+    println!(
+        "{} simulated seconds, {} batches, {} requests, {} frames",
+        sum(|report| report.length.as_secs()),
+        sum(|report| report.batches),
+        sum(|report| report.exchanges),
+        sum(|report| report.frames),
+    );
+    println!("seeds: {} passed, {} failed", reports.len(), outcomes.len() - reports.len());
+    if reports.len() == outcomes.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

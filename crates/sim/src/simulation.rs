@@ -1,0 +1,160 @@
+//! A cluster and its clients, stepped together.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::Cluster;
+
+use crate::clients::{Auditor, Clients, Closer, Watcher};
+use crate::{Answer, Ask, Broken, Content, Health, Machines, Receipt, Record, Request, Summary, What, When, checkers};
+
+/// How long a request made by hand waits for its answer.
+const PATIENCE: Duration = Duration::from_secs(12);
+/// What should happen soon, and has not in this long, never will.
+pub(crate) const WAIT_MAX: Duration = Duration::from_secs(120);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// A running cluster, whose every exchange with a client is recorded.
+pub struct Simulation {
+    /// The nodes.
+    pub machines: Machines,
+    pub(crate) clients: Clients,
+    /// How many requests the producer that is led by hand has had saved.
+    saved_count: u64,
+}
+
+/// What a run that kept every promise came to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// A hash of every frame between nodes, with its time.
+    pub trace: u64,
+    /// How many frames there were.
+    pub frames: u64,
+    /// How many requests clients made.
+    pub exchanges: u64,
+    /// How many batches were published.
+    pub batches: u64,
+    /// How long it lasted, in simulated time.
+    pub length: Duration,
+}
+
+impl Simulation {
+    /// Starts every node of `cluster`.
+    pub fn start(cluster: &Cluster, seed: u64) -> Self {
+        let mut clients = Clients::new(Rng::with_seed(seed));
+        clients.add(Auditor);
+        clients.add(Watcher);
+        if cluster.manual_batches {
+            clients.add(Closer { closed_batch: 0 });
+        }
+        Self { machines: Machines::new(cluster, seed), clients, saved_count: 0 }
+    }
+
+    /// All that clients have sent and got back so far.
+    pub fn record(&self) -> &Record {
+        &self.clients.shared.record
+    }
+
+    /// Runs the nodes and the clients for a few milliseconds.
+    pub fn step(&mut self) {
+        self.machines.world.step();
+        self.clients.poll(&self.machines);
+    }
+
+    /// Runs them for at least `duration`.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.machines.world.now() + duration;
+        while self.machines.world.now() < end {
+            self.step();
+        }
+    }
+
+    /// Makes one request of one gateway.
+    pub fn ask(&mut self, gateway: NodeId, ask: Ask) -> Answer {
+        let mut flight = self.clients.send(gateway, ask, PATIENCE, &self.machines);
+        loop {
+            self.step();
+            if let Some(answer) = self.clients.land(&mut flight, &self.machines) {
+                return answer;
+            }
+        }
+    }
+
+    /// Makes `updates` the next request of the producer that is led by hand, without sending it.
+    pub fn draft(&mut self, updates: Vec<Update>) -> Ask {
+        let record = &mut self.clients.shared.record;
+        if record.receipts().any(|(_, request, _)| {
+            (record.requests[request].producer, record.requests[request].seq) == (0, self.saved_count + 1)
+        }) {
+            self.saved_count += 1;
+        }
+        record.requests.push(Request { producer: 0, seq: self.saved_count + 1, updates });
+        Ask::Write(record.requests.len() - 1)
+    }
+
+    /// Sends `updates` until they are saved. Panics if they never are.
+    pub fn save(&mut self, updates: Vec<Update>) -> Receipt {
+        self.try_save(updates).expect("the updates are never saved")
+    }
+
+    /// Waits for a result of `batch` or later. Panics if there never is one.
+    pub fn summary_through(&mut self, batch: u64) -> Summary {
+        self.try_summary_through(batch).expect("the batch is never published")
+    }
+
+    /// Waits until the cluster says that it is healthy. Panics if it never does.
+    pub fn await_health(&mut self) -> Health {
+        self.try_await_health().expect("the cluster is never healthy")
+    }
+
+    /// Ends all faults, waits for the cluster to heal, and checks every promise.
+    pub fn finish(mut self) -> Result<Report, Broken> {
+        tracing::info!(ms = self.machines.world.now().as_millis(), "the faults are over");
+        self.clients.shared.is_loading = false;
+        self.machines.mend();
+        // While a request is unsettled, no one knows which graph a result should reflect.
+        checkers::live::check(&mut self)?;
+        checkers::check_safety(self.record(), &self.machines.plan)?;
+        let world = &self.machines.world;
+        Ok(Report {
+            trace: world.trace(),
+            frames: world.sent_count(),
+            exchanges: self.record().exchanges.len() as u64,
+            batches: self.clients.shared.shown_batch,
+            length: world.now(),
+        })
+    }
+
+    /// Asks any gateway, again and again, until `accept` takes the answer. The error is the last one that it did not.
+    pub(crate) fn insist<T>(&mut self, ask: Ask, accept: impl Fn(&Answer) -> Option<T>) -> Result<T, Answer> {
+        let deadline = self.machines.world.now() + WAIT_MAX;
+        loop {
+            let gateway = self.clients.any_gateway(&self.machines);
+            let answer = self.ask(gateway, ask);
+            match accept(&answer) {
+                None if self.machines.world.now() < deadline => self.run_for(RETRY_PAUSE),
+                accepted => return accepted.ok_or(answer),
+            }
+        }
+    }
+
+    pub(crate) fn try_save(&mut self, updates: Vec<Update>) -> Result<Receipt, Answer> {
+        let write = self.draft(updates);
+        self.insist(write, |answer| if let Answer::Saved(receipt) = answer { Some(*receipt) } else { None })
+    }
+
+    pub(crate) fn try_summary_through(&mut self, batch: u64) -> Result<Summary, Answer> {
+        self.insist(Ask::Read(What::Summary, When::AtLeast(batch)), |answer| match answer {
+            Answer::Result(_, Content::Summary(summary)) => Some(summary.clone()),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn try_await_health(&mut self) -> Result<Health, Answer> {
+        self.insist(Ask::Status, |answer| match answer {
+            Answer::Health(health) if health.healthy => Some(health.clone()),
+            _ => None,
+        })
+    }
+}
