@@ -2,15 +2,26 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use openraft::ReadPolicy;
+use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
+use parking_lot::RwLock;
 use roundhouse_host::Host;
 use roundhouse_model::NodeId;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
+use tokio::time::timeout;
 
+use crate::node::Node;
+use crate::timing::PROPOSAL_TIMEOUT;
+use crate::types::{Command, Payload, Raft, encode};
 use crate::{Failure, StateMachine, Status, Unreadable};
 
 /// The largest encoded command. Proposing a larger one is a bug.
 pub const COMMAND_BYTES_MAX: usize = 3 << 20;
+/// A replacement that has taken this long fails, and can be taken up again.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Where a node keeps its copy of the log.
 #[derive(Clone, Debug)]
@@ -33,7 +44,16 @@ pub struct Settings {
 }
 
 /// One node's handle on the log. Clones share everything.
-pub struct Log<M>(Arc<M>);
+pub struct Log<M>(Arc<Shared<M>>);
+
+struct Shared<M> {
+    node: Arc<Node>,
+    state: Arc<RwLock<M>>,
+    /// How many rounds of [`Log::confirm`] have begun.
+    rounds_begun: AtomicU64,
+    /// The last one that has ended, and how. Whoever holds this may run the next.
+    last_round: Mutex<(u64, Result<(), Failure>)>,
+}
 
 impl<M> Clone for Log<M> {
     fn clone(&self) -> Self {
@@ -41,45 +61,117 @@ impl<M> Clone for Log<M> {
     }
 }
 
-#[allow(unused_variables)]
 impl<M: StateMachine> Log<M> {
     /// Starts this node's part of a log whose state before any command is `first_state`. Trouble shows in the status.
     pub fn start(host: Host, settings: Settings, first_state: M) -> Self {
-        Self(Arc::new(first_state))
+        let state = Arc::new(RwLock::new(first_state));
+        let node = Arc::new(Node::new(host, settings, state.clone()));
+        crate::serve::serve(&node);
+        tokio::spawn(crate::life::run(node.clone()));
+        Self(Arc::new(Shared { node, state, rounds_begun: AtomicU64::new(0), last_round: Mutex::new((0, Ok(()))) }))
     }
 
     /// Appends `command`, and answers once a majority has synced it and this node has applied it.
+    ///
+    /// The caller bounds how many bytes it has under way.
     pub async fn propose(&self, command: M::Command) -> Result<M::Answer, Failure> {
-        unimplemented!()
+        let (raft, encoded) = (self.raft()?, encode(&command));
+        drop(command);
+        assert!(encoded.len() <= COMMAND_BYTES_MAX, "a command of {} bytes is too large", encoded.len());
+        let copy = self.0.node.life().copy.ok_or(Failure::NotLeader(None))?;
+        let written = self.while_leading(PROPOSAL_TIMEOUT, async {
+            copy.room().await;
+            raft.client_write(Command(encoded)).await
+        });
+        match written.await? {
+            Ok(written) => {
+                Ok(*written.data.value.and_then(|answer| answer.downcast().ok()).expect("M gave the answer"))
+            }
+            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(to))) => {
+                Err(Failure::NotLeader(to.leader_id.map(NodeId)))
+            }
+            Err(_) => Err(Failure::Unsure),
+        }
     }
 
     /// Returns once this node's state holds everything that was committed before the call. Only the leader can.
+    ///
+    /// It takes a round of messages to a majority that begins after the call. Callers that wait together share one.
     pub async fn confirm(&self) -> Result<(), Failure> {
-        unimplemented!()
+        let needed = self.0.rounds_begun.load(Ordering::Relaxed) + 1;
+        let mut last_round = self.0.last_round.lock().await;
+        if last_round.0 < needed {
+            let round = self.0.rounds_begun.fetch_add(1, Ordering::Relaxed) + 1;
+            *last_round = (round, self.confirm_alone().await);
+        }
+        last_round.1
     }
 
     /// Looks at the state. It holds only committed commands, but goes back to the cut if the node must start over.
     pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
-        look(&self.0)
+        look(&self.0.state.read())
     }
 
     /// Follows the index of the last entry applied.
     pub fn applied(&self) -> watch::Receiver<u64> {
-        unimplemented!()
+        self.0.node.applied.subscribe()
     }
 
     /// The command of an applied entry, or `None` if the log wrote that entry for itself.
     pub async fn command(&self, index: u64) -> Result<Option<Arc<M::Command>>, Unreadable> {
-        unimplemented!()
+        let is_applied = index <= *self.0.node.applied.borrow();
+        let copy = self.0.node.life().copy.filter(|_| is_applied).ok_or(Unreadable::Unable)?;
+        let entry = copy.read(index..index + 1).await.map_err(|_| Unreadable::Unable)?.pop();
+        // An entry at or before a cut that came from the leader may be one that was never committed.
+        if index <= copy.cut_index() {
+            return Err(Unreadable::Cut);
+        }
+        match entry.ok_or(Unreadable::Unable)?.payload {
+            Payload::Normal(command) => postcard::from_bytes(&command.0).map(Some).map_err(|_| Unreadable::Unable),
+            Payload::Blank | Payload::Membership(_) => Ok(None),
+        }
     }
 
     /// Follows this node's view of the log.
     pub fn status(&self) -> watch::Receiver<Status> {
-        unimplemented!()
+        self.0.node.status.subscribe()
     }
 
-    /// Has the running node `new`, which has never voted, take the place of `old`. Safe to repeat. Only the leader can.
+    /// Has the running node `new`, which has never voted, take the place of `old`. Only the leader can.
+    ///
+    /// It is safe to repeat, and must be repeated after a failure. It changes nothing if `old` is not a voter.
     pub async fn replace_voter(&self, old: NodeId, new: NodeId) -> Result<(), Failure> {
-        unimplemented!()
+        self.confirm().await?;
+        let raft = self.raft()?;
+        let replaced = timeout(REPLACEMENT_TIMEOUT, crate::replace::replace_voter(&self.0.node, &raft, old, new));
+        replaced.await.unwrap_or(Err(Failure::Unsure))
+    }
+
+    async fn confirm_alone(&self) -> Result<(), Failure> {
+        let raft = self.raft()?;
+        match self.while_leading(PROPOSAL_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await? {
+            Ok(_) => Ok(()),
+            Err(RaftError::APIError(LinearizableReadError::ForwardToLeader(to))) => {
+                Err(Failure::NotLeader(to.leader_id.map(NodeId)))
+            }
+            Err(_) => Err(Failure::Unsure),
+        }
+    }
+
+    /// openraft, if this node is the leader.
+    fn raft(&self) -> Result<Raft, Failure> {
+        let status = self.0.node.status.borrow();
+        let hint = status.leader.filter(|&leader| leader != self.0.node.host.id());
+        self.0.node.life().raft.filter(|_| status.is_leading).ok_or(Failure::NotLeader(hint))
+    }
+
+    /// Gives up on `work` if it takes too long, or this node stops leading or loses touch with the majority.
+    async fn while_leading<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Result<T, Failure> {
+        let mut status = self.status();
+        tokio::select! {
+            biased;
+            done = timeout(limit, work) => done.map_err(|_| Failure::Unsure),
+            _ = status.wait_for(|status| !status.is_leading) => Err(Failure::Unsure),
+        }
     }
 }

@@ -1,7 +1,11 @@
 //! What the log replicates.
 
+use bytes::Bytes;
+use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::types::{Answer, encode};
 
 /// A value that every log node computes from the same commands in the same order.
 ///
@@ -22,4 +26,35 @@ pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     /// The cut point through which entries are no longer needed, or 0. It never falls.
     fn cut(&self) -> u64;
+}
+
+/// A [`StateMachine`] with its types hidden, so that the rest of this crate need not be generic.
+pub(crate) trait AnyStateMachine: Send + Sync {
+    fn apply(&self, index: u64, command: &[u8]) -> postcard::Result<Applied>;
+    fn save(&self) -> Bytes;
+    fn load(&self, saved: &[u8]) -> postcard::Result<()>;
+}
+
+/// What came of one command.
+pub(crate) struct Applied {
+    pub answer: Answer,
+    pub is_cut_point: bool,
+    pub cut: u64,
+}
+
+impl<M: StateMachine> AnyStateMachine for RwLock<M> {
+    fn apply(&self, index: u64, command: &[u8]) -> postcard::Result<Applied> {
+        let command = postcard::from_bytes(command)?;
+        let mut state = self.write();
+        let answer = Answer { value: Some(Box::new(state.apply(index, &command))) };
+        Ok(Applied { answer, is_cut_point: state.cut_point() == index, cut: state.cut() })
+    }
+
+    fn save(&self) -> Bytes {
+        encode(&*self.read())
+    }
+
+    fn load(&self, saved: &[u8]) -> postcard::Result<()> {
+        postcard::from_bytes(saved).map(|state| *self.write() = state)
+    }
 }

@@ -1,0 +1,66 @@
+//! Whom this node has heard from lately.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::NodeId;
+use tokio::time::Instant;
+
+use crate::timing::SILENCE;
+use crate::types::Members;
+
+pub(crate) struct Contacts {
+    own_id: NodeId,
+    /// The nodes that have answered this one.
+    peers: BTreeMap<NodeId, Peer>,
+    /// When a leader last spoke to this node, and the index that it had committed.
+    leader: Option<(Instant, u64)>,
+    /// When this node last gave its vote.
+    pub voted_at: Option<Instant>,
+}
+
+struct Peer {
+    heard_at: Instant,
+    is_recovered: bool,
+}
+
+impl Contacts {
+    pub fn new(own_id: NodeId) -> Self {
+        Self { own_id, peers: BTreeMap::new(), leader: None, voted_at: None }
+    }
+
+    /// Notes an answer from `node`. Only some answers say whether it has recovered.
+    pub fn heard(&mut self, node: NodeId, is_recovered: Option<bool>) {
+        let is_recovered = is_recovered.unwrap_or(self.is_recovered(node));
+        self.peers.insert(node, Peer { heard_at: Instant::now(), is_recovered });
+    }
+
+    pub fn heard_leader(&mut self, committed: u64) {
+        self.leader = Some((Instant::now(), committed));
+    }
+
+    pub fn has_heard(&self, node: NodeId) -> bool {
+        node == self.own_id || self.peers.get(&node).is_some_and(|peer| peer.heard_at.elapsed() < SILENCE)
+    }
+
+    /// Whether another node has said lately that it has recovered.
+    pub fn is_recovered(&self, node: NodeId) -> bool {
+        self.has_heard(node) && self.peers.get(&node).is_some_and(|peer| peer.is_recovered)
+    }
+
+    /// Whether a majority has answered lately: while the voters change, one of the old and one of the new.
+    pub fn has_quorum(&self, members: &Members) -> bool {
+        members
+            .get_joint_config()
+            .iter()
+            .all(|voters| 2 * voters.iter().filter(|&&voter| self.has_heard(NodeId(voter))).count() > voters.len())
+    }
+
+    pub fn leader_heard_at(&self) -> Option<Instant> {
+        self.leader.map(|(at, _)| at)
+    }
+
+    /// What the leader has committed, if it has been heard lately.
+    pub fn leader_committed(&self) -> Option<u64> {
+        self.leader.filter(|(at, _)| at.elapsed() < SILENCE).map(|(_, committed)| committed)
+    }
+}

@@ -1,0 +1,63 @@
+//! The small files beside the entries. Each is written whole, and ends in a checksum.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roundhouse_host::{Disk, File};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::types::{damaged, encode};
+
+/// The newest term that this node has promised to honour.
+pub(super) const TERM: &str = "log-term";
+/// The state as of the cut.
+pub(super) const CUT: &str = "log-cut";
+/// Followed by an index: the state at a cut point.
+pub(super) const CUT_POINT: &str = "log-cut-point-";
+/// Followed by an index: another node's copy of a damaged entry.
+pub(super) const PATCH: &str = "log-patch-";
+
+/// What this file and the store hold: a small value, and then bytes that are passed on without being copied.
+pub(super) fn split<T: DeserializeOwned>(bytes: &Bytes) -> Option<(T, Bytes)> {
+    postcard::take_from_bytes(bytes).ok().map(|(head, body)| (head, bytes.slice_ref(body)))
+}
+
+/// Writes a file without syncing it.
+pub(super) fn draft(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &[u8]) -> io::Result<Arc<dyn File>> {
+    let (file, mut crc) = (disk.create(name)?, crc32fast::Hasher::new());
+    for part in [&encode(head)[..], body] {
+        crc.update(part);
+        file.append(part)?;
+    }
+    file.append(&crc.finalize().to_le_bytes())?;
+    Ok(file)
+}
+
+/// Replaces a file, so that a crash leaves the old one or the new one.
+pub(super) fn replace(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &[u8]) -> io::Result<()> {
+    let new_name = format!("{name}.new");
+    draft(disk, &new_name, head, body)?.sync()?;
+    disk.rename(&new_name, name)?;
+    disk.sync_names()
+}
+
+/// Reads a file back.
+pub(super) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<(T, Bytes)> {
+    let file = disk.open(name)?;
+    let mut bytes = vec![0; file.len_bytes()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let mut bytes = Bytes::from(bytes);
+    let crc = bytes.split_off(bytes.len().saturating_sub(size_of::<u32>()));
+    let is_intact = crc == crc32fast::hash(&bytes).to_le_bytes()[..];
+    split(&bytes).filter(|_| is_intact).ok_or_else(|| damaged(format_args!("the file {name}")))
+}
+
+/// Removes the files named `prefix` and then an index before `end`.
+pub(super) fn remove_before(disk: &dyn Disk, prefix: &str, end: u64) -> io::Result<()> {
+    let is_old = |name: &&String| {
+        name.strip_prefix(prefix).and_then(|index| index.parse().ok()).is_some_and(|index: u64| index < end)
+    };
+    disk.list()?.iter().filter(is_old).try_for_each(|name| disk.remove(name))
+}

@@ -1,0 +1,301 @@
+//! This node's copy of the log: its entries, its cut and its vote, on the disk and in memory.
+//!
+//! The first disk error spoils the copy for good, since nothing is known about a file after a failed write or sync.
+//! The node then opens a new copy from what the disk really holds, just as after a crash.
+
+mod cut;
+mod files;
+mod inspect;
+mod outline;
+mod recent;
+mod record;
+mod writer;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roundhouse_host::{Disk, Host};
+use tokio::sync::{RwLock, Semaphore, mpsc, oneshot, watch};
+
+pub(crate) use inspect::Damage;
+pub(crate) use outline::Outline;
+pub(crate) use record::{Point, Record, Saved, entry_bytes};
+
+use self::inspect::{inspect, read_record};
+use self::recent::Recent;
+use self::writer::{Change, Done};
+use crate::Storage;
+use crate::store::{Engine, Segments, Store};
+use crate::types::{Entry, EntryId, ORIGIN, Term, Vote};
+
+/// A read stops before the entry that would take it past this, unless that is its first.
+const READ_BYTES_MAX: usize = 512 << 10;
+/// Further reads from the disk wait.
+const READS_AT_ONCE: usize = 2;
+/// A leader whose own disk is this far behind holds proposals back.
+const UNWRITTEN_BYTES_MAX: usize = 2 << 20;
+
+pub(crate) struct LocalCopy {
+    host: Host,
+    store: Box<dyn Store>,
+    origin: Saved,
+    memory: Mutex<Memory>,
+    queue: mpsc::UnboundedSender<(Change, Done)>,
+    unwritten_bytes: watch::Sender<usize>,
+    /// The last entry that is on the disk.
+    synced: watch::Sender<EntryId>,
+    /// Why the copy is no longer used.
+    spoiled: watch::Sender<Option<String>>,
+    /// Shared by all work on the disk, so that closing can wait for it.
+    in_use: Arc<RwLock<()>>,
+    reading: Semaphore,
+    saving_cut: tokio::sync::Mutex<()>,
+}
+
+struct Memory {
+    outline: Outline,
+    recent: Recent,
+    vote: Vote,
+    cut: Point,
+    /// Stays until an append overwrites what lies beyond it.
+    damage: Option<Damage>,
+}
+
+impl LocalCopy {
+    /// Opens and checks what the disk holds, and writes nothing. `origin` is the state before any entry.
+    pub async fn open(host: &Host, storage: &Storage, origin: &Saved) -> io::Result<Arc<Self>> {
+        let (disk, seed, storage, start) =
+            (host.disk().clone(), host.incarnation(), storage.clone(), origin.point.clone());
+        let (store, memory) = host.blocking(move || load(disk, seed, &storage, start)).await?;
+        let (queue, queued) = mpsc::unbounded_channel();
+        let copy = Arc::new(Self {
+            host: host.clone(),
+            store,
+            origin: origin.clone(),
+            synced: watch::Sender::new(memory.outline.last()),
+            memory: Mutex::new(memory),
+            queue,
+            unwritten_bytes: watch::Sender::new(0),
+            spoiled: watch::Sender::new(None),
+            in_use: Arc::default(),
+            reading: Semaphore::new(READS_AT_ONCE),
+            saving_cut: tokio::sync::Mutex::default(),
+        });
+        let writer = copy.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = writer.spoiled() => {}
+                _ = writer.clone().write(queued) => {}
+            }
+        });
+        Ok(copy)
+    }
+
+    /// Makes sure of what was found, which may never have been synced, and promises `term` if that is newer.
+    pub async fn settle(self: &Arc<Self>, term: Term) -> io::Result<()> {
+        let (term, end, is_whole) = {
+            let memory = &mut *self.memory.lock();
+            memory.vote.leader_id = memory.vote.leader_id.max(term);
+            (memory.vote.leader_id, memory.outline.last().index + 1, memory.damage.is_none())
+        };
+        self.on_disk(move |disk, store| {
+            files::remove_before(disk, files::CUT_POINT, u64::MAX)?;
+            // What precedes damage had been synced, and what follows it must stay as long as it can.
+            if is_whole {
+                store.append(end, &[])?;
+            }
+            files::replace(disk, files::TERM, &term, &[])
+        })
+        .await
+    }
+
+    /// Looks at the ids of the entries, those that are not on the disk yet included.
+    pub fn outline<T>(&self, look: impl FnOnce(&Outline) -> T) -> T {
+        look(&self.memory.lock().outline)
+    }
+
+    /// The newest vote, even if it is not on the disk yet.
+    pub fn vote(&self) -> Vote {
+        self.memory.lock().vote
+    }
+
+    pub fn damage(&self) -> Option<Damage> {
+        self.memory.lock().damage.clone()
+    }
+
+    /// Follows the last entry that is on the disk.
+    pub fn synced(&self) -> watch::Receiver<EntryId> {
+        self.synced.subscribe()
+    }
+
+    /// Returns once `vote` and all changes before it are on the disk.
+    pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
+        let earlier = std::mem::replace(&mut self.memory.lock().vote, vote);
+        // That a term was won need not survive a restart, which saves two of the four waits for the disk in an election.
+        let change = if earlier.leader_id == vote.leader_id { Change::Wait } else { Change::Promise(vote.leader_id) };
+        let (done, finished) = oneshot::channel();
+        self.enqueue(change, Box::new(|| done.send(()).unwrap_or(())));
+        finished.await.map_err(io::Error::other)
+    }
+
+    /// Adds entries at the end. They can be read at once.
+    pub fn append(&self, entries: impl IntoIterator<Item = Entry>, done: Done) {
+        let (memory, mut records) = (&mut *self.memory.lock(), Vec::new());
+        for entry in entries {
+            self.unwritten_bytes.send_modify(|bytes| *bytes += entry_bytes(&entry));
+            records.push(Record { previous: memory.outline.last(), entry: entry.clone() });
+            memory.outline.push(&entry);
+            memory.recent.push(entry);
+            memory.damage = None;
+        }
+        memory.recent.shrink(*self.unwritten_bytes.borrow());
+        self.enqueue(Change::Append(records), done);
+    }
+
+    /// Forgets the entries after `index`. The disk keeps them until the next append: Raft lets a node keep such a tail.
+    pub fn truncate_after(&self, index: u64) {
+        let Memory { outline, recent, .. } = &mut *self.memory.lock();
+        outline.truncate_after(index);
+        recent.keep(outline.purged().index, outline.last().index);
+    }
+
+    /// Forgets the entries through `id`, which the cut has replaced.
+    pub fn purge(&self, id: EntryId) {
+        let Memory { outline, recent, cut, .. } = &mut *self.memory.lock();
+        outline.purge(id, cut);
+        recent.keep(outline.purged().index, outline.last().index);
+        self.enqueue(Change::Purge(outline.purged().index + 1), Box::new(|| ()));
+    }
+
+    /// Waits until the disk has caught up enough to take more.
+    pub async fn room(&self) {
+        let _ = self.unwritten_bytes.subscribe().wait_for(|&bytes| bytes < UNWRITTEN_BYTES_MAX).await;
+    }
+
+    /// The first entries of `range`: at least one, unless that one is not held.
+    pub async fn read(self: &Arc<Self>, range: Range<u64>) -> io::Result<Vec<Entry>> {
+        let (first_id, end) = {
+            let memory = self.memory.lock();
+            let Some(first_id) = memory.outline.id(range.start) else { return Ok(Vec::new()) };
+            let recent = take_some(memory.recent.from(range.start).take(range.clone().count()).cloned());
+            if !recent.is_empty() {
+                return Ok(recent);
+            }
+            (first_id, range.end.min(memory.recent.first_index().unwrap_or(memory.outline.last().index + 1)))
+        };
+        let _turn = self.reading.acquire().await;
+        let read = move |disk: &dyn Disk, store: &dyn Store| {
+            let first = read_record(disk, store, range.start)?;
+            let rest = (range.start + 1..end).map_while(|index| read_record(disk, store, index).ok());
+            Ok(take_some(std::iter::once(first).chain(rest).map(|record| record.entry)))
+        };
+        let entries = self.try_on_disk(read).await;
+        // The log may have been truncated or purged meanwhile, and then a failure is no sign of damage.
+        let is_held = |id: EntryId| self.outline(|outline| outline.id(id.index) == Some(id));
+        match entries {
+            _ if !is_held(first_id) => Ok(Vec::new()),
+            Ok(entries) if entries[0].log_id != first_id => Err(self.spoil(crate::types::damaged("the log"))),
+            Ok(entries) => Ok(entries.into_iter().take_while(|entry| is_held(entry.log_id)).collect()),
+            Err(error) => Err(self.spoil(error)),
+        }
+    }
+
+    /// The record of the entry `id`, even if it lies beyond damage.
+    pub async fn find(self: &Arc<Self>, id: EntryId) -> Option<Record> {
+        let _turn = self.reading.acquire().await;
+        let record = self.try_on_disk(move |disk, store| read_record(disk, store, id.index)).await;
+        record.ok().filter(|record| record.entry.log_id == id)
+    }
+
+    /// Keeps `record` in place of a damaged one. It takes effect when the copy is next opened.
+    pub async fn patch(self: &Arc<Self>, record: Record) -> io::Result<()> {
+        let name = format!("{}{}", files::PATCH, record.entry.log_id.index);
+        let (head, command) = record.split();
+        self.on_disk(move |disk, _| files::replace(disk, &name, &head, &command)).await
+    }
+
+    /// Ends the use of this copy, and hands `error` back. The first reason is the one that is kept.
+    pub fn spoil(&self, error: io::Error) -> io::Error {
+        self.spoiled.send_if_modified(|why| why.is_none() && why.replace(error.to_string()).is_none());
+        error
+    }
+
+    /// Fails if the copy is spoiled.
+    pub fn check(&self) -> io::Result<()> {
+        self.spoiled.borrow().as_deref().map_or(Ok(()), |why| Err(io::Error::other(why)))
+    }
+
+    /// Waits until the copy is spoiled, and says why.
+    pub async fn spoiled(&self) -> io::Error {
+        let _ = self.spoiled.subscribe().wait_for(Option::is_some).await;
+        self.check().expect_err("a spoiled copy stays so")
+    }
+
+    /// Returns once this copy will never touch the disk again.
+    pub async fn close(&self) {
+        self.spoil(io::Error::other("the log was closed"));
+        drop(self.in_use.write().await);
+    }
+
+    fn enqueue(&self, change: Change, done: Done) {
+        // With no writer the copy is spoiled, and dropping `done` says so.
+        let _ = self.queue.send((change, done));
+    }
+
+    /// Does work whose failure spoils the copy.
+    async fn on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&dyn Disk, &dyn Store) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.try_on_disk(work).await.map_err(|error| self.spoil(error))
+    }
+
+    async fn try_on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&dyn Disk, &dyn Store) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (copy, in_use) = (self.clone(), self.in_use.clone().read_owned().await);
+        self.host
+            .blocking(move || {
+                let _in_use = in_use;
+                copy.check().and_then(|()| work(&**copy.host.disk(), &*copy.store))
+            })
+            .await
+    }
+}
+
+fn load(disk: Arc<dyn Disk>, seed: u64, storage: &Storage, origin: Point) -> io::Result<(Box<dyn Store>, Memory)> {
+    let cut = files::read::<Point>(&*disk, files::CUT).map(|(point, _)| point);
+    let is_cut_lost = cut.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
+    let cut = cut.unwrap_or(origin);
+    let store: Box<dyn Store> = match storage {
+        Storage::RaftEngine(folder) => Box::new(Engine::open(folder)?),
+        Storage::HostDisk => Box::new(Segments::open(disk.clone(), seed, cut.id.index + 1)?),
+    };
+    let (outline, mut damage) = inspect(&*disk, &*store, &cut);
+    if is_cut_lost && outline.last() == ORIGIN {
+        damage.get_or_insert(Damage { reached: EntryId { index: 1, ..ORIGIN }, holes: Vec::new() });
+    }
+    // A term that is lost is learned from the others, like one that an old disk never had.
+    let term = files::read(&*disk, files::TERM).map_or(ORIGIN.leader_id, |(term, _)| term);
+    let vote = Vote { leader_id: outline.last().leader_id.max(term), committed: false };
+    Ok((store, Memory { outline, recent: Recent::default(), vote, cut, damage }))
+}
+
+/// As many of `entries` as one read returns.
+fn take_some(entries: impl Iterator<Item = Entry>) -> Vec<Entry> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    for entry in entries {
+        bytes += entry_bytes(&entry);
+        if taken.is_empty() || bytes <= READ_BYTES_MAX {
+            taken.push(entry);
+        }
+        if bytes >= READ_BYTES_MAX {
+            break;
+        }
+    }
+    taken
+}

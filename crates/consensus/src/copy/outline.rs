@@ -1,0 +1,93 @@
+//! All that is known about a log without reading the disk: the id of every entry, and the changes of membership.
+
+use std::collections::BTreeMap;
+
+use super::Point;
+use crate::types::{Command, Entry, EntryId, Members, Payload, Term};
+
+/// The entries after a point.
+pub(crate) struct Outline {
+    purged: EntryId,
+    last: EntryId,
+    /// The term of each run of entries, by its first index.
+    terms: BTreeMap<u64, Term>,
+    /// Each membership by its entry's index. The first is in force at `purged`.
+    members: BTreeMap<u64, Members>,
+}
+
+impl Outline {
+    /// A log with nothing after `point`.
+    pub fn after(point: &Point) -> Self {
+        let Point { id, members } = point;
+        let terms = BTreeMap::from([(id.index, id.leader_id)]);
+        Self { purged: *id, last: *id, terms, members: BTreeMap::from([(id.index, members.membership().clone())]) }
+    }
+
+    pub fn purged(&self) -> EntryId {
+        self.purged
+    }
+
+    pub fn last(&self) -> EntryId {
+        self.last
+    }
+
+    /// The newest membership, committed or not.
+    pub fn members(&self) -> &Members {
+        self.members.values().next_back().expect("one is always in force")
+    }
+
+    /// The id of an entry that is held.
+    pub fn id(&self, index: u64) -> Option<EntryId> {
+        let (_, &term) = self.terms.range(..=index).next_back()?;
+        (self.purged.index < index && index <= self.last.index).then_some(EntryId::new(term, index))
+    }
+
+    /// An entry that is held, with an empty command in place of whatever else than a membership it has.
+    pub fn hollow_entry(&self, index: u64) -> Option<Entry> {
+        let payload =
+            self.members.get(&index).cloned().map_or(Payload::Normal(Command::default()), Payload::Membership);
+        Some(Entry { log_id: self.id(index)?, payload })
+    }
+
+    pub fn push(&mut self, entry: &Entry) {
+        let id = entry.log_id;
+        assert_eq!(id.index, self.last.index + 1, "a log has no gaps");
+        if id.leader_id != self.last.leader_id {
+            self.terms.insert(id.index, id.leader_id);
+        }
+        if let Payload::Membership(members) = &entry.payload {
+            self.members.insert(id.index, members.clone());
+        }
+        self.last = id;
+    }
+
+    /// Forgets the entries after `index`.
+    pub fn truncate_after(&mut self, index: u64) {
+        if index < self.last.index {
+            self.last = self.id(index).unwrap_or(self.purged);
+            self.terms.split_off(&(self.last.index + 1));
+            self.members.split_off(&(self.last.index + 1));
+        }
+    }
+
+    /// Forgets the entries through `id`, which is at or before `cut`. Those after it stay only if they follow from it.
+    pub fn purge(&mut self, id: EntryId, cut: &Point) {
+        if id.index <= self.purged.index {
+            return;
+        }
+        if self.id(id.index) != Some(id) {
+            *self = Self::after(cut);
+            return;
+        }
+        forget_before(&mut self.terms, id.index);
+        forget_before(&mut self.members, id.index);
+        self.purged = id;
+    }
+}
+
+/// Keeps the value that is in force at `index`, and the later ones.
+fn forget_before<V>(runs: &mut BTreeMap<u64, V>, index: u64) {
+    if let Some((&start, _)) = runs.range(..=index).next_back() {
+        *runs = runs.split_off(&start);
+    }
+}

@@ -1,0 +1,80 @@
+//! The one task that writes entries. Whatever queues up during a sync shares the next one.
+
+use std::io;
+use std::sync::Arc;
+
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::{LocalCopy, Record, entry_bytes, files};
+use crate::store::Parts;
+use crate::types::{Term, encode};
+
+/// Told once a change is on the disk. It is dropped if the change fails.
+pub(crate) type Done = Box<dyn FnOnce() + Send>;
+
+/// One change. Changes reach the disk in the order in which they were queued.
+pub(super) enum Change {
+    /// Consecutive entries, in place of any at their indexes or later.
+    Append(Vec<Record>),
+    /// A newer term.
+    Promise(Term),
+    /// The entries before this index are no longer needed.
+    Purge(u64),
+    /// Nothing, for one who waits for the changes before it.
+    Wait,
+}
+
+impl LocalCopy {
+    /// Writes until a change fails. The queue is bounded by [`LocalCopy::room`] and by the leader's window.
+    pub(super) async fn write(self: Arc<Self>, mut queue: UnboundedReceiver<(Change, Done)>) -> io::Result<()> {
+        let mut queued = Vec::new();
+        while queue.recv_many(&mut queued, usize::MAX).await > 0 {
+            let mut changes = queued.drain(..).peekable();
+            while let Some((mut change, done)) = changes.next() {
+                let mut waiting = vec![done];
+                while let Change::Append(records) = &mut change
+                    && let Some((Change::Append(more), done)) = changes.next_if(|(next, _)| continues(records, next))
+                {
+                    records.extend(more);
+                    waiting.push(done);
+                }
+                self.carry_out(change).await?;
+                waiting.into_iter().for_each(|done| done());
+            }
+        }
+        Ok(())
+    }
+
+    async fn carry_out(self: &Arc<Self>, change: Change) -> io::Result<()> {
+        match change {
+            Change::Append(records) => self.append_to_store(records).await,
+            Change::Promise(term) => self.on_disk(move |disk, _| files::replace(disk, files::TERM, &term, &[])).await,
+            Change::Purge(first_needed) => {
+                self.on_disk(move |disk, store| {
+                    store.purge(first_needed)?;
+                    files::remove_before(disk, files::PATCH, first_needed)
+                })
+                .await
+            }
+            Change::Wait => Ok(()),
+        }
+    }
+
+    async fn append_to_store(self: &Arc<Self>, records: Vec<Record>) -> io::Result<()> {
+        let (Some(first), Some(last)) = (records.first(), records.last()) else { return Ok(()) };
+        let (first, last) = (first.entry.log_id.index, last.entry.log_id);
+        let bytes: usize = records.iter().map(|record| entry_bytes(&record.entry)).sum();
+        let split = records.into_iter().map(Record::split);
+        let parts: Vec<Parts> = split.map(|(head, command)| [encode(&head), command]).collect();
+        self.on_disk(move |_, store| store.append(first, &parts)).await?;
+        self.unwritten_bytes.send_modify(|unwritten| *unwritten -= bytes);
+        self.memory.lock().recent.shrink(*self.unwritten_bytes.borrow());
+        self.synced.send_replace(last);
+        Ok(())
+    }
+}
+
+fn continues(records: &[Record], next: &Change) -> bool {
+    let last = records.last().map(|record| record.entry.log_id);
+    matches!(next, Change::Append(more) if more.first().map(|record| record.previous) == last)
+}

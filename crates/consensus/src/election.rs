@@ -1,0 +1,60 @@
+//! When to campaign.
+//!
+//! openraft's own timer has one fixed timeout. One that replaces a dead leader in 0.7 s never elects anyone on disks that
+//! take half a second to sync, because each campaign is overtaken by the next. This one doubles with every term that
+//! passes without a leader. Every campaign starts with a trial, so a node that cannot win disturbs no one.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use roundhouse_model::Coin;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::copy::LocalCopy;
+use crate::node::Node;
+use crate::timing::{CAMPAIGN_PAUSE, PATIENCE};
+use crate::types::Raft;
+
+const DOUBLINGS_MAX: u64 = 3;
+
+/// Campaigns whenever no leader has been heard for too long, until openraft stops.
+pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft) {
+    let coin = Coin::new(node.host.incarnation());
+    let mut term = copy.vote().leader_id;
+    let (mut term_began_at, mut last_led_term) = (None, term.term);
+    let is_alone = copy.outline(|outline| outline.members().voter_ids().eq([node.host.id().0]));
+    for round in 0.. {
+        if round > 0 || !is_alone {
+            sleep(draw(coin, 2 * round, CAMPAIGN_PAUSE)).await;
+        }
+        loop {
+            let vote = copy.vote();
+            if vote.leader_id != term || raft.is_leader() {
+                (term, term_began_at) = (vote.leader_id, Some(Instant::now()));
+            }
+            if vote.committed {
+                last_led_term = term.term;
+            }
+            let doublings = (term.term - last_led_term).saturating_sub(1).min(DOUBLINGS_MAX);
+            let patience = draw(coin, 2 * round + 1, PATIENCE) * (1 << doublings);
+            let (heard_at, voted_at) = {
+                let contacts = node.contacts.lock();
+                (contacts.leader_heard_at(), contacts.voted_at)
+            };
+            // A term with a leader is timed from its last word, as its start may have been noticed late.
+            let is_following = vote.committed && term.node_id != node.host.id().0;
+            let waiting_since = heard_at.max(voted_at).max(term_began_at.filter(|_| !is_following));
+            match waiting_since.map(|since| since + patience) {
+                Some(due) if due > Instant::now() => sleep_until(due).await,
+                _ => break,
+            }
+        }
+        if raft.trigger().elect(true).await.is_err() {
+            return;
+        }
+    }
+}
+
+fn draw(coin: Coin, item: u64, range: Range<Duration>) -> Duration {
+    range.start + Duration::from_millis(coin.below(item, (range.end - range.start).as_millis() as u64))
+}

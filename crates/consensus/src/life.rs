@@ -1,0 +1,126 @@
+//! A node's way from opening its disk to taking full part, and back to the start after any trouble with that disk.
+//!
+//! There is one way to deal with a full disk, a failed sync or a bad checksum: the node behaves as if it had crashed.
+//! It stops answering, opens what the disk really holds, and is suspect like any node that starts.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep};
+
+use crate::contacts::Contacts;
+use crate::copy::LocalCopy;
+use crate::node::{Life, Node};
+use crate::recovery::Recovery;
+use crate::types::Raft;
+use crate::{Status, election, observe};
+
+/// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
+const FIRST_REST: Duration = Duration::from_millis(200);
+const REST_MAX: Duration = Duration::from_secs(3);
+
+/// Why a life ends.
+pub(crate) enum Ending {
+    /// Damage has been mended, which takes effect when the disk is opened again.
+    Mended,
+    Failed(io::Error),
+}
+
+impl From<io::Error> for Ending {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// Runs one life after another.
+pub(crate) async fn run(node: Arc<Node>) {
+    let (mut rest, mut is_forced) = (Duration::ZERO, node.settings.force_recovery);
+    loop {
+        let began_at = Instant::now();
+        let Err(ending) = live(&node, rest, &mut is_forced).await;
+        let life = std::mem::take(&mut *node.life.lock());
+        let mut disk_error = None;
+        if let Ending::Failed(error) = ending {
+            tracing::error!(%error, "the log's disk has failed; this node takes no part until it works again");
+            disk_error = Some(format!("the log's disk has failed: {error}"));
+            rest = if began_at.elapsed() > 4 * REST_MAX { Duration::ZERO } else { rest };
+            rest = (2 * rest).clamp(FIRST_REST, REST_MAX);
+        }
+        node.status.send_modify(|status| {
+            *status = Status { term: status.term, voters: status.voters.clone(), disk_error, ..Status::default() };
+        });
+        match life.copy {
+            Some(copy) => copy.close().await,
+            None => sleep(rest).await,
+        }
+        if let Some(raft) = life.raft {
+            let _ = raft.shutdown().await;
+        }
+        *node.contacts.lock() = Contacts::new(node.host.id());
+    }
+}
+
+async fn live(node: &Arc<Node>, rest: Duration, is_forced: &mut bool) -> Result<std::convert::Infallible, Ending> {
+    let copy = LocalCopy::open(&node.host, &node.settings.storage, &node.origin).await?;
+    // Others may need this node's report in order to start, so it gives one even while it rests.
+    node.life.lock().copy = Some(copy.clone());
+    node.load(&copy.read_cut().await?)?;
+    node.wanted_cut.send_replace(0);
+    sleep(rest).await;
+    tokio::select! {
+        biased;
+        error = copy.spoiled() => Err(error.into()),
+        ending = take_part(node, &copy, is_forced) => ending,
+    }
+}
+
+async fn take_part(
+    node: &Arc<Node>,
+    copy: &Arc<LocalCopy>,
+    is_forced: &mut bool,
+) -> Result<std::convert::Infallible, Ending> {
+    let recovery = Recovery::new(node, copy);
+    let floor = if *is_forced { recovery.force_floor().await? } else { recovery.learn_floor().await? };
+    copy.settle(floor.term).await?;
+    *is_forced = false;
+    let raft = crate::raft::start(node, copy).await?;
+    *node.life.lock() = Life { copy: Some(copy.clone()), raft: Some(raft.clone()), floor: Some(floor) };
+    let recover_and_campaign = async {
+        recovery.reach_floor(floor).await?;
+        election::campaign_when_due(node, copy, &raft).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        error = stopped(&raft) => Err(error.into()),
+        ending = recover_and_campaign => ending,
+        ending = follow_cut(node, copy, &raft) => ending,
+        never = observe::keep_status(node, copy, &raft) => never,
+    }
+}
+
+/// Moves the cut as the state machine allows, and has openraft purge the entries through it.
+async fn follow_cut(node: &Node, copy: &Arc<LocalCopy>, raft: &Raft) -> Result<std::convert::Infallible, Ending> {
+    const RETRY_PAUSE: Duration = Duration::from_millis(20);
+    let mut wanted = node.wanted_cut.subscribe();
+    loop {
+        let index = *wanted.borrow_and_update();
+        copy.cut_at(index).await?;
+        // A trigger is ignored while an earlier one is being carried out.
+        while raft.data_metrics().borrow_watched().snapshot.is_none_or(|id| id.index < index) {
+            raft.trigger().snapshot().await.map_err(io::Error::other)?;
+            sleep(RETRY_PAUSE).await;
+        }
+        wanted.changed().await.map_err(io::Error::other)?;
+    }
+}
+
+/// Waits until openraft stops by itself, and says why.
+async fn stopped(raft: &Raft) -> io::Error {
+    let mut votes = raft.watch_vote_progress();
+    while votes.changed().await.is_ok() {}
+    let why = raft.metrics().borrow_watched().running_state.clone().err();
+    why.map_or_else(|| io::Error::other("consensus has stopped"), io::Error::other)
+}

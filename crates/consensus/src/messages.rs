@@ -1,0 +1,106 @@
+//! What log nodes say to each other. An answer of `None` means that the node takes no part just now.
+
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::copy::{Record, Saved};
+use crate::recovery::rule::Report;
+use crate::types::{EntryId, Types, Vote};
+
+macro_rules! calls {
+    ($($kind:literal: $call:ty => $reply:ty,)*) => {$(
+        impl roundhouse_host::Call for $call {
+            const KIND: u8 = $kind;
+            type Reply = $reply;
+        }
+    )*};
+}
+
+calls! {
+    0: Append => Option<AppendReply>,
+    1: AskVote => Option<VoteResponse<Types>>,
+    2: Install => Option<SnapshotResponse<Types>>,
+    3: Ping => bool,
+    4: AskReport => Option<Report>,
+    5: AskBarrier => Option<EntryId>,
+    6: Fetch => Option<Fetched>,
+}
+
+/// Entries from the leader, or none as a heartbeat.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Append(pub AppendEntriesRequest<Types>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AppendReply {
+    pub outcome: AppendOutcome,
+    pub is_recovered: bool,
+}
+
+/// openraft's [`AppendResult`], which cannot be encoded as it is.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AppendOutcome {
+    Matched(Option<EntryId>),
+    Conflict(EntryId, Option<Vec<EntryId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for AppendOutcome {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Matched(last),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict(log_id, hint.map(|hint| hint.log_ids)),
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendOutcome> for AppendResult<Types> {
+    fn from(outcome: AppendOutcome) -> Self {
+        match outcome {
+            AppendOutcome::Matched(last) => Ok(last),
+            AppendOutcome::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            AppendOutcome::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+/// A candidate's request. A trial (Raft's pre-vote) asks whether the vote would be given, and changes nothing.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskVote {
+    pub request: VoteRequest<Types>,
+    pub is_trial: bool,
+}
+
+/// The leader's cut, for a follower that lacks entries before it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Install {
+    pub vote: Vote,
+    pub saved: Saved,
+}
+
+/// Asks whether a node takes part in Raft. It is answered at once, whatever its disk is doing.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping;
+
+/// Asks any node, suspect or not, what it holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskReport;
+
+/// Asks the leader to commit an empty entry, and to say which.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskBarrier;
+
+/// Asks any node for an entry that is damaged here.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fetch(pub EntryId);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Fetched {
+    Entry(Record),
+    /// The entry has been cut, and this has taken its place.
+    Cut(Saved),
+}

@@ -1,0 +1,101 @@
+//! What the tasks of one log node share.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roundhouse_host::Host;
+use roundhouse_model::NodeId;
+use tokio::sync::{Notify, watch};
+
+use crate::contacts::Contacts;
+use crate::copy::{LocalCopy, Point, Saved};
+use crate::recovery::rule::Floor;
+use crate::state_machine::AnyStateMachine;
+use crate::types::{EntryId, Members, ORIGIN, Raft, StoredMembers, Term};
+use crate::{Settings, Status};
+
+pub(crate) struct Node {
+    pub host: Host,
+    pub settings: Settings,
+    pub state: Arc<dyn AnyStateMachine>,
+    /// The state and the voters before any entry.
+    pub origin: Saved,
+    pub life: Mutex<Life>,
+    pub contacts: Mutex<Contacts>,
+    pub contact_made: Notify,
+    /// Every log node that has spoken to this one. After the loss of its disk they may be all that it knows of.
+    pub acquaintances: Mutex<BTreeSet<NodeId>>,
+    pub applied: watch::Sender<u64>,
+    /// The term of the last entry applied.
+    pub applied_term: Mutex<Term>,
+    /// The cut point that the state machine has given up the entries through.
+    pub wanted_cut: watch::Sender<u64>,
+    pub status: watch::Sender<Status>,
+    /// Has the status worked out again without delay.
+    pub news: Notify,
+}
+
+/// How far the node has come since it last opened its disk. The fields are filled in from first to last.
+#[derive(Clone, Default)]
+pub(crate) struct Life {
+    pub copy: Option<Arc<LocalCopy>>,
+    /// There once the node knows its floor. From then on it follows a leader.
+    pub raft: Option<Raft>,
+    /// There from then until its own log has reached it.
+    pub floor: Option<Floor>,
+}
+
+impl Life {
+    pub fn is_recovered(&self) -> bool {
+        self.raft.is_some() && self.floor.is_none()
+    }
+}
+
+impl Node {
+    pub fn new(host: Host, settings: Settings, state: Arc<dyn AnyStateMachine>) -> Self {
+        let voters = Members::new_with_defaults(vec![settings.first_voters.iter().map(|voter| voter.0).collect()], []);
+        let point = Point { id: ORIGIN, members: StoredMembers::new(Some(ORIGIN), voters) };
+        Self {
+            origin: Saved { point, state: state.save() },
+            state,
+            life: Mutex::default(),
+            contacts: Mutex::new(Contacts::new(host.id())),
+            contact_made: Notify::new(),
+            acquaintances: Mutex::default(),
+            applied: watch::Sender::new(0),
+            applied_term: Mutex::new(ORIGIN.leader_id),
+            wanted_cut: watch::Sender::new(0),
+            status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
+            news: Notify::new(),
+            host,
+            settings,
+        }
+    }
+
+    pub fn life(&self) -> Life {
+        self.life.lock().clone()
+    }
+
+    /// Notes an answer from `peer`.
+    pub fn heard(&self, peer: NodeId, is_recovered: Option<bool>) {
+        self.contacts.lock().heard(peer, is_recovered);
+        self.contact_made.notify_waiters();
+    }
+
+    pub fn set_applied(&self, id: EntryId) {
+        self.applied.send_replace(id.index);
+        if std::mem::replace(&mut *self.applied_term.lock(), id.leader_id) != id.leader_id {
+            self.news.notify_one();
+        }
+    }
+
+    /// Puts a saved state in place of the current one.
+    pub fn load(&self, saved: &Saved) -> io::Result<()> {
+        let unreadable = |error| io::Error::other(format!("the saved state does not decode: {error}"));
+        self.state.load(&saved.state).map_err(unreadable)?;
+        self.set_applied(saved.point.id);
+        Ok(())
+    }
+}

@@ -1,0 +1,76 @@
+//! Keeping the [`Status`] current.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use roundhouse_model::NodeId;
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::Status;
+use crate::copy::LocalCopy;
+use crate::node::Node;
+use crate::types::Raft;
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// A node that lacks what was committed this many periods ago is behind.
+const PERIODS_OF_GRACE: usize = 10;
+
+/// Updates the status for as long as it is awaited.
+pub(crate) async fn keep_status(node: &Node, copy: &LocalCopy, raft: &Raft) -> ! {
+    let mut periods = interval(PERIOD);
+    periods.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // What was committed in each of the last periods, oldest first.
+    let mut committed = VecDeque::new();
+    loop {
+        let is_new_period = tokio::select! {
+            biased;
+            _ = periods.tick() => true,
+            () = node.news.notified() => false,
+        };
+        let leader_committed = node.contacts.lock().leader_committed();
+        let now_committed = leader_committed.unwrap_or(0).max(*node.applied.borrow());
+        if is_new_period {
+            if committed.len() == PERIODS_OF_GRACE {
+                committed.pop_front();
+            }
+            committed.push_back(now_committed);
+        }
+        // What this node believed while out of touch is no measure of having caught up.
+        if leader_committed.is_none() && !raft.is_leader() {
+            committed.clear();
+        }
+        let mut status = observe(node, copy, raft, committed.front().copied().unwrap_or(now_committed));
+        node.status.send_if_modified(|old| {
+            status.disk_error = old.disk_error.clone().filter(|_| !status.is_caught_up);
+            std::mem::replace(old, status) != *old
+        });
+    }
+}
+
+/// The status, given that a node is expected to have the entries through `expected`.
+fn observe(node: &Node, copy: &LocalCopy, raft: &Raft, expected: u64) -> Status {
+    let (own_id, vote, members) = (node.host.id(), copy.vote(), copy.outline(|outline| outline.members().clone()));
+    let (is_recovered, contacts) = (node.life.lock().is_recovered(), node.contacts.lock());
+    let voters: Vec<_> = members.voter_ids().map(NodeId).collect();
+    let leader = vote.committed.then_some(NodeId(vote.leader_id.node_id));
+    let is_in_term = *node.applied_term.lock() == vote.leader_id;
+    let is_leading = leader == Some(own_id) && is_in_term && voters.contains(&own_id) && contacts.has_quorum(&members);
+    let is_following = is_in_term && contacts.leader_committed().is_some() && *node.applied.borrow() >= expected;
+
+    let matched = raft.data_metrics().borrow_watched().replication.clone().unwrap_or_default();
+    let is_lagging = |voter: &NodeId| {
+        let has_entries = matched.get(&voter.0).copied().flatten().is_some_and(|id| id.index >= expected);
+        !(has_entries && (*voter == own_id || contacts.is_recovered(*voter)))
+    };
+    Status {
+        term: vote.leader_id.term,
+        leader,
+        is_leading,
+        is_recovered,
+        is_caught_up: is_recovered && (is_leading || is_following),
+        lagging: voters.iter().copied().filter(|_| leader == Some(own_id)).filter(is_lagging).collect(),
+        voters,
+        disk_error: None,
+    }
+}

@@ -1,0 +1,140 @@
+//! Applying committed entries, and turning cut points into Raft's snapshots.
+//!
+//! A snapshot is always the state *as of the cut*. A later one would let a follower skip entries that the state
+//! machine's readers still need, and those would then be short of a replica.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::RaftSnapshotBuilder;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
+
+use crate::copy::{LocalCopy, Point, Saved};
+use crate::node::Node;
+use crate::types::{Answer, Entry, EntryId, Payload, StoredMembers, Types, damaged};
+
+/// Beyond this many cut points after the cut, one is forgotten. A cut there frees only through the one before it.
+const CUT_POINTS_MAX: usize = 8;
+
+pub(crate) type Snapshot = SnapshotOf<Types, Bytes>;
+
+/// A snapshot at `point`. The ones that this node gives to openraft have no `state`: it is read only to be sent.
+pub(crate) fn snapshot(point: Point, state: Bytes) -> Snapshot {
+    let meta = SnapshotMetaOf::<Types> { last_log_id: Some(point.id), last_membership: point.members };
+    Snapshot { meta, snapshot: state }
+}
+
+/// openraft's state machine.
+pub(crate) struct Applier {
+    node: Arc<Node>,
+    copy: Arc<LocalCopy>,
+    applied: Point,
+    /// The cut points whose states are kept and that the cut has not reached, oldest first.
+    cut_points: VecDeque<u64>,
+}
+
+impl Applier {
+    /// The state machine must be as of the cut.
+    pub(super) fn new(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Self {
+        Self { node: node.clone(), copy: copy.clone(), applied: copy.cut(), cut_points: VecDeque::new() }
+    }
+
+    async fn apply_entry(&mut self, entry: Entry) -> io::Result<Answer> {
+        // The state machine outlives this copy, and may belong to the next one already.
+        self.copy.check()?;
+        let index = entry.log_id.index;
+        let applied = match entry.payload {
+            Payload::Normal(command) => Some(self.node.state.apply(index, &command.0).map_err(io::Error::other)?),
+            Payload::Membership(members) => {
+                self.applied.members = StoredMembers::new(Some(entry.log_id), members);
+                None
+            }
+            Payload::Blank => None,
+        };
+        self.applied.id = entry.log_id;
+        self.node.set_applied(entry.log_id);
+        let Some(applied) = applied else { return Ok(Answer::default()) };
+        if applied.is_cut_point {
+            self.keep_cut_point().await?;
+        }
+        while let Some(&reached) = self.cut_points.front().filter(|&&point| point <= applied.cut) {
+            self.cut_points.pop_front();
+            self.node.wanted_cut.send_replace(reached);
+        }
+        Ok(applied.answer)
+    }
+
+    async fn keep_cut_point(&mut self) -> io::Result<()> {
+        self.copy.keep_cut_point(Saved { point: self.applied.clone(), state: self.node.state.save() }).await?;
+        self.cut_points.push_back(self.applied.id.index);
+        // The next cut is likely to be among the oldest or the newest.
+        if self.cut_points.len() > CUT_POINTS_MAX
+            && let Some(middle) = self.cut_points.remove(CUT_POINTS_MAX / 2)
+        {
+            self.copy.forget_cut_point(middle).await?;
+        }
+        Ok(())
+    }
+}
+
+impl RaftStateMachine<Types> for Applier {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = SavedCut;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<EntryId>, StoredMembers)> {
+        Ok((Some(self.applied.id), self.applied.members.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut hollow_entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut read_ahead = Vec::new().into_iter();
+        let mut left = hollow_entries.size_hint().0 as u64;
+        while let Some((Entry { log_id, .. }, responder)) = hollow_entries.try_next().await? {
+            if read_ahead.as_slice().is_empty() {
+                read_ahead = self.copy.read(log_id.index..log_id.index + left.max(1)).await?.into_iter();
+            }
+            let entry = read_ahead.next().filter(|entry| entry.log_id == log_id);
+            let answer = self.apply_entry(entry.ok_or_else(|| damaged(format_args!("log entry {log_id}")))?).await?;
+            if let Some(responder) = responder {
+                responder.send(answer);
+            }
+            left = left.saturating_sub(1);
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SavedCut {
+        SavedCut(self.copy.cut())
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, state: Bytes) -> io::Result<()> {
+        let id = meta.last_log_id.ok_or_else(|| damaged("a snapshot"))?;
+        self.applied = Point { id, members: meta.last_membership.clone() };
+        self.cut_points.clear();
+        let saved = Saved { point: self.applied.clone(), state };
+        self.copy.save_cut(saved.clone()).await?;
+        self.copy.check()?;
+        self.node.load(&saved)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(Some(snapshot(self.copy.cut(), Bytes::new())))
+    }
+}
+
+/// "Builds" a snapshot that is on the disk already, which is how openraft hears of it.
+pub(crate) struct SavedCut(Point);
+
+impl RaftSnapshotBuilder<Types> for SavedCut {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        Ok(snapshot(self.0.clone(), Bytes::new()))
+    }
+}

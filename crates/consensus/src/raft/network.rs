@@ -1,0 +1,206 @@
+//! Raft's messages on their way out.
+//!
+//! A leader sends only to a node that it has heard from lately, and only while it hears from a majority. Otherwise it
+//! pings, which Raft never sees. So a leader that can speak but not hear stops holding its followers back from an
+//! election, and no megabytes queue up for a node that is paused.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, FuturesOrdered, FuturesUnordered};
+use futures::{FutureExt, Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use roundhouse_host::NoAnswer;
+use roundhouse_model::NodeId;
+use tokio::time::{sleep, timeout};
+
+use super::apply::Snapshot;
+use crate::copy::{LocalCopy, entry_bytes};
+use crate::messages::{Append, AskVote, Install, Ping};
+use crate::node::Node;
+use crate::timing::{CALL_TIMEOUT, HEARTBEAT_RESEND, SILENCE, transfer_timeout};
+use crate::types::{Types, Vote};
+
+/// No more is sent to a follower while this much, or this many messages, await its answer.
+const WINDOW_BYTES: usize = 1 << 20;
+const WINDOW_MESSAGES: usize = 8;
+
+type Appended = Result<AppendResult<Types>, RPCError<Types>>;
+
+#[derive(Clone)]
+pub(super) struct Peers {
+    pub node: Arc<Node>,
+    pub copy: Arc<LocalCopy>,
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Link;
+
+    async fn new_client(&mut self, to: u32, _: &()) -> Link {
+        Link { peers: self.clone(), to: NodeId(to), is_for_heartbeats: false }
+    }
+
+    async fn new_heartbeat_client(&mut self, to: u32, _: &()) -> Link {
+        Link { is_for_heartbeats: true, ..self.new_client(to, &()).await }
+    }
+}
+
+/// The way to one other node.
+pub(super) struct Link {
+    peers: Peers,
+    to: NodeId,
+    is_for_heartbeats: bool,
+}
+
+impl Link {
+    fn silent(&self) -> Unreachable<Types> {
+        Unreachable::new(&NoAnswer(self.to))
+    }
+
+    fn is_in_touch(&self) -> bool {
+        let contacts = self.peers.node.contacts.lock();
+        contacts.has_heard(self.to) && self.peers.copy.outline(|outline| contacts.has_quorum(outline.members()))
+    }
+
+    /// Waits a while for heartbeats to get through.
+    async fn get_in_touch(&self) -> Result<(), Unreachable<Types>> {
+        let waiting = async {
+            while !self.is_in_touch() {
+                self.peers.node.contact_made.notified().await;
+            }
+        };
+        timeout(CALL_TIMEOUT, waiting).await.map_err(|_| self.silent())
+    }
+
+    async fn send(&self, append: &Append, timeout: Duration) -> Appended {
+        let reply = self.peers.node.host.call(self.to, append, timeout).await;
+        let reply = reply.ok().flatten().ok_or_else(|| self.silent())?;
+        self.peers.node.heard(self.to, Some(reply.is_recovered));
+        Ok(reply.outcome.into())
+    }
+
+    /// Sends a heartbeat again and again until one is answered, so that losing a few does not start an election.
+    async fn beat(&self, heartbeat: Append) -> Appended {
+        let heartbeat = &heartbeat;
+        let attempt = |delay: Duration| async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            if !self.is_in_touch() && self.peers.node.host.call(self.to, &Ping, SILENCE).await == Ok(true) {
+                self.peers.node.heard(self.to, None);
+            }
+            if self.is_in_touch() { self.send(heartbeat, SILENCE).await.ok() } else { None }
+        };
+        let delays = (0..).map(|count| HEARTBEAT_RESEND * count).take_while(|&delay| delay < SILENCE);
+        let mut replies = delays.map(attempt).collect::<FuturesUnordered<_>>().filter_map(std::future::ready);
+        timeout(SILENCE, replies.next()).await.ok().flatten().ok_or_else(|| self.silent().into())
+    }
+
+    /// Sends `requests` without waiting for each answer, and yields the answers in order.
+    fn pipeline<S>(&self, requests: S) -> impl Stream<Item = Appended> + Send
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin,
+    {
+        let start = (Some(requests), FuturesOrdered::new(), 0);
+        stream::unfold(start, move |(mut requests, mut sent, mut sent_bytes)| async move {
+            loop {
+                let has_room = sent_bytes < WINDOW_BYTES && sent.len() < WINDOW_MESSAGES;
+                let next_request = async { Some(requests.as_mut().filter(|_| has_room)?.next().await) };
+                tokio::select! {
+                    biased;
+                    Some((bytes, reply)) = sent.next() => return Some((reply, (requests, sent, sent_bytes - bytes))),
+                    Some(request) = next_request => match request {
+                        Some(request) => {
+                            let bytes: usize = request.entries.iter().map(entry_bytes).sum();
+                            sent_bytes += bytes;
+                            sent.push_back(async move { (bytes, self.send_entries(request, bytes).await) });
+                        }
+                        None => requests = None,
+                    },
+                    else => return None,
+                }
+            }
+        })
+    }
+
+    async fn send_entries(&self, request: AppendEntriesRequest<Types>, bytes: usize) -> Appended {
+        if !self.is_in_touch() {
+            return Err(self.silent().into());
+        }
+        self.send(&Append(request), transfer_timeout(bytes)).await
+    }
+
+    async fn ask_vote(&self, ask: AskVote) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        // The answer waits for the voter's disk, which may be slow. A late one does no harm.
+        let reply = self.peers.node.host.call(self.to, &ask, 5 * CALL_TIMEOUT).await;
+        let reply = reply.ok().flatten().ok_or_else(|| self.silent())?;
+        self.peers.node.heard(self.to, None);
+        Ok(reply)
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(&mut self, heartbeat: AppendEntriesRequest<Types>, _: RPCOption) -> Appended {
+        self.beat(Append(heartbeat)).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Appended>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        if self.is_for_heartbeats {
+            return openraft::network::stream_append_sequential(self, requests, option);
+        }
+        let link = &*self;
+        async move {
+            link.get_in_touch().await?;
+            Ok(link.pipeline(requests).boxed())
+        }
+        .boxed()
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(AskVote { request, is_trial: false }).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(AskVote { request, is_trial: true }).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        _cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        self.get_in_touch().await?;
+        let saved = self.peers.copy.read_cut().await.map_err(|error| Unreachable::new(&error))?;
+        if snapshot.meta.last_log_id != Some(saved.point.id) {
+            return Err(Unreachable::new(&std::io::Error::other("the cut has moved")).into());
+        }
+        // The follower syncs twice before it answers.
+        let timeout = transfer_timeout(saved.state.len()) + CALL_TIMEOUT;
+        let reply = self.peers.node.host.call(self.to, &Install { vote, saved }, timeout).await;
+        Ok(reply.ok().flatten().ok_or_else(|| self.silent())?)
+    }
+}

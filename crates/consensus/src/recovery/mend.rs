@@ -1,0 +1,48 @@
+//! Filling the holes in a damaged log from the other copies.
+//!
+//! It only ever adds files, and asks for entries by id, so it needs no leader and cannot make things worse. Three copies
+//! that are damaged in three different places all become whole.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use roundhouse_host::Host;
+use roundhouse_model::NodeId;
+
+use crate::COMMAND_BYTES_MAX;
+use crate::copy::LocalCopy;
+use crate::messages::{Fetch, Fetched};
+use crate::timing::transfer_timeout;
+use crate::types::EntryId;
+
+/// Mends what `peers` have, and says whether that was anything. A peer that does not answer is not asked again.
+pub(super) async fn mend(host: &Host, copy: &Arc<LocalCopy>, mut peers: BTreeSet<NodeId>) -> io::Result<bool> {
+    let mut has_mended = false;
+    for mut wanted in copy.damage().map(|damage| damage.holes).unwrap_or_default() {
+        // Each record names the one before it, so a hole is filled from its end.
+        while wanted.index > copy.outline(|outline| outline.last().index) && copy.find(wanted).await.is_none() {
+            match fetch(host, &mut peers, wanted).await {
+                Some(Fetched::Entry(record)) => {
+                    wanted = record.previous;
+                    copy.patch(record).await?;
+                    has_mended = true;
+                }
+                Some(Fetched::Cut(saved)) => return copy.save_cut(saved).await.map(|()| true),
+                None => break,
+            }
+        }
+    }
+    Ok(has_mended)
+}
+
+async fn fetch(host: &Host, peers: &mut BTreeSet<NodeId>, id: EntryId) -> Option<Fetched> {
+    for peer in peers.clone() {
+        match host.call(peer, &Fetch(id), transfer_timeout(COMMAND_BYTES_MAX)).await {
+            Ok(Some(fetched)) => return Some(fetched),
+            Ok(None) => {}
+            Err(_) => drop(peers.remove(&peer)),
+        }
+    }
+    None
+}

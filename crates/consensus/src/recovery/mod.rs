@@ -1,0 +1,168 @@
+//! Asking the other nodes what [`rule`] needs to know.
+//!
+//! Only answers to this life's own calls are used: the host drops those that were meant for an earlier one.
+
+mod mend;
+pub mod rule;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roundhouse_model::NodeId;
+use tokio::time::{Instant, sleep};
+
+use self::rule::{Floor, Report, Sweep};
+use crate::copy::LocalCopy;
+use crate::life::Ending;
+use crate::messages::{AskBarrier, AskReport};
+use crate::node::Node;
+use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT};
+
+/// The pause between two rounds of questions.
+const PAUSE: Duration = Duration::from_millis(100);
+/// How often a node that cannot recover says why.
+const WARNING_PERIOD: Duration = Duration::from_secs(10);
+
+/// What this node tells one that asks.
+pub(crate) fn report(copy: &LocalCopy) -> Report {
+    let (entry, members) =
+        copy.outline(|outline| (outline.last(), outline.members().nodes().map(|(&id, ())| NodeId(id)).collect()));
+    let holds = Floor { term: copy.vote().leader_id, entry };
+    Report { holds, held_before_damage: copy.damage().map(|damage| damage.reached), members }
+}
+
+/// One life's recovery.
+pub(crate) struct Recovery<'a> {
+    node: &'a Node,
+    copy: &'a Arc<LocalCopy>,
+}
+
+impl<'a> Recovery<'a> {
+    pub fn new(node: &'a Node, copy: &'a Arc<LocalCopy>) -> Self {
+        if let Some(damage) = copy.damage() {
+            let error = format!(
+                "the log is damaged after entry {} of at least {}; this node needs another copy, or a forced recovery",
+                copy.outline(|outline| outline.last().index),
+                damage.reached.index
+            );
+            tracing::error!("{error}");
+            node.status.send_modify(|status| status.disk_error = Some(error));
+        }
+        Self { node, copy }
+    }
+
+    /// Waits for a floor, by either way.
+    pub async fn learn_floor(&self) -> Result<Floor, Ending> {
+        #[cfg(feature = "planted-bugs")]
+        if let Some(floor) = crate::planted::trust_the_disk(&report(self.copy)) {
+            return Ok(floor);
+        }
+        tokio::select! {
+            biased;
+            floor = self.sweep_twice() => floor,
+            floor = self.barrier() => Ok(floor),
+        }
+    }
+
+    /// Takes the floor from whoever answers.
+    pub async fn force_floor(&self) -> Result<Floor, Ending> {
+        tracing::warn!("recovery is forced: updates that were saved only on nodes that do not answer now may be lost");
+        let reports = self.gather().await;
+        self.mend(&reports).await?;
+        Ok(Floor::of_whoever_answered(reports.values()))
+    }
+
+    /// Waits until this node's own log has reached its floor.
+    pub async fn reach_floor(&self, mut floor: Floor) -> Result<(), Ending> {
+        let mut synced = self.copy.synced();
+        loop {
+            let later = async {
+                sleep(5 * PAUSE).await;
+                self.sweep_twice().await
+            };
+            floor = tokio::select! {
+                biased;
+                _ = async { synced.wait_for(|&last| floor.is_reached_by(last)).await.is_ok() } => break,
+                later = later => floor.relax(later?),
+            };
+            self.node.life.lock().floor = Some(floor);
+        }
+        self.node.life.lock().floor = None;
+        self.node.news.notify_one();
+        tracing::info!(floor = %floor.entry, "this log node has recovered");
+        Ok(())
+    }
+
+    /// Asks everyone for a barrier until a leader gives one. A node that is silent holds up no question to another.
+    async fn barrier(&self) -> Floor {
+        let (mut asked, mut replies) = (BTreeSet::new(), FuturesUnordered::new());
+        let ask = |peer| async move {
+            // The sweeps are usually quicker, and leave no entry behind.
+            sleep(PAUSE).await;
+            (peer, self.node.host.call(peer, &AskBarrier, PROPOSAL_TIMEOUT / 4).await)
+        };
+        loop {
+            replies.extend(self.peers().into_iter().filter(|&peer| asked.insert(peer)).map(ask));
+            match tokio::time::timeout(CALL_TIMEOUT, replies.next()).await {
+                Ok(Some((_, Ok(Some(entry))))) => return Floor::of_barrier(entry),
+                Ok(Some((peer, _))) => drop(asked.remove(&peer)),
+                Ok(None) => sleep(PAUSE).await,
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn sweep_twice(&self) -> Result<Floor, Ending> {
+        let first = self.sweep().await?;
+        Ok(Floor::of_sweeps(first, self.sweep().await?))
+    }
+
+    /// Asks until all members answer in one round.
+    async fn sweep(&self) -> Result<Sweep, Ending> {
+        let mut warned_at = Instant::now();
+        loop {
+            let reports = self.gather().await;
+            self.mend(&reports).await?;
+            let missing = match Sweep::of(&reports) {
+                Ok(sweep) => return Ok(sweep),
+                Err(missing) => missing,
+            };
+            if warned_at.elapsed() >= WARNING_PERIOD {
+                tracing::warn!(?missing, "this log node cannot recover without a leader or these nodes");
+                warned_at = Instant::now();
+            }
+            self.node.acquaintances.lock().extend(missing);
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// One round of questions. It ends once all have answered or timed out, or sooner if the rest have left the group.
+    async fn gather(&self) -> BTreeMap<NodeId, Report> {
+        let ask = |peer| async move { (peer, self.node.host.call(peer, &AskReport, CALL_TIMEOUT).await) };
+        let mut replies: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
+        let mut reports = BTreeMap::from([(self.node.host.id(), report(self.copy))]);
+        while Sweep::of(&reports).is_err()
+            && let Some((peer, reply)) = replies.next().await
+        {
+            reports.extend(reply.ok().flatten().map(|report| (peer, report)));
+        }
+        reports
+    }
+
+    /// Mends what can be had from those who have just answered. That ends this life.
+    async fn mend(&self, reports: &BTreeMap<NodeId, Report>) -> Result<(), Ending> {
+        let peers = reports.keys().copied().filter(|&peer| peer != self.node.host.id()).collect();
+        if mend::mend(&self.node.host, self.copy, peers).await? { Err(Ending::Mended) } else { Ok(()) }
+    }
+
+    /// Every other node that is or may be a member.
+    fn peers(&self) -> BTreeSet<NodeId> {
+        let mut peers = report(self.copy).members;
+        peers.extend(self.node.acquaintances.lock().iter());
+        peers.remove(&self.node.host.id());
+        peers
+    }
+}

@@ -1,0 +1,103 @@
+//! The rule by which a node that has started regains its say. It has no I/O, and `tests/model` checks it.
+//!
+//! Raft is safe because a node remembers two things: the newest term that it has honoured, and the entries that it has
+//! acknowledged. A node cannot tell that its disk is an old copy, so at *every* start it assumes that it has forgotten
+//! both, and learns a [`Floor`] that is at least as high as anything it may have promised.
+//!
+//! - Until it has a floor it answers no Raft message.
+//! - Then it honours the floor's term, and follows a leader: it acknowledges only what it holds again. It supports no
+//!   candidate, itself included, whose log is short of the floor's entry.
+//! - Once its own log has reached that entry it has *recovered*, and is an ordinary node.
+//!
+//! There are two ways to a floor.
+//!
+//! **A barrier.** The leader appends an entry after the node has asked, and a majority commits it without the node.
+//! Merely asking a majority what it holds is not enough, because the node's previous life may still count somewhere
+//! (Michael, Ports, Sharma and Szekeres, 2017): a candidate that holds its old vote may yet find the rest of a majority
+//! among those who have answered. After a barrier it cannot, as its log lacks that entry.
+//!
+//! **Two sweeps** over *all* other members, suspect or not. Every promise was made to one of them, and every committed
+//! entry is on one whose disk is sound. This is how a full restart, and the very first start, come up. One sweep is not
+//! enough: between two of its answers a leader may commit an entry with the node's old acknowledgement, and forget it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roundhouse_model::NodeId;
+use serde::{Deserialize, Serialize};
+
+pub use crate::types::{EntryId, ORIGIN, Term};
+
+/// A bound on all that a node may have promised before it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floor {
+    /// It must refuse leaders and candidates of earlier terms.
+    pub term: Term,
+    /// It must support only logs that end here or later.
+    pub entry: EntryId,
+}
+
+/// What a node holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Its term and its last entry, even if they are not synced yet: a leader sends entries on before it syncs them.
+    pub holds: Floor,
+    /// If its log is damaged, how far that once went.
+    pub held_before_damage: Option<EntryId>,
+    /// The voters at the end of its log, and any node that is about to become one.
+    pub members: BTreeSet<NodeId>,
+}
+
+impl Floor {
+    /// The floor from an entry that was appended after the node asked for it, and committed without the node.
+    pub fn of_barrier(entry: EntryId) -> Self {
+        Self { term: entry.leader_id, entry }
+    }
+
+    /// The floor from two sweeps, the second begun after the first had ended.
+    pub fn of_sweeps(first: Sweep, second: Sweep) -> Self {
+        first.0.join(second.0)
+    }
+
+    /// The most that `reports` show, whoever is missing. It is an operator's last resort, and may lose data.
+    pub fn of_whoever_answered<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Self {
+        reports.into_iter().map(|report| report.holds).fold(Self::of_barrier(ORIGIN), Self::join)
+    }
+
+    /// Whether a log that ends in `last` holds every committed entry that the node may have acknowledged.
+    pub fn is_reached_by(self, last: EntryId) -> bool {
+        last >= self.entry
+    }
+
+    /// Takes in a floor that was learned later. Either one is enough, so the lower entry will do: the higher may never
+    /// have been synced, and be gone for good.
+    pub fn relax(self, later: Self) -> Self {
+        Self { entry: self.entry.min(later.entry), ..self }
+    }
+
+    fn join(self, other: Self) -> Self {
+        Self { term: self.term.max(other.term), entry: self.entry.max(other.entry) }
+    }
+}
+
+/// What one round of questions to all members has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sweep(Floor);
+
+impl Sweep {
+    /// Sums up `reports`, the asker's own included, or names the members that have yet to answer.
+    pub fn of(reports: &BTreeMap<NodeId, Report>) -> Result<Self, Vec<NodeId>> {
+        // An old disk may name members that have left, so the longest log says who they are.
+        let Some(longest) = reports.values().max_by_key(|report| report.holds.entry) else { return Err(Vec::new()) };
+        let missing: Vec<_> = longest.members.iter().copied().filter(|node| !reports.contains_key(node)).collect();
+        if !missing.is_empty() {
+            return Err(missing);
+        }
+        let floor = Floor::of_whoever_answered(reports.values());
+        // A minority may lose their disks, and what only they held was never committed. But if more are damaged, it may
+        // have been: then the group waits until someone has it.
+        let lost: Vec<_> = longest.members.iter().filter_map(|node| reports[node].held_before_damage).collect();
+        let is_minority = 2 * lost.len() < longest.members.len();
+        let feared = lost.into_iter().max().filter(|_| !is_minority);
+        Ok(Self(feared.map_or(floor, |entry| floor.join(Floor::of_barrier(entry)))))
+    }
+}

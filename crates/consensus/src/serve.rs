@@ -1,0 +1,89 @@
+//! Answering the other log nodes.
+
+use std::sync::Arc;
+
+use openraft::raft::{AppendError, SnapshotResponse, VoteResponse};
+use roundhouse_host::Call;
+use roundhouse_model::NodeId;
+use tokio::time::{Instant, timeout};
+
+use crate::messages::{Append, AppendReply, AskBarrier, AskReport, AskVote, Fetch, Fetched, Install, Ping};
+use crate::node::Node;
+use crate::recovery;
+use crate::timing::PROPOSAL_TIMEOUT;
+use crate::types::{EntryId, ORIGIN, Types};
+
+/// Takes all calls of this crate. Each caller has only a few under way, and none is kept waiting for ever.
+pub(crate) fn serve(node: &Arc<Node>) {
+    handle(node, append);
+    handle(node, vote);
+    handle(node, install);
+    handle(node, barrier);
+    handle(node, fetch);
+    handle(node, |node, AskReport| async move { node.life().copy.map(|copy| recovery::report(&copy)) });
+    let pinged = node.clone();
+    node.host.serve(move |from, Ping| {
+        pinged.acquaintances.lock().insert(from);
+        std::future::ready(pinged.life.lock().raft.is_some())
+    });
+}
+
+fn handle<C, T, F>(node: &Arc<Node>, handler: impl Fn(Arc<Node>, C) -> F + Send + Sync + 'static)
+where
+    C: Call<Reply = Option<T>>,
+    F: Future<Output = Option<T>> + Send + 'static,
+{
+    let shared = node.clone();
+    node.host.serve(move |from: NodeId, call| {
+        shared.acquaintances.lock().insert(from);
+        let reply = timeout(PROPOSAL_TIMEOUT, handler(shared.clone(), call));
+        async move { reply.await.ok().flatten() }
+    });
+}
+
+async fn append(node: Arc<Node>, Append(request): Append) -> Option<AppendReply> {
+    let life = node.life();
+    let (raft, vote) = (life.raft?, life.copy?.vote());
+    // Noted on arrival: a follower that waits for its own disk has no reason to doubt the leader.
+    if request.vote.leader_id >= vote.leader_id {
+        node.contacts.lock().heard_leader(request.leader_commit.map_or(0, |id| id.index));
+    }
+    let is_new_leader = request.vote != vote;
+    let result = raft.append_entries(request).await.ok()?;
+    if is_new_leader && !matches!(result, Err(AppendError::HigherVote(_))) {
+        node.news.notify_one();
+    }
+    Some(AppendReply { outcome: result.into(), is_recovered: node.life.lock().is_recovered() })
+}
+
+async fn vote(node: Arc<Node>, AskVote { request, is_trial }: AskVote) -> Option<VoteResponse<Types>> {
+    let life = node.life();
+    let raft = life.raft?;
+    if life.floor.is_some_and(|floor| !floor.is_reached_by(request.last_log_id.unwrap_or(ORIGIN))) {
+        return None;
+    }
+    if is_trial {
+        return raft.pre_vote(request).await.ok();
+    }
+    let response = raft.vote(request).await.ok()?;
+    if response.vote_granted {
+        node.contacts.lock().voted_at = Some(Instant::now());
+    }
+    Some(response)
+}
+
+async fn install(node: Arc<Node>, Install { vote, saved }: Install) -> Option<SnapshotResponse<Types>> {
+    node.life().raft?.install_full_snapshot(vote, crate::raft::snapshot(saved.point, saved.state)).await.ok()
+}
+
+async fn barrier(node: Arc<Node>, _: AskBarrier) -> Option<EntryId> {
+    Some(node.life().raft?.write_blank().await.ok()?.log_id)
+}
+
+async fn fetch(node: Arc<Node>, Fetch(id): Fetch) -> Option<Fetched> {
+    let copy = node.life().copy?;
+    if id.index <= copy.cut_index() {
+        return copy.read_cut().await.ok().map(Fetched::Cut);
+    }
+    copy.find(id).await.map(Fetched::Entry)
+}

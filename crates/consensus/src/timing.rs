@@ -1,0 +1,29 @@
+//! How long things are waited for. These decide how soon a fault is noticed; no answer's truth depends on them.
+//!
+//! They allow for round trips of 150 ms: a leader hears from a follower every round trip at worst, about what it sent a
+//! round trip earlier.
+
+use std::ops::Range;
+use std::time::Duration;
+
+/// How often a leader tells its followers that it is there.
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(75);
+/// How soon a heartbeat that has no answer is sent again.
+pub(crate) const HEARTBEAT_RESEND: Duration = Duration::from_millis(100);
+/// For this long after hearing from its leader, a follower votes for no one else.
+pub(crate) const LOYALTY: Duration = Duration::from_millis(500);
+/// A follower that has not heard from a leader for some time in this range campaigns.
+pub(crate) const PATIENCE: Range<Duration> = Duration::from_millis(550)..Duration::from_millis(750);
+/// A node that has just recovered, or has found too few voters, tries after some time in this range.
+pub(crate) const CAMPAIGN_PAUSE: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(250);
+/// A node that has not been heard for this long is out of touch.
+pub(crate) const SILENCE: Duration = Duration::from_millis(700);
+/// How long a small call may take.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long the outcome of a proposal is unknown.
+pub(crate) const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long a call that carries `bytes` may take: it allows for a link of 1 MB/s.
+pub(crate) fn transfer_timeout(bytes: usize) -> Duration {
+    CALL_TIMEOUT + Duration::from_micros(bytes as u64)
+}

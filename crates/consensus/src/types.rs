@@ -1,0 +1,61 @@
+//! The types that openraft is given, and short names for the ones that it gives back.
+
+use std::any::Any;
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+openraft::declare_raft_types!(
+    /// Our choice of types. None depends on the state machine, so openraft is compiled once, in this crate.
+    pub(crate) Types: D = Command, R = Answer, NodeId = u32, Node = ()
+);
+
+/// A term number and the node that leads or campaigns in it. Terms are totally ordered, so votes never split.
+pub type Term = openraft::impls::leader_id_adv::LeaderId<u64, u32>;
+/// The term and the index of an entry. Two logs that share one are equal up to it.
+pub type EntryId = openraft::LogId<Term>;
+
+pub(crate) type Entry = <Types as openraft::RaftTypeConfig>::Entry;
+pub(crate) type Payload = <Types as openraft::RaftTypeConfig>::Payload;
+pub(crate) type Vote = openraft::Vote<Term>;
+pub(crate) type Members = openraft::Membership<u32, ()>;
+pub(crate) type StoredMembers = openraft::StoredMembership<Term, Members>;
+pub(crate) type Raft = openraft::Raft<Types, crate::raft::Applier>;
+
+/// The entry that every log starts after. It stands for the first state and the first voters, and is never stored.
+pub const ORIGIN: EntryId = EntryId { leader_id: Term { term: 0, node_id: 0 }, index: 0 };
+
+/// A state machine's command, encoded.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Command(pub Bytes);
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
+impl fmt::Debug for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// A state machine's answer on its way to the proposer. It never leaves the node.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    #[serde(skip)]
+    pub value: Option<Box<dyn Any + Send + Sync>>,
+}
+
+/// Encodes `value` into a buffer of just its size: one that doubled its way there could be twice as large.
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    let size = postcard::experimental::serialized_size(value).expect("it is plain data");
+    postcard::to_extend(value, Vec::with_capacity(size)).expect("it is plain data").into()
+}
+
+/// The error for bytes that are not what was written.
+pub(crate) fn damaged(what: impl fmt::Display) -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidData, format!("{what} is damaged"))
+}

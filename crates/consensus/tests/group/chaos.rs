@@ -1,0 +1,154 @@
+//! Random faults under load. `SEEDS=0..5000` runs more seeds, or just one that failed.
+
+use std::collections::BTreeSet;
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use fastrand::Rng;
+use roundhouse_consensus::Failure;
+use roundhouse_model::NodeId;
+use roundhouse_sim_machine::{DiskCopy, Task, Trouble, Weather};
+
+use crate::group::{Group, SECOND};
+use crate::tally::{Command, Tally};
+
+const TASKS_MAX: usize = 12;
+
+struct Chaos {
+    group: Group,
+    rng: Rng,
+    /// Proposals and confirmed reads, each with how many commands had been acknowledged when it began.
+    tasks: Vec<(u64, Task<Result<Tally, Failure>>)>,
+    old_disks: Vec<(NodeId, DiskCopy)>,
+    /// The nodes that have lost data since the group was last healthy.
+    losers: BTreeSet<NodeId>,
+}
+
+impl Chaos {
+    fn load(&mut self, duration: Duration) {
+        let Self { group, rng, tasks, .. } = self;
+        group.run_until(duration, |group| {
+            tasks.retain_mut(|(known, task)| match task.poll() {
+                Some(Some(Ok(state))) => {
+                    assert!(state.count >= *known, "an answer left out an acknowledged command");
+                    group.acknowledge(state);
+                    false
+                }
+                outcome => outcome.is_none(),
+            });
+            let node = rng.choice(group.up()).filter(|_| tasks.len() < TASKS_MAX)?;
+            let (log, command) = (group.log(node), group.command(rng.usize(..2000)));
+            let task = match rng.u32(0..100) {
+                0 => group.spawn_proposal(node, Command::Checkpoint),
+                1..20 => group.spawn_proposal(node, command),
+                20..30 => {
+                    group.world.spawn(node, |_| async move { log.confirm().await.map(|()| log.read(Tally::clone)) })
+                }
+                _ => return None,
+            };
+            tasks.push((group.acknowledged, task));
+            None::<()>
+        });
+    }
+
+    fn fault(&mut self) {
+        let all = self.group.first_voters.clone();
+        let node = self.group.leader().filter(|_| self.rng.bool()).unwrap_or(all[self.rng.usize(..all.len())]);
+        let (some, rest): (Vec<_>, Vec<_>) = all.iter().partition(|_| self.rng.bool());
+        let world = &mut self.group.world;
+        match self.rng.u32(0..16) {
+            0 => world.kill(node),
+            1 => world.cut_power(node),
+            2 => all.iter().for_each(|&node| world.cut_power(node)),
+            3 => world.disk(node).lose_power_after(self.rng.u64(..20)),
+            4 => world.set_paused(node, true),
+            5 => world.partition(&some, &rest),
+            6 => world.cut(&some, &rest),
+            7 => world.disk(node).set_trouble(self.rng.choice([Trouble::Full, Trouble::SyncsFail])),
+            8 => self.old_disks.push((node, world.disk(node).copy())),
+            9 => world.set_weather(Weather { delay_ms: 0..=self.rng.u64(1..80), loss: 0.02, stragglers: 0.02 }),
+            10..13 => self.lose_data(node),
+            _ => self.end_faults(),
+        }
+    }
+
+    fn lose_data(&mut self, node: NodeId) {
+        if !self.losers.contains(&node) && 2 * (self.losers.len() + 1) > self.group.first_voters.len() {
+            return;
+        }
+        self.losers.insert(node);
+        let old_disk = self.old_disks.iter().rfind(|(owner, _)| *owner == node).filter(|_| self.rng.bool());
+        match self.rng.u32(0..3) {
+            0 => drop(self.group.world.disk(node).corrupt(|_| true)),
+            _ => self.group.reboot_on(node, &old_disk.map(|(_, disk)| disk.clone()).unwrap_or_default()),
+        }
+    }
+
+    fn end_faults(&mut self) {
+        self.group.world.heal();
+        for node in self.group.first_voters.clone() {
+            self.group.world.set_paused(node, false);
+            self.group.world.disk(node).set_trouble(None);
+            self.group.world.disk(node).keep_power();
+            if !self.group.world.is_up(node) {
+                self.group.boot(node);
+            }
+        }
+    }
+
+    fn heal(&mut self) {
+        self.group.world.set_weather(Weather::CALM);
+        // A restart finds the damage that no read has come across.
+        std::mem::take(&mut self.losers).into_iter().for_each(|node| self.group.world.kill(node));
+        for _ in 0..2 {
+            self.end_faults();
+            self.load(3 * SECOND);
+        }
+        self.group.assert_nothing_lost();
+    }
+}
+
+/// Returns a hash of all that was sent.
+fn run(seed: u64) -> u64 {
+    let group = Group::start(seed, [3, 5, 3, 1, 3, 5][seed as usize % 6]);
+    let (tasks, old_disks, losers) = Default::default();
+    let mut chaos = Chaos { group, rng: Rng::with_seed(seed), tasks, old_disks, losers };
+    for _ in 0..2 {
+        for _ in 0..25 {
+            let pause_ms = if chaos.rng.bool() { chaos.rng.u64(..50) } else { chaos.rng.u64(..1500) };
+            chaos.load(Duration::from_millis(pause_ms));
+            chaos.fault();
+        }
+        chaos.heal();
+    }
+    chaos.group.world.trace()
+}
+
+fn fails(seed: &u64) -> bool {
+    catch_unwind(|| run(*seed)).is_err()
+}
+
+#[test]
+fn faults_never_cost_an_acknowledged_command() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..120".to_owned());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is a range");
+    let failed: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap()).filter(fails).collect();
+    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
+}
+
+#[test]
+fn a_seed_decides_everything() {
+    assert_eq!((0..4).map(run).collect::<Vec<_>>(), (0..4).map(run).collect::<Vec<_>>());
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn planted_bugs_are_caught() {
+    use roundhouse_consensus::planted::{Bug, plant};
+
+    for bug in [Bug::AcknowledgeBeforeSync, Bug::VoteFromEmptyDisk] {
+        plant(Some(bug));
+        let seed = (0..500).find(fails).unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
+        println!("{bug:?} is caught by seed {seed}");
+    }
+}

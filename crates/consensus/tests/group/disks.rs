@@ -1,0 +1,166 @@
+//! Old, empty, damaged, full and failing disks.
+
+use roundhouse_consensus::{Failure, Unreadable};
+use roundhouse_model::NodeId;
+use roundhouse_sim_machine::{DiskCopy, Trouble};
+
+use crate::group::{A, Group, SECOND};
+
+/// A and B save commands that C lacks, and die. B returns with an older disk. Returns A, B and C.
+fn old_disk_beside_a_stale_one(group: &mut Group) -> [NodeId; 3] {
+    let a = group.wait_for_health();
+    let (b, c) = (group.others(a)[0], group.others(a)[1]);
+    let old_disk = group.world.disk(b).copy();
+    group.world.partition(&[a, b], &[c]);
+    group.write(5, 100);
+    group.world.cut_power(a);
+    group.reboot_on(b, &old_disk);
+    group.world.heal();
+    group.run_for(20 * SECOND);
+    [a, b, c]
+}
+
+#[test]
+fn an_old_disk_beside_a_stale_one_waits_for_the_third() {
+    let mut group = Group::start(1, 3);
+    let [a, b, _] = old_disk_beside_a_stale_one(&mut group);
+    assert_eq!(group.leader(), None);
+    assert!(!group.status(b).is_recovered);
+    group.boot(a);
+    group.assert_nothing_lost();
+}
+
+#[test]
+fn an_operator_can_end_the_wait() {
+    let mut group = Group::start(1, 3);
+    let [_, b, _] = old_disk_beside_a_stale_one(&mut group);
+    group.world.kill(b);
+    group.boot_with(b, true);
+    group.wait_for_leader();
+}
+
+#[test]
+fn one_of_five_recovers_while_another_is_gone() {
+    let mut group = Group::start(2, 5);
+    let leader = group.wait_for_health();
+    let (gone, wiped) = (group.others(leader)[0], group.others(leader)[1]);
+    group.write(5, 100);
+    group.world.cut_power(gone);
+    group.reboot_on(wiped, &DiskCopy::default());
+    group.run_until(5 * SECOND, |group| group.status(wiped).is_caught_up.then_some(())).expect("it catches up");
+}
+
+/// Stops a node, and changes its largest file.
+fn tamper(group: &mut Group, node: NodeId, change: impl FnOnce(&mut Vec<u8>)) {
+    group.world.kill(node);
+    let mut disk = group.world.disk(node).copy();
+    change(disk.0.values_mut().max_by_key(|bytes| bytes.len()).unwrap());
+    group.world.disk(node).restore(&disk);
+}
+
+#[test]
+fn a_lone_node_drops_a_torn_tail() {
+    let mut group = Group::start(3, 1);
+    group.write(10, 1000);
+    // As if a crash had kept the end of an unsynced write, but not all of its start.
+    tamper(&mut group, A, |bytes| bytes.extend(bytes[bytes.len() - 700..bytes.len() - 24].to_vec()));
+    group.boot(A);
+    group.assert_nothing_lost();
+    assert_eq!(group.status(A).disk_error, None);
+}
+
+#[test]
+fn a_lone_node_refuses_damage_and_leaves_its_entries_alone() {
+    for bytes_from_end in [100, 5000] {
+        let mut group = Group::start(4, 1);
+        group.write(10, 1000);
+        let flip = |bytes: &mut Vec<u8>| *bytes.iter_mut().nth_back(bytes_from_end).unwrap() ^= 1;
+        tamper(&mut group, A, flip);
+        group.boot(A);
+        group.run_for(5 * SECOND);
+        assert_eq!(group.leader(), None);
+        assert!(group.status(A).disk_error.unwrap().contains("damaged"));
+        tamper(&mut group, A, flip);
+        group.boot(A);
+        group.assert_nothing_lost();
+    }
+}
+
+#[test]
+fn three_copies_damaged_in_three_places_mend_each_other() {
+    let mut group = Group::start(5, 3);
+    group.write(30, 1000);
+    group.wait_for_health();
+    for node in group.up() {
+        tamper(&mut group, node, |bytes| bytes[2000 + 9000 * node.index()..][..3000].fill(0));
+    }
+    group.first_voters.clone().into_iter().for_each(|node| group.boot(node));
+    group.assert_nothing_lost();
+}
+
+#[test]
+fn damage_found_by_a_later_read_is_repaired() {
+    let mut group = Group::start(6, 3);
+    let leader = group.wait_for_health();
+    group.write(30, 200_000);
+    let read_all = |group: &mut Group| {
+        let log = group.log(leader);
+        let last = *log.applied().borrow();
+        group.world.run(leader, |_| async move {
+            futures::future::try_join_all((1..=last).map(|index| log.command(index))).await.map(drop)
+        })
+    };
+    while read_all(&mut group) != Err(Unreadable::Unable) {
+        group.world.disk(leader).corrupt(|name| name.starts_with("log-entries"));
+    }
+    group.run_for(SECOND);
+    group.assert_nothing_lost();
+    assert_eq!(read_all(&mut group), Ok(()));
+}
+
+#[test]
+fn a_lost_cut_is_fetched_again() {
+    let mut group = Group::start(7, 3);
+    for _ in 0..4 {
+        group.write(5, 100);
+        group.checkpoint();
+    }
+    let leader = group.wait_for_health();
+    group.run_for(SECOND);
+    group.world.kill(leader);
+    group.world.disk(leader).corrupt(|name| name == "log-cut").unwrap();
+    group.boot(leader);
+    group.assert_nothing_lost();
+}
+
+#[test]
+fn the_rest_carry_on_beside_a_disk_that_is_full_or_cannot_sync() {
+    for trouble in [Trouble::Full, Trouble::SyncsFail] {
+        let mut group = Group::start(8, 3);
+        let troubled = group.wait_for_health();
+        group.world.disk(troubled).set_trouble(Some(trouble));
+        let command = group.command(100);
+        let _either_way = group.propose(troubled, command);
+        group.run_for(2 * SECOND);
+        assert!(group.status(troubled).disk_error.is_some());
+        group.write(5, 100);
+        assert_eq!(group.status(group.leader().unwrap()).lagging, [troubled]);
+        group.world.disk(troubled).set_trouble(None);
+        group.assert_nothing_lost();
+        assert_eq!(group.status(troubled).disk_error, None);
+    }
+}
+
+#[test]
+fn a_failed_sync_is_never_acknowledged_nor_believed_later() {
+    let mut group = Group::start(9, 1);
+    group.write(3, 100);
+    group.world.disk(A).set_trouble(Some(Trouble::SyncsFail));
+    let command = group.command(100);
+    assert_eq!(group.propose(A, command), Err(Failure::Unsure));
+    group.world.disk(A).set_trouble(None);
+    group.write(3, 100);
+    group.world.cut_power(A);
+    group.boot(A);
+    group.assert_nothing_lost();
+}

@@ -1,0 +1,7 @@
+//! Groups of log nodes on simulated machines.
+
+mod chaos;
+mod disks;
+mod group;
+mod stories;
+mod tally;

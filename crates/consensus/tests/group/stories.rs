@@ -1,0 +1,142 @@
+//! Elections, partitions, cuts and replacements.
+
+use std::time::Duration;
+
+use roundhouse_consensus::{Failure, Unreadable};
+use roundhouse_model::NodeId;
+use roundhouse_sim_machine::{DiskCopy, Weather};
+
+use crate::group::{Group, SECOND};
+use crate::tally::Tally;
+
+const FAR: Weather = Weather { delay_ms: 70..=75, ..Weather::CALM };
+
+#[test]
+fn groups_of_every_size_start_and_restart_by_themselves() {
+    for size in [1, 3, 5] {
+        let mut group = Group::start(1, size);
+        for _ in 0..3 {
+            group.write(10, 100);
+            group.checkpoint();
+            group.first_voters.clone().into_iter().for_each(|node| group.world.cut_power(node));
+            group.first_voters.clone().into_iter().for_each(|node| group.boot(node));
+            group.assert_nothing_lost();
+        }
+    }
+}
+
+/// How long after the leader is paused another saves a command.
+fn failover(seed: u64, size: u32, weather: Weather) -> Duration {
+    let mut group = Group::start(seed, size);
+    group.world.set_weather(weather);
+    let old = group.wait_for_health();
+    group.write(3, 100);
+    group.world.set_paused(old, true);
+    let paused_at = group.world.now();
+    group.run_until(10 * SECOND, |group| group.leader().filter(|&new| new != old)).expect("a new leader");
+    group.write(1, 100);
+    let gap = group.world.now() - paused_at;
+    group.world.set_paused(old, false);
+    group.assert_nothing_lost();
+    gap
+}
+
+#[test]
+fn a_paused_leader_is_replaced_well_within_two_seconds() {
+    for (weather, gap_max) in [(Weather::CALM, Duration::from_millis(900)), (FAR, 2 * SECOND)] {
+        for size in [3, 5] {
+            let mut gaps: Vec<_> = (0..50).map(|seed| failover(seed, size, weather.clone())).collect();
+            gaps.sort();
+            println!("{size} voters, {:?} ms each way: median {:?}, worst {:?}", weather.delay_ms, gaps[25], gaps[49]);
+            assert!(gaps[49] <= gap_max);
+        }
+    }
+}
+
+#[test]
+fn a_slow_lossy_network_starts_no_election() {
+    let mut group = Group::start(2, 3);
+    group.world.set_weather(Weather { loss: 0.02, ..FAR });
+    let leader = group.wait_for_health();
+    let term = group.status(leader).term;
+    group.run_for(120 * SECOND);
+    assert_eq!((group.wait_for_health(), group.status(leader).term), (leader, term));
+}
+
+#[test]
+fn a_follower_that_is_deaf_or_returns_disturbs_no_one() {
+    let mut group = Group::start(3, 3);
+    let leader = group.wait_for_health();
+    let (term, follower) = (group.status(leader).term, group.others(leader)[0]);
+    group.world.cut(&group.others(follower), &[follower]);
+    group.run_for(5 * SECOND);
+    assert_eq!(group.status(leader).lagging, [follower]);
+    assert!(!group.status(follower).is_caught_up);
+    group.world.heal();
+    group.wait_for_health();
+    group.reboot_on(follower, &DiskCopy::default());
+    group.assert_nothing_lost();
+    assert_eq!((group.leader(), group.status(leader).term), (Some(leader), term));
+}
+
+#[test]
+fn a_deaf_leader_confirms_nothing_and_is_replaced() {
+    let mut group = Group::start(4, 3);
+    let old = group.wait_for_health();
+    group.world.cut(&group.others(old), &[old]);
+    let (log, cut_at) = (group.log(old), group.world.now());
+    assert_eq!(group.world.run(old, |_| async move { log.confirm().await }), Err(Failure::Unsure));
+    group.run_until(10 * SECOND, |group| group.leader().filter(|&new| new != old)).expect("a new leader");
+    assert!(group.world.now() - cut_at < 2 * SECOND);
+    let command = group.command(0);
+    assert!(matches!(group.propose(old, command), Err(Failure::NotLeader(_))));
+}
+
+#[test]
+fn a_wiped_follower_gets_every_entry_after_the_cut_and_the_disk_is_freed() {
+    let mut group = Group::start(5, 3);
+    let leader = group.wait_for_health();
+    group.write(20, 2_300_000);
+    group.checkpoint();
+    group.write(5, 1000);
+    let cut = group.checkpoint().cut;
+    let follower = group.others(leader)[0];
+    group.reboot_on(follower, &DiskCopy::default());
+    group.wait_for_health();
+
+    let log = group.log(follower);
+    let (before, after) =
+        group.world.run(follower, |_| async move { (log.command(cut).await, log.command(cut + 1).await) });
+    assert_eq!(before, Err(Unreadable::Cut));
+    assert!(matches!(after, Ok(Some(_))));
+    assert_eq!(group.log(follower).read(Tally::clone), group.log(leader).read(Tally::clone));
+    for _ in 0..3 {
+        group.checkpoint();
+        group.run_for(SECOND);
+    }
+    assert!(group.up().into_iter().all(|node| group.world.disk(node).used_bytes() < 10_000));
+}
+
+#[test]
+fn every_first_voter_can_be_replaced_dead_or_leading() {
+    let mut group = Group::start(6, 3);
+    let leader = group.wait_for_health();
+    let (dead, last) = (group.others(leader)[0], group.others(leader)[1]);
+    group.world.cut_power(dead);
+    for (old, new) in [(dead, NodeId(3)), (leader, NodeId(4)), (last, NodeId(5))] {
+        group.write(5, 100);
+        group.checkpoint();
+        group.boot(new);
+        let leader = group.wait_for_leader();
+        let log = group.log(leader);
+        assert_eq!(group.world.run(leader, |_| async move { log.replace_voter(old, new).await }), Ok(()));
+        group.world.cut_power(old);
+        group.assert_nothing_lost();
+    }
+    // The wiped node knows only the first voters, and all of those are gone.
+    group.up().into_iter().for_each(|node| group.world.cut_power(node));
+    group.world.disk(NodeId(4)).wipe();
+    (3..6).for_each(|node| group.boot(NodeId(node)));
+    group.assert_nothing_lost();
+    assert_eq!(group.status(NodeId(4)).voters, [3, 4, 5].map(NodeId));
+}
