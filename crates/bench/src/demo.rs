@@ -1,0 +1,103 @@
+//! `roundhouse demo`: a small cluster with a freight exchange running on it, until Ctrl-C.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use indicatif::{HumanCount, ProgressBar};
+use roundhouse_client::{Batch, ClusterFile};
+use roundhouse_workload::Workload;
+
+use crate::args::parse_count;
+use crate::drive::{Background, Load, Pace, Session};
+use crate::local::Started;
+use crate::record::Record;
+use crate::report::{Spread, millis};
+use crate::runtime;
+
+const REFRESH_EVERY: Duration = Duration::from_millis(500);
+/// The figures on show are those of this much of the past.
+const WINDOW: Duration = Duration::from_secs(5);
+const PRODUCERS: usize = 8;
+const SEED: u64 = 1;
+
+/// The flags of `roundhouse demo`. The defaults suit a laptop with two cores.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// How many nodes to start.
+    #[arg(long, default_value_t = 5)]
+    pub nodes: usize,
+    /// How many edges the exchange has.
+    #[arg(long, default_value = "500k", value_parser = parse_count)]
+    pub edges: usize,
+    /// Updates a second.
+    #[arg(long, default_value = "20k", value_parser = parse_count)]
+    pub rate: usize,
+    /// Stops by itself after streaming for this long.
+    #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+}
+
+/// Runs the demo until it is interrupted, and then stops its cluster and removes its files.
+pub fn run(args: Args) -> Result<()> {
+    runtime::until_interrupted(show(args))?;
+    println!("\nThe cluster is stopped, and its files are removed.");
+    Ok(())
+}
+
+async fn show(Args { nodes, edges, rate, duration }: Args) -> Result<()> {
+    println!("Starting {nodes} nodes, each a process of its own.");
+    let cluster = Started::up(&[format!("--nodes={nodes}")], None, false).await?;
+    let gateways = ClusterFile::read(cluster.dir())?.gateways().map(String::from).collect();
+    let mut background = Background::default();
+    let session = Session::open(gateways, &mut background).await?;
+
+    println!("Loading a freight exchange with {} edges between loads and carriers.", HumanCount(edges as u64));
+    let (load, workloads) = Load::generate(move || Ok(vec![Workload::dense(edges, SEED)])).await?;
+    background.during(session.load(load, PRODUCERS)).await?;
+    let markets = session.follow(workloads, &mut background).await?;
+    session.record.lock().sent.clear();
+
+    let url = format!("http://{}/v1/graphs/compat/matching", session.gateways[0]);
+    println!("Loads are being posted and booked, at {} updates a second. Try:\n", HumanCount(rate as u64));
+    println!("    curl {url}\n    curl {url}/left/{}\n", markets.loads.pick());
+    println!("The nodes are listed in {}/cluster.json. Press Ctrl-C to stop.\n", cluster.dir().display());
+    background.spawn(display(session.clone()));
+    background.during(session.stream(markets.generators, Pace::steady(rate, duration), PRODUCERS)).await?;
+    ensure!(!session.record.lock().gave_up, "the cluster did not keep up: try a lower --rate");
+    Ok(())
+}
+
+/// Keeps one line current on a terminal, and prints line after line anywhere else.
+async fn display(session: Session) -> Result<()> {
+    let spinner = ProgressBar::new_spinner();
+    loop {
+        tokio::time::sleep(REFRESH_EVERY).await;
+        let newest = *session.newest.borrow();
+        let freshness = {
+            let mut record = session.record.lock();
+            forget_the_past(&mut record, newest.matching.batch);
+            // An update that does not show yet is at least as late as it is now, so a stall is seen while it lasts.
+            let late = |sent| millis(record.freshness(sent).unwrap_or_else(|| sent.due.elapsed()));
+            Spread::weighted(record.sent.iter().map(|sent| (late(sent), sent.updates.len())))
+        };
+        let freshness = freshness.map_or("-".into(), |spread| format!("{:.0} ms", spread.p99));
+        let result = newest.matching;
+        let (batch, pairs, edges) = (result.batch, HumanCount(result.size), HumanCount(result.edges));
+        let line = format!("batch {batch} | {pairs} pairs | {edges} edges | freshness p99 {freshness}");
+        if spinner.is_hidden() {
+            println!("{line}");
+        } else {
+            spinner.set_message(line);
+            spinner.tick();
+        }
+    }
+}
+
+/// Nothing is checked afterwards, so the record need not grow.
+fn forget_the_past(record: &mut Record, newest: Batch) {
+    let is_recent = |at: Instant| at.elapsed() < WINDOW;
+    record.steps.clear();
+    record.sent.retain(|sent| is_recent(sent.saved) || sent.receipt.batch > newest);
+    let needed = record.sent.iter().map(|sent| sent.receipt.batch).min().unwrap_or(newest).min(newest);
+    record.seen.retain(|seen| is_recent(seen.at) || seen.matching.batch >= needed);
+}

@@ -1,0 +1,171 @@
+//! The clients of a run. They do as little as they can, and write what they see into the [`Record`].
+
+mod generator;
+mod readers;
+mod results;
+mod senders;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+use roundhouse_client::{At, Batch, Body, Client, Options, Update};
+use roundhouse_workload::Workload;
+use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::timeout;
+
+use crate::record::{Record, Seen};
+pub use generator::Pace;
+pub use readers::Loads;
+
+/// How long a write, or the wait for its result, may take before the run fails.
+const PATIENCE: Duration = Duration::from_secs(180);
+/// A cluster that publishes nothing for this long has come to rest.
+const REST: Duration = Duration::from_secs(3);
+
+/// What the clients of a run share.
+#[derive(Clone)]
+pub struct Session {
+    pub gateways: Arc<[String]>,
+    pub record: Arc<Mutex<Record>>,
+    /// The newest result that has been seen.
+    pub newest: watch::Receiver<Seen>,
+}
+
+/// Clients that run beside the main line of a run. They end when this is dropped.
+#[derive(Default)]
+pub struct Background(JoinSet<Result<()>>);
+
+impl Background {
+    pub fn spawn(&mut self, task: impl Future<Output = Result<()>> + Send + 'static) {
+        self.0.spawn(task);
+    }
+
+    /// Does `work`, unless a background task fails first.
+    pub async fn during<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::pin!(work);
+        loop {
+            tokio::select! {
+                outcome = &mut work => return outcome,
+                Some(ended) = self.0.join_next() => ended??,
+            }
+        }
+    }
+
+    /// Waits for every task to end, or for one to fail.
+    pub async fn finish(mut self) -> Result<()> {
+        while let Some(ended) = self.0.join_next().await {
+            ended??;
+        }
+        Ok(())
+    }
+}
+
+/// A graph's first load, generated ahead so that only the cluster's work is timed.
+pub struct Load(Vec<Vec<Update>>);
+
+impl Load {
+    /// Makes the workloads and runs their loads, off the runtime's threads.
+    pub async fn generate(
+        make: impl FnOnce() -> Result<Vec<Workload>> + Send + 'static,
+    ) -> Result<(Self, Vec<Workload>)> {
+        spawn_blocking(|| {
+            let (mut workloads, mut requests) = (make()?, Vec::new());
+            for workload in &mut workloads {
+                // Asking for a little less leaves room for the last vertex's edges.
+                let parts = std::iter::repeat_with(|| workload.load(Body::UPDATES_MAX * 15 / 16));
+                requests.extend(parts.take_while(|part| !part.is_empty()).flat_map(|part| senders::split(&part)));
+            }
+            Ok((Self(requests), workloads))
+        })
+        .await?
+    }
+}
+
+impl Session {
+    /// Starts watching the results of a cluster, which must be empty.
+    pub async fn open(gateways: Vec<String>, background: &mut Background) -> Result<Self> {
+        let client = Client::new(&gateways)?;
+        let first = Seen { matching: client.matching(At::Latest).await?, at: Instant::now() };
+        ensure!(first.matching.edges == 0, "the cluster holds a graph already, so its answers could not be checked");
+        let (publish, newest) = watch::channel(first);
+        let record = Arc::new(Mutex::new(Record { seen: vec![first], ..Record::default() }));
+        background.spawn(results::watch(client, record.clone(), publish));
+        Ok(Self { gateways: gateways.into(), record, newest })
+    }
+
+    /// A client with connections of its own.
+    pub fn client(&self, sticky: bool) -> Result<Client> {
+        Ok(Client::new(&*self.gateways)?.with_options(Options { patience: PATIENCE, sticky, ..Options::default() }))
+    }
+
+    /// Sends the load as fast as the cluster takes it, and returns the first result that has all of it.
+    pub async fn load(&self, Load(requests): Load, producers: usize) -> Result<Seen> {
+        let style = ProgressStyle::with_template("loading {wide_bar} {human_pos}/{human_len} edges, {eta} left")?;
+        let progress = ProgressBar::new(requests.iter().map(|updates| updates.len() as u64).sum()).with_style(style);
+        let (queue, due) = async_channel::unbounded();
+        for updates in requests {
+            queue.try_send(senders::Request { due: None, updates })?;
+        }
+        drop(queue);
+        senders::send_all(self, due, producers, &progress).await?;
+        let loaded = self.caught_up().await;
+        progress.finish_and_clear();
+        loaded
+    }
+
+    /// Waits for the first result that includes everything that has been saved.
+    pub async fn caught_up(&self) -> Result<Seen> {
+        let batch = self.record.lock().last_saved_batch();
+        let mut newest = self.newest.clone();
+        let shown = timeout(PATIENCE, newest.wait_for(|seen| seen.matching.batch >= batch)).await.map(drop);
+        let at = self.newest.borrow().matching.batch;
+        shown.with_context(|| {
+            format!("batch {batch} was saved, but after {PATIENCE:?} the results are at batch {at}")
+        })?;
+        self.record.lock().showing(batch).copied().context("the results are no longer watched")
+    }
+
+    /// Waits until the cluster stops publishing, for at most `limit`.
+    pub async fn settle(&self, limit: Duration) {
+        let mut newest = self.newest.clone();
+        let rest = async { while let Ok(Ok(())) = timeout(REST, newest.changed()).await {} };
+        let _still_publishing = timeout(limit, rest).await;
+    }
+
+    /// Fetches the newest pairs and tells the workloads, and from then on passes them every change.
+    pub async fn follow(&self, workloads: Vec<Workload>, background: &mut Background) -> Result<Markets> {
+        let (listeners, inboxes): (Vec<_>, Vec<_>) = workloads.iter().map(|_| mpsc::unbounded_channel()).unzip();
+        let (follower, pairs) = results::Follower::start(self, listeners).await?;
+        let (loads, batch) = (follower.loads(), follower.subscribe());
+        let generators = workloads.into_iter().zip(inboxes);
+        let inform =
+            move || generators.map(|(workload, news)| generator::Generator::new(workload, &pairs, news)).collect();
+        let generators = spawn_blocking(inform).await?;
+        background.spawn(follower.run());
+        Ok(Markets { generators, loads, followed: batch })
+    }
+
+    /// Sends the markets' streams at `pace`, and returns once all of it is saved.
+    pub async fn stream(&self, generators: Vec<generator::Generator>, pace: Pace, producers: usize) -> Result<()> {
+        let (queue, due) = async_channel::unbounded();
+        let (mut pacers, pace) = (Background::default(), pace.shared_by(generators.len()));
+        for generator in generators {
+            pacers.spawn(generator.run(pace, self.record.clone(), queue.clone()));
+        }
+        drop(queue);
+        pacers.during(senders::send_all(self, due, producers, &ProgressBar::hidden())).await
+    }
+}
+
+/// Workloads that know the published pairs, and are ready to stream.
+pub struct Markets {
+    pub generators: Vec<generator::Generator>,
+    /// Loads for readers to ask about.
+    pub loads: Loads,
+    /// The newest batch whose pairs are in the record.
+    pub followed: watch::Receiver<Batch>,
+}

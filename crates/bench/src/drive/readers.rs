@@ -1,0 +1,90 @@
+//! Dispatchers who look up loads, and services that follow every change.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use roundhouse_client::{At, Change, Error, Pair};
+use roundhouse_workload::reference::digest;
+
+use super::{Background, Pace, Session};
+use crate::ReaderArgs;
+use crate::record::{Fetched, Read};
+
+/// So many that no cache of answers helps.
+const LOADS_MAX: usize = 1 << 20;
+
+/// Loads that are matched, or were lately.
+#[derive(Clone)]
+pub struct Loads(Arc<Mutex<Vec<u64>>>);
+
+impl Loads {
+    pub(super) fn new(pairs: &[Pair]) -> Self {
+        let sample = pairs.iter().step_by(pairs.len() / LOADS_MAX + 1).map(|&(left, _)| left);
+        // One that surely does not exist is asked about too, so the list is never empty.
+        Self(Arc::new(Mutex::new(sample.chain([u64::MAX]).collect())))
+    }
+
+    pub(super) fn refresh(&self, changes: &[Change]) {
+        let mut loads = self.0.lock();
+        for change in changes.iter().rev().take(LOADS_MAX / 128) {
+            if let Change::Added((left, _)) = *change {
+                let at = fastrand::usize(..loads.len());
+                loads[at] = left;
+            }
+        }
+    }
+
+    /// One of them, at random.
+    pub fn pick(&self) -> u64 {
+        let loads = self.0.lock();
+        loads[fastrand::usize(..loads.len())]
+    }
+}
+
+impl Session {
+    /// Reads for as long as the stream lasts.
+    pub async fn read(&self, args: &ReaderArgs, loads: &Loads, pace: Pace) -> Result<()> {
+        let (mut tasks, end) = (Background::default(), pace.start + pace.duration);
+        let at = if args.stale_reads { At::CACHED } else { At::Latest };
+        let period = args.read_every.max(Duration::from_millis(1));
+        for reader in 0..args.readers {
+            let first = pace.start + period.mul_f64(reader as f64 / args.readers as f64);
+            let times = std::iter::successors(Some(first), move |due| Some(*due + period));
+            tasks.spawn(self.clone().look_up(loads.clone(), at, times.take_while(move |&due| due < end)));
+        }
+        for _ in 0..args.followers {
+            let following = tokio::time::timeout_at(end.into(), self.clone().follow_changes());
+            tasks.spawn(async { following.await.unwrap_or(Ok(())) });
+        }
+        tasks.finish().await
+    }
+
+    async fn look_up(self, loads: Loads, at: At, times: impl Iterator<Item = Instant>) -> Result<()> {
+        let client = self.client(true)?;
+        for due in times {
+            tokio::time::sleep_until(due.into()).await;
+            let left = loads.pick();
+            let answer = client.left(left, at).await.context("a lookup failed")?;
+            self.record.lock().reads.push(Read { latency: due.elapsed(), left, answer });
+        }
+        Ok(())
+    }
+
+    async fn follow_changes(self) -> Result<()> {
+        let (client, mut from) = (self.client(true)?, self.newest.borrow().matching.batch);
+        loop {
+            let (to, changes) = match client.all_changes(from, At::AtLeast(from.next())).await {
+                Err(Error::Unavailable(_)) => continue,
+                answer => answer.with_context(|| format!("following the changes from batch {from} failed"))?,
+            };
+            let digest_change = changes.into_iter().fold(0u64, |sum, change| match change {
+                Change::Added(pair) => sum.wrapping_add(digest([pair])),
+                Change::Removed(pair) => sum.wrapping_sub(digest([pair])),
+            });
+            self.record.lock().fetches.push(Fetched { from, to, digest_change, at: Instant::now() });
+            from = to;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Two clients that read results: one notes when each appears, and one fetches its pairs.
+//!
+//! They are apart so that a large change, which takes a while to fetch, does not make the next result look late.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use roundhouse_client::{At, Batch, Change, Client, Error};
+use tokio::sync::{mpsc, watch};
+
+use super::{Loads, Session};
+use crate::record::{Record, Seen, Step};
+
+/// A follower that is further behind than this skips to the newest result.
+const FOLLOWER_LAG_MAX: Duration = Duration::from_secs(2);
+
+/// Asks for the next result for ever.
+pub async fn watch(client: Client, record: Arc<Mutex<Record>>, newest: watch::Sender<Seen>) -> Result<()> {
+    loop {
+        let wanted = newest.borrow().matching.batch.next();
+        let matching = match client.matching(At::AtLeast(wanted)).await {
+            Err(Error::Unavailable(_)) => continue,
+            answer => answer.context("reading the matching failed")?,
+        };
+        ensure!(matching.batch >= wanted, "a read with min_batch={wanted} was answered by batch {}", matching.batch);
+        let seen = Seen { at: Instant::now(), matching };
+        record.lock().seen.push(seen);
+        newest.send_replace(seen);
+    }
+}
+
+/// Fetches the pairs of each result, for the record and for the workloads.
+pub struct Follower {
+    session: Session,
+    client: Client,
+    batch: watch::Sender<Batch>,
+    listeners: Vec<mpsc::UnboundedSender<Arc<Vec<Change>>>>,
+    loads: Loads,
+}
+
+impl Follower {
+    /// Fetches the newest matching whole, and returns it too.
+    pub async fn start(
+        session: &Session,
+        listeners: Vec<mpsc::UnboundedSender<Arc<Vec<Change>>>>,
+    ) -> Result<(Self, Arc<Vec<Change>>)> {
+        let (client, batch) = (session.client(false)?, session.newest.borrow().matching.batch);
+        let (_, pairs) =
+            client.all_pairs(At::Exactly(batch)).await.with_context(|| format!("fetching batch {batch}"))?;
+        let loads = Loads::new(&pairs);
+        let changes = Arc::new(pairs.into_iter().map(Change::Added).collect::<Vec<_>>());
+        session.record.lock().steps.push(Step { batch, changes: changes.clone() });
+        Ok((Self { session: session.clone(), client, batch: watch::Sender::new(batch), listeners, loads }, changes))
+    }
+
+    pub fn loads(&self) -> Loads {
+        self.loads.clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Batch> {
+        self.batch.subscribe()
+    }
+
+    pub async fn run(mut self) -> Result<()> {
+        loop {
+            let from = *self.batch.borrow();
+            let newest = self.session.newest.wait_for(|seen| seen.matching.batch > from).await?.matching.batch;
+            let next = self.session.record.lock().showing(from.next()).copied();
+            let batch =
+                next.filter(|seen| seen.at.elapsed() < FOLLOWER_LAG_MAX).map_or(newest, |seen| seen.matching.batch);
+            let fetched = self.client.all_changes(from, At::Exactly(batch)).await;
+            let changes =
+                Arc::new(fetched.with_context(|| format!("fetching the changes from batch {from} to {batch}"))?.1);
+            // A generator that has finished no longer listens.
+            self.listeners.retain(|listener| listener.send(changes.clone()).is_ok());
+            self.loads.refresh(&changes);
+            self.session.record.lock().steps.push(Step { batch, changes });
+            self.batch.send_replace(batch);
+        }
+    }
+}

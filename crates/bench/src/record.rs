@@ -1,0 +1,106 @@
+//! What a run saw, kept for checking afterwards.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use roundhouse_client::{Batch, Change, Lookup, Matching, Receipt, Update};
+use roundhouse_model::NodeId;
+
+use crate::args::{Fault, Victim};
+
+/// A request that was saved.
+pub struct Sent {
+    /// When it was to be sent, however much later that happened.
+    pub due: Instant,
+    pub saved: Instant,
+    pub receipt: Receipt,
+    pub updates: Vec<Update>,
+}
+
+/// A result, and when a client first read it.
+#[derive(Clone, Copy, Debug)]
+pub struct Seen {
+    pub at: Instant,
+    pub matching: Matching,
+}
+
+/// The pairs of one result, as their change from the step before. The first step starts from nothing.
+pub struct Step {
+    pub batch: Batch,
+    /// Removals come first.
+    pub changes: Arc<Vec<Change>>,
+}
+
+/// One lookup by a reader.
+pub struct Read {
+    /// From when it was due.
+    pub latency: Duration,
+    pub left: u64,
+    pub answer: Lookup,
+}
+
+/// One fetch of changes by a follower.
+pub struct Fetched {
+    pub from: Batch,
+    pub to: Batch,
+    /// What the changes add to the matching's digest.
+    pub digest_change: u64,
+    /// When the last of them had arrived.
+    pub at: Instant,
+}
+
+/// A node's failure.
+pub struct Failure {
+    pub fault: Fault,
+    pub victim: Victim,
+    pub node: NodeId,
+    pub at: Instant,
+    /// From the node's return. None if the next fault or the end of the wait came first.
+    pub healthy_after: Option<Duration>,
+}
+
+/// Everything that happened, each list in order of time.
+#[derive(Default)]
+pub struct Record {
+    pub sent: Vec<Sent>,
+    pub seen: Vec<Seen>,
+    pub steps: Vec<Step>,
+    pub reads: Vec<Read>,
+    pub fetches: Vec<Fetched>,
+    pub failures: Vec<Failure>,
+    /// The most that a generator was late with a request. That counts against freshness, but is not the cluster's fault.
+    pub generator_lag: Duration,
+    /// Set once the cluster is so far behind that the rest of the stream is dropped.
+    pub gave_up: bool,
+}
+
+impl Record {
+    /// The first result seen that includes `batch`.
+    pub fn showing(&self, batch: Batch) -> Option<&Seen> {
+        self.seen.get(self.seen.partition_point(|seen| seen.matching.batch < batch))
+    }
+
+    /// The result of this very batch, if it was seen.
+    pub fn result(&self, batch: Batch) -> Option<&Matching> {
+        self.showing(batch).map(|seen| &seen.matching).filter(|matching| matching.batch == batch)
+    }
+
+    /// From when a request was due until a client could read a matching that includes it.
+    pub fn freshness(&self, sent: &Sent) -> Option<Duration> {
+        self.showing(sent.receipt.batch).map(|seen| seen.at.saturating_duration_since(sent.due))
+    }
+
+    /// The newest batch that a receipt names.
+    pub fn last_saved_batch(&self) -> Batch {
+        self.sent.iter().map(|sent| sent.receipt.batch).max().unwrap_or_default()
+    }
+}
+
+/// When the parts of a run began.
+#[derive(Clone, Copy)]
+pub struct Milestones {
+    pub load_start: Instant,
+    /// The first result with the whole load in it.
+    pub loaded: Seen,
+    pub stream_start: Instant,
+}

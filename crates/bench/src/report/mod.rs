@@ -1,0 +1,169 @@
+//! The figures of a run that passed its checks. The field names are those of `--json`, and must stay as they are.
+
+mod spread;
+mod stream;
+mod text;
+
+use std::time::{Duration, Instant};
+
+use roundhouse_client::Batch;
+use roundhouse_model::NodeId;
+use serde::Serialize;
+
+use crate::local::Usage;
+use crate::record::{Milestones, Record};
+use crate::verify::Verified;
+pub use spread::Spread;
+use stream::Stream;
+
+#[derive(Serialize)]
+pub struct Report {
+    graph: String,
+    /// Unknown for a cluster on other machines.
+    nodes: Option<usize>,
+    /// After the load.
+    edges: u64,
+    results_checked: usize,
+    matchings_checked: usize,
+    /// The first is of the loaded graph, and the others are from the stream.
+    quality: Vec<Quality>,
+    load: Load,
+    resources: Option<Resources>,
+    stream: Option<Stream>,
+}
+
+#[derive(Serialize)]
+struct Quality {
+    batch: Batch,
+    size: u64,
+    maximum: u64,
+    /// `size` over `maximum`.
+    quality: f64,
+    /// `upper_bound` over `maximum`.
+    bound_tightness: f64,
+}
+
+#[derive(Serialize)]
+struct Load {
+    /// From the first request until a result had all of them.
+    published_s: f64,
+    /// Of that result.
+    first_quality: f64,
+    /// From that result until one had 0.95 of the maximum, if one did before the stream began.
+    quality_95_after_s: Option<f64>,
+    quality_98_after_s: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct Resources {
+    node_peak_mib: f64,
+    node_peak_node: NodeId,
+    /// Of all nodes, before the stream and after it.
+    resident_mib: [f64; 2],
+    disk_mib: [f64; 2],
+    disk_peak_mib: f64,
+    load_cpu_s: f64,
+    stream_cpu_s_per_million_updates: Option<f64>,
+    crashed_nodes: Vec<NodeId>,
+}
+
+/// What was measured from outside the API, on a cluster on this machine.
+pub struct Readings {
+    pub nodes: usize,
+    pub before_load: Usage,
+    pub before_stream: Usage,
+    pub after_stream: Usage,
+}
+
+/// The batches to solve exactly: the one that the stream started from, and `count` more up to its last update.
+pub fn choose_samples(record: &Record, milestones: Milestones, count: usize) -> Vec<Batch> {
+    // Results after the last update was due had time to improve, which those of an endless stream do not have.
+    let end = record.sent.iter().map(|sent| sent.due).max().unwrap_or(milestones.stream_start);
+    let first = record.steps[0].batch;
+    let during =
+        |batch: &Batch| record.showing(*batch).is_some_and(|seen| (milestones.stream_start..=end).contains(&seen.at));
+    let mut steps: Vec<Batch> = record.steps[1..].iter().map(|step| step.batch).filter(during).collect();
+    if steps.is_empty() {
+        steps.extend(record.steps[1..].last().map(|step| step.batch));
+    }
+    let spaced = (1..=count).filter_map(|sample| steps.get((sample * steps.len()).div_ceil(count).checked_sub(1)?));
+    let mut samples: Vec<Batch> = [first].into_iter().chain(spaced.copied()).collect();
+    samples.dedup();
+    samples
+}
+
+impl Report {
+    pub fn new(
+        graph: String,
+        record: &Record,
+        milestones: Milestones,
+        verified: &Verified,
+        readings: Option<Readings>,
+    ) -> Self {
+        let quality = verified.maxima.iter().map(|&(batch, maximum)| {
+            let result = record.result(batch).expect("samples were seen");
+            let (quality, bound_tightness) = (ratio(result.size, maximum), ratio(result.upper_bound, maximum));
+            Quality { batch, size: result.size, maximum, quality, bound_tightness }
+        });
+        let quality: Vec<Quality> = quality.collect();
+        let stream = Stream::new(record, milestones.stream_start, verified, &quality[1..]);
+        Self {
+            graph,
+            nodes: readings.as_ref().map(|readings| readings.nodes),
+            edges: milestones.loaded.matching.edges,
+            results_checked: record.seen.len(),
+            matchings_checked: record.steps.len(),
+            load: Load::new(record, milestones, quality[0].maximum),
+            resources: readings.map(|readings| Resources::new(readings, stream.as_ref())),
+            quality,
+            stream,
+        }
+    }
+}
+
+impl Load {
+    fn new(record: &Record, Milestones { load_start, loaded, stream_start }: Milestones, maximum: u64) -> Self {
+        let settling = record.seen.iter().filter(|seen| (loaded.at..stream_start).contains(&seen.at));
+        let reached = |quality| {
+            let first = settling.clone().find(|seen| ratio(seen.matching.size, maximum) >= quality);
+            first.map(|seen| seconds(loaded.at, seen.at))
+        };
+        Self {
+            published_s: seconds(load_start, loaded.at),
+            first_quality: ratio(loaded.matching.size, maximum),
+            quality_95_after_s: reached(0.95),
+            quality_98_after_s: reached(0.98),
+        }
+    }
+}
+
+impl Resources {
+    fn new(Readings { before_load, before_stream, after_stream, .. }: Readings, stream: Option<&Stream>) -> Self {
+        let mib = |bytes: u64| (bytes as f64 / f64::from(1 << 20) * 10.0).round() / 10.0;
+        let stream_cpu_s = after_stream.cpu_s - before_stream.cpu_s;
+        Self {
+            node_peak_mib: mib(after_stream.node_peak.0),
+            node_peak_node: after_stream.node_peak.1,
+            resident_mib: [before_stream.resident_bytes, after_stream.resident_bytes].map(mib),
+            disk_mib: [before_stream.disk_bytes, after_stream.disk_bytes].map(mib),
+            disk_peak_mib: mib(after_stream.disk_peak_bytes),
+            load_cpu_s: before_stream.cpu_s - before_load.cpu_s,
+            stream_cpu_s_per_million_updates: stream.map(|stream| stream_cpu_s * 1e6 / stream.updates as f64),
+            crashed_nodes: after_stream.crashed.into_iter().collect(),
+        }
+    }
+}
+
+/// An empty matching of an empty graph is perfect.
+fn ratio(part: u64, whole: u64) -> f64 {
+    if whole == 0 { 1.0 } else { part as f64 / whole as f64 }
+}
+
+fn seconds(from: Instant, to: Instant) -> f64 {
+    millis(to.saturating_duration_since(from)).round() / 1000.0
+}
+
+/// To a tenth of a millisecond.
+pub fn millis(duration: Duration) -> f64 {
+    (duration.as_micros() / 100) as f64 / 10.0
+}

@@ -1,0 +1,197 @@
+//! The figures of the timed stream.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use roundhouse_model::NodeId;
+use serde::Serialize;
+
+use super::{Quality, Spread, millis, ratio, seconds};
+use crate::args::{Fault, Victim};
+use crate::record::{Record, Seen, Sent, Step};
+use crate::verify::Verified;
+
+/// A fault also answers for the updates that were due this long before it, as they may still have been on their way.
+const BEFORE_FAULT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize)]
+pub struct Stream {
+    pub updates: usize,
+    /// From the first update being due until the last was saved.
+    pub saved_per_s: f64,
+    /// Whether the cluster fell so far behind that the rest of the stream was dropped.
+    pub gave_up: bool,
+    pub generator_lag_max_ms: f64,
+    pub results: usize,
+    pub rounds: Option<Spread>,
+    /// From due until saved.
+    pub saved_ms: Spread,
+    pub readers: Option<Readers>,
+    pub faults: Vec<Around>,
+    /// Pairs undone with their edge untouched, as a percentage of the matching: the mean and the most of a result.
+    pub churn_percent: f64,
+    pub churn_max_percent: f64,
+    pub quality_min: Option<f64>,
+    pub gap_max_ms: f64,
+    /// From due until readable.
+    pub freshness_ms: Spread,
+}
+
+#[derive(Serialize)]
+pub struct Readers {
+    pub lookups: usize,
+    pub lookups_checked: usize,
+    pub lookup_ms: Option<Spread>,
+    /// From when a result was first seen until a follower had its changes.
+    pub follower_lag_ms: Option<Spread>,
+}
+
+/// What happened from one fault until the next.
+#[derive(Serialize)]
+pub struct Around {
+    pub at_s: f64,
+    pub fault: Fault,
+    pub victim: Victim,
+    pub node: NodeId,
+    pub freshness_max_ms: f64,
+    pub gap_max_ms: f64,
+    pub healthy_after_s: Option<f64>,
+}
+
+/// The part of a record from the first update being due until the last one showed.
+struct Timed<'a> {
+    record: &'a Record,
+    start: Instant,
+    sent: Vec<&'a Sent>,
+    seen: Vec<&'a Seen>,
+}
+
+impl<'a> Timed<'a> {
+    fn new(record: &'a Record, start: Instant) -> Self {
+        let end = record.showing(record.last_saved_batch()).map_or(start, |seen| seen.at);
+        let sent = record.sent.iter().filter(|sent| sent.due >= start).collect();
+        Self { record, start, sent, seen: record.seen.iter().filter(|seen| (start..=end).contains(&seen.at)).collect() }
+    }
+
+    fn freshness_ms(&self, due: Range<Instant>) -> Option<Spread> {
+        let freshness = |sent| self.record.freshness(sent).expect("a run waits until all that it saved shows");
+        let sent = self.sent.iter().filter(|sent| due.contains(&sent.due));
+        Spread::weighted(sent.map(|sent| (millis(freshness(sent)), sent.updates.len())))
+    }
+
+    /// The longest wait for a result that ended in `during`.
+    fn gap_max_ms(&self, during: Range<Instant>) -> f64 {
+        let times = || self.seen.iter().map(|seen| seen.at);
+        let gaps = [self.start].into_iter().chain(times()).zip(times()).filter(|(_, to)| during.contains(to));
+        millis(gaps.map(|(from, to)| to - from).max().unwrap_or_default())
+    }
+
+    fn around_faults(&self, end: Instant) -> Vec<Around> {
+        let ends = self.record.failures.iter().skip(1).map(|next| next.at).chain([end + BEFORE_FAULT]);
+        let around = self.record.failures.iter().zip(ends).map(|(failure, until)| Around {
+            at_s: seconds(self.start, failure.at),
+            fault: failure.fault,
+            victim: failure.victim,
+            node: failure.node,
+            freshness_max_ms: self
+                .freshness_ms(failure.at - BEFORE_FAULT..until - BEFORE_FAULT)
+                .map_or(0.0, |ms| ms.max),
+            gap_max_ms: self.gap_max_ms(failure.at..until),
+            healthy_after_s: failure.healthy_after.map(|after| seconds(failure.at, failure.at + after)),
+        });
+        around.collect()
+    }
+
+    /// The percentage of each result's pairs that it undid unforced.
+    fn churn_percents(&self, unforced: &[u64]) -> Vec<f64> {
+        let percent = |(step, &unforced): (&Step, _)| {
+            let seen = self.seen.binary_search_by_key(&step.batch, |seen| seen.matching.batch).ok()?;
+            Some(100.0 * ratio(unforced, self.seen[seen].matching.size.max(1)))
+        };
+        self.record.steps.iter().zip(unforced).skip(1).filter_map(percent).collect()
+    }
+}
+
+impl Stream {
+    /// None if nothing was streamed.
+    pub(super) fn new(record: &Record, start: Instant, verified: &Verified, samples: &[Quality]) -> Option<Self> {
+        let timed = Timed::new(record, start);
+        let end = timed.seen.last()?.at + Duration::from_nanos(1);
+        let updates = timed.sent.iter().map(|sent| sent.updates.len()).sum();
+        let last_saved = timed.sent.iter().map(|sent| sent.saved).max()?;
+        let churn = timed.churn_percents(&verified.unforced);
+        Some(Self {
+            updates,
+            saved_per_s: (updates as f64 / (last_saved - start).as_secs_f64()).round(),
+            gave_up: record.gave_up,
+            generator_lag_max_ms: millis(record.generator_lag),
+            results: timed.seen.len(),
+            rounds: Spread::of(timed.seen.iter().map(|seen| seen.matching.rounds.into())),
+            saved_ms: Spread::weighted(
+                timed.sent.iter().map(|sent| (millis(sent.saved - sent.due), sent.updates.len())),
+            )?,
+            readers: Readers::new(record, verified),
+            faults: timed.around_faults(end),
+            churn_percent: churn.iter().sum::<f64>() / churn.len().max(1) as f64,
+            churn_max_percent: churn.iter().copied().fold(0.0, f64::max),
+            quality_min: samples.iter().map(|sample| sample.quality).reduce(f64::min),
+            gap_max_ms: timed.gap_max_ms(start..end),
+            freshness_ms: timed.freshness_ms(start..end)?,
+        })
+    }
+}
+
+impl Readers {
+    fn new(record: &Record, verified: &Verified) -> Option<Self> {
+        let lags = record.fetches.iter().filter_map(|fetched| {
+            Some(millis(fetched.at.saturating_duration_since(record.showing(fetched.from.next())?.at)))
+        });
+        (!record.reads.is_empty() || !record.fetches.is_empty()).then(|| Self {
+            lookups: record.reads.len(),
+            lookups_checked: verified.reads_checked,
+            lookup_ms: Spread::of(record.reads.iter().map(|read| millis(read.latency))),
+            follower_lag_ms: Spread::of(lags),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_client::{Batch, Matching, Receipt, Update};
+
+    use super::*;
+    use crate::record::Failure;
+
+    /// A request is due every second. The one due at 2 s is held up by a fault, and so is every result until 5.5 s.
+    #[test]
+    fn freshness_counts_from_when_an_update_was_due() {
+        let start = Instant::now() + BEFORE_FAULT;
+        let at = |ms| start + Duration::from_millis(ms);
+        let sent = |(due_ms, saved_ms, batch)| Sent {
+            due: at(due_ms),
+            saved: at(saved_ms),
+            receipt: Receipt { batch: Batch(batch), position: due_ms },
+            updates: vec![Update::insert(1, 1)],
+        };
+        let seen = |(ms, batch)| {
+            let (batch, rounds) = (Batch(batch), 4);
+            let matching =
+                Matching { batch, size: 1, upper_bound: 1, edges: 1, graph_digest: 0, matching_digest: 0, rounds };
+            Seen { at: at(ms), matching }
+        };
+        let failure =
+            |ms| Failure { fault: Fault::Kill, victim: Victim::Any, node: NodeId(0), at: at(ms), healthy_after: None };
+        let record = Record {
+            sent: [(0, 10, 1), (1000, 1010, 2), (2000, 5400, 3), (3000, 5410, 4), (7000, 7010, 5)].map(sent).into(),
+            seen: [(100, 1), (1200, 2), (5500, 4), (7300, 5), (20_000, 6)].map(seen).into(),
+            failures: vec![failure(1900), failure(6900)],
+            ..Record::default()
+        };
+        let verified = Verified { maxima: Vec::new(), unforced: Vec::new(), reads_checked: 0 };
+        let stream = Stream::new(&record, start, &verified, &[]).unwrap();
+        assert_eq!(stream.freshness_ms, Spread { p50: 300.0, p99: 3500.0, max: 3500.0 });
+        assert_eq!((stream.gap_max_ms, stream.results), (4300.0, 4));
+        let around: Vec<_> = stream.faults.iter().map(|fault| (fault.freshness_max_ms, fault.gap_max_ms)).collect();
+        assert_eq!(around, [(3500.0, 4300.0), (300.0, 1800.0)]);
+    }
+}

@@ -1,0 +1,114 @@
+//! The report for people, with the headline figures last.
+
+use std::fmt::{Display, Formatter, Result};
+
+use indicatif::HumanCount;
+
+use super::stream::{Around, Readers, Stream};
+use super::{Load, Quality, Report, Resources, Spread};
+
+/// A generator that was later than this has made the cluster look worse than it is.
+const GENERATOR_LAG_OK_MS: f64 = 50.0;
+
+fn line(f: &mut Formatter, label: &str, text: impl Display) -> Result {
+    writeln!(f, "{label:<12}{text}")
+}
+
+/// A figure, or a dash for one that there is not.
+fn or_dash(figure: Option<f64>, decimals: usize, unit: &str) -> String {
+    figure.map_or("-".into(), |figure| format!("{figure:.decimals$}{unit}"))
+}
+
+impl Display for Spread {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        write!(f, "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms", self.p50, self.p99, self.max)
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        let nodes = self.nodes.map_or(String::new(), |nodes| format!(" on {nodes} nodes"));
+        line(f, "graph", format_args!("{}, {} edges{nodes}", self.graph, HumanCount(self.edges)))?;
+        let (results, matchings) = (self.results_checked, self.matchings_checked);
+        line(f, "checked", format_args!("{results} results, {matchings} of them pair by pair: all correct"))?;
+        for &Quality { batch, size, maximum, quality, bound_tightness } in &self.quality {
+            let sizes = format_args!("{} of {} pairs", HumanCount(size), HumanCount(maximum)).to_string();
+            let text =
+                format!("batch {batch}: {sizes}, {quality:.4}; upper_bound is {bound_tightness:.3} of the maximum");
+            line(f, "exact", text)?;
+        }
+        if let Some(stream) = &self.stream {
+            stream.write_details(f)?;
+        }
+        if let Some(resources) = &self.resources {
+            resources.fmt(f)?;
+        }
+        self.load.fmt(f)?;
+        self.stream.as_ref().map_or(Ok(()), |stream| stream.write_headlines(f))
+    }
+}
+
+impl Display for Load {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        let Self { published_s, first_quality, .. } = self;
+        let [to_95, to_98] = [self.quality_95_after_s, self.quality_98_after_s].map(|s| or_dash(s, 1, " s"));
+        let text = format!("{published_s:.1} s, at quality {first_quality:.4}; 0.95 after {to_95}, 0.98 after {to_98}");
+        line(f, "load", text)
+    }
+}
+
+impl Display for Resources {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        if !self.crashed_nodes.is_empty() {
+            let ids: Vec<String> = self.crashed_nodes.iter().map(ToString::to_string).collect();
+            line(f, "WARNING", format_args!("these nodes crashed by themselves: {}", ids.join(", ")))?;
+        }
+        let ([before, after], peak) = (self.disk_mib, self.disk_peak_mib);
+        line(f, "disk", format_args!("{before:.0} MiB before the stream, {after:.0} after, {peak:.0} at most"))?;
+        let ([before, after], peak, node) = (self.resident_mib, self.node_peak_mib, self.node_peak_node);
+        let all = format!("all nodes {before:.0} MiB before the stream, {after:.0} after");
+        line(f, "memory", format_args!("peak {peak:.1} MiB on node {node}; {all}"))?;
+        let stream = or_dash(self.stream_cpu_s_per_million_updates, 2, " s");
+        line(f, "cpu", format_args!("{stream} per million updates; {:.0} s for the load", self.load_cpu_s))
+    }
+}
+
+impl Stream {
+    fn write_details(&self, f: &mut Formatter) -> Result {
+        for &Around { at_s, fault, victim, node, freshness_max_ms, gap_max_ms, healthy_after_s } in &self.faults {
+            let what = format!("{fault:?} {victim:?} (node {node})").to_lowercase();
+            let cost = format!("freshness {freshness_max_ms:.0} ms, gap {gap_max_ms:.0} ms");
+            let healthy = or_dash(healthy_after_s, 1, " s");
+            line(f, "fault", format_args!("{at_s:.0} s, {what}: {cost}, healthy after {healthy}"))?;
+        }
+        if let Some(Readers { lookups, lookups_checked, lookup_ms, follower_lag_ms }) = self.readers {
+            if let Some(spread) = lookup_ms {
+                line(f, "lookups", format_args!("{spread} ({lookups}, {lookups_checked} of them checked)"))?;
+            }
+            if let Some(spread) = follower_lag_ms {
+                line(f, "followers", format_args!("behind by {spread}"))?;
+            }
+        }
+        line(f, "saved", self.saved_ms)
+    }
+
+    fn write_headlines(&self, f: &mut Formatter) -> Result {
+        if self.gave_up {
+            line(f, "WARNING", "the cluster did not keep up, and the rest of the stream was dropped")?;
+        }
+        if self.generator_lag_max_ms > GENERATOR_LAG_OK_MS {
+            let lag_ms = self.generator_lag_max_ms;
+            line(f, "WARNING", format_args!("the generator itself was up to {lag_ms:.0} ms late: see --markets"))?;
+        }
+        let (rate, updates) = (HumanCount(self.saved_per_s as u64), HumanCount(self.updates as u64));
+        line(f, "rate", format_args!("{rate} updates/s saved, {updates} in all"))?;
+        if let Some(Spread { p50, max, .. }) = self.rounds {
+            line(f, "rounds", format_args!("median {p50}, max {max}"))?;
+        }
+        let (mean, max) = (self.churn_percent, self.churn_max_percent);
+        line(f, "churn", format_args!("{mean:.3}% of the pairs a result unforced, {max:.3}% at most"))?;
+        line(f, "quality", format_args!("{} of the maximum at worst", or_dash(self.quality_min, 4, "")))?;
+        line(f, "gap", format_args!("{:.0} ms at most between {} results", self.gap_max_ms, self.results))?;
+        line(f, "freshness", self.freshness_ms)
+    }
+}

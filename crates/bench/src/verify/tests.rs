@@ -1,0 +1,92 @@
+//! A small true record passes, and each lie that is planted in it is caught.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use roundhouse_client::{Batch, Change::*, Lookup, Matching, Op, Pair, Receipt, Update};
+use roundhouse_workload::reference::digest;
+
+use super::verify;
+use crate::record::{Fetched, Read, Record, Seen, Sent, Step};
+
+const FIRST_PAIRS: [Pair; 2] = [(1, 10), (3, 30)];
+const SECOND_PAIRS: [Pair; 2] = [(1, 20), (2, 10)];
+
+fn seen(batch: u64, edges: &[Pair], pairs: &[Pair]) -> Seen {
+    let (graph_digest, matching_digest) = (digest(edges.iter().copied()), digest(pairs.iter().copied()));
+    let (edges, size) = (edges.len() as u64, pairs.len() as u64);
+    let matching =
+        Matching { batch: Batch(batch), size, upper_bound: 2 * size, edges, graph_digest, matching_digest, rounds: 4 };
+    Seen { at: Instant::now(), matching }
+}
+
+/// Replaces the pairs of batch 3, consistently in its summary and its step.
+fn republish(record: &mut Record, pairs: &[Pair]) {
+    record.seen[2] = seen(3, &[(1, 10), (1, 20), (2, 10)], pairs);
+    let removed = FIRST_PAIRS.into_iter().filter(|pair| !pairs.contains(pair)).map(Removed);
+    let added = pairs.iter().copied().filter(|pair| !FIRST_PAIRS.contains(pair)).map(Added);
+    record.steps[1].changes = Arc::new(removed.chain(added).collect());
+    (record.reads, record.fetches) = Default::default();
+}
+
+/// Batch 1 loads four edges. Batch 2 is skipped, and deletes a matched vertex. Batch 3 flips a path.
+fn true_record() -> Record {
+    let now = Instant::now();
+    let sent = |batch, position, updates| Sent {
+        due: now,
+        saved: now,
+        receipt: Receipt { batch: Batch(batch), position },
+        updates,
+    };
+    let edges = [(1, 10), (1, 20), (2, 10), (3, 30)];
+    let step = |batch, changes| Step { batch: Batch(batch), changes: Arc::new(changes) };
+    let answer = Lookup { batch: Batch(3), left: Some(2), right: Some(10) };
+    let digest_change = digest(SECOND_PAIRS).wrapping_sub(digest(FIRST_PAIRS));
+    Record {
+        sent: vec![
+            sent(1, 1, edges.map(|(left, right)| Update::insert(left, right)).into()),
+            sent(2, 3, vec![Update::on_vertex(Op::DeleteRight, 30)]),
+            sent(2, 2, vec![Update::insert(4, 30)]),
+        ],
+        seen: vec![seen(0, &[], &[]), seen(1, &edges, &FIRST_PAIRS), seen(3, &edges[..3], &SECOND_PAIRS)],
+        steps: vec![
+            step(1, FIRST_PAIRS.map(Added).into()),
+            step(3, [FIRST_PAIRS.map(Removed), SECOND_PAIRS.map(Added)].concat()),
+        ],
+        reads: vec![Read { latency: Duration::ZERO, left: 2, answer }],
+        fetches: vec![Fetched { from: Batch(1), to: Batch(3), digest_change, at: now }],
+        ..Record::default()
+    }
+}
+
+#[test]
+fn a_true_record_passes_and_only_the_flipped_pair_is_churn() {
+    let verified = verify(&true_record(), &[Batch(1), Batch(3)]).unwrap();
+    assert_eq!(verified.maxima, [(Batch(1), 3), (Batch(3), 2)]);
+    assert_eq!((verified.unforced, verified.reads_checked), (vec![0, 1], 1));
+}
+
+#[test]
+fn every_planted_lie_is_caught() {
+    type Lie = fn(&mut Record);
+    let lies: [(Lie, &str); 12] = [
+        (|record| record.sent[2].receipt.position = 3, "the same receipt"),
+        (|record| record.sent[2].receipt.position = 4, "its receipts give 4"),
+        (|record| record.sent[1].receipt.batch = Batch(1), "batch 1 claims 4 edges"),
+        (|record| record.seen[1].matching.graph_digest ^= 1, "batch 1 claims 4 edges"),
+        (|record| record.seen[2].matching.size = 3, "claims 3 pairs"),
+        (|record| record.seen[2].matching.upper_bound = 9, "does not fit"),
+        (|record| record.seen[1].matching.upper_bound = 2, "its maximum is 3"),
+        (|record| republish(record, &FIRST_PAIRS), "(3, 30), which is not an edge"),
+        (|record| republish(record, &[(1, 10), (2, 20)]), "(2, 20), which is not an edge"),
+        (|record| republish(record, &[(1, 10), (2, 10)]), "already matched"),
+        (|record| record.reads[0].answer.right = None, "left 2 has Some(10)"),
+        (|record| record.fetches[0].digest_change = 0, "do not lead to"),
+    ];
+    for (lie, complaint) in lies {
+        let mut record = true_record();
+        lie(&mut record);
+        let error = format!("{:#}", verify(&record, &[Batch(1), Batch(3)]).err().expect(complaint));
+        assert!(error.contains(complaint), "`{error}` should say `{complaint}`");
+    }
+}
