@@ -19,6 +19,10 @@ enum Command {
     Down(local::Down),
     /// Runs one node in the foreground, or all the nodes that a configuration places on this machine.
     Node(node::Run),
+    /// Shows a small cluster keeping a freight exchange matched, until Ctrl-C.
+    Demo(roundhouse_bench::demo::Args),
+    /// Loads a graph, streams updates at a fixed rate, checks every result, and reports freshness and quality.
+    Bench(Box<roundhouse_bench::Args>),
 }
 
 fn main() -> ExitCode {
@@ -27,6 +31,8 @@ fn main() -> ExitCode {
         Command::Up(up) => up.run().map(|manifest| println!("{manifest}")),
         Command::Down(down) => down.run().map(|count| println!("stopped {count} nodes")),
         Command::Node(node) => node.run(),
+        Command::Demo(args) => roundhouse_bench::demo::run(args),
+        Command::Bench(args) => roundhouse_bench::run(*args),
     };
     outcome.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
