@@ -95,7 +95,13 @@ impl Simulation {
 
     /// Sends `updates` until they are saved. Panics if they never are.
     pub fn save(&mut self, updates: Vec<Update>) -> Receipt {
-        self.try_save(updates).expect("the updates are never saved")
+        let write = self.draft(updates);
+        self.resend(write)
+    }
+
+    /// Sends a draft until it is saved. Panics if it never is.
+    pub fn resend(&mut self, write: Ask) -> Receipt {
+        self.try_save(write).expect("the updates are never saved")
     }
 
     /// Waits for a result of `batch` or later. Panics if there never is one.
@@ -139,8 +145,7 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn try_save(&mut self, updates: Vec<Update>) -> Result<Receipt, Answer> {
-        let write = self.draft(updates);
+    pub(crate) fn try_save(&mut self, write: Ask) -> Result<Receipt, Answer> {
         self.insist(write, |answer| if let Answer::Saved(receipt) = answer { Some(*receipt) } else { None })
     }
 

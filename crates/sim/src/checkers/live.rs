@@ -27,7 +27,8 @@ fn heal(sim: &mut Simulation) -> Verdict {
     sim.try_await_health().map_err(never("the cluster is never healthy"))?;
 
     sim.run_for(QUIET);
-    let lone = sim.try_save(vec![Update::insert(u64::MAX, u64::MAX)]).map_err(never("a lone update is never saved"))?;
+    let write = sim.draft(vec![Update::insert(u64::MAX, u64::MAX)]);
+    let lone = sim.try_save(write).map_err(never("a lone update is never saved"))?;
     sim.try_summary_through(lone.batch).map_err(never("a lone update is never published"))?;
     let is_result = |answer: &Answer| matches!(answer, Answer::Result(..)).then_some(());
     sim.insist(Ask::Read(What::Pairs, When::Newest), is_result).map_err(never("the pairs can never be read"))?;

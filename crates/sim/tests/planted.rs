@@ -1,0 +1,44 @@
+//! Known bugs are switched on, to show that the seeds and the checkers would notice them.
+#![cfg(feature = "planted-bugs")]
+
+use roundhouse_consensus::planted::{Bug, plant};
+use roundhouse_plan::{Cluster, Plan};
+use roundhouse_sim::{Scenario, Simulation, sweep};
+
+/// Half of the seeds that CI runs, which pass without the bug.
+const SEEDS: std::ops::Range<u64> = 0..500;
+
+/// Runs seeds, each on a thread of its own that has done `switch_on`, until one fails with any of `signs`.
+fn assert_caught(switch_on: fn(), tamper: fn(&mut Simulation), signs: &[&str]) {
+    let run = |seed| {
+        switch_on();
+        Scenario::new(seed).run_with(tamper)
+    };
+    let failures = SEEDS.filter_map(|seed| sweep([seed].into_iter(), 1, run).remove(0).err());
+    let mut failures = failures.inspect(|failure| println!("{failure}"));
+    assert!(failures.any(|failure| signs.iter().any(|sign| failure.why.starts_with(sign))), "no seed notices the bug");
+}
+
+#[test]
+fn an_acknowledgement_before_the_sync_is_caught() {
+    assert_caught(|| plant(Some(Bug::AcknowledgeBeforeSync)), |_| {}, &["Saved"]);
+}
+
+#[test]
+fn a_vote_from_an_empty_disk_is_caught() {
+    assert_caught(|| plant(Some(Bug::VoteFromEmptyDisk)), |_| {}, &["Saved"]);
+}
+
+#[test]
+fn a_retry_applied_twice_is_caught() {
+    assert_caught(|| roundhouse_sequencer::planted::retry_applied_twice(true), |_| {}, &["Saved"]);
+}
+
+#[test]
+fn another_seed_on_replay_is_caught() {
+    let tamper = |sim: &mut Simulation| {
+        let cluster = sim.machines.plan.cluster().clone();
+        sim.machines.replay_plan = Plan::new(&Cluster { seed: cluster.seed ^ 1, ..cluster }).ok();
+    };
+    assert_caught(|| {}, tamper, &["Labelled", "Repeatable"]);
+}

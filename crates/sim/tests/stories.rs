@@ -1,0 +1,203 @@
+//! The failures that the brief and the contract name, one story each. Each ends with a check of every promise.
+
+use std::time::Duration;
+
+use roundhouse_model::{NodeId, Op, Update};
+use roundhouse_plan::Cluster;
+use roundhouse_sim::{Answer, Ask, Content, Simulation, What, When};
+use roundhouse_sim_machine::Trouble;
+
+const SECOND: Duration = Duration::from_secs(1);
+const NEWEST: Ask = Ask::Read(What::Summary, When::Newest);
+
+/// A healthy cluster.
+fn start(cluster: Cluster) -> Simulation {
+    let mut sim = Simulation::start(&cluster, 1);
+    sim.await_health();
+    sim
+}
+
+/// Each of `count` loads fits three of as many carriers.
+fn exchange(count: u64) -> Vec<Update> {
+    (0..count).flat_map(|load| [1, 7, 31].map(|stride| Update::insert(load, load * stride % count))).collect()
+}
+
+/// The node that first runs the matching's last cell.
+fn some_worker(sim: &Simulation) -> NodeId {
+    sim.machines.plan.first_board(1).measures[0].runners.last().unwrap()[0]
+}
+
+/// The log's leader, and its two followers.
+fn log_nodes(sim: &mut Simulation) -> [NodeId; 3] {
+    let leader = sim.await_health().leader.unwrap();
+    [0, 1, 2].map(|step| NodeId((leader.0 + step) % 3))
+}
+
+fn status(answer: Answer) -> u16 {
+    match answer {
+        Answer::Error(status, _) => status,
+        Answer::Silence => 0,
+        _ => 200,
+    }
+}
+
+#[test]
+fn a_hub_carrier_arrives_and_leaves_while_one_of_its_workers_is_down() {
+    const HUB: u64 = u64::MAX;
+    let mut sim = start(Cluster::of_size(9));
+    let loaded = sim.save(exchange(1000));
+    let before = sim.summary_through(loaded.batch);
+    for part in 0..5 {
+        sim.save((0..20_000).map(|load| Update::insert(part * 20_000 + load, HUB)).collect());
+    }
+    let worker = some_worker(&sim);
+    sim.machines.world.cut_power(worker);
+    let left = sim.save(vec![Update::on_vertex(Op::DeleteRight, HUB)]);
+    assert_eq!(sim.summary_through(left.batch).graph_digest, before.graph_digest);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn deleting_thousands_of_matched_edges_costs_few_rounds() {
+    let mut sim = start(Cluster { round_delay_ms: 150, ..Cluster::of_size(9) });
+    let loaded = sim.save(exchange(6000));
+    sim.summary_through(loaded.batch);
+    let Answer::Result(_, Content::Pairs(pairs)) = sim.ask(NodeId(0), Ask::Read(What::Pairs, When::Newest)) else {
+        panic!("the pairs cannot be read")
+    };
+    assert!(pairs.len() > 3000);
+    let storm = sim.save(pairs.into_iter().map(|(left, right)| Update::delete(left, right)).collect());
+    let repaired = sim.summary_through(storm.batch);
+    assert!(repaired.rounds <= 13, "{} rounds of 150 ms miss the deadline of 2 s", repaired.rounds);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_worker_that_crashes_mid_round_is_replayed_to_the_same_result() {
+    let results = [false, true].map(|has_crash| {
+        let mut sim = start(Cluster { round_delay_ms: 150, twins: Some(false), ..Cluster::of_size(9) });
+        let receipt = sim.save(exchange(500));
+        // The batch has reached the cells, and their first round is on its way.
+        sim.run_for(Duration::from_millis(250));
+        assert_eq!(status(sim.ask(NodeId(0), Ask::Read(What::Summary, When::Exactly(receipt.batch)))), 404);
+        if has_crash {
+            let worker = some_worker(&sim);
+            sim.machines.world.cut_power(worker);
+            sim.machines.start(worker);
+        }
+        let result = sim.summary_through(receipt.batch);
+        sim.finish().unwrap();
+        result
+    });
+    assert_eq!(results[0], results[1]);
+}
+
+#[test]
+fn a_worker_is_killed_or_paused_in_every_batch() {
+    for twins in [false, true] {
+        let settings = Cluster { round_delay_ms: 20, twins: Some(twins), ..Cluster::of_size(9) };
+        let mut sim = start(Cluster { checkpoint_every_bytes: Some(5000), ..settings });
+        for (turn, updates) in (0..).zip(exchange(400).chunks(50)) {
+            let (receipt, victim) = (sim.save(updates.to_vec()), NodeId(3 + turn % 6));
+            sim.run_for(Duration::from_millis(30));
+            if turn % 5 < 3 {
+                sim.machines.world.kill(victim)
+            } else {
+                sim.machines.world.set_paused(victim, true)
+            }
+            sim.summary_through(receipt.batch);
+            sim.machines.mend();
+        }
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn an_old_disk_beside_a_stale_one_waits_for_the_node_that_remembers() {
+    let mut sim = start(Cluster::of_size(3));
+    let [a, b, c] = log_nodes(&mut sim);
+    let old_disk = sim.machines.world.disk(b).copy();
+    sim.machines.world.partition(&[a, b], &[c]);
+    let precious = sim.draft(vec![Update::insert(1, 1)]);
+    assert_eq!(status(sim.ask(a, precious)), 200);
+
+    // Both who acknowledged it die, and B returns without it. B and C are a majority, and must not act as one.
+    sim.machines.world.cut_power(a);
+    sim.machines.world.cut_power(b);
+    sim.machines.world.disk(b).restore(&old_disk);
+    sim.machines.world.heal();
+    sim.machines.start(b);
+    sim.run_for(30 * SECOND);
+    let next = sim.draft(vec![Update::insert(2, 2)]);
+    for gateway in [b, c] {
+        assert_eq!([next, NEWEST].map(|ask| status(sim.ask(gateway, ask))), [503, 503]);
+    }
+
+    sim.machines.start(a);
+    let receipt = sim.resend(next);
+    assert_eq!(sim.summary_through(receipt.batch).edges, 2);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn the_minority_refuses_writes_and_serves_stale_results_under_their_true_labels() {
+    let mut sim = start(Cluster::of_size(3));
+    let first = sim.save(exchange(10));
+    let seen = sim.summary_through(first.batch).batch;
+    sim.run_for(SECOND);
+    let [deposed, b, c] = log_nodes(&mut sim);
+    sim.machines.world.partition(&[deposed], &[b, c]);
+
+    let write = sim.draft(vec![Update::insert(100, 100)]);
+    assert_eq!([write, NEWEST].map(|ask| status(sim.ask(deposed, ask))), [503, 503]);
+    let second = sim.resend(write);
+    sim.summary_through(second.batch);
+    let stale = sim.ask(deposed, Ask::Read(What::Summary, When::AtLeast(seen)));
+    assert!(matches!(stale, Answer::Result(label, _) if label < second.batch), "{stale:?}");
+    sim.finish().unwrap();
+}
+
+#[test]
+fn the_work_of_a_machine_that_never_returns_is_rebuilt_and_the_next_may_go() {
+    let mut sim = start(Cluster { twins: Some(false), checkpoint_every_bytes: Some(2000), ..Cluster::of_size(9) });
+    for (node, updates) in (5..9).map(NodeId).zip(exchange(400).chunks(300)) {
+        sim.save(updates.to_vec());
+        sim.run_for(3 * SECOND);
+        sim.machines.world.cut_power(node);
+        sim.machines.lost.insert(node);
+        sim.run_for(2 * SECOND);
+        sim.await_health();
+    }
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_full_disk_or_a_failed_sync_gives_an_error_and_no_receipt() {
+    for trouble in [Trouble::Full, Trouble::SyncsFail] {
+        let mut sim = start(Cluster::of_size(1));
+        sim.save(exchange(10));
+        sim.machines.world.disk(NodeId(0)).set_trouble(Some(trouble));
+        let write = sim.draft(vec![Update::insert(100, 100)]);
+        assert_eq!(status(sim.ask(NodeId(0), write)), 503);
+        sim.machines.mend();
+        sim.resend(write);
+        sim.machines.world.cut_power(NodeId(0));
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_full_cluster_refuses_inserts_takes_deletes_and_then_has_room_again() {
+    let mut sim = start(Cluster { room_bytes_max: Some(3 << 20), ..Cluster::of_size(3) });
+    let carrier = |id: u64| (0..2000).map(move |load| Update::insert(id * 2000 + load, id)).collect::<Vec<_>>();
+    let is_refused = |&id: &u64| {
+        let write = sim.draft(carrier(id));
+        std::iter::repeat_with(|| status(sim.ask(NodeId(0), write))).find(|&status| status != 429) == Some(507)
+    };
+    let refused = (0..1000).find(is_refused).expect("the cluster never fills");
+    assert!(refused > 0);
+    sim.save((0..refused).map(|id| Update::on_vertex(Op::DeleteRight, id)).collect());
+    let receipt = sim.save(carrier(refused));
+    assert_eq!(sim.summary_through(receipt.batch).edges, 2000);
+    sim.finish().unwrap();
+}
