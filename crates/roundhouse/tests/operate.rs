@@ -1,0 +1,131 @@
+//! `up`, `down` and `node`, on real processes.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// A cluster's folder. The cluster is stopped with it.
+struct Dir(TempDir);
+
+impl Dir {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn run(&self, words: &str) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+        command.args(words.split(' ')).arg("--dir").arg(self.0.path()).output().unwrap()
+    }
+
+    /// Runs `up`, and returns the nodes.
+    fn up(&self, flags: &str) -> Vec<Value> {
+        let output = self.run(format!("up {flags}").trim());
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+        let manifest: Value = serde_json::from_slice(&fs::read(self.0.path().join("cluster.json")).unwrap()).unwrap();
+        manifest["nodes"].as_array().unwrap().clone()
+    }
+}
+
+impl Drop for Dir {
+    fn drop(&mut self) {
+        self.run("down");
+    }
+}
+
+fn pid(node: &Value) -> u32 {
+    node["pid"].as_u64().unwrap() as u32
+}
+
+fn is_running(pid: u32) -> bool {
+    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
+}
+
+fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+fn kill(node: &Value) {
+    signal(pid(node), Signal::KILL);
+    while is_running(pid(node)) {
+        std::thread::yield_now();
+    }
+}
+
+fn command(node: &Value) -> Command {
+    let mut words = node["command"].as_array().unwrap().iter().map(|word| word.as_str().unwrap());
+    let mut command = Command::new(words.next().unwrap());
+    command.args(words).stdin(Stdio::null());
+    command
+}
+
+#[test]
+fn up_starts_only_what_is_not_running_and_keeps_its_settings() {
+    let dir = Dir::new();
+    let first = dir.up("--nodes 3 --seed 5 --memory 48MiB");
+    kill(&first[1]);
+    fs::remove_dir_all(first[1]["data_dir"].as_str().unwrap()).unwrap();
+    for conflicting in ["up --seed 6", "up --nodes 4", "up --manual-batches"] {
+        assert!(!dir.run(conflicting).status.success());
+    }
+    let second = dir.up("--nodes 3 --seed 5");
+    assert_eq!([0, 1, 2].map(|id| first[id] == second[id]), [true, false, true]);
+    assert!(second.iter().map(pid).all(is_running));
+}
+
+#[test]
+fn down_finds_a_paused_node_that_someone_else_restarted_and_spares_other_clusters() {
+    let (dir, other_dir) = (Dir::new(), Dir::new());
+    let (nodes, other) = (dir.up("--nodes 3"), other_dir.up("--nodes 1"));
+    kill(&nodes[0]);
+    let mut restarted = command(&nodes[0]).spawn().unwrap();
+    assert_eq!(pid(&dir.up("")[0]), restarted.id());
+    assert!(!command(&nodes[0]).output().unwrap().status.success(), "a node runs twice");
+
+    signal(restarted.id(), Signal::STOP);
+    assert!(dir.run("down").status.success());
+    assert!(restarted.try_wait().unwrap().is_some_and(|status| status.success()));
+    assert!(!nodes.iter().map(pid).any(is_running) && is_running(pid(&other[0])));
+}
+
+#[test]
+fn clusters_that_start_at_once_share_no_address() {
+    let dirs = [(); 4].map(|()| Dir::new());
+    let clusters = std::thread::scope(|scope| {
+        dirs.each_ref().map(|dir| scope.spawn(|| dir.up("--nodes 1"))).map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(clusters.iter().map(|nodes| nodes[0]["host"].as_str()).collect::<BTreeSet<_>>().len(), 4);
+}
+
+#[test]
+fn a_cluster_that_cannot_start_says_why_and_leaves_nothing_running() {
+    let (dir, other_dir) = (Dir::new(), Dir::new());
+    assert!(String::from_utf8_lossy(&dir.run("up --nodes 2").stderr).contains("1 node, or 3 or more"));
+    for dir in [&dir, &other_dir] {
+        dir.up("--nodes 3");
+        dir.run("down");
+    }
+    fs::copy(other_dir.0.path().join("node-2/identity"), dir.0.path().join("node-2/identity")).unwrap();
+    assert!(String::from_utf8_lossy(&dir.run("up").stderr).contains("it belongs to node 2 of cluster"));
+    assert_eq!(dir.run("down").stdout, b"stopped 0 nodes\n");
+}
+
+#[test]
+fn one_command_runs_all_the_nodes_of_this_machine() {
+    let dir = Dir::new();
+    dir.up("--nodes 3");
+    dir.run("down");
+    let mut parent = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+    parent.args(["node", "--config"]).arg(dir.0.path().join("config.json")).arg("--dir").arg(dir.0.path());
+    let mut parent = parent.stderr(Stdio::piped()).spawn().unwrap();
+    let mut messages = BufReader::new(parent.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(messages.by_ref().filter(|line| line.contains("starting node")).take(3).count(), 3);
+    let nodes = dir.up("");
+    signal(parent.id(), Signal::TERM);
+    messages.for_each(drop);
+    assert!(parent.wait().unwrap().success() && !nodes.iter().map(pid).any(is_running));
+}
