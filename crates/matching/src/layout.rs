@@ -1,40 +1,126 @@
 //! Where vertices and edges live on the grid.
+//!
+//! All edges of a left vertex are in one row, and all edges of a right vertex in one column. The code treats the two
+//! alike: a vertex has a *line*, and a cell has a *position* in each of its two lines.
+
+use std::ops::{Index, IndexMut};
 
 use roundhouse_model::{CellId, Coin, Grid};
+use serde::{Deserialize, Serialize};
 
 /// One of the two kinds of vertex.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Side {
     /// An edge's first end, such as a load. All its edges are in one row.
+    #[default]
     Left,
     /// An edge's second end, such as a carrier. All its edges are in one column.
     Right,
 }
 
 impl Side {
+    pub(crate) const BOTH: [Side; 2] = [Side::Left, Side::Right];
+
     /// The table of a cell's view that maps this side's matched vertices to their mates.
     pub fn table(self) -> u8 {
         self as u8
     }
+
+    pub(crate) fn other(self) -> Side {
+        match self {
+            Side::Left => Side::Right,
+            Side::Right => Side::Left,
+        }
+    }
+
+    /// `own` on this side and `other` on the other, as `[left, right]`.
+    pub(crate) fn arrange<T>(self, own: T, other: T) -> [T; 2] {
+        match self {
+            Side::Left => [own, other],
+            Side::Right => [other, own],
+        }
+    }
+
+    /// This side's half of `both`, and the other side's.
+    pub(crate) fn split<T>(self, both: &mut [T; 2]) -> (&mut T, &mut T) {
+        let [left, right] = both;
+        self.arrange(left, right).into()
+    }
 }
+
+impl<T> Index<Side> for [T; 2] {
+    type Output = T;
+
+    fn index(&self, side: Side) -> &T {
+        &self[side as usize]
+    }
+}
+
+impl<T> IndexMut<Side> for [T; 2] {
+    fn index_mut(&mut self, side: Side) -> &mut T {
+        &mut self[side as usize]
+    }
+}
+
+/// A cell's place along a row or a column.
+pub(crate) type Position = u8;
 
 /// The seeded map from vertices to cells.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Layout {
     pub grid: Grid,
-    coin: Coin,
+    coins: [Coin; 2],
 }
 
 impl Layout {
     pub fn new(seed: u64, grid: Grid) -> Self {
-        Self { grid, coin: Coin::new(seed) }
+        Self { grid, coins: Side::BOTH.map(|side| Coin::new(seed).with(side as u64)) }
+    }
+
+    /// The coin that places one side's vertices. The layout reads the upper half of a toss; hash tables get the lower.
+    pub fn coin(&self, side: Side) -> Coin {
+        self.coins[side]
+    }
+
+    /// How many cells a line of `side` has.
+    pub fn line_len(&self, side: Side) -> usize {
+        usize::from([self.grid.columns, self.grid.rows][side])
+    }
+
+    /// Which line has the edges of `vertex`. That is also its position in every line of the other side.
+    #[inline]
+    pub fn line(&self, side: Side, vertex: u64) -> Position {
+        scale((self.coins[side].toss(vertex) >> 48) as u16, self.line_len(side.other()))
+    }
+
+    /// Where in its line the home of `vertex` is.
+    #[inline]
+    pub fn home_position(&self, side: Side, vertex: u64) -> Position {
+        scale((self.coins[side].toss(vertex) >> 32) as u16, self.line_len(side))
+    }
+
+    /// The cell at `position` in line number `line` of `side`.
+    #[inline]
+    pub fn cell(&self, side: Side, line: Position, position: Position) -> CellId {
+        let [row, column] = side.arrange(line, position);
+        self.grid.cell(row.into(), column.into())
     }
 
     pub fn home(&self, side: Side, vertex: u64) -> CellId {
-        CellId(self.coin.with(side as u64).below(vertex, self.grid.cell_count() as u64) as u16)
+        self.cell(side, self.line(side, vertex), self.home_position(side, vertex))
     }
 
+    #[inline]
     pub fn cell_of(&self, left: u64, right: u64) -> CellId {
-        self.grid.cell(self.grid.row(self.home(Side::Left, left)), self.grid.column(self.home(Side::Right, right)))
+        self.cell(Side::Left, self.line(Side::Left, left), self.line(Side::Right, right))
     }
+
+    /// The positions of `cell` in its row and in its column.
+    pub fn positions(&self, cell: CellId) -> [Position; 2] {
+        [self.grid.column(cell) as Position, self.grid.row(cell) as Position]
+    }
+}
+
+fn scale(fraction: u16, len: usize) -> Position {
+    ((usize::from(fraction) * len) >> 16) as Position
 }

@@ -4,22 +4,25 @@ use std::io::{self, Read};
 
 use roundhouse_model::{CellId, Lane, Op, Update};
 use roundhouse_rounds::{Cell, Measure, Outcome, Setup};
+use rustc_hash::FxHashMap;
 
+use crate::budget::{Budget, EDGE_BYTES};
+use crate::cell::MatchingCell;
 use crate::layout::Layout;
-use crate::propose::{EDGE_BYTES, EMPTY_BYTES, ProposingCell};
 use crate::{Side, Summary};
 
 /// The measure of the `compat` graph.
 #[derive(Clone, Debug)]
 pub struct Matching {
-    setup: Setup,
-    layout: Layout,
+    pub(crate) setup: Setup,
+    pub(crate) layout: Layout,
+    pub(crate) budget: Budget,
 }
 
 impl Matching {
     /// The measure for one cluster.
     pub fn new(setup: Setup) -> Self {
-        Self { setup, layout: Layout::new(setup.seed, setup.grid) }
+        Self { setup, layout: Layout::new(setup.seed, setup.grid), budget: Budget::new(setup) }
     }
 
     /// The cell whose view has the mate of `vertex`, in the table [`Side::table`].
@@ -54,20 +57,39 @@ impl Measure for Matching {
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
+        let layout = &self.layout;
+        let mut inserted = vec![0; layout.grid.cell_count()];
+        // For each vertex, the positions in its line that have been charged for a record of it.
+        let mut charged: [FxHashMap<u64, u32>; 2] = Default::default();
         for update in request.iter().filter(|update| update.op == Op::Insert) {
-            cell_bytes[self.layout.cell_of(update.src, update.dst).index()] += EDGE_BYTES;
+            let ids = [update.src, update.dst];
+            let lines = Side::BOTH.map(|side| layout.line(side, ids[side]));
+            inserted[layout.cell(Side::Left, lines[0], lines[1]).index()] += 1;
+            for side in Side::BOTH {
+                // The key is the seeded hash, which is a bijection, so that no choice of ids makes the map slow.
+                let charged = charged[side].entry(layout.coin(side).toss(ids[side])).or_default();
+                for position in [lines[side.other()], layout.home_position(side, ids[side])] {
+                    if *charged & (1 << position) == 0 {
+                        *charged |= 1 << position;
+                        cell_bytes[layout.cell(side, lines[side], position).index()] += self.budget.vertex_bytes;
+                    }
+                }
+            }
         }
+        let ramp_bytes = self.budget.ramp_bytes(inserted.iter().copied().max().unwrap_or(0));
+        cell_bytes.iter_mut().zip(inserted).for_each(|(bytes, edges)| *bytes += edges * EDGE_BYTES + ramp_bytes);
     }
 
     fn empty(&self) -> Outcome {
-        Outcome { summary: Summary::default().encode(), cell_bytes: EMPTY_BYTES, unfinished: false }
+        let cell_bytes = self.budget.stored_bytes(0, 0) + self.budget.working_bytes(0, 0);
+        Outcome { summary: Summary::default().encode(), cell_bytes, unfinished: false }
     }
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
-        Box::new(ProposingCell::new(self.layout, cell))
+        Box::new(MatchingCell::new(self.clone(), cell))
     }
 
     fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
-        Ok(Box::new(ProposingCell::load(self.layout, cell, saved)?))
+        Ok(Box::new(MatchingCell::load(self.clone(), cell, saved)?))
     }
 }

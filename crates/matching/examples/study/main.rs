@@ -1,0 +1,180 @@
+//! Measures the algorithm alone, with no network or disk: quality, rounds, churn, time and room.
+//!
+//!     cargo run --release -p roundhouse-matching --example study -- dense --edges 50000000 --grid 7x7
+//!
+//! It loads a graph, lets the grid come to rest, streams updates, and lets it rest again. After each part the matching
+//! is checked edge by edge, and compared with an exact matcher's.
+
+mod grid;
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use grid::{Job, TimedGrid};
+use roundhouse_matching::{Matching, Summary};
+use roundhouse_model::{Grid, Update};
+use roundhouse_rounds::Setup;
+use roundhouse_workload::reference::{Graph, Indexed, Pairs};
+use roundhouse_workload::{Workload, adversarial, parse_edges};
+
+#[derive(Parser)]
+struct Flags {
+    /// dense, wide, nested, half, paths, layers, or a CSV file of edges.
+    graph: String,
+    #[arg(long, default_value_t = 5_000_000)]
+    edges: usize,
+    /// Rows by columns.
+    #[arg(long, default_value = "7x7")]
+    grid: String,
+    #[arg(long, default_value_t = 44)]
+    cell_mib: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How many jobs the load is cut into.
+    #[arg(long, default_value_t = 40)]
+    load_jobs: usize,
+    /// How many jobs of the stream there are between two checks.
+    #[arg(long, default_value_t = 25)]
+    jobs: usize,
+    #[arg(long, default_value_t = 3)]
+    checks: usize,
+    /// A job of the stream has one update for this many edges.
+    #[arg(long, default_value_t = 500)]
+    edges_per_update: usize,
+    /// Each job of the stream also deletes this many published pairs.
+    #[arg(long)]
+    storm: Option<usize>,
+    /// Print a line for every job.
+    #[arg(long)]
+    trace: bool,
+}
+
+/// One job's figures.
+struct Row {
+    summary: Summary,
+    exchanges: u32,
+    updates: usize,
+    unforced: usize,
+    busy_s: [f64; 2],
+    sent_bytes: usize,
+    cell_bytes: u64,
+}
+
+struct Study {
+    flags: Flags,
+    workload: Workload,
+    grid: TimedGrid,
+    graph: Graph,
+    pairs: Pairs,
+    rows: Vec<Row>,
+    unfinished: bool,
+}
+
+impl Study {
+    fn job(&mut self, updates: Vec<Update>) -> Result<()> {
+        let Job { outcome, exchanges, sent_bytes, busy, changes } = self.grid.run(&updates);
+        let summary = Summary::decode(&outcome.summary).context("no summary")?;
+        self.graph.extend(updates.iter().copied());
+        let mut unforced = 0;
+        let mut last: HashMap<u64, Option<u64>> = changes.iter().map(|change| (change.key.id, change.new)).collect();
+        last.retain(|&left, new| self.pairs.right_of(left) != *new);
+        let mut last: Vec<_> = last.into_iter().collect();
+        last.sort_unstable();
+        for &(left, _) in &last {
+            if let Some(right) = self.pairs.right_of(left) {
+                unforced += usize::from(self.graph.contains(left, right));
+                self.pairs.remove((left, right))?;
+                self.workload.unpaired(left, right);
+            }
+        }
+        for (left, right) in last.into_iter().filter_map(|(left, right)| Some((left, right?))) {
+            ensure!(self.graph.contains(left, right), "a pair is no edge");
+            self.pairs.add((left, right))?;
+            self.workload.paired(left, right);
+        }
+        ensure!((summary.matching_digest, summary.graph_digest) == (self.pairs.digest(), self.graph.digest()));
+        let (busy_s, cell_bytes) = (busy.map(|time| time.as_secs_f64()), outcome.cell_bytes);
+        if self.flags.trace {
+            let Summary { size, upper_bound, .. } = summary;
+            println!("  {size} of at most {upper_bound}, {exchanges} exchanges, {unforced} undone, {busy_s:.3?} s");
+        }
+        self.rows.push(Row { summary, exchanges, updates: updates.len(), unforced, busy_s, sent_bytes, cell_bytes });
+        self.unfinished = outcome.unfinished;
+        Ok(())
+    }
+
+    fn rest(&mut self) -> Result<()> {
+        while self.unfinished {
+            self.job(Vec::new())?;
+        }
+        self.report("rest")
+    }
+
+    /// Prints one line on the jobs since the last one.
+    fn report(&mut self, part: &str) -> Result<()> {
+        let rows = std::mem::take(&mut self.rows);
+        let Some(last) = rows.last() else { return Ok(()) };
+        let indexed = Indexed::new(self.graph.edges());
+        let maximum = indexed.maximum() as f64;
+        ensure!(last.summary.upper_bound as f64 >= maximum, "the upper bound is wrong");
+        ensure!(self.graph.edges().filter(|&(l, r)| self.pairs.right_of(l) == Some(r)).count() == self.pairs.size());
+        let sum = |figure: fn(&Row) -> f64| rows.iter().map(figure).sum::<f64>();
+        let mut exchanges: Vec<_> = rows.iter().map(|row| row.exchanges).collect();
+        exchanges.sort_unstable();
+        print!("{part:6} {:3} jobs  quality {:.4}", rows.len(), last.summary.size as f64 / maximum);
+        print!("  bound {:.4}", last.summary.upper_bound as f64 / maximum);
+        print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
+        print!("  churn {:.3}%", 100.0 * sum(|row| row.unforced as f64) / sum(|row| row.summary.size as f64));
+        print!("  {:.0} MB sent  cell {:.1} MB", sum(|row| row.sent_bytes as f64) / 1e6, last.cell_bytes as f64 / 1e6);
+        let (updates, busy_s) = (sum(|row| row.updates as f64), [sum(|row| row.busy_s[0]), sum(|row| row.busy_s[1])]);
+        if updates > 0.0 {
+            println!("  us an update {:.2} + {:.2}", busy_s[0] * 1e6 / updates, busy_s[1] * 1e6 / updates);
+        } else {
+            let jobs_to = |share: f64| rows.iter().position(|row| row.summary.size as f64 >= share * maximum);
+            let [to_95, to_98] = [0.95, 0.98].map(|share| jobs_to(share).map_or("-".into(), |at| (at + 1).to_string()));
+            println!("  {:.2} s  jobs to 0.95, 0.98: {to_95}, {to_98}", busy_s[1]);
+        }
+        Ok(())
+    }
+}
+
+fn workload(Flags { graph, edges, seed, .. }: &Flags) -> Result<Workload> {
+    let edges = match graph.as_str() {
+        "dense" => return Ok(Workload::dense(*edges, *seed)),
+        "wide" => return Ok(Workload::wide(*edges, *seed)),
+        "nested" => adversarial::nested(*edges, *seed),
+        "half" => adversarial::half(*edges, *seed),
+        "paths" => adversarial::paths(*edges, *seed),
+        "layers" => adversarial::layers(*edges, *seed),
+        path => parse_edges(&std::fs::read_to_string(path)?)?,
+    };
+    Ok(Workload::fixed(edges, *seed))
+}
+
+fn main() -> Result<()> {
+    let flags = Flags::parse();
+    let (rows, columns) = flags.grid.split_once('x').context("a grid is written like 7x7")?;
+    let grid = Grid::new(rows.parse()?, columns.parse()?);
+    let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
+    let (grid, workload) = (TimedGrid::new(Matching::new(setup)), workload(&flags)?);
+    let (graph, pairs, rows, unfinished) = Default::default();
+    let mut study = Study { flags, workload, grid, graph, pairs, rows, unfinished };
+
+    while let updates = study.workload.load(study.flags.edges / study.flags.load_jobs)
+        && !updates.is_empty()
+    {
+        study.job(updates)?;
+    }
+    study.report("load")?;
+    study.rest()?;
+    for _ in 0..study.flags.checks {
+        for _ in 0..study.flags.jobs {
+            let mut updates = study.workload.stream(study.flags.edges / study.flags.edges_per_update);
+            updates.extend(study.flags.storm.map(|pairs| study.workload.storm(Some(pairs))).unwrap_or_default());
+            study.job(updates)?;
+        }
+        study.report("stream")?;
+    }
+    study.rest()
+}

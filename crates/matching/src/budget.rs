@@ -1,0 +1,79 @@
+//! Every figure about memory, in one place. The Room promise of [`Measure`](roundhouse_rounds::Measure) rests on it.
+//!
+//! A cell's room is a fixed part, a charge for each vertex record and each edge, and *working memory*: its inbox, its
+//! outbox and the scratch space of one step. Working memory is counted in *lines*. A line is what a cell may hear from
+//! its row, or from its column, in an ordinary exchange. These are the fullest steps:
+//!
+//! | step | inbox | scratch | outbox |
+//! |---|--:|--:|--:|
+//! | sample, after an exchange of news | 4 | 1.5 | 2.5 |
+//! | relay | 2 | 2 | 2.5 |
+//! | solve | 2 | 3.5 | 2.5 |
+//! | scatter | 2 | 0 | 6 |
+
+use roundhouse_rounds::Setup;
+
+use crate::store::SLOTS_MAX;
+
+/// Partly filled pages, the peers' tallies and the buffers of a checkpoint.
+const FIXED_BYTES: u64 = 96 << 10;
+/// Two links of 4 bytes, and their share of a leaf's 112 bytes of header and slack when the leaf is at its shortest.
+pub const EDGE_BYTES: u64 = 11;
+/// An id (8), a state (4), index buckets at their emptiest (6.7), five marks (0.6) and a share of a block (2.4).
+const VERTEX_BYTES: u64 = 22;
+
+const WORKING_LINES: u64 = 8;
+/// The working memory of an empty graph.
+const WORKING_BYTES_FIRST: u64 = 768 << 10;
+/// Past this, larger messages only make a round slower.
+const WORKING_BYTES_MAX: u64 = 16 << 20;
+/// What each edge of the whole graph adds to the working memory of later jobs, until that is at its cap.
+const WORKING_BYTES_PER_EDGE: u64 = 160;
+/// What each insert of the busiest cell adds to the working memory of its own job, so that a first batch of any size
+/// needs few passes.
+const WORKING_BYTES_PER_INSERT: u64 = 24;
+/// What a cell may always send to one peer. A solver's share of the news is 1.5 / 32 of this, and must hold a pair.
+const CHANNEL_BYTES_MIN: u64 = 512;
+
+/// The charges that follow from a [`Setup`].
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    pub vertex_bytes: u64,
+    working_bytes_max: u64,
+}
+
+impl Budget {
+    pub fn new(setup: Setup) -> Self {
+        let line_bytes_min = CHANNEL_BYTES_MIN * u64::from(setup.grid.rows.max(setup.grid.columns));
+        Self {
+            // A cell of gigabytes must be full before its slots run out.
+            vertex_bytes: VERTEX_BYTES.max(setup.cell_bytes_max.div_ceil(SLOTS_MAX.into())),
+            working_bytes_max: (setup.cell_bytes_max / 6).clamp(WORKING_LINES * line_bytes_min, WORKING_BYTES_MAX),
+        }
+    }
+
+    /// What a cell needs for storing so many records and edges.
+    pub fn stored_bytes(&self, slots: u64, edges: u64) -> u64 {
+        FIXED_BYTES + slots * self.vertex_bytes + edges * EDGE_BYTES
+    }
+
+    /// The working memory of a job that starts from `edges` in all, and adds up to `inserted` to some one cell.
+    pub fn working_bytes(&self, edges: u64, inserted: u64) -> u64 {
+        self.working_bytes_max.min(WORKING_BYTES_FIRST + edges * WORKING_BYTES_PER_EDGE + self.ramp_bytes(inserted))
+    }
+
+    /// The most that `inserted` edges in one cell add to the working memory of every cell.
+    pub fn ramp_bytes(&self, inserted: u64) -> u64 {
+        (inserted * WORKING_BYTES_PER_INSERT).min(self.working_bytes_max.saturating_sub(WORKING_BYTES_FIRST))
+    }
+
+    /// The size of a line, for the same arguments as [`Budget::working_bytes`].
+    pub fn line_bytes(&self, edges: u64, inserted: u64) -> usize {
+        (self.working_bytes(edges, inserted) / WORKING_LINES) as usize
+    }
+}
+
+/// The most news that a cell hears from one line in one exchange. No solver runs then, so there is room for more.
+pub fn news_bytes(line_bytes: usize) -> usize {
+    line_bytes * 3 / 2
+}

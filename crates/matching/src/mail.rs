@@ -1,0 +1,176 @@
+//! Messages as runs of fixed-size records, with a cap on every channel.
+//!
+//! A *channel* joins a cell to one cell of its row or column, itself included. A message is the records broadcast to the
+//! line followed by those addressed to the peer, in runs of one kind: a tag, a length, and the records.
+
+use bytes::Bytes;
+
+use crate::layout::{Layout, Position, Side};
+use crate::word::Word;
+
+const RUN_HEAD_BYTES: usize = 5;
+
+/// Something that travels in messages.
+pub(crate) trait Record: Word {
+    /// Tells it from the other records. Below 128.
+    const KIND: u8;
+}
+
+/// A cell's message to itself serves both its lines, so a run says which line it is for.
+fn tag<T: Record>(side: Side) -> u8 {
+    (T::KIND << 1) | side as u8
+}
+
+#[derive(Default)]
+struct Runs {
+    bytes: Vec<u8>,
+    /// Where the last run's head is.
+    head: usize,
+}
+
+impl Runs {
+    #[inline]
+    fn push<T: Record>(&mut self, side: Side, record: T) {
+        if self.bytes.capacity() - self.bytes.len() < RUN_HEAD_BYTES + T::BYTES {
+            // Doubling would need twice the cap.
+            self.bytes.reserve_exact(self.bytes.len() / 4 + RUN_HEAD_BYTES + T::BYTES + 64);
+        }
+        if self.bytes.get(self.head) != Some(&tag::<T>(side)) {
+            self.head = self.bytes.len();
+            self.bytes.push(tag::<T>(side));
+            self.bytes.extend([0; RUN_HEAD_BYTES - 1]);
+        }
+        let start = self.bytes.len();
+        self.bytes.resize(start + T::BYTES, 0);
+        record.write(&mut self.bytes[start..]);
+        let run_bytes = (self.bytes.len() - self.head - RUN_HEAD_BYTES) as u32;
+        run_bytes.write(&mut self.bytes[self.head + 1..self.head + RUN_HEAD_BYTES]);
+    }
+}
+
+struct LineOutbox {
+    broadcast: Runs,
+    addressed: Vec<Runs>,
+    addressed_bytes_max: usize,
+    channel_bytes: usize,
+}
+
+/// The messages of one step, in the making.
+pub struct Outbox {
+    lines: [LineOutbox; 2],
+}
+
+impl Outbox {
+    /// An outbox with which no peer hears more than `line_bytes` from either of its lines.
+    pub fn new(layout: &Layout, line_bytes: usize) -> Self {
+        let line = |side| LineOutbox {
+            broadcast: Runs::default(),
+            addressed: (0..layout.line_len(side)).map(|_| Runs::default()).collect(),
+            addressed_bytes_max: 0,
+            channel_bytes: line_bytes / layout.line_len(side),
+        };
+        Self { lines: Side::BOTH.map(line) }
+    }
+
+    /// How many more records of type `T` the channel to `to` takes.
+    #[inline]
+    pub fn room<T: Record>(&self, side: Side, to: Position) -> usize {
+        let line = &self.lines[side];
+        let used = line.broadcast.bytes.len() + line.addressed[usize::from(to)].bytes.len();
+        line.channel_bytes.saturating_sub(used + RUN_HEAD_BYTES) / T::BYTES
+    }
+
+    /// Whether every channel of the line takes one more `T`.
+    #[inline]
+    pub fn can_broadcast<T: Record>(&self, side: Side) -> bool {
+        let line = &self.lines[side];
+        line.broadcast.bytes.len() + line.addressed_bytes_max + RUN_HEAD_BYTES + T::BYTES <= line.channel_bytes
+    }
+
+    /// Sends `record` if its channel has room, and says whether it had.
+    #[inline]
+    pub fn offer<T: Record>(&mut self, side: Side, to: Position, record: T) -> bool {
+        let fits = self.room::<T>(side, to) > 0;
+        if fits {
+            self.send(side, to, record);
+        }
+        fits
+    }
+
+    /// Sends `record` to one cell of a line. The caller answers for the room.
+    #[inline]
+    pub fn send<T: Record>(&mut self, side: Side, to: Position, record: T) {
+        let line = &mut self.lines[side];
+        let runs = &mut line.addressed[usize::from(to)];
+        runs.push(side, record);
+        line.addressed_bytes_max = line.addressed_bytes_max.max(runs.bytes.len());
+    }
+
+    /// Sends `record` to every cell of a line. The caller answers for the room.
+    #[inline]
+    pub fn broadcast<T: Record>(&mut self, side: Side, record: T) {
+        self.lines[side].broadcast.push(side, record);
+    }
+
+    /// One message for each cell of the cross, in order. Peers that get only broadcasts share their bytes.
+    pub fn finish(self, here: [Position; 2]) -> Vec<Bytes> {
+        let [mut row, mut column] = self.lines.map(|line| {
+            let broadcast = Bytes::from(line.broadcast.bytes.into_boxed_slice());
+            let message =
+                |runs: Runs| if runs.bytes.is_empty() { broadcast.clone() } else { join(&broadcast, &runs.bytes) };
+            line.addressed.into_iter().map(message).collect::<Vec<_>>()
+        });
+        let [in_row, in_column] = here.map(usize::from);
+        row[in_row] = join(&row[in_row], &column[in_column]);
+        column.splice(in_column..=in_column, row);
+        column
+    }
+}
+
+fn join(first: &[u8], second: &[u8]) -> Bytes {
+    [first, second].concat().into()
+}
+
+/// The messages of one exchange.
+pub struct Inbox {
+    lines: [Vec<Bytes>; 2],
+}
+
+impl Inbox {
+    /// Sorts the messages of the cross into lines. Before the first exchange there are none.
+    pub fn new(layout: &Layout, here: [Position; 2], mut messages: Vec<Bytes>) -> Self {
+        if messages.is_empty() {
+            return Self { lines: Default::default() };
+        }
+        let [in_row, in_column] = here.map(usize::from);
+        let own = messages[in_column + in_row].clone();
+        let row = messages.splice(in_column..in_column + layout.line_len(Side::Left), [own]).collect();
+        Self { lines: [row, messages] }
+    }
+
+    /// The records of one kind from one line, with their senders, in the senders' order.
+    pub fn with_senders<T: Record>(&self, side: Side) -> impl Iterator<Item = (Position, T)> {
+        let runs = self.runs::<T>(side);
+        runs.flat_map(|(sender, run)| run.chunks_exact(T::BYTES).map(move |record| (sender, T::read(record))))
+    }
+
+    /// The records of one kind from one line, in the senders' order.
+    pub fn records<T: Record>(&self, side: Side) -> impl Iterator<Item = T> {
+        self.with_senders(side).map(|(_, record)| record)
+    }
+
+    pub fn count<T: Record>(&self, side: Side) -> usize {
+        self.runs::<T>(side).map(|(_, run)| run.len() / T::BYTES).sum()
+    }
+
+    fn runs<T: Record>(&self, side: Side) -> impl Iterator<Item = (Position, &[u8])> {
+        (0..).zip(&self.lines[side]).flat_map(move |(sender, message)| {
+            let mut rest = &message[..];
+            let runs = std::iter::from_fn(move || {
+                let head = rest.split_off(..RUN_HEAD_BYTES)?;
+                Some((head[0], rest.split_off(..u32::read(&head[1..]) as usize)?))
+            });
+            runs.filter(move |&(found, _)| found == tag::<T>(side)).map(move |(_, run)| (sender, run))
+        })
+    }
+}

@@ -1,0 +1,106 @@
+//! Everything that cells say to each other, apart from their [tallies](crate::tally).
+//!
+//! A record that names one vertex travels along that vertex's line, unless it says otherwise.
+
+use crate::layout::Position;
+use crate::mail::Record;
+use crate::store::{Colour, State};
+use crate::word::packed;
+
+macro_rules! records {
+    ($($(#[$doc:meta])* $kind:literal => $name:ident $fields:tt)*) => {$(
+        packed! { $(#[$doc])* $name $fields }
+
+        impl Record for $name {
+            const KIND: u8 = $kind;
+        }
+    )*};
+}
+
+records! {
+    /// News: a pair is no more. It is heard before any [`Paired`] of the same exchange.
+    1 => Unpaired { vertex: u64, mate: u64 }
+    /// News: a new pair.
+    2 => Paired { vertex: u64, mate: u64 }
+    /// A solver's [`Unpaired`], on its way across to the vertex's line.
+    3 => ToUnpair { vertex: u64, mate: u64 }
+    /// A solver's [`Paired`], on its way across to the vertex's line.
+    4 => ToPair { vertex: u64, mate: u64 }
+
+    /// To a home: the sender now has a record of this vertex, and needs its state.
+    5 => Ask { vertex: u64 }
+    /// From a home: the shared state for each [`Ask`], in their order.
+    6 => Answer { state: State }
+    /// To a home: the sender has dropped its record.
+    7 => Gone { vertex: u64 }
+    /// To a home: the sender will ask about this many vertices, in this job or later, so keep room for them.
+    8 => Owed { asks: u32 }
+
+    /// An edge on its way to a solver. The `chooser` is the end whose line it travels along first.
+    9 => Sampled { chooser: u64, chosen: u64, notes: u8, seat: Position, degrees: u8 }
+    /// How many bytes the sender has just sent towards the repair's solvers.
+    10 => Load { bytes: u32 }
+    /// A chooser that was gathered while [`Ask`]ed about is not free after all.
+    11 => VetoChooser { vertex: u64 }
+    /// The same for the other side.
+    12 => VetoChosen { vertex: u64 }
+    /// Some vetoes did not fit, so nothing that was being asked about may be taken for free.
+    13 => VetoAll { unused: u8 }
+
+    /// To the cell that decides for a vertex: a tree of the search would like to have it.
+    14 => Claim { vertex: u64, colour: Colour, decider: Position }
+    /// A tree of the search has this vertex.
+    15 => Reached { vertex: u64, colour: Colour }
+}
+
+/// Why an edge is gathered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It is a pair, which the solver may undo.
+    Pair,
+    /// A tree of the search hangs on it.
+    Branch,
+    /// Both its ends are free, for all that the sender knows.
+    Residual,
+    /// It might help, and there was room.
+    Spare,
+}
+
+/// What the sender of an edge knows about one of its ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Free,
+    /// Free unless its home sends a veto.
+    Asked,
+    /// Of no use to a solver that does not have its pair.
+    Taken,
+}
+
+impl Sampled {
+    /// The `seat` of an edge whose solver the relay will pick by hash.
+    pub const UNSEATED: Position = Position::MAX;
+
+    pub fn pack_notes(role: Role, [chooser, chosen]: [End; 2]) -> u8 {
+        role as u8 | ((chooser as u8) << 2) | ((chosen as u8) << 4)
+    }
+
+    pub fn role(&self) -> Role {
+        [Role::Pair, Role::Branch, Role::Residual, Role::Spare][usize::from(self.notes & 3)]
+    }
+
+    /// The chooser's and the chosen end's.
+    pub fn ends(&self) -> [End; 2] {
+        [2, 4].map(|shift| [End::Free, End::Asked, End::Taken][usize::from((self.notes >> shift) & 3)])
+    }
+
+    /// Packs each end's number of edges in the sending cell into four bits, on a scale of half octaves.
+    pub fn pack_degrees(degrees: [usize; 2]) -> u8 {
+        let [chooser, chosen] = degrees.map(|degree| (degree * degree).max(1).ilog2().min(15) as u8);
+        chooser | (chosen << 4)
+    }
+
+    /// How plentiful the chooser's and the chosen end's edges are, from 0 to 15.
+    pub fn plenty(&self) -> [u8; 2] {
+        [self.degrees & 15, self.degrees >> 4]
+    }
+}

@@ -1,0 +1,84 @@
+//! Hopcroft and Karp's phases, all on one machine: this is where rounds are saved.
+//!
+//! A distributed algorithm would spend two exchanges on every pair along a path, in every phase. We depart from the
+//! paper in two ways. Scarce vertices go first, as a vertex once matched stays matched. And a phase takes paths of
+//! any length that its layers allow, not only the shortest.
+
+use super::subgraph::{NONE, Subgraph};
+
+/// No path undoes more pairs than this for the one that it gains. Leaving all longer ones costs under 1.6%.
+pub const PATH_PAIRS_MAX: u32 = 64;
+/// A bound on the work. The paper's analysis leaves at most one pair in this many unfound.
+const PHASES_MAX: u32 = 64;
+
+pub struct Augmented {
+    /// Each chooser's new mate.
+    pub mates: Vec<u32>,
+    /// Whether the subgraph has no larger matching.
+    pub is_maximum: bool,
+}
+
+struct Phases<'a> {
+    graph: &'a Subgraph,
+    mates: Vec<u32>,
+    mates_of_chosen: Vec<u32>,
+    /// How many pairs lie between each chooser and a free one; [`NONE`] once the phase has been there.
+    layers: Vec<u32>,
+}
+
+/// Enlarges the subgraph's matching.
+pub fn augment(graph: &Subgraph) -> Augmented {
+    let (mates, mates_of_chosen) = (graph.choosers.mates.clone(), graph.chosen.mates.clone());
+    let mut queue = Vec::with_capacity(mates.len());
+    queue.extend((0..mates.len() as u32).filter(|&chooser| mates[chooser as usize] == NONE));
+    queue.sort_unstable_by_key(|&chooser| (graph.choosers.plenty[chooser as usize], chooser));
+    let mut phases = Phases { graph, layers: vec![NONE; mates.len()], mates, mates_of_chosen };
+    let mut is_maximum = false;
+    for _ in 0..PHASES_MAX {
+        let roots = queue.len();
+        is_maximum = !phases.lay_out(&mut queue);
+        queue.truncate(roots);
+        queue.retain(|&root| is_maximum || !phases.extend(root));
+        if queue.len() == roots {
+            break;
+        }
+    }
+    Augmented { mates: phases.mates, is_maximum }
+}
+
+impl Phases<'_> {
+    /// Searches breadth first from the free choosers in `queue`, and says whether any augmenting path exists.
+    fn lay_out(&mut self, queue: &mut Vec<u32>) -> bool {
+        self.layers.fill(NONE);
+        queue.iter().for_each(|&root| self.layers[root as usize] = 0);
+        let (mut at, mut found) = (0, false);
+        while let Some(&chooser) = queue.get(at) {
+            for &chosen in self.graph.neighbours(chooser) {
+                match self.mates_of_chosen[chosen as usize] {
+                    NONE => found = true,
+                    next if self.layers[next as usize] == NONE => {
+                        self.layers[next as usize] = self.layers[chooser as usize] + 1;
+                        queue.push(next);
+                    }
+                    _ => {}
+                }
+            }
+            at += 1;
+        }
+        found
+    }
+
+    /// Follows the layers from `chooser` to a free vertex, and flips the path if there is one.
+    fn extend(&mut self, chooser: u32) -> bool {
+        let layer = std::mem::replace(&mut self.layers[chooser as usize], NONE);
+        let neighbours = self.graph.neighbours(chooser);
+        let free = neighbours.iter().find(|&&chosen| self.mates_of_chosen[chosen as usize] == NONE);
+        let leads_on = |&&chosen: &&u32| {
+            let next = self.mates_of_chosen[chosen as usize];
+            layer < PATH_PAIRS_MAX && self.layers[next as usize] == layer + 1 && self.extend(next)
+        };
+        let Some(&chosen) = free.or_else(|| neighbours.iter().find(leads_on)) else { return false };
+        (self.mates[chooser as usize], self.mates_of_chosen[chosen as usize]) = (chosen, chooser);
+        true
+    }
+}

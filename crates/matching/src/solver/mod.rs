@@ -1,0 +1,93 @@
+//! A solver: finds a maximum matching of what it has gathered, and sends out the difference as whole augmenting paths.
+//!
+//! Its edges were read after the job's updates, and no other solver has its vertices. So whatever it decides is valid,
+//! and needs neither a lock nor a confirmation.
+
+mod augment;
+mod subgraph;
+
+use augment::{PATH_PAIRS_MAX, augment};
+use subgraph::{NONE, Subgraph};
+
+use crate::gather::Seating;
+use crate::layout::{Layout, Side};
+use crate::mail::{Inbox, Outbox};
+use crate::records::{ToPair, ToUnpair};
+use crate::store::Digested;
+use crate::word::Word;
+
+/// What one solver has done.
+#[derive(Default)]
+pub struct Solved {
+    /// The change in the pairs.
+    pub gain: Digested,
+    /// How many of its paths undid a pair.
+    pub flipped: u64,
+    /// How many edges it had, if the matching will be a maximum one of them. Otherwise 0.
+    pub solved_edges: u64,
+}
+
+/// Solves the subgraph in `inbox`. A path is left out whole if any of its lines has no room for more news.
+pub fn solve(layout: &Layout, seating: &Seating, line_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Solved {
+    let graph = Subgraph::gathered(inbox, seating.chooser.other(), seating.coin);
+    let augmented = augment(&graph);
+    let quota = |side: Side| seating.news_bytes_per_line(line_bytes).min(line_bytes / layout.line_len(side.other()));
+    let mut room = Side::BOTH.map(|side| [(quota(side) / ToPair::BYTES) as isize; 32]);
+    let mut charge = |path: &[[u64; 2]], records: isize| {
+        let ends = path.iter().flat_map(|ids| Side::BOTH.map(|side| (side, layout.line(side, ids[side]))));
+        ends.fold(true, |fits, (side, line)| {
+            room[side][usize::from(line)] -= records;
+            fits && room[side][usize::from(line)] >= 0
+        })
+    };
+
+    let (mut solved, mut is_maximum, mut path) = (Solved::default(), augmented.is_maximum, Vec::new());
+    // New pairs that undo nothing go first, since they gain the most for their room.
+    for undoing in [false, true] {
+        for root in (0..graph.choosers.ids.len()).filter(|&root| graph.choosers.mates[root] == NONE) {
+            let is_whole = trace(&graph, &augmented.mates, root, seating.chooser, &mut path);
+            if path.is_empty() || (path.len() > 1) != undoing {
+                continue;
+            }
+            if charge(&path, 1) && is_whole {
+                send(layout, &path, outbox, &mut solved.gain);
+                solved.flipped += u64::from(undoing);
+            } else {
+                charge(&path, -1);
+                is_maximum = false;
+            }
+        }
+    }
+    Solved { solved_edges: if is_maximum { graph.edge_count() as u64 } else { 0 }, ..solved }
+}
+
+/// Writes the path from `root` as `[left, right]` edges, new and old by turns, and says whether it is short enough.
+fn trace(graph: &Subgraph, new_mates: &[u32], root: usize, side: Side, path: &mut Vec<[u64; 2]>) -> bool {
+    path.clear();
+    let mut chooser = root;
+    while new_mates[chooser] != NONE && path.len() <= 2 * PATH_PAIRS_MAX as usize {
+        let chosen = new_mates[chooser] as usize;
+        path.push(side.arrange(graph.choosers.ids[chooser], graph.chosen.ids[chosen]));
+        if graph.chosen.mates[chosen] == NONE {
+            return true;
+        }
+        chooser = graph.chosen.mates[chosen] as usize;
+        path.push(side.arrange(graph.choosers.ids[chooser], graph.chosen.ids[chosen]));
+    }
+    false
+}
+
+fn send(layout: &Layout, path: &[[u64; 2]], outbox: &mut Outbox, gain: &mut Digested) {
+    for (at, &ids) in path.iter().enumerate() {
+        let paired = at.is_multiple_of(2);
+        gain.note(ids, paired);
+        for side in Side::BOTH {
+            let (vertex, mate, line) = (ids[side], ids[side.other()], layout.line(side, ids[side]));
+            if paired {
+                outbox.send(side.other(), line, ToPair { vertex, mate });
+            } else {
+                outbox.send(side.other(), line, ToUnpair { vertex, mate });
+            }
+        }
+    }
+}

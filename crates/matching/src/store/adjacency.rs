@@ -1,0 +1,265 @@
+//! The neighbours of one side's vertices, at four bytes an edge and nothing a vertex.
+//!
+//! Sixty-four slots form a *block*, whose edges are one sorted sequence of [`Link`]s cut into *leaves*. A vertex of
+//! degree one shares a leaf with 63 others and a hub has thousands to itself, so both are found, changed and walked
+//! the same way. No leaf is ever much larger than its contents, which gives an edge a worst-case cost near its usual one.
+
+use std::io;
+
+use super::Slot;
+use crate::checkpoint::{Loader, Saver, ensure};
+use crate::word::packed;
+
+const BLOCK_SLOTS: u32 = 64;
+const LEAF_LEN_MAX: usize = 256;
+/// The shortest leaf, unless it is its block's only one.
+const LEAF_LEN_MIN: usize = 96;
+/// A leaf grows by this many links, and shrinks when twice as many are spare.
+const LEAF_STEP: usize = 8;
+
+packed! {
+    /// One end's entry for an edge: its slot within the block (6 bits), the neighbour's slot (24), and two flags.
+    Link { bits: u32 }
+}
+
+/// What may be noted on a [`Link`].
+#[derive(Clone, Copy)]
+pub enum Flag {
+    /// The edge is a pair of the matching.
+    Paired = 1,
+    /// The search reached the neighbour over this edge.
+    Branch = 2,
+}
+
+impl Link {
+    const FLAGS: u32 = 3;
+
+    fn new(slot: Slot, neighbour: Slot) -> Self {
+        Self { bits: ((slot % BLOCK_SLOTS) << 26) | (neighbour << 2) }
+    }
+
+    #[inline]
+    pub fn neighbour(self) -> Slot {
+        (self.bits >> 2) & 0xff_ffff
+    }
+
+    #[inline]
+    pub fn is(self, flag: Flag) -> bool {
+        self.bits & flag as u32 != 0
+    }
+
+    #[inline]
+    pub fn set(&mut self, flag: Flag, on: bool) {
+        self.bits = if on { self.bits | flag as u32 } else { self.bits & !(flag as u32) };
+    }
+
+    #[inline]
+    fn key(self) -> u32 {
+        self.bits & !Self::FLAGS
+    }
+
+    #[inline]
+    fn slot_in_block(self) -> u32 {
+        self.bits >> 26
+    }
+}
+
+struct Leaf {
+    /// No link here has a lower key, and none in an earlier leaf has as high a one.
+    floor: u32,
+    links: Vec<Link>,
+}
+
+impl Leaf {
+    fn of(links: &[Link]) -> Self {
+        Self { floor: links[0].key(), links: links.to_vec() }
+    }
+
+    #[inline]
+    fn seek(&self, key: u32) -> usize {
+        self.links.partition_point(|link| link.bits < key)
+    }
+
+    #[inline]
+    fn find(&self, key: u32) -> Result<usize, usize> {
+        let at = self.seek(key);
+        if self.links.get(at).is_some_and(|link| link.key() == key) { Ok(at) } else { Err(at) }
+    }
+}
+
+#[derive(Default)]
+struct Block(Vec<Leaf>);
+
+impl Block {
+    /// The leaf that has `key` or would get it. An empty block answers 0.
+    #[inline]
+    fn leaf_for(&self, key: u32) -> usize {
+        self.0.partition_point(|leaf| leaf.floor <= key).saturating_sub(1)
+    }
+
+    fn add_leaf(&mut self, at: usize, leaf: Leaf) {
+        self.0.reserve_exact(1);
+        self.0.insert(at, leaf);
+    }
+
+    fn split_if_long(&mut self, at: usize) {
+        let links = &mut self.0[at].links;
+        if links.len() > LEAF_LEN_MAX {
+            let half = links.len() / 2;
+            let upper = Leaf::of(&links[half..]);
+            links.truncate(half);
+            links.shrink_to_fit();
+            self.add_leaf(at + 1, upper);
+        }
+    }
+
+    /// Restores the rules on a leaf's length after it lost a link.
+    fn mend(&mut self, at: usize) {
+        let alone = self.0.len() == 1;
+        let links = &mut self.0[at].links;
+        if links.is_empty() && alone {
+            self.0 = Vec::new();
+        } else if links.len() < LEAF_LEN_MIN && !alone {
+            let lower = at.min(self.0.len() - 2);
+            let upper = self.0.remove(lower + 1).links;
+            self.0[lower].links.reserve_exact(upper.len());
+            self.0[lower].links.extend(upper);
+            self.split_if_long(lower);
+            self.0.shrink_to_fit();
+        } else if links.capacity() > links.len() + 2 * LEAF_STEP {
+            links.shrink_to(links.len() + LEAF_STEP / 2);
+        }
+    }
+
+    /// Moves `links`, which come after all that the block has, into a new last leaf or two.
+    fn append(&mut self, links: &[Link]) {
+        if !links.is_empty() {
+            self.add_leaf(self.0.len(), Leaf::of(links));
+            self.0[0].floor = 0;
+            self.split_if_long(self.0.len() - 1);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Adjacency {
+    blocks: Vec<Block>,
+}
+
+impl Adjacency {
+    /// Makes room for exactly `slots` slots. None beyond them may have links.
+    pub fn resize(&mut self, slots: usize) {
+        let len = slots.div_ceil(BLOCK_SLOTS as usize);
+        self.blocks.reserve_exact(len.saturating_sub(self.blocks.len()));
+        self.blocks.resize_with(len, Block::default);
+        self.blocks.shrink_to_fit();
+    }
+
+    /// Adds a link, and says whether it is new.
+    #[inline]
+    pub fn insert(&mut self, slot: Slot, neighbour: Slot) -> bool {
+        let (block, link) = (&mut self.blocks[(slot / BLOCK_SLOTS) as usize], Link::new(slot, neighbour));
+        if block.0.is_empty() {
+            block.add_leaf(0, Leaf { floor: 0, links: Vec::new() });
+        }
+        let leaf_at = block.leaf_for(link.key());
+        let leaf = &mut block.0[leaf_at];
+        let Err(at) = leaf.find(link.key()) else { return false };
+        if leaf.links.len() == leaf.links.capacity() {
+            leaf.links.reserve_exact(LEAF_STEP);
+        }
+        leaf.links.insert(at, link);
+        block.split_if_long(leaf_at);
+        true
+    }
+
+    #[inline]
+    pub fn remove(&mut self, slot: Slot, neighbour: Slot) -> Option<Link> {
+        let (block, key) = (&mut self.blocks[(slot / BLOCK_SLOTS) as usize], Link::new(slot, neighbour).key());
+        let leaf_at = block.leaf_for(key);
+        let leaf = block.0.get_mut(leaf_at)?;
+        let link = leaf.links.remove(leaf.find(key).ok()?);
+        block.mend(leaf_at);
+        Some(link)
+    }
+
+    pub fn link_mut(&mut self, slot: Slot, neighbour: Slot) -> Option<&mut Link> {
+        let (block, key) = (&mut self.blocks[(slot / BLOCK_SLOTS) as usize], Link::new(slot, neighbour).key());
+        let leaf_at = block.leaf_for(key);
+        let leaf = block.0.get_mut(leaf_at)?;
+        let at = leaf.find(key).ok()?;
+        Some(&mut leaf.links[at])
+    }
+
+    /// The links of `slot`, in the order of the neighbours' slots.
+    #[inline]
+    pub fn links(&self, slot: Slot) -> impl Iterator<Item = Link> {
+        let (block, key) = (&self.blocks[(slot / BLOCK_SLOTS) as usize], Link::new(slot, 0).key());
+        let mut leaves = block.0[block.leaf_for(key)..].iter();
+        let first = leaves.next().map_or(&[][..], |leaf| &leaf.links[leaf.seek(key)..]);
+        let onward = first.iter().chain(leaves.flat_map(|leaf| &leaf.links));
+        onward.copied().take_while(move |link| link.slot_in_block() == slot % BLOCK_SLOTS)
+    }
+
+    #[inline]
+    pub fn links_mut(&mut self, slot: Slot) -> impl Iterator<Item = &mut Link> {
+        let (block, key) = (&mut self.blocks[(slot / BLOCK_SLOTS) as usize], Link::new(slot, 0).key());
+        let leaf_at = block.leaf_for(key);
+        let skipped = block.0.get(leaf_at).map_or(0, |leaf| leaf.seek(key));
+        let onward = block.0[leaf_at..].iter_mut().flat_map(|leaf| &mut leaf.links).skip(skipped);
+        onward.take_while(move |link| link.slot_in_block() == slot % BLOCK_SLOTS)
+    }
+
+    pub fn is_bare(&self, slot: Slot) -> bool {
+        self.links(slot).next().is_none()
+    }
+
+    /// Gives every slot and neighbour a lower number, in the same order. Old leaves are freed as new ones are made.
+    pub fn renumber(&mut self, lower_slot: impl Fn(Slot) -> Slot, lower_neighbour: impl Fn(Slot) -> Slot) {
+        let (mut filling, mut links) = (0, Vec::with_capacity(3 * LEAF_LEN_MIN));
+        for old_at in 0..self.blocks.len() {
+            for old in std::mem::take(&mut self.blocks[old_at]).0.into_iter().flat_map(|leaf| leaf.links) {
+                let slot = lower_slot(old_at as Slot * BLOCK_SLOTS + old.slot_in_block());
+                if (slot / BLOCK_SLOTS) as usize != filling {
+                    self.blocks[filling].append(&links);
+                    links.clear();
+                    filling = (slot / BLOCK_SLOTS) as usize;
+                } else if links.len() == 3 * LEAF_LEN_MIN {
+                    self.blocks[filling].append(&links[..2 * LEAF_LEN_MIN]);
+                    links.drain(..2 * LEAF_LEN_MIN);
+                }
+                let key = Link::new(slot, lower_neighbour(old.neighbour())).key();
+                links.push(Link { bits: key | (old.bits & Link::FLAGS) });
+            }
+        }
+        if let Some(block) = self.blocks.get_mut(filling) {
+            block.append(&links);
+        }
+    }
+
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        for block in &self.blocks {
+            saver.word(block.0.len() as u32)?;
+            for leaf in &block.0 {
+                saver.words(&[leaf.floor, leaf.links.len() as u32])?;
+                saver.words(&leaf.links)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads saved links into this empty adjacency, which must have been resized as that one was.
+    pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
+        for block in &mut self.blocks {
+            for _ in 0..loader.word::<u32>()? {
+                let (floor, len) = (loader.word()?, loader.word::<u32>()? as usize);
+                ensure(len <= LEAF_LEN_MAX, "a leaf is too long")?;
+                let mut links = vec![Link::default(); len];
+                loader.fill(&mut links)?;
+                block.0.push(Leaf { floor, links });
+            }
+            block.0.shrink_to_fit();
+        }
+        Ok(())
+    }
+}

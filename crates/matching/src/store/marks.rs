@@ -1,0 +1,124 @@
+//! A set of slots that serves as a queue of work.
+//!
+//! At one bit a slot it is paid for in advance, so no storm can make a queue outgrow its cell.
+
+use std::io;
+
+use super::Slot;
+use crate::checkpoint::{Loader, Saver};
+
+#[derive(Default)]
+pub struct Marks {
+    words: Vec<u64>,
+    count: u32,
+    /// Where the next lap begins, so that work which is cut short takes turns.
+    cursor: Slot,
+}
+
+/// One visit to each marked slot. It borrows nothing, so the marks may change on the way.
+pub struct Lap {
+    start: Slot,
+    wrapped: bool,
+}
+
+impl Marks {
+    pub fn count(&self) -> u64 {
+        self.count.into()
+    }
+
+    /// Makes room for exactly `slots` slots. None beyond them may be marked.
+    pub fn resize(&mut self, slots: usize) {
+        let len = slots.div_ceil(64);
+        self.words.reserve_exact(len.saturating_sub(self.words.len()));
+        self.words.resize(len, 0);
+        self.words.shrink_to_fit();
+    }
+
+    #[inline]
+    pub fn has(&self, slot: Slot) -> bool {
+        (self.words[slot as usize / 64] >> (slot % 64)) & 1 == 1
+    }
+
+    #[inline]
+    pub fn set(&mut self, slot: Slot) {
+        self.count += u32::from(!self.has(slot));
+        self.words[slot as usize / 64] |= 1 << (slot % 64);
+    }
+
+    #[inline]
+    pub fn clear(&mut self, slot: Slot) {
+        self.count -= u32::from(self.has(slot));
+        self.words[slot as usize / 64] &= !(1 << (slot % 64));
+    }
+
+    pub fn clear_all(&mut self) {
+        self.words.fill(0);
+        self.count = 0;
+    }
+
+    pub fn lap(&self) -> Lap {
+        Lap { start: self.cursor, wrapped: false }
+    }
+
+    /// The next marked slot of `lap`.
+    #[inline]
+    pub fn next(&mut self, lap: &mut Lap) -> Option<Slot> {
+        let mut found = self.first_from(self.cursor);
+        if found.is_none() && !lap.wrapped {
+            (found, lap.wrapped) = (self.first_from(0), true);
+        }
+        let slot = found.filter(|&slot| !lap.wrapped || slot < lap.start)?;
+        self.cursor = slot + 1;
+        Some(slot)
+    }
+
+    /// Every marked slot, in order.
+    pub fn iter(&self) -> impl Iterator<Item = Slot> {
+        std::iter::successors(self.first_from(0), |slot| self.first_from(slot + 1))
+    }
+
+    /// The map from an unmarked slot to its number among the unmarked ones.
+    pub fn gapless(self) -> impl Fn(Slot) -> Slot {
+        let running = |sum: &mut u32, word: &u64| Some(std::mem::replace(sum, *sum + word.count_ones()));
+        let before: Vec<u32> = self.words.iter().scan(0, running).collect();
+        move |slot| {
+            let word = slot as usize / 64;
+            slot - before[word] - (self.words[word] & ((1 << (slot % 64)) - 1)).count_ones()
+        }
+    }
+
+    /// Moves each mark down to `lower(slot)`, which must keep their order.
+    pub fn renumber(&mut self, lower: impl Fn(Slot) -> Slot) {
+        let mut from = 0;
+        while let Some(slot) = self.first_from(from) {
+            self.clear(slot);
+            self.set(lower(slot));
+            from = slot + 1;
+        }
+    }
+
+    #[inline]
+    fn first_from(&self, from: Slot) -> Option<Slot> {
+        if self.count == 0 {
+            return None;
+        }
+        let mut at = from as usize / 64;
+        let mut word = self.words.get(at)? & (u64::MAX << (from % 64));
+        while word == 0 {
+            at += 1;
+            word = *self.words.get(at)?;
+        }
+        Some(at as Slot * 64 + word.trailing_zeros())
+    }
+
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        saver.words(&[self.count, self.cursor])?;
+        saver.words(&self.words)
+    }
+
+    /// Reads saved marks into these, which must have been resized as those were.
+    pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
+        (self.count, self.cursor) = (loader.word()?, loader.word()?);
+        loader.fill(&mut self.words)
+    }
+}

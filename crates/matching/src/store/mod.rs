@@ -1,0 +1,231 @@
+//! One cell's share of the graph and of the matching.
+//!
+//! A pair has no table of its own. It is a flag on its edge, in the cell that holds that edge: the pair's *owner*.
+
+mod adjacency;
+mod index;
+mod marks;
+mod paged;
+mod state;
+mod vertices;
+
+use std::io;
+
+use roundhouse_model::{CellId, Op, Update};
+use serde::{Deserialize, Serialize};
+
+pub use adjacency::{Adjacency, Flag};
+pub use index::Index;
+use paged::Paged;
+pub(crate) use state::State;
+pub use state::{COLOURS, Colour, Status};
+pub use vertices::Vertices;
+
+use crate::checkpoint::{Loader, Saver};
+use crate::layout::{Layout, Position, Side};
+use crate::summary::digest_term;
+use crate::word::packed;
+
+/// A vertex's number within one side of one cell.
+pub type Slot = u32;
+/// A slot has 24 bits in a link and in the index, which keeps one value for "empty".
+pub const SLOTS_MAX: Slot = (1 << 24) - 1;
+
+packed! {
+    /// A pair whose edge was deleted. It takes the place of the edge's two links, so it needs no room of its own.
+    Broken { left: Slot, right: Slot }
+}
+
+/// A number of edges or pairs, and their digest.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Digested {
+    pub count: u64,
+    pub digest: u64,
+}
+
+impl Digested {
+    /// Counts one more or one fewer. Both figures wrap, so this also serves for a difference.
+    #[inline]
+    pub fn note(&mut self, [left, right]: [u64; 2], present: bool) {
+        let sign = if present { 1 } else { u64::MAX };
+        self.count = self.count.wrapping_add(sign);
+        self.digest = self.digest.wrapping_add(digest_term(left, right).wrapping_mul(sign));
+    }
+}
+
+pub struct Store {
+    pub layout: Layout,
+    /// This cell's positions in its row and its column.
+    pub here: [Position; 2],
+    pub sides: [Vertices; 2],
+    pub edges: Digested,
+    pub pairs: Digested,
+    /// The side that the search's trees are rooted in.
+    pub source: Side,
+    /// Pairs that are gone, but whose ends still count as matched, since their lines have not been told.
+    broken: Paged<Broken>,
+}
+
+impl Store {
+    pub fn new(layout: Layout, cell: CellId) -> Self {
+        let sides = Side::BOTH.map(|side| Vertices::new(layout.coin(side)));
+        let (edges, pairs, source, broken) = Default::default();
+        Self { layout, here: layout.positions(cell), sides, edges, pairs, source, broken }
+    }
+
+    /// Applies one update, and says whether it added an edge.
+    #[inline]
+    pub fn apply(&mut self, update: &Update) -> bool {
+        match update.op {
+            Op::Insert => return self.insert([update.src, update.dst]),
+            Op::Delete => {
+                let [left, right] = self.sides.each_ref().map(|side| &side.table);
+                if let (Some(left), Some(right)) = (left.find(update.src), right.find(update.dst)) {
+                    self.delete([left, right]);
+                }
+            }
+            Op::DeleteLeft => self.delete_all(Side::Left, update.src),
+            Op::DeleteRight => self.delete_all(Side::Right, update.src),
+            // The gateway refuses it on this graph.
+            Op::DeleteVertex => {}
+        }
+        false
+    }
+
+    #[inline]
+    pub fn ids(&self, slots: [Slot; 2]) -> [u64; 2] {
+        Side::BOTH.map(|side| self.sides[side].table.id(slots[side]))
+    }
+
+    #[inline]
+    pub fn states(&self, slots: [Slot; 2]) -> [State; 2] {
+        Side::BOTH.map(|side| self.sides[side].table.state(slots[side]))
+    }
+
+    /// The mate of a vertex, if this cell owns its pair.
+    pub fn mate(&self, side: Side, slot: Slot) -> Option<Slot> {
+        self.sides[side].adjacency.links(slot).find(|link| link.is(Flag::Paired)).map(|link| link.neighbour())
+    }
+
+    /// Makes an edge a pair or an ordinary edge, and says whether there is such an edge.
+    pub fn set_paired(&mut self, slots: [Slot; 2], paired: bool) -> bool {
+        for side in Side::BOTH {
+            let Some(link) = self.sides[side].adjacency.link_mut(slots[side], slots[side.other()]) else {
+                return false;
+            };
+            if link.is(Flag::Paired) == paired {
+                return true;
+            }
+            link.set(Flag::Paired, paired);
+        }
+        self.pairs.note(self.ids(slots), paired);
+        true
+    }
+
+    /// Restores the broken pairs whose edges the same job put back: no deletion forces them apart.
+    pub fn heal(&mut self) {
+        let mut broken = std::mem::take(&mut self.broken);
+        broken.retain(|_, pair| !self.set_paired([pair.left, pair.right], true));
+        self.broken = broken;
+    }
+
+    pub fn broken_count(&self) -> u64 {
+        self.broken.len().into()
+    }
+
+    /// The ids of the next broken pair to announce.
+    pub fn next_broken(&self) -> Option<[u64; 2]> {
+        self.broken.last().map(|pair| self.ids([pair.left, pair.right]))
+    }
+
+    pub fn pop_broken(&mut self) {
+        self.broken.truncate(self.broken.len() - 1);
+    }
+
+    /// How many vertex records there is memory for.
+    pub fn slots(&self) -> u64 {
+        self.sides.iter().map(|side| u64::from(side.table.slots())).sum()
+    }
+
+    /// Whether enough slots are vacant to pay for [`Store::compact`], which visits every edge.
+    pub fn is_sparse(&self) -> bool {
+        self.sides.iter().map(Vertices::vacancies).sum::<u64>() > self.slots() / 16 + 32
+    }
+
+    pub fn compact(&mut self) {
+        let [left, right] = Vertices::compact(&mut self.sides);
+        for at in 0..self.broken.len() {
+            self.broken[at] = Broken { left: left(self.broken[at].left), right: right(self.broken[at].right) };
+        }
+    }
+
+    fn insert(&mut self, ids: [u64; 2]) -> bool {
+        let found = Side::BOTH.map(|side| self.sides[side].table.find(ids[side]));
+        let slots = Side::BOTH.map(|side| found[side].unwrap_or_else(|| self.admit(side, ids[side])));
+        let [left, right] = &mut self.sides;
+        if !left.adjacency.insert(slots[0], slots[1]) {
+            return false;
+        }
+        right.adjacency.insert(slots[1], slots[0]);
+        self.edges.note(ids, true);
+
+        let states = self.states(slots);
+        let is_settled = |side: Side| states[side].is_matched() || self.sides[side].queues.dirty.has(slots[side]);
+        if !Side::BOTH.into_iter().any(is_settled) {
+            // The older end is the likelier hub, and one mark on a hub covers all its edges.
+            let side =
+                if found[Side::Left].is_none() && found[Side::Right].is_some() { Side::Right } else { Side::Left };
+            self.sides[side].queues.dirty.set(slots[side]);
+        }
+        if states[self.source].colour().is_some() && !states[self.source.other()].is_spoken_for() {
+            self.sides[self.source].queues.frontier.set(slots[self.source]);
+        }
+        true
+    }
+
+    fn admit(&mut self, side: Side, id: u64) -> Slot {
+        if self.layout.home_position(side, id) == self.here[side] {
+            return self.sides[side].add(id, State::new_at_home());
+        }
+        let slot = self.sides[side].add(id, State::default());
+        self.sides[side].queues.unasked.set(slot);
+        slot
+    }
+
+    fn delete(&mut self, slots: [Slot; 2]) {
+        let [left, right] = &mut self.sides;
+        let Some(link) = left.adjacency.remove(slots[0], slots[1]) else { return };
+        right.adjacency.remove(slots[1], slots[0]);
+        for (side, slot) in self.sides.iter_mut().zip(slots) {
+            if side.adjacency.is_bare(slot) {
+                side.queues.idle.set(slot);
+            }
+        }
+        let ids = self.ids(slots);
+        self.edges.note(ids, false);
+        if link.is(Flag::Paired) {
+            self.pairs.note(ids, false);
+            self.broken.push(Broken { left: slots[0], right: slots[1] });
+        }
+    }
+
+    fn delete_all(&mut self, side: Side, id: u64) {
+        let Some(slot) = self.sides[side].table.find(id) else { return };
+        loop {
+            let Some(link) = self.sides[side].adjacency.links(slot).next() else { return };
+            self.delete(side.arrange(slot, link.neighbour()));
+        }
+    }
+
+    /// Writes the store between two jobs, when no pair is broken.
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        saver.small(&(self.edges, self.pairs, self.source))?;
+        self.sides.iter().try_for_each(|side| side.save(saver))
+    }
+
+    /// Reads what [`Store::save`] wrote into this store, which must be new.
+    pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
+        (self.edges, self.pairs, self.source) = loader.small()?;
+        self.sides.iter_mut().try_for_each(|side| side.load(loader))
+    }
+}

@@ -1,0 +1,86 @@
+//! An array that grows a page at a time, so that it never needs room for two copies of itself.
+
+use std::io;
+use std::ops::{Index, IndexMut};
+
+use crate::checkpoint::{Loader, Saver};
+use crate::word::Word;
+
+pub const PAGE_LEN: usize = 512;
+
+#[derive(Default)]
+pub struct Paged<T> {
+    pages: Vec<Box<[T; PAGE_LEN]>>,
+    len: u32,
+}
+
+impl<T: Word + Default> Paged<T> {
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    pub fn push(&mut self, value: T) {
+        let at = self.len;
+        if at as usize == self.pages.len() * PAGE_LEN {
+            self.pages.push(Box::new([T::default(); PAGE_LEN]));
+        }
+        self.len += 1;
+        self[at] = value;
+    }
+
+    pub fn last(&self) -> Option<T> {
+        self.len.checked_sub(1).map(|at| self[at])
+    }
+
+    pub fn truncate(&mut self, len: u32) {
+        self.len = len;
+        self.pages.truncate((len as usize).div_ceil(PAGE_LEN));
+        if self.pages.capacity() > 2 * self.pages.len() {
+            self.pages.shrink_to_fit();
+        }
+    }
+
+    /// Keeps, in order, the values that `keep` accepts.
+    pub fn retain(&mut self, mut keep: impl FnMut(u32, T) -> bool) {
+        let mut kept = 0;
+        for at in 0..self.len {
+            if keep(at, self[at]) {
+                self[kept] = self[at];
+                kept += 1;
+            }
+        }
+        self.truncate(kept);
+    }
+
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        saver.word(self.len)?;
+        let lens = (0..self.len as usize).step_by(PAGE_LEN).map(|start| PAGE_LEN.min(self.len as usize - start));
+        self.pages.iter().zip(lens).try_for_each(|(page, len)| saver.words(&page[..len]))
+    }
+
+    pub fn load(loader: &mut Loader) -> io::Result<Self> {
+        let (len, mut pages) = (loader.word::<u32>()?, Vec::new());
+        for start in (0..len as usize).step_by(PAGE_LEN) {
+            let mut page = Box::new([T::default(); PAGE_LEN]);
+            loader.fill(&mut page[..PAGE_LEN.min(len as usize - start)])?;
+            pages.push(page);
+        }
+        Ok(Self { pages, len })
+    }
+}
+
+impl<T> Index<u32> for Paged<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, at: u32) -> &T {
+        &self.pages[at as usize / PAGE_LEN][at as usize % PAGE_LEN]
+    }
+}
+
+impl<T> IndexMut<u32> for Paged<T> {
+    #[inline]
+    fn index_mut(&mut self, at: u32) -> &mut T {
+        &mut self.pages[at as usize / PAGE_LEN][at as usize % PAGE_LEN]
+    }
+}

@@ -1,0 +1,94 @@
+//! The totals that ride on every message, so that all cells take the same decisions without a coordinator.
+//!
+//! A cell broadcasts its own tally along its row, and in the next exchange its row's sum along its column. So at every
+//! step all cells know the grid's totals of two steps before.
+
+use crate::layout::Side;
+use crate::mail::{Inbox, Outbox, Record};
+use crate::word::packed;
+
+macro_rules! tally {
+    ($($(#[$doc:meta])* $field:ident by $merge:ident,)*) => {
+        packed! {
+            /// Figures about one cell, one row or the whole grid, at one step.
+            Tally { $($(#[$doc])* $field: u64),* }
+        }
+
+        impl Tally {
+            fn merge(self, other: Self) -> Self {
+                Self { $($field: self.$field.$merge(other.$field)),* }
+            }
+        }
+    };
+}
+
+tally! {
+    edges by wrapping_add,
+    graph_digest by wrapping_add,
+    /// The pairs that there will be once this step's solvers have been heard.
+    pairs by wrapping_add,
+    matching_digest by wrapping_add,
+
+    /// A vertex cover: both ends of every pair, and the dirty vertices.
+    cover_by_pairs by wrapping_add,
+    /// A vertex cover: all left vertices.
+    cover_by_lefts by wrapping_add,
+    /// A vertex cover: all right vertices.
+    cover_by_rights by wrapping_add,
+    /// A vertex cover: König's, from what the search has reached.
+    cover_by_search by wrapping_add,
+    /// The most edges of which one solver has just found a maximum matching.
+    solved_edges by max,
+
+    /// Edges that this job added.
+    inserted by wrapping_add,
+    /// The most that it added to one cell.
+    inserted_max by max,
+    /// Pairs whose edges this job deleted.
+    broken by wrapping_add,
+    /// Those of them that are still to be announced.
+    unannounced by wrapping_add,
+    /// Vertices that may have residual edges.
+    dirty by wrapping_add,
+    /// Edges that this step sent towards solvers.
+    sampled by wrapping_add,
+    /// Asks and farewells that are waiting or on their way, and tables that want compacting.
+    chores by wrapping_add,
+    /// The most that a cell needs for its records and edges.
+    stored_bytes by max,
+
+    /// Vertices that the search has yet to deal with.
+    frontier by wrapping_add,
+    /// Pairs that the present search has reached.
+    reached by wrapping_add,
+    /// Free vertices that it has reached: the far ends of augmenting paths.
+    hits by wrapping_add,
+    /// Links that it has looked at.
+    search_links by wrapping_add,
+    /// Augmenting paths through at least one pair that this job has flipped.
+    flipped by wrapping_add,
+}
+
+impl Record for Tally {
+    const KIND: u8 = 0;
+}
+
+/// The sums that one exchange brings.
+pub struct Heard {
+    /// This row, one step ago.
+    pub row: Tally,
+    /// The grid, two steps ago.
+    pub grid: Tally,
+}
+
+impl Heard {
+    pub fn of(inbox: &Inbox) -> Self {
+        let [row, grid] = Side::BOTH.map(|side| inbox.records(side).fold(Tally::default(), Tally::merge));
+        Self { row, grid }
+    }
+
+    pub fn pass_on(&self, own: Tally, outbox: &mut Outbox) {
+        outbox.broadcast(Side::Left, own);
+        outbox.broadcast(Side::Right, self.row);
+    }
+}

@@ -1,0 +1,185 @@
+//! The Room promise, which P7 rests on, checked with a counting allocator on the nastiest shapes we know.
+
+use allocation_counter::{measure, opt_out};
+use bytes::Bytes;
+use roundhouse_matching::{Matching, Side};
+use roundhouse_model::{Batch, CellId, Grid, Op, Round, Update, mix};
+use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Setup, Step, View};
+use roundhouse_workload::Workload;
+
+/// What the allocator itself spends on a block, at most.
+const BLOCK_OVERHEAD_BYTES: i64 = 16;
+
+struct NoView;
+
+impl View for NoView {
+    fn record(&mut self, _: Change) {}
+}
+
+/// One cell's heap, and the room that the log would have set aside for it.
+#[derive(Clone, Copy, Default)]
+struct Account {
+    held_bytes: i64,
+    room_bytes: u64,
+}
+
+impl Account {
+    fn watch(&mut self, doing: &str, work: impl FnOnce()) {
+        let counted = measure(work);
+        let peak_bytes = self.held_bytes + counted.bytes_max as i64;
+        self.held_bytes += counted.bytes_current + BLOCK_OVERHEAD_BYTES * counted.count_current;
+        assert!(
+            peak_bytes.max(self.held_bytes) <= self.room_bytes as i64,
+            "{doing}: {peak_bytes} of {}",
+            self.room_bytes
+        );
+    }
+}
+
+struct Weighed {
+    measure: Matching,
+    cells: Vec<(Option<Box<dyn Cell>>, Account)>,
+    batch: Batch,
+    outcome: Outcome,
+}
+
+impl Weighed {
+    fn new(rows: u16, columns: u16, cell_bytes_max: u64) -> Self {
+        let grid = Grid::new(rows, columns);
+        let measure = Matching::new(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 });
+        let cell = |id| {
+            let (mut cell, mut account) = (None, Account { held_bytes: 0, room_bytes: measure.empty().cell_bytes });
+            account.watch("starting", || cell = Some(measure.new_cell(id)));
+            (cell, account)
+        };
+        Self { cells: grid.cells().map(cell).collect(), outcome: measure.empty(), measure, batch: Batch(0) }
+    }
+
+    /// Runs one job, and returns the most room that a cell was given for it.
+    fn run(&mut self, updates: &[Update]) -> u64 {
+        let mut rooms = vec![self.outcome.cell_bytes; self.cells.len()];
+        updates.chunks(4096).for_each(|request| self.measure.reserve(request, &mut rooms));
+        for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
+            let lanes = self.measure.lanes_of(id);
+            let own: Vec<_> = updates.iter().copied().filter(|u| lanes.contains(&self.measure.lane(u))).collect();
+            account.room_bytes = rooms[id.index()];
+            account.watch("applying", || cell.as_mut().unwrap().apply(&own));
+        }
+        self.batch = self.batch.next();
+        let (mut inboxes, mut round) = (vec![Vec::new(); self.cells.len()], Round(0));
+        while let Some(next) = self.step(Moment { batch: self.batch, round }, &inboxes) {
+            (inboxes, round) = (next, round.next());
+        }
+        rooms.into_iter().max().unwrap()
+    }
+
+    /// Charges each cell for its own copy of its inbox, held to the end of the step, and for its outbox.
+    fn step(&mut self, at: Moment, inboxes: &[Vec<Vec<u8>>]) -> Option<Vec<Vec<Vec<u8>>>> {
+        let mut next = vec![Vec::new(); inboxes.len()];
+        for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
+            account.watch(&format!("{at:?}"), || {
+                let inbox: Vec<Bytes> = inboxes[id.index()].iter().map(|sent| Bytes::copy_from_slice(sent)).collect();
+                let step = cell.as_mut().unwrap().step(at, inbox.clone(), &mut NoView);
+                opt_out(|| match &step {
+                    Step::Send(outbox) => {
+                        let peers = self.measure.peers(id);
+                        peers.iter().zip(outbox).for_each(|(peer, message)| next[peer.index()].push(message.to_vec()));
+                    }
+                    Step::Done(done) => self.outcome = Outcome { summary: Bytes::new(), ..*done },
+                });
+            });
+        }
+        (!next[0].is_empty()).then_some(next)
+    }
+
+    fn rest(&mut self) {
+        while self.outcome.unfinished {
+            self.run(&[]);
+        }
+    }
+
+    fn reload(&mut self) {
+        for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
+            account.room_bytes = self.outcome.cell_bytes;
+            account.watch("saving", || cell.as_ref().unwrap().save(&mut std::io::sink()).unwrap());
+            let mut saved = Vec::new();
+            cell.as_ref().unwrap().save(&mut saved).unwrap();
+            account.watch("dropping", || *cell = None);
+            account.watch("loading", || *cell = Some(self.measure.load_cell(id, &mut saved.as_slice()).unwrap()));
+        }
+    }
+}
+
+type Shape = fn(u64) -> (u64, u64);
+
+const SHAPES: [Shape; 6] = [
+    |i| (i, i),
+    |i| (0, i),
+    |i| (i, i % 3),
+    |i| (i / 200, i % 200),
+    |i| (i / 2, i.div_ceil(2)),
+    |i| (mix(i) % 20_000, mix(!i) % (1 + mix(i + 1) % 20_000)),
+];
+
+fn each(op: fn(u64, u64) -> Update, edges: impl Iterator<Item = (u64, u64)>) -> Vec<Update> {
+    edges.map(|(left, right)| op(left, right)).collect()
+}
+
+/// Fills a grid in two batches, thins it out, empties it, and sees that the room comes back.
+fn fill_and_drain(mut grid: Weighed, edges: &[(u64, u64)]) {
+    for half in edges.chunks(edges.len() / 2) {
+        grid.run(&each(Update::insert, half.iter().copied()));
+        grid.reload();
+    }
+    grid.rest();
+    let thinned = edges.iter().copied().filter(|&(left, right)| mix(left ^ mix(right)) % 5 < 3);
+    grid.run(&each(Update::delete, thinned));
+    grid.reload();
+    grid.run(&edges.iter().map(|&(left, _)| Update::on_vertex(Op::DeleteLeft, left)).collect::<Vec<_>>());
+    grid.rest();
+    assert!(grid.outcome.cell_bytes <= grid.measure.empty().cell_bytes + 1024, "{:?}", grid.outcome);
+}
+
+#[test]
+fn no_shape_outgrows_its_room() {
+    for (rows, columns, cell_bytes_max) in [(1, 1, 6 << 20), (1, 3, 28 << 20), (2, 2, 1 << 20), (4, 3, 3 << 20)] {
+        for shape in SHAPES {
+            fill_and_drain(Weighed::new(rows, columns, cell_bytes_max), &(0..60_000).map(shape).collect::<Vec<_>>());
+        }
+    }
+}
+
+#[test]
+fn nor_do_ids_that_were_aimed_at_one_row_or_one_cell() {
+    for (one_row, one_column) in [(true, false), (false, true), (true, true)] {
+        let grid = Weighed::new(3, 3, 6 << 20);
+        let aimed = |side, aim: bool| {
+            let measure = grid.measure.clone();
+            (0..).filter(move |&id| !aim || measure.home(side, id) == CellId(1))
+        };
+        let edges: Vec<_> = aimed(Side::Left, one_row).zip(aimed(Side::Right, one_column)).take(80_000).collect();
+        fill_and_drain(grid, &edges);
+    }
+}
+
+#[test]
+fn memory_stays_flat_when_ids_never_repeat() {
+    let (mut grid, mut workload) = (Weighed::new(2, 2, 3 << 20), Workload::wide(20_000, 1).with_hub(None));
+    grid.run(&workload.load(usize::MAX));
+    let mut rooms = (0..100).map(|_| grid.run(&workload.stream(4000)));
+    let early = rooms.by_ref().take(20).max().unwrap();
+    assert!(rooms.all(|room| room < early + early / 20));
+}
+
+#[test]
+fn small_clusters_hold_what_they_must() {
+    let room_bytes = 28 << 20;
+    let mut three = Weighed::new(1, 3, room_bytes);
+    assert!(three.outcome.cell_bytes < 1 << 20);
+    for batch in [0..200_000, 200_000..400_000, 400_000..600_000] {
+        assert!(three.run(&each(Update::insert, batch.map(|i| (i, i)))) < room_bytes - (4 << 20));
+    }
+    let mut one = Weighed::new(1, 1, room_bytes);
+    one.run(&Workload::dense(300_000, 1).load(usize::MAX));
+    assert!(one.run(&each(Update::insert, (0..200_000).map(|i| (i, i)))) < room_bytes - (2 << 20));
+}
