@@ -11,6 +11,7 @@ use roundhouse_model::{Batch, CellId, MeasureId, mix};
 use roundhouse_protocol::{Board, Holding};
 use tokio::time::sleep;
 
+use crate::desk::Desk;
 use crate::site::Site;
 use fetch::{Search, fetch};
 pub(crate) use shelf::{Claim, Shelf};
@@ -18,6 +19,7 @@ pub(crate) use shelf::{Claim, Shelf};
 const KEEP_PAUSE: Duration = Duration::from_millis(250);
 /// The keepers of a new checkpoint wait for its runners. They trouble the leader only on one look in this many.
 const LOOKS_PER_WIDE_SEARCH: u32 = 16;
+const FAR_BEHIND_BATCHES: u64 = 8;
 /// How often every checkpoint is read back, so that rot is found while the other copies are sound.
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// All cells checkpoint together. Their syncs are spread out, or the log's syncs would queue behind them all.
@@ -87,17 +89,28 @@ pub(crate) async fn keep(site: &Site) {
         for which in duties(site, &board) {
             let is_stable = stable(&board, which.measure) == Some(which.batch);
             let runner = site.cell_desk(which.measure, which.cell).filter(|_| !is_stable);
-            if runner.as_ref().is_some_and(|desk| desk.reached() < which.batch) {
+            if runner.as_ref().is_some_and(|desk| will_make(site, desk, which)) {
                 continue;
             }
             let Some(claim) = site.shelf.claim(which) else { continue };
             let search = if is_stable || look == 0 { Search::Wide } else { Search::Near };
             // This copy went past the checkpoint and lost the file. If it was the only one, a replay must make it.
-            if let (false, Some(desk)) = (fetch(site, claim, search).await, runner) {
+            if !fetch(site, claim, search).await
+                && let Some(desk) = runner.filter(|desk| desk.reached() >= which.batch)
+            {
                 desk.spoil();
             }
         }
     }
+}
+
+/// Whether a copy is left to make a checkpoint itself.
+///
+/// One that is far behind its twin takes the twin's instead, and starts again from it once it is stable. On a busy
+/// cluster a replay gains on the others only slowly, and would hold up the checkpoint all that time.
+fn will_make(site: &Site, desk: &Desk, which: Holding) -> bool {
+    let has_twin = site.copies(which.measure, desk.sender).len() > 1;
+    desk.reached() < which.batch && !(has_twin && desk.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
 }
 
 fn stable(board: &Board, measure: MeasureId) -> Option<Batch> {
