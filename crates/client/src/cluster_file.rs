@@ -21,6 +21,8 @@ pub struct NodeEntry {
     pub id: NodeId,
     /// The process that was started for it.
     pub pid: u32,
+    /// The address that it listens on and connects from.
+    pub host: String,
     /// Where it serves clients, if it does.
     pub http: Option<String>,
     /// Where its files are.

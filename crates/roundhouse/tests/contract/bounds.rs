@@ -1,0 +1,124 @@
+//! P7: memory and disk stay bounded, whatever the graph and whatever clients do.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use roundhouse_client::{Op, Update};
+use roundhouse_workload::Workload;
+
+use crate::cluster::Cluster;
+use crate::http::{MATCHING, UPDATES};
+use crate::model::{Model, lines};
+
+/// Edges that share no vertex, which cost a matching the most.
+fn lone_edges(request: u64) -> Vec<Update> {
+    let id = |index: u64| (request * 10_000 + index).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (0..10_000).map(|index| Update::insert(id(index), !id(index))).collect()
+}
+
+/// Inserts until the cluster says 507, and returns the number of the request that it refused.
+fn fill(cluster: &Cluster, model: &mut Model) -> u64 {
+    let mut offer = |request: u64| model.offer(cluster.gateway(request as usize), &lone_edges(request)).status;
+    let (request, status) =
+        (0..2_000).map(|request| (request, offer(request))).find(|&(_, status)| status != 200).unwrap();
+    assert_eq!(status, 507);
+    request
+}
+
+#[test]
+fn three_nodes_hold_500_000_edges() {
+    for mut workload in [Workload::dense(500_000, 1), Workload::wide(500_000, 1)] {
+        let (mut cluster, mut model) = (Cluster::new(3, ""), Model::default());
+        model.save(cluster.gateway(0), &workload.load(usize::MAX));
+        model.save(cluster.gateway(1), &workload.stream(100_000));
+        model.check(cluster.gateway(2));
+        cluster.down();
+    }
+}
+
+#[test]
+fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
+    let (mut cluster, mut model) = (Cluster::new(3, ""), Model::default());
+    let refused = fill(&cluster, &mut model);
+    println!("full at {} edges and {} KiB", model.graph.edge_count(), cluster.check_memory());
+    let gateway = cluster.gateway(0).clone();
+    assert_eq!(
+        gateway.csv(&format!("?producer=model&seq={}", model.seq), &lines(&lone_edges(refused - 1))).number("batch"),
+        model.batch
+    );
+    model.check(&gateway);
+
+    // The room that was reserved but not used has come back by now, so fill that too.
+    let delete = Update::on_vertex(Op::DeleteLeft, lone_edges(0)[1].src);
+    let mixed = |request| [vec![delete], lone_edges(request), lone_edges(request + 1_000)].concat();
+    let refused =
+        (refused..refused + 1_000).find(|&request| model.offer(&gateway, &mixed(request)).status == 507).unwrap();
+    model.check(&gateway);
+    cluster.kill(0..3);
+    cluster.up();
+
+    let deletes = Vec::from_iter(model.graph.edges().map(|(left, right)| Update::delete(left, right)));
+    model.save(cluster.gateway(1), &deletes);
+    model.check(cluster.gateway(1));
+    model.save(cluster.gateway(2), &lone_edges(refused));
+    model.check(cluster.gateway(2));
+    cluster.down();
+}
+
+#[test]
+fn disks_stay_bounded_under_endless_load() {
+    const DISK_BYTES_MAX: u64 = 96 << 20;
+    let mut cluster = Cluster::new(3, "");
+    let (mut model, mut workload) = (Model::default(), Workload::dense(50_000, 7));
+    model.save(cluster.gateway(0), &workload.load(usize::MAX));
+    // An update takes 19 bytes in the log, so this is three times what a disk may hold.
+    for turn in 0..3 * DISK_BYTES_MAX / (19 * 100_000) {
+        model.save(cluster.gateway(turn as usize), &workload.stream(100_000));
+        assert!(cluster.disk_bytes() < DISK_BYTES_MAX, "{} bytes after {turn} turns", cluster.disk_bytes());
+    }
+    model.check(cluster.gateway(0));
+    cluster.down();
+}
+
+#[test]
+fn a_full_node_under_siege_stays_within_its_cap_and_serves_honest_clients() {
+    let (mut cluster, mut model) = (Cluster::new(1, ""), Model::default());
+    fill(&cluster, &mut model);
+    let gateway = cluster.gateway(0).clone();
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    rustix::process::setrlimit(
+        rustix::process::Resource::Nofile,
+        rustix::process::Rlimit { current: files.maximum, ..files },
+    )
+    .unwrap();
+
+    let post = format!("POST {UPDATES} HTTP/1.1\r\nContent-Type: text/csv\r\n");
+    let padding = format!("Padding: {}\r\n", "x".repeat(7_000));
+    let sieges = [
+        (1_500, format!("{post}{padding}")),
+        (500, format!("{post}{padding}Content-Length: 1048576\r\n\r\n{}", "insert,1,2\n".repeat(20_000))),
+        (500, format!("GET {MATCHING}?min_batch=999999&wait_ms=30000&{} HTTP/1.1\r\n\r\n", "x".repeat(7_000))),
+        (150, format!("GET {MATCHING}/pairs HTTP/1.1\r\n{padding}\r\n")),
+    ];
+    let mut crowd = Vec::new();
+    for (count, sent) in sieges {
+        for _ in 0..count {
+            let mut socket = TcpStream::connect(&gateway.address).unwrap();
+            let _displaced = socket.write_all(sent.as_bytes());
+            crowd.push(socket);
+        }
+    }
+    let largest = "delete,1,2\n".repeat((1 << 20) / 11);
+    std::thread::scope(|scope| {
+        for writer in 0..48 {
+            let (gateway, largest) = (&gateway, &largest);
+            scope.spawn(move || assert_eq!(gateway.insist(&format!("w{writer}"), 1, largest).status, 200));
+        }
+        for update in lone_edges(0).into_iter().take(100) {
+            assert_eq!(gateway.matching(&format!("/left/{}", update.src)).number("right"), update.dst);
+        }
+        model.check(&gateway);
+    });
+    println!("the peak was {} KiB", cluster.check_memory());
+    cluster.down();
+}

@@ -1,0 +1,127 @@
+//! A cluster in a temporary folder, handled as an outside program would.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+
+use roundhouse_client::{ClusterFile, NodeEntry};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::http::{Gateway, eventually};
+
+const MEMORY_KIB_MAX: u64 = 64 << 10;
+
+pub struct Cluster {
+    pub dir: TempDir,
+    flags: String,
+    pub nodes: Vec<NodeEntry>,
+    pub gateways: Vec<Gateway>,
+    restarted: Vec<Child>,
+}
+
+pub fn roundhouse(words: &str, dir: &Path) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_roundhouse"))
+        .args(words.split_whitespace())
+        .arg("--dir")
+        .arg(dir)
+        .output()
+        .unwrap()
+}
+
+impl Cluster {
+    pub fn new(node_count: usize, flags: &str) -> Self {
+        let (dir, flags) =
+            (TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), format!("--nodes {node_count} {flags}"));
+        let mut cluster = Self { dir, flags, nodes: Vec::new(), gateways: Vec::new(), restarted: Vec::new() };
+        cluster.up();
+        cluster
+    }
+
+    pub fn up(&mut self) {
+        let output = roundhouse(&format!("up {}", self.flags), self.dir.path());
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+        let file = ClusterFile::read(&self.dir.path().join("cluster.json")).unwrap();
+        self.gateways = file.gateways().map(Gateway::new).collect();
+        self.nodes = file.nodes;
+    }
+
+    pub fn down(&mut self) {
+        self.check_memory();
+        assert!(roundhouse("down", self.dir.path()).status.success());
+        assert!((0..self.nodes.len()).all(|node| !self.is_running(node)));
+    }
+
+    /// The gateways in turn, so that a test meets all of them.
+    pub fn gateway(&self, turn: usize) -> &Gateway {
+        &self.gateways[turn % self.gateways.len()]
+    }
+
+    /// A number from a node's `/proc/PID/status`, unless the node has ended.
+    fn process_status(&self, node: usize, field: &str) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.nodes[node].pid)).ok()?;
+        status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().next()?.parse().ok()
+    }
+
+    /// A process that has ended, and has not been waited for, has one thread and no memory.
+    fn is_running(&self, node: usize) -> bool {
+        self.process_status(node, "VmHWM:").is_some() || self.process_status(node, "Threads:") > Some(1)
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) {
+        assert!(self.is_running(node), "node {node} has ended by itself");
+        kill_process(Pid::from_raw(self.nodes[node].pid as i32).unwrap(), signal).unwrap();
+    }
+
+    /// Kills nodes all at once.
+    pub fn kill(&self, nodes: impl Iterator<Item = usize> + Clone) {
+        nodes.clone().for_each(|node| self.signal(node, Signal::KILL));
+        eventually("nodes to end", || nodes.clone().all(|node| !self.is_running(node)).then_some(()));
+    }
+
+    /// Runs a node's `command`.
+    pub fn restart(&mut self, node: usize) {
+        let command = &self.nodes[node].command;
+        let child = Command::new(&command[0]).args(&command[1..]).stdin(Stdio::null()).spawn().unwrap();
+        self.nodes[node].pid = child.id();
+        self.restarted.push(child);
+    }
+
+    pub fn await_health(&self) {
+        let is_healthy = |gateway: &Gateway| {
+            gateway.try_get("/healthz").is_ok_and(|answer| answer.status == 200)
+                && gateway.get("/v1/status").json()["healthy"] == true
+        };
+        eventually("health", || self.gateways.iter().all(is_healthy).then_some(()));
+    }
+
+    /// Checks that every node is running, and has never passed its cap. Returns the highest peak.
+    pub fn check_memory(&self) -> u64 {
+        let peak_kib = |node| self.process_status(node, "VmHWM:").expect("a node has ended by itself");
+        let peaks_kib: Vec<u64> = (0..self.nodes.len()).map(peak_kib).collect();
+        assert!(peaks_kib.iter().all(|&peak_kib| peak_kib <= MEMORY_KIB_MAX), "peaks in KiB: {peaks_kib:?}");
+        peaks_kib.into_iter().max().unwrap()
+    }
+
+    /// The size of the largest data folder.
+    pub fn disk_bytes(&self) -> u64 {
+        fn size(path: &Path) -> u64 {
+            match fs::read_dir(path) {
+                Ok(entries) => entries.flatten().map(|entry| size(&entry.path())).sum(),
+                Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+            }
+        }
+        self.nodes.iter().map(|node| size(&node.data_dir)).max().unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        roundhouse("down", self.dir.path());
+        self.restarted.iter_mut().for_each(|child| drop(child.wait()));
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("the cluster's folder is kept: {}", self.dir.path().display());
+        }
+    }
+}

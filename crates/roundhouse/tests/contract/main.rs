@@ -1,0 +1,9 @@
+//! The contract, line by line, against clusters of real processes. Faults under load are in `promises.rs`.
+
+mod bounds;
+mod cluster;
+mod http;
+mod model;
+mod reading;
+mod running;
+mod writing;

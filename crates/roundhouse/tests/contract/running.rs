@@ -1,0 +1,137 @@
+//! The contract's section "Running".
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use roundhouse_workload::Workload;
+
+use crate::cluster::{Cluster, roundhouse};
+use crate::http::eventually;
+use crate::model::Model;
+
+#[test]
+fn cluster_json_describes_the_nodes() {
+    let clusters = [1, 4].map(|node_count| Cluster::new(node_count, ""));
+    let hosts = BTreeSet::from_iter(clusters.iter().flat_map(|cluster| &cluster.nodes).map(|node| &node.host));
+    assert!(hosts.len() == 5 && hosts.iter().all(|host| host.starts_with("127.")));
+    for cluster in &clusters {
+        let needed = cluster.nodes.len().min(3);
+        for role in ["gateway", "log", "worker"] {
+            assert!(cluster.nodes.iter().filter(|node| node.has_role(role)).count() >= needed);
+        }
+        for node in &cluster.nodes {
+            assert_eq!(node.http.is_some(), node.has_role("gateway"));
+            assert!(node.data_dir.is_dir() && node.data_dir.starts_with(cluster.dir.path().canonicalize().unwrap()));
+        }
+        for gateway in &cluster.gateways {
+            assert_eq!(gateway.get("/healthz").status, 200);
+            assert_eq!(gateway.get("/v1/status").json()["healthy"], true);
+            let (batch, _) = gateway.csv("", "insert,1,1").receipt();
+            assert_eq!(gateway.await_batch(batch).number("size"), 1, "P8: a lone update is published");
+        }
+    }
+    assert!(!roundhouse("up --nodes 2", &clusters[0].dir.path().join("pair")).status.success());
+}
+
+#[test]
+fn all_that_was_acknowledged_survives_a_stop_and_the_death_of_every_node() {
+    for node_count in [1, 3, 9] {
+        let mut cluster = Cluster::new(node_count, "--checkpoint-every 256KiB");
+        let (mut model, mut workload) = (Model::default(), Workload::dense(30_000, 2));
+        model.save(cluster.gateway(0), &workload.load(usize::MAX));
+        let endings: [fn(&mut Cluster); 3] = [
+            |cluster| {
+                cluster.down();
+                cluster.up();
+            },
+            |cluster| {
+                cluster.kill(0..cluster.nodes.len());
+                cluster.up();
+            },
+            |cluster| {
+                cluster.kill(0..cluster.nodes.len());
+                (0..cluster.nodes.len()).for_each(|node| cluster.restart(node));
+                cluster.await_health();
+            },
+        ];
+        for (turn, end_and_start) in endings.into_iter().enumerate() {
+            let (batch, _) = model.check(cluster.gateway(turn));
+            let old = |cluster: &Cluster| cluster.gateway(turn).matching(&format!("?batch={batch}")).json();
+            let (result, updates) = (old(&cluster), workload.stream(15_000));
+            let receipt = model.offer(cluster.gateway(turn), &updates).receipt();
+            end_and_start(&mut cluster);
+            assert_eq!(old(&cluster), result);
+            model.check(cluster.gateway(turn + 1));
+            assert_eq!(
+                cluster.gateway(turn).insist("model", model.seq, &crate::model::lines(&updates)).receipt(),
+                receipt
+            );
+        }
+        cluster.down();
+    }
+}
+
+#[test]
+fn an_open_batch_takes_200_000_updates_and_survives_a_restart() {
+    for node_count in [1, 3] {
+        let mut cluster = Cluster::new(node_count, "--manual-batches");
+        let mut model = Model::default();
+        model.save(cluster.gateway(0), &Workload::wide(200_000, 3).load(200_000));
+        cluster.kill(0..node_count);
+        cluster.up();
+        assert_eq!((model.batch, cluster.gateway(1).matching("").number("batch")), (1, 0));
+        assert_eq!(cluster.gateway(2).close_batch(), 1);
+        model.check(cluster.gateway(0));
+        cluster.down();
+    }
+}
+
+#[test]
+fn each_node_in_turn_comes_back_with_an_empty_disk() {
+    let mut cluster = Cluster::new(3, "--checkpoint-every 64KiB");
+    let (mut model, mut workload) = (Model::default(), Workload::dense(30_000, 4));
+    model.save(cluster.gateway(0), &workload.load(usize::MAX));
+    for node in 0..3 {
+        cluster.kill(node..node + 1);
+        let other = cluster.gateway(node + 1).clone();
+        eventually("the loss to show", || (other.get("/v1/status").json()["healthy"] == false).then_some(()));
+        model.save(&other, &workload.stream(5_000));
+        fs::remove_dir_all(&cluster.nodes[node].data_dir).unwrap();
+        fs::create_dir(&cluster.nodes[node].data_dir).unwrap();
+        cluster.restart(node);
+        cluster.await_health();
+        model.check(cluster.gateway(node));
+    }
+    cluster.down();
+}
+
+#[test]
+fn p6_two_clusters_agree_however_their_batches_are_sent() {
+    let clusters = [0, 1].map(|_| Cluster::new(5, "--manual-batches --seed 9"));
+    let (mut models, mut workload) = ([Model::default(), Model::default()], Workload::dense(30_000, 5));
+    for turn in 0..6 {
+        let updates = if turn == 0 { workload.load(usize::MAX) } else { workload.stream(6_000) };
+        let results = [(0, 20_000), (1, 700)].map(|(which, request_updates)| {
+            let (gateway, model) = (clusters[which].gateway(turn + which), &mut models[which]);
+            updates.chunks(request_updates).for_each(|request| model.save(gateway, request));
+            model.batch = gateway.close_batch();
+            (model.check(gateway), gateway.matching("").json())
+        });
+        assert!(results[0] == results[1], "{} and {}", results[0].1, results[1].1);
+    }
+}
+
+#[test]
+fn a_round_delay_holds_every_round_that_a_result_counts() {
+    let cluster = Cluster::new(4, "--manual-batches --round-delay 150ms");
+    let gateway = cluster.gateway(0);
+    Model::default().save(gateway, &Workload::dense(5_000, 6).load(usize::MAX));
+    let began = std::time::Instant::now();
+    let rounds = gateway.await_batch(gateway.close_batch()).number("rounds");
+    // The last exchange is the report to the log, which is not held.
+    assert!(
+        rounds >= 2 && began.elapsed().as_millis() as u64 >= 150 * (rounds - 1),
+        "{rounds} in {:?}",
+        began.elapsed()
+    );
+}
