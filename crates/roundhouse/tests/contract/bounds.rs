@@ -5,9 +5,10 @@ use std::net::TcpStream;
 
 use roundhouse_client::{Op, Update};
 use roundhouse_workload::Workload;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::cluster::Cluster;
-use crate::http::{MATCHING, UPDATES};
+use crate::http::{MATCHING, UPDATES, eventually};
 use crate::model::{Model, lines};
 
 /// Edges that share no vertex, which cost a matching the most.
@@ -65,17 +66,27 @@ fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
     cluster.down();
 }
 
+/// Results must stay readable for a minute, so what they take follows the recent rate and has no fixed bound. What can
+/// be demanded is that nothing is left of the load once its results have expired.
 #[test]
 fn disks_stay_bounded_under_endless_load() {
-    const DISK_BYTES_MAX: u64 = 96 << 20;
+    const LOG_BYTES_MAX: u64 = 96 << 20;
+    const SETTLED_BYTES_MAX: u64 = 12 << 20;
     let mut cluster = Cluster::new(3, "");
     let (mut model, mut workload) = (Model::default(), Workload::dense(50_000, 7));
     model.save(cluster.gateway(0), &workload.load(usize::MAX));
-    // An update takes 19 bytes in the log, so this is three times what a disk may hold.
-    for turn in 0..3 * DISK_BYTES_MAX / (19 * 100_000) {
+    // An update takes 19 bytes in the log, so this is three times what it may hold.
+    for turn in 0..3 * LOG_BYTES_MAX / (19 * 100_000) {
         model.save(cluster.gateway(turn as usize), &workload.stream(100_000));
-        assert!(cluster.disk_bytes() < DISK_BYTES_MAX, "{} bytes after {turn} turns", cluster.disk_bytes());
+        let (log_bytes, _) = cluster.disk_bytes();
+        assert!(log_bytes < LOG_BYTES_MAX, "{log_bytes} bytes after {turn} turns");
     }
+    println!("under load: {:?} bytes", cluster.disk_bytes());
+    eventually("the load's files to go", || {
+        model.save(cluster.gateway(0), &workload.stream(10));
+        let (log_bytes, other_bytes) = cluster.disk_bytes();
+        (other_bytes < SETTLED_BYTES_MAX && log_bytes + other_bytes < LOG_BYTES_MAX).then_some(())
+    });
     model.check(cluster.gateway(0));
     cluster.down();
 }
@@ -85,12 +96,8 @@ fn a_full_node_under_siege_stays_within_its_cap_and_serves_honest_clients() {
     let (mut cluster, mut model) = (Cluster::new(1, ""), Model::default());
     fill(&cluster, &mut model);
     let gateway = cluster.gateway(0).clone();
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    rustix::process::setrlimit(
-        rustix::process::Resource::Nofile,
-        rustix::process::Rlimit { current: files.maximum, ..files },
-    )
-    .unwrap();
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
 
     let post = format!("POST {UPDATES} HTTP/1.1\r\nContent-Type: text/csv\r\n");
     let padding = format!("Padding: {}\r\n", "x".repeat(7_000));

@@ -1,6 +1,7 @@
 //! A cluster in a temporary folder, handled as an outside program would.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -103,15 +104,22 @@ impl Cluster {
         peaks_kib.into_iter().max().unwrap()
     }
 
-    /// The size of the largest data folder.
-    pub fn disk_bytes(&self) -> u64 {
+    /// The most that any node has on disk: in its log's folder, and in all its other files, nameless ones included.
+    pub fn disk_bytes(&self) -> (u64, u64) {
         fn size(path: &Path) -> u64 {
             match fs::read_dir(path) {
                 Ok(entries) => entries.flatten().map(|entry| size(&entry.path())).sum(),
                 Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
             }
         }
-        self.nodes.iter().map(|node| size(&node.data_dir)).max().unwrap()
+        let nameless = |node: &NodeEntry| -> u64 {
+            let open = fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().flatten();
+            let files = open.filter_map(|entry| fs::metadata(entry.path()).ok());
+            files.filter(|file| file.is_file() && file.nlink() == 0).map(|file| file.len()).sum()
+        };
+        let log = self.nodes.iter().map(|node| size(&node.data_dir.join("log")));
+        let rest = self.nodes.iter().map(|node| size(&node.data_dir.join("files")) + nameless(node));
+        (log.max().unwrap(), rest.max().unwrap())
     }
 }
 
