@@ -123,7 +123,10 @@ pub struct ClusterArgs {
     /// Whether each cell runs on two nodes.
     #[arg(long, value_parser = ["on", "off"])]
     pub twins: Option<String>,
-    /// Any other argument for `roundhouse up`, as in --up-arg=--epsilon=0.05. May be repeated.
+    /// Results must be within 2+ε of the maximum. For a running cluster, give the ε that it has.
+    #[arg(long, default_value_t = 0.1)]
+    pub epsilon: f64,
+    /// Any other argument for `roundhouse up`, as in --up-arg=--log-max=1GiB. May be repeated.
     #[arg(long, allow_hyphen_values = true)]
     pub up_arg: Vec<String>,
     /// The folder in which to make the cluster's own [default: the temporary folder].

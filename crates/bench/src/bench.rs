@@ -36,8 +36,9 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
 
     eprintln!("checking {} results", record.seen.len());
     let (name, samples) = (args.graph.name(), choose_samples(&record, milestones, args.quality_samples));
+    let epsilon = args.cluster.epsilon;
     let check = move || {
-        let verified = verify(&record, &samples).context("WRONG ANSWER")?;
+        let verified = verify(&record, &samples, epsilon).context("WRONG ANSWER")?;
         Ok(Report::new(name, &record, milestones, &verified, readings))
     };
     tokio::task::spawn_blocking(check).await?
@@ -61,7 +62,11 @@ impl Target {
             None => {
                 eprintln!("starting {} nodes", args.nodes);
                 let settings = [("memory", &args.memory), ("round-delay", &args.round_delay), ("twins", &args.twins)];
-                let mut flags = vec![format!("--nodes={}", args.nodes), format!("--seed={seed}")];
+                let mut flags = vec![
+                    format!("--nodes={}", args.nodes),
+                    format!("--seed={seed}"),
+                    format!("--epsilon={}", args.epsilon),
+                ];
                 flags.extend(settings.iter().filter_map(|(name, value)| Some(format!("--{name}={}", value.as_ref()?))));
                 flags.extend_from_slice(&args.up_arg);
                 let started = Started::up(&flags, args.dir.as_deref(), args.keep).await?;

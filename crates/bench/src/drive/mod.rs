@@ -111,7 +111,8 @@ impl Session {
             queue.try_send(senders::Request { due: None, updates })?;
         }
         drop(queue);
-        senders::send_all(self, due, producers, &progress).await?;
+        let sent = senders::send_all(self, due, producers, &progress).await;
+        sent.with_context(|| format!("the load stopped after {} edges", progress.position()))?;
         let loaded = self.caught_up().await;
         progress.finish_and_clear();
         loaded

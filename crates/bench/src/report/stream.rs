@@ -1,7 +1,7 @@
 //! The figures of the timed stream.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use roundhouse_model::NodeId;
 use serde::Serialize;
@@ -16,6 +16,10 @@ const BEFORE_FAULT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]
 pub struct Stream {
+    /// When the first update was due, to line the run up with what was done to the cluster from elsewhere.
+    pub start_unix_s: f64,
+    /// The worst freshness of the updates that were due in each second.
+    pub freshness_max_by_second_ms: Vec<f64>,
     pub updates: usize,
     /// From the first update being due until the last was saved.
     pub saved_per_s: f64,
@@ -74,9 +78,22 @@ impl<'a> Timed<'a> {
     }
 
     fn freshness_ms(&self, due: Range<Instant>) -> Option<Spread> {
-        let freshness = |sent| self.record.freshness(sent).expect("a run waits until all that it saved shows");
         let sent = self.sent.iter().filter(|sent| due.contains(&sent.due));
-        Spread::weighted(sent.map(|sent| (millis(freshness(sent)), sent.updates.len())))
+        Spread::weighted(sent.map(|sent| (self.freshness_of_ms(sent), sent.updates.len())))
+    }
+
+    fn freshness_of_ms(&self, sent: &Sent) -> f64 {
+        millis(self.record.freshness(sent).expect("a run waits until all that it saved shows"))
+    }
+
+    fn freshness_max_by_second_ms(&self) -> Vec<f64> {
+        let mut worst = Vec::new();
+        for sent in &self.sent {
+            let second = (sent.due - self.start).as_secs() as usize;
+            worst.resize(worst.len().max(second + 1), 0.0);
+            worst[second] = self.freshness_of_ms(sent).max(worst[second]);
+        }
+        worst
     }
 
     /// The longest wait for a result that ended in `during`.
@@ -121,6 +138,11 @@ impl Stream {
         let last_saved = timed.sent.iter().map(|sent| sent.saved).max()?;
         let churn = timed.churn_percents(&verified.unforced);
         Some(Self {
+            start_unix_s: (SystemTime::now() - start.elapsed())
+                .duration_since(UNIX_EPOCH)
+                .unwrap_or_default()
+                .as_secs_f64(),
+            freshness_max_by_second_ms: timed.freshness_max_by_second_ms(),
             updates,
             saved_per_s: (updates as f64 / (last_saved - start).as_secs_f64()).round(),
             gave_up: record.gave_up,
@@ -190,6 +212,7 @@ mod tests {
         let verified = Verified { maxima: Vec::new(), unforced: Vec::new(), reads_checked: 0 };
         let stream = Stream::new(&record, start, &verified, &[]).unwrap();
         assert_eq!(stream.freshness_ms, Spread { p50: 300.0, p99: 3500.0, max: 3500.0 });
+        assert_eq!(stream.freshness_max_by_second_ms[..4], [100.0, 200.0, 3500.0, 2500.0]);
         assert_eq!((stream.gap_max_ms, stream.results), (4300.0, 4));
         let around: Vec<_> = stream.faults.iter().map(|fault| (fault.freshness_max_ms, fault.gap_max_ms)).collect();
         assert_eq!(around, [(3500.0, 4300.0), (300.0, 1800.0)]);

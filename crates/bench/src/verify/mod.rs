@@ -16,8 +16,8 @@ use rustc_hash::FxHashMap;
 use crate::record::{Record, Sent};
 use replay::{Share, replay};
 
-/// The 2+ε of P4, unless the cluster was configured otherwise.
-const APPROXIMATION: f64 = 2.1;
+/// More than the error of multiplying by 2+ε in floating point, and far less than a pair.
+const ROUNDING: f64 = 1e-6;
 const THREADS_MAX: usize = 16;
 
 /// What the reference knows of a run that passed.
@@ -31,13 +31,13 @@ pub struct Verified {
 }
 
 /// Checks `record`, and solves the graph exactly at `samples`, which are batches that were seen.
-pub fn verify(record: &Record, samples: &[Batch]) -> Result<Verified> {
+pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verified> {
     let mut requests: Vec<&Sent> = record.sent.iter().collect();
     requests.sort_by_key(|sent| sent.receipt);
     if let Some(twins) = requests.windows(2).find(|two| two[0].receipt == two[1].receipt) {
         anyhow::bail!("two requests got the same receipt: {:?}", twins[0].receipt);
     }
-    record.seen.iter().try_for_each(|seen| check_bound(&seen.matching))?;
+    record.seen.iter().try_for_each(|seen| check_bound(&seen.matching, epsilon))?;
     check_fetches(record)?;
 
     let count = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
@@ -78,8 +78,8 @@ fn in_parallel<T: Send>(items: std::ops::Range<usize>, work: impl Fn(usize) -> T
     items.chunks(THREADS_MAX).flat_map(wave).collect()
 }
 
-fn check_bound(&Matching { batch, size, upper_bound, .. }: &Matching) -> Result<()> {
-    let is_in_range = size <= upper_bound && upper_bound as f64 <= (APPROXIMATION * size as f64).ceil();
+fn check_bound(&Matching { batch, size, upper_bound, .. }: &Matching, epsilon: f64) -> Result<()> {
+    let is_in_range = size <= upper_bound && upper_bound as f64 <= (2.0 + epsilon) * size as f64 + ROUNDING;
     ensure!(is_in_range, "batch {batch} has size {size}, which its upper_bound of {upper_bound} does not fit");
     Ok(())
 }

@@ -61,7 +61,7 @@ fn true_record() -> Record {
 
 #[test]
 fn a_true_record_passes_and_only_the_flipped_pair_is_churn() {
-    let verified = verify(&true_record(), &[Batch(1), Batch(3)]).unwrap();
+    let verified = verify(&true_record(), &[Batch(1), Batch(3)], 0.1).unwrap();
     assert_eq!(verified.maxima, [(Batch(1), 3), (Batch(3), 2)]);
     assert_eq!((verified.unforced, verified.reads_checked), (vec![0, 1], 1));
 }
@@ -75,7 +75,7 @@ fn every_planted_lie_is_caught() {
         (|record| record.sent[1].receipt.batch = Batch(1), "batch 1 claims 4 edges"),
         (|record| record.seen[1].matching.graph_digest ^= 1, "batch 1 claims 4 edges"),
         (|record| record.seen[2].matching.size = 3, "claims 3 pairs"),
-        (|record| record.seen[2].matching.upper_bound = 9, "does not fit"),
+        (|record| record.seen[2].matching.upper_bound = 5, "does not fit"),
         (|record| record.seen[1].matching.upper_bound = 2, "its maximum is 3"),
         (|record| republish(record, &FIRST_PAIRS), "(3, 30), which is not an edge"),
         (|record| republish(record, &[(1, 10), (2, 20)]), "(2, 20), which is not an edge"),
@@ -86,7 +86,7 @@ fn every_planted_lie_is_caught() {
     for (lie, complaint) in lies {
         let mut record = true_record();
         lie(&mut record);
-        let error = format!("{:#}", verify(&record, &[Batch(1), Batch(3)]).err().expect(complaint));
+        let error = format!("{:#}", verify(&record, &[Batch(1), Batch(3)], 0.1).err().expect(complaint));
         assert!(error.contains(complaint), "`{error}` should say `{complaint}`");
     }
 }

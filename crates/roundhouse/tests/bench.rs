@@ -1,0 +1,93 @@
+//! `bench` and `demo`, on real processes.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+/// The command, with `folder` as its temporary folder.
+fn roundhouse(words: &str, folder: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+    command.args(words.split_whitespace()).env("TMPDIR", folder).current_dir(folder);
+    command
+}
+
+fn report(flags: &str, folder: &Path) -> Value {
+    let output = roundhouse(&format!("bench --json --settle 1s {flags}"), folder).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn assert_nothing_is_left(folder: &Path) {
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+    let lines =
+        fs::read_dir("/proc").unwrap().filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("cmdline")).ok());
+    assert_eq!(lines.filter(|line| line.contains(folder.to_str().unwrap())).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn a_run_with_a_hub_storms_readers_and_faults_is_checked_and_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "wide --edges 20k --nodes 4 --rate 2k --duration 6s --storm-every 1s --storm-pairs 300 \
+                 --readers 20 --followers 2 --fault kill,pause --victim leader --fault-every 3s --fault-for 1s";
+    let report = report(flags, folder.path());
+    let stream = &report["stream"];
+    assert_eq!(report["edges"], 20_000);
+    assert!(stream["updates"].as_u64().unwrap() > 12_000, "the storms come on top of the rate");
+    assert!((0.47..=1.0).contains(&stream["quality_min"].as_f64().unwrap()));
+    assert!(stream["freshness_ms"]["p99"].as_f64().unwrap() > 0.0);
+    assert_eq!(stream["faults"][0]["fault"], "kill");
+    assert_eq!(stream["readers"]["lookups"], 60);
+    assert!(report["resources"]["node_peak_mib"].as_f64().unwrap() > 1.0);
+    assert_eq!(report["resources"]["crashed_nodes"], serde_json::json!([]));
+    assert_nothing_is_left(folder.path());
+}
+
+#[test]
+fn a_running_cluster_is_measured_through_its_gateways_but_only_if_it_is_empty() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |words: &str| roundhouse(words, folder.path()).output().unwrap();
+    fs::write(folder.path().join("edges.csv"), "left,right\n1,10\n1,20\n2,10\n").unwrap();
+    assert!(run("up --nodes 1 --dir cluster").status.success());
+    let manifest: Value =
+        serde_json::from_slice(&fs::read(folder.path().join("cluster/cluster.json")).unwrap()).unwrap();
+    let gateway = manifest["nodes"][0]["http"].as_str().unwrap();
+    let first = run(&format!("bench --file edges.csv --duration 0s --settle 0s --gateways {gateway}"));
+    let second = run("bench --edges 1k --cluster cluster");
+    run("down --dir cluster");
+
+    let text = String::from_utf8_lossy(&first.stdout);
+    assert!(text.contains("edges.csv, 3 edges") && text.contains(" of 2 pairs"), "{first:?}");
+    assert!(!second.status.success() && second.stdout.is_empty());
+    assert!(String::from_utf8_lossy(&second.stderr).contains("holds a graph already"));
+}
+
+#[test]
+fn the_demo_shows_live_results_and_a_curl_line_that_works_and_cleans_up_on_ctrl_c() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "demo --nodes 3 --edges 20k --rate 2k --duration 2m";
+    let mut demo = roundhouse(flags, folder.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
+
+    let url = lines.find_map(|line| Some(line.trim().strip_prefix("curl http://")?.to_owned())).unwrap();
+    let (address, path) = url.split_once('/').unwrap();
+    let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "GET /{path} HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut answer).unwrap();
+
+    let is_live = |line: &String| line.contains("20,000 edges | freshness p99") && line.ends_with(" ms");
+    let mut batches =
+        lines.by_ref().filter(is_live).map(|line| line.split(' ').nth(1).unwrap().parse::<u64>().unwrap());
+    let first = batches.next().unwrap();
+    assert!(batches.any(|batch| batch > first));
+    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+
+    assert!(lines.last().unwrap().contains("stopped"));
+    assert!(demo.wait().unwrap().success());
+    assert!(answer.contains("matching_digest"), "{answer}");
+    assert_nothing_is_left(folder.path());
+}
