@@ -30,22 +30,21 @@ pub struct Differential {
 }
 
 impl Differential {
-    pub fn start(threads: usize, is_mutual: bool) -> Self {
+    pub fn start(threads: usize) -> Self {
         let ends = std::iter::repeat_with(channel).take(threads).map(|(input, inbox)| (input, Mutex::new(inbox)));
         let ((inputs, inboxes), (output, outputs)): ((Vec<_>, Vec<_>), _) = (ends.unzip(), channel());
-        let work =
-            move |worker: &mut Worker| serve(worker, &inboxes[worker.index()].lock().unwrap(), &output, is_mutual);
+        let work = move |worker: &mut Worker| serve(worker, &inboxes[worker.index()].lock().unwrap(), &output);
         let _workers = timely::execute(timely::Config::process(threads), work).expect("threads start");
         Self { store: Store::default(), pairs: FxHashSet::default(), inputs, outputs, _workers }
     }
 }
 
 /// Feeds in each batch, and answers with this worker's part of the changes to the matching.
-fn serve(worker: &mut Worker, inbox: &Receiver<Diffs>, output: &Sender<Diffs>, is_mutual: bool) {
+fn serve(worker: &mut Worker, inbox: &Receiver<Diffs>, output: &Sender<Diffs>) {
     let (probe, changes) = (ProbeHandle::new(), Arc::new(Mutex::new(Vec::new())));
     let mut input = worker.dataflow::<u32, _, _>(|scope| {
         let ((input, edges), changes) = (scope.new_collection(), changes.clone());
-        let pairs = if is_mutual { mutual(edges) } else { greedy(edges) }.consolidate();
+        let pairs = greedy(edges).consolidate();
         pairs.inspect(move |&(pair, _, diff)| changes.lock().unwrap().push((pair, diff))).probe_with(&probe);
         input
     });
@@ -75,29 +74,6 @@ fn greedy(edges: VecCollection<'_, u32, Edge>) -> VecCollection<'_, u32, Edge> {
             .map(|(left, right)| (right, left ^ mix(right)))
             .reduce(|&right, suitors, out| out.push((suitors[0].0 ^ mix(right), 1isize)));
         pairs.concat(accepted.map(|(right, left)| (left, right))).consolidate()
-    })
-}
-
-/// In each round, the edges that come first at both of their ends, in one random order of all edges, are matched.
-fn mutual(edges: VecCollection<'_, u32, Edge>) -> VecCollection<'_, u32, Edge> {
-    let by_right = edges.clone().map(|(left, right)| (right, left)).arrange_by_key();
-    let by_left = edges.clone().arrange_by_key();
-    let rank = |left: u64, right: u64| (mix(mix(left) ^ right) >> 32) as u32;
-    edges.clone().filter(|_| false).iterate(|scope, pairs| {
-        let taken = pairs.clone().map(|(_, right)| right).arrange_by_self();
-        let lost = by_right.enter(scope).join_core(taken, |&right, &left, _| Some((left, right)));
-        let options = edges.clone().enter(scope).concat(lost.negate()).map(move |(l, r)| (l, Some((rank(l, r), r))));
-        let lefts = options
-            .concat(pairs.clone().map(|(left, _)| (left, None)))
-            .reduce(|_, options, out| out.extend(options[0].0.map(|key| (key.1, 1isize))));
-        let taken = pairs.clone().map(|(left, _)| left).arrange_by_self();
-        let lost = by_left.enter(scope).join_core(taken, |&left, &right, _| Some((left, right)));
-        let options = edges.enter(scope).concat(lost.negate()).map(move |(l, r)| (r, Some((rank(l, r), l))));
-        let rights = options
-            .concat(pairs.clone().map(|(_, right)| (right, None)))
-            .reduce(|_, options, out| out.extend(options[0].0.map(|key| (key.1, 1isize))));
-        let both = lefts.concat(rights.map(|(r, l)| (l, r))).threshold(|_, &count| isize::from(count == 2));
-        pairs.concat(both).consolidate()
     })
 }
 

@@ -28,8 +28,6 @@ trait Peer {
 enum Kind {
     /// A greedy matching, kept up by differential-dataflow.
     Differential,
-    /// The same, with one random order of all edges.
-    Mutual,
     /// A greedy matching, from scratch for each batch, on one thread.
     Greedy,
     /// A maximum matching by Hopcroft-Karp, from scratch for each batch, on one thread.
@@ -39,8 +37,7 @@ enum Kind {
 impl Kind {
     fn start(self, threads: usize) -> Box<dyn Peer> {
         match self {
-            Self::Differential => Box::new(differential::Differential::start(threads, false)),
-            Self::Mutual => Box::new(differential::Differential::start(threads, true)),
+            Self::Differential => Box::new(differential::Differential::start(threads)),
             Self::Greedy => Box::new(scratch::Scratch::new(store::Store::greedy_pairs)),
             Self::Exact => Box::new(scratch::Scratch::new(store::Store::maximum_pairs)),
         }
