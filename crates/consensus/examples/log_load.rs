@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use peak_alloc::PeakAlloc;
-use roundhouse_consensus::{Log, Settings, Storage};
+use roundhouse_consensus::{Log, Settings};
 use roundhouse_machine::{Folder, Identity, Port};
 use roundhouse_model::NodeId;
 use tally::{Command, Tally};
@@ -46,8 +46,6 @@ struct Flags {
     /// Kills the last node halfway, and starts it on an empty disk.
     #[arg(long)]
     wipe: bool,
-    #[arg(long)]
-    raft_engine: bool,
     #[arg(long, hide = true, num_args = 2)]
     node_and_seconds: Vec<u32>,
 }
@@ -83,10 +81,9 @@ async fn run_node(flags: &Flags, node: NodeId, duration: Duration) -> Result<()>
     let address = |node: NodeId| format!("127.251.0.{}:7499", node.0 + 1);
     let (identity, first_voters) = (Identity { cluster: 1, node }, Vec::from_iter((0..flags.nodes).map(NodeId)));
     let folder = Folder::open(&flags.dir.join(node.to_string()), identity)?;
-    let storage = if flags.raft_engine { Storage::RaftEngine(folder.log_path()) } else { Storage::HostDisk };
     let host = roundhouse_machine::start(identity, folder, Port::bind(&address(node)).await?, 8 << 20);
     first_voters.iter().for_each(|&voter| host.net().learn(voter, &address(voter)));
-    let log = Log::start(host, Settings { storage, first_voters, force_recovery: false }, Tally::default());
+    let log = Log::start(host, Settings { first_voters, force_recovery: false }, Tally::default());
 
     let (end, room) = (Instant::now() + duration, Semaphore::new(BYTES_UNDER_WAY_MAX));
     let clients = (0..flags.clients).map(|client| run_client(&log, &room, client, flags.mean_bytes, end));
@@ -100,7 +97,7 @@ async fn run_node(flags: &Flags, node: NodeId, duration: Duration) -> Result<()>
     waits_us.sort();
     let wait_ms =
         |share: f64| waits_us.get((share * waits_us.len() as f64) as usize).map_or(0.0, |&us| us as f64 / 1e3);
-    eprintln!(
+    let line = format!(
         "node {node}: {:.0}/s, median {:.1} ms, p99 {:.1} ms, term {}, heap {:.1} MiB, resident {}, event loop {:.2} CPU-s",
         waits_us.len() as f64 / duration.as_secs_f64(),
         wait_ms(0.5),
@@ -110,6 +107,7 @@ async fn run_node(flags: &Flags, node: NodeId, duration: Duration) -> Result<()>
         field("VmHWM:"),
         cpu_ns / 1e9,
     );
+    eprintln!("{line}");
     Ok(())
 }
 

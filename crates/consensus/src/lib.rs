@@ -20,7 +20,7 @@ mod store;
 mod timing;
 mod types;
 
-pub use log::{COMMAND_BYTES_MAX, Log, Settings, Storage};
+pub use log::{COMMAND_BYTES_MAX, Log, Settings};
 pub use recovery::rule;
 pub use state_machine::StateMachine;
 pub use status::{Failure, Status, Unreadable};

@@ -63,7 +63,7 @@ pub(crate) async fn run(node: Arc<Node>) {
 }
 
 async fn live(node: &Arc<Node>, rest: Duration, is_forced: &mut bool) -> Result<std::convert::Infallible, Ending> {
-    let copy = LocalCopy::open(&node.host, &node.settings.storage, &node.origin).await?;
+    let copy = LocalCopy::open(&node.host, &node.origin).await?;
     // Others may need this node's report in order to start, so it gives one even while it rests.
     node.life.lock().copy = Some(copy.clone());
     node.load(&copy.read_cut().await?)?;

@@ -1,6 +1,5 @@
 //! The handle through which a node uses the log.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -23,20 +22,9 @@ pub const COMMAND_BYTES_MAX: usize = 3 << 20;
 /// A replacement that has taken this long fails, and can be taken up again.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Where a node keeps its copy of the log.
-#[derive(Clone, Debug)]
-pub enum Storage {
-    /// In raft-engine, in a folder of its own.
-    RaftEngine(PathBuf),
-    /// In files named `log-*` on the host's disk, which the simulation can fake.
-    HostDisk,
-}
-
 /// How a node starts its part of the log.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Where it keeps its copy.
-    pub storage: Storage,
     /// The voters that the group began with, the same on every node for ever. A node not among them waits to be added.
     pub first_voters: Vec<NodeId>,
     /// An operator's word that this disk is to be trusted without asking the other voters. It may lose saved data.

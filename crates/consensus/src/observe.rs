@@ -43,6 +43,13 @@ pub(crate) async fn keep_status(node: &Node, copy: &LocalCopy, raft: &Raft) -> !
         let mut status = observe(node, copy, raft, committed.front().copied().unwrap_or(now_committed));
         node.status.send_if_modified(|old| {
             status.disk_error = old.disk_error.clone().filter(|_| !status.is_caught_up);
+            if (old.term, old.leader) != (status.term, status.leader) {
+                tracing::info!(
+                    term = status.term,
+                    leader = status.leader.map(|node| node.0),
+                    "the log's lead has changed"
+                );
+            }
             std::mem::replace(old, status) != *old
         });
     }

@@ -1,7 +1,7 @@
 //! A node's data folder.
 //!
-//! It holds `identity`, which says whose it is and in which format, the flat folder `files` that is the node's
-//! [`Disk`], and the folder `log` for the log's store. Any of them may be missing, old or damaged at a start.
+//! It holds `identity`, which says whose it is and in which format, and the flat folder `files` that is the node's
+//! [`Disk`]. Any part of them may be missing, old or damaged at a start.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
@@ -16,7 +16,7 @@ use rustix::fs::{FlockOperation, flock};
 use crate::Identity;
 
 /// The version of everything under a data folder.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// A data folder that this process alone has open.
 pub struct Folder {
@@ -63,7 +63,6 @@ impl Folder {
         let files = root.join("files");
         fs::create_dir_all(&files)?;
         let folder = Self { files_handle: fs::File::open(&files)?, files, root, _lock: lock };
-        fs::create_dir_all(folder.log_path())?;
         // A synced file is still lost with the power if the name of a folder above it is not.
         folder
             .root
@@ -72,11 +71,6 @@ impl Folder {
             .filter_map(|path| fs::File::open(path).ok())
             .try_for_each(|path| path.sync_all())?;
         Ok(folder)
-    }
-
-    /// The folder in which the log's store may keep files of its own.
-    pub fn log_path(&self) -> PathBuf {
-        self.root.join("log")
     }
 
     fn open_file(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn File>> {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use roundhouse_consensus::Storage;
 use roundhouse_host::Host;
 use roundhouse_matching::Matching;
 use roundhouse_plan::{MATCHING, Plan};
@@ -42,8 +41,6 @@ pub struct Node {
     pub plan: Arc<Plan>,
     /// What it computes.
     pub measures: Measures,
-    /// Where it keeps the log, if it holds it.
-    pub storage: Storage,
     /// An operator's word that its copy of the log is to be trusted as it is.
     pub force_recovery: bool,
 }
@@ -51,7 +48,7 @@ pub struct Node {
 impl Node {
     /// Starts the parts that the node's roles call for. A gateway's routes are returned, for the caller to serve.
     pub fn start(self) -> Option<Router> {
-        let Self { host, plan, measures, storage, force_recovery } = self;
+        let Self { host, plan, measures, force_recovery } = self;
         let (cluster, roles) = (plan.cluster(), plan.roles(host.id()));
         cluster.nodes.iter().for_each(|node| host.net().learn(node.id, &node.address));
         let log = LogClient::start(host.clone(), plan.log_nodes());
@@ -59,7 +56,7 @@ impl Node {
 
         let sequencer = roles.log.then(|| {
             let (host, plan, measures) = (host.clone(), plan.clone(), measures.all());
-            Sequencer::start(roundhouse_sequencer::Parts { host, plan, measures, storage, force_recovery })
+            Sequencer::start(roundhouse_sequencer::Parts { host, plan, measures, force_recovery })
         });
 
         let worker = roles.worker.then(|| {

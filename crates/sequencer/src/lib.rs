@@ -5,11 +5,9 @@
 //!
 //! ```no_run
 //! # use std::sync::Arc;
-//! # use roundhouse_consensus::Storage;
 //! # use roundhouse_sequencer::{Parts, Sequencer};
 //! # fn wire(host: roundhouse_host::Host, plan: Arc<roundhouse_plan::Plan>, matching: Arc<dyn roundhouse_rounds::Measure>) {
-//! let storage = Storage::RaftEngine("node-0/log".into());
-//! let sequencer = Sequencer::start(Parts { host, plan, measures: vec![matching], storage, force_recovery: false });
+//! let sequencer = Sequencer::start(Parts { host, plan, measures: vec![matching], force_recovery: false });
 //! assert!(!sequencer.is_caught_up());
 //! # }
 //! ```
@@ -25,7 +23,7 @@ mod writes;
 
 use std::sync::Arc;
 
-use roundhouse_consensus::{Log, Settings, Storage};
+use roundhouse_consensus::{Log, Settings};
 use roundhouse_host::Host;
 use roundhouse_ledger::Ledger;
 use roundhouse_plan::Plan;
@@ -41,9 +39,7 @@ pub struct Parts {
     pub plan: Arc<Plan>,
     /// The cluster's measures, in the order of their ids.
     pub measures: Vec<Arc<dyn Measure>>,
-    /// Where it keeps its copy of the log.
-    pub storage: Storage,
-    /// An operator's word that this copy is to be trusted as it is. It may lose saved data.
+    /// An operator's word that its copy of the log is to be trusted as it is. It may lose saved data.
     pub force_recovery: bool,
 }
 
@@ -53,12 +49,12 @@ pub struct Sequencer(Arc<Office>);
 
 impl Sequencer {
     /// Starts the log and its services on the current runtime.
-    pub fn start(Parts { host, plan, measures, storage, force_recovery }: Parts) -> Self {
+    pub fn start(Parts { host, plan, measures, force_recovery }: Parts) -> Self {
         let empty: Vec<_> = measures.iter().map(|measure| measure.empty()).collect();
         let ledger = Ledger::new(&plan, &empty);
         #[cfg(feature = "planted-bugs")]
         let ledger = planted::plant(ledger);
-        let settings = Settings { storage, first_voters: plan.log_nodes(), force_recovery };
+        let settings = Settings { first_voters: plan.log_nodes(), force_recovery };
         let log = Log::start(host.clone(), settings, Replicated(ledger));
         let office = Arc::new(Office::new(host, plan, log));
         writes::serve(&office);

@@ -1,9 +1,9 @@
 //! The whole cluster on simulated machines, under seeded load and faults, with a checker for each promise.
 //!
-//! The nodes are the production code, down to the HTTP routes. Only the machines under them are fake, and the log keeps
-//! its entries on the fake disk and not in raft-engine. Clients write and read while nodes fail, and all that they send
-//! and get back goes into a [`Record`]. Then the faults end, the cluster must heal, and each promise of the contract
-//! is checked against that record. One seed decides everything, so a failure is replayed by its seed alone:
+//! The nodes are the production code, down to the HTTP routes. Only the machines under them are fake. Clients write and
+//! read while nodes fail, and all that they send and get back goes into a [`Record`]. Then the faults end, the
+//! cluster must heal, and each promise of the contract is checked against that record. One seed decides everything, so
+//! a failure is replayed by its seed alone:
 //!
 //! ```text
 //! cargo run -p roundhouse-sim -- --seed 17 --verbose

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Router;
-use roundhouse_consensus::Storage;
 use roundhouse_model::NodeId;
 use roundhouse_node::{Measures, Node};
 use roundhouse_plan::{Cluster, Plan};
@@ -50,7 +49,7 @@ impl Machines {
             return;
         }
         let (plan, measures) = (self.plan.clone(), Measures::new(self.replay_plan.as_ref().unwrap_or(&self.plan)));
-        let boot = |host| Node { host, plan, measures, storage: Storage::HostDisk, force_recovery: false }.start();
+        let boot = |host| Node { host, plan, measures, force_recovery: false }.start();
         self.routes.extend(self.world.start(node, boot).map(|routes| (node, routes)));
     }
 

@@ -25,14 +25,14 @@ pub(crate) struct Damage {
 }
 
 /// Reads a record from the store, or else from the patch that stands in for it.
-pub(super) fn read_record(disk: &dyn Disk, store: &dyn Store, index: u64) -> io::Result<Record> {
+pub(super) fn read_record(disk: &dyn Disk, store: &Store, index: u64) -> io::Result<Record> {
     let stored = store.read(index).and_then(|bytes| files::split(&bytes).ok_or_else(|| damaged("a log entry")));
     let parts = stored.or_else(|error| files::read(disk, &format!("{}{index}", files::PATCH)).map_err(|_| error));
     parts.map(Record::join)
 }
 
 /// Checks every entry after `cut`, and returns the unbroken part.
-pub(super) fn inspect(disk: &dyn Disk, store: &dyn Store, cut: &Point) -> (Outline, Option<Damage>) {
+pub(super) fn inspect(disk: &dyn Disk, store: &Store, cut: &Point) -> (Outline, Option<Damage>) {
     let extent = store.extent();
     let (mut outline, mut reached, mut holes) = (Outline::after(cut), cut.id, Vec::new());
     let mut first = (cut.id.index + 1).max(extent.held.start);

@@ -26,8 +26,7 @@ pub(crate) use record::{Point, Record, Saved, entry_bytes};
 use self::inspect::{inspect, read_record};
 use self::recent::Recent;
 use self::writer::{Change, Done};
-use crate::Storage;
-use crate::store::{Engine, Segments, Store};
+use crate::store::Store;
 use crate::types::{Entry, EntryId, ORIGIN, Term, Vote};
 
 /// A read stops before the entry that would take it past this, unless that is its first.
@@ -39,7 +38,7 @@ const UNWRITTEN_BYTES_MAX: usize = 2 << 20;
 
 pub(crate) struct LocalCopy {
     host: Host,
-    store: Box<dyn Store>,
+    store: Store,
     origin: Saved,
     memory: Mutex<Memory>,
     queue: mpsc::UnboundedSender<(Change, Done)>,
@@ -65,10 +64,9 @@ struct Memory {
 
 impl LocalCopy {
     /// Opens and checks what the disk holds, and writes nothing. `origin` is the state before any entry.
-    pub async fn open(host: &Host, storage: &Storage, origin: &Saved) -> io::Result<Arc<Self>> {
-        let (disk, seed, storage, start) =
-            (host.disk().clone(), host.incarnation(), storage.clone(), origin.point.clone());
-        let (store, memory) = host.blocking(move || load(disk, seed, &storage, start)).await?;
+    pub async fn open(host: &Host, origin: &Saved) -> io::Result<Arc<Self>> {
+        let (disk, seed, start) = (host.disk().clone(), host.incarnation(), origin.point.clone());
+        let (store, memory) = host.blocking(move || load(disk, seed, start)).await?;
         let (queue, queued) = mpsc::unbounded_channel();
         let copy = Arc::new(Self {
             host: host.clone(),
@@ -187,7 +185,7 @@ impl LocalCopy {
             (first_id, range.end.min(memory.recent.first_index().unwrap_or(memory.outline.last().index + 1)))
         };
         let _turn = self.reading.acquire().await;
-        let read = move |disk: &dyn Disk, store: &dyn Store| {
+        let read = move |disk: &dyn Disk, store: &Store| {
             let first = read_record(disk, store, range.start)?;
             let rest = (range.start + 1..end).map_while(|index| read_record(disk, store, index).ok());
             Ok(take_some(std::iter::once(first).chain(rest).map(|record| record.entry)))
@@ -248,34 +246,31 @@ impl LocalCopy {
     /// Does work whose failure spoils the copy.
     async fn on_disk<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&dyn Disk, &dyn Store) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&dyn Disk, &Store) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         self.try_on_disk(work).await.map_err(|error| self.spoil(error))
     }
 
     async fn try_on_disk<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&dyn Disk, &dyn Store) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&dyn Disk, &Store) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (copy, in_use) = (self.clone(), self.in_use.clone().read_owned().await);
         self.host
             .blocking(move || {
                 let _in_use = in_use;
-                copy.check().and_then(|()| work(&**copy.host.disk(), &*copy.store))
+                copy.check().and_then(|()| work(&**copy.host.disk(), &copy.store))
             })
             .await
     }
 }
 
-fn load(disk: Arc<dyn Disk>, seed: u64, storage: &Storage, origin: Point) -> io::Result<(Box<dyn Store>, Memory)> {
+fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point) -> io::Result<(Store, Memory)> {
     let cut = files::read::<Point>(&*disk, files::CUT).map(|(point, _)| point);
     let is_cut_lost = cut.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
     let cut = cut.unwrap_or(origin);
-    let store: Box<dyn Store> = match storage {
-        Storage::RaftEngine(folder) => Box::new(Engine::open(folder)?),
-        Storage::HostDisk => Box::new(Segments::open(disk.clone(), seed, cut.id.index + 1)?),
-    };
-    let (outline, mut damage) = inspect(&*disk, &*store, &cut);
+    let store = Store::open(disk.clone(), seed, cut.id.index + 1)?;
+    let (outline, mut damage) = inspect(&*disk, &store, &cut);
     if is_cut_lost && outline.last() == ORIGIN {
         damage.get_or_insert(Damage { reached: EntryId { index: 1, ..ORIGIN }, holes: Vec::new() });
     }

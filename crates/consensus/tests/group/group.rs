@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use roundhouse_consensus::{Failure, Log, Settings, Status, Storage};
+use roundhouse_consensus::{Failure, Log, Settings, Status};
 use roundhouse_model::NodeId;
 use roundhouse_sim_machine::{DiskCopy, Task, World};
 
@@ -37,7 +37,7 @@ impl Group {
     }
 
     pub fn boot_with(&mut self, node: NodeId, force_recovery: bool) {
-        let settings = Settings { storage: Storage::HostDisk, first_voters: self.first_voters.clone(), force_recovery };
+        let settings = Settings { first_voters: self.first_voters.clone(), force_recovery };
         let log = self.world.start(node, |host| Log::start(host, settings, Tally::default()));
         self.logs.insert(node, log);
     }

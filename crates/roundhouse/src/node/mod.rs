@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use roundhouse_consensus::Storage;
 use roundhouse_gateway::Limits;
 use roundhouse_machine::{Folder, Identity, Port};
 use roundhouse_model::NodeId;
@@ -100,11 +99,9 @@ impl Run {
         let folder = Folder::open(&path, identity).with_context(|| format!("cannot use {}", path.display()))?;
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
-        let storage = Storage::RaftEngine(folder.log_path());
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize);
         let (measures, limits, disk) = (Measures::new(&plan), Limits::of(&plan, id), host.disk().clone());
-        let routes =
-            Node { host, plan: Arc::new(plan), measures, storage, force_recovery: self.force_recovery }.start();
+        let routes = Node { host, plan: Arc::new(plan), measures, force_recovery: self.force_recovery }.start();
         if let Some((routes, http)) = routes.zip(http) {
             tokio::spawn(roundhouse_gateway::serve(http.into_listener(), routes, limits, disk));
         }

@@ -104,21 +104,20 @@ impl Cluster {
         peaks_kib.into_iter().max().unwrap()
     }
 
-    /// The most that any node has on disk: in its log's folder, and in all its other files, nameless ones included.
+    /// The most that any node has on disk: in its log's files, and in all its other files, nameless ones included.
     pub fn disk_bytes(&self) -> (u64, u64) {
-        fn size(path: &Path) -> u64 {
-            match fs::read_dir(path) {
-                Ok(entries) => entries.flatten().map(|entry| size(&entry.path())).sum(),
-                Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
-            }
-        }
+        let size = |node: &NodeEntry, of_log: bool| -> u64 {
+            let files = fs::read_dir(node.data_dir.join("files")).unwrap().flatten();
+            let chosen = files.filter(|file| file.file_name().to_string_lossy().starts_with("log-") == of_log);
+            chosen.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+        };
         let nameless = |node: &NodeEntry| -> u64 {
             let open = fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().flatten();
             let files = open.filter_map(|entry| fs::metadata(entry.path()).ok());
             files.filter(|file| file.is_file() && file.nlink() == 0).map(|file| file.len()).sum()
         };
-        let log = self.nodes.iter().map(|node| size(&node.data_dir.join("log")));
-        let rest = self.nodes.iter().map(|node| size(&node.data_dir.join("files")) + nameless(node));
+        let log = self.nodes.iter().map(|node| size(node, true));
+        let rest = self.nodes.iter().map(|node| size(node, false) + nameless(node));
         (log.max().unwrap(), rest.max().unwrap())
     }
 }
