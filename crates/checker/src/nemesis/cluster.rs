@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -15,6 +16,7 @@ use crate::record::{Event, Exited, Goal, Layout, NodeId, Peak};
 
 /// A node that ends by itself is a breach, and is started again so that the run can find more. This many end the run.
 const REVIVALS_MAX: usize = 5;
+const UP_PATIENCE: Duration = Duration::from_secs(90);
 const DOWN_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
@@ -66,8 +68,13 @@ impl Cluster {
 
     fn up(&mut self) -> Result<()> {
         self.janitor = Some(self.down.spawn()?);
-        let status = self.up.status().with_context(|| format!("running {:?}", self.up))?;
-        ensure!(status.success(), "{:?} failed: see up.log", self.up);
+        let mut up = self.up.spawn().with_context(|| format!("running {:?}", self.up))?;
+        let began = Instant::now();
+        while up.try_wait()?.is_none() && began.elapsed() < UP_PATIENCE {
+            thread::sleep(Duration::from_millis(20));
+        }
+        up.kill()?;
+        ensure!(up.wait()?.success(), "{:?} failed or hung: see up.log", self.up);
         self.nodes = serde_json::from_slice::<Manifest>(&fs::read(self.folder.join("cluster/cluster.json"))?)?.nodes;
         self.running = self.nodes.iter().map(|node| Some(Process::find(node.pid))).collect();
         Ok(())
