@@ -28,7 +28,7 @@ enum Command {
         #[arg(long, default_value_t = 1)]
         seed: u64,
         /// How many clusters run at a time.
-        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
+        #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
         jobs: u8,
     },
     /// Loads and records a fresh cluster on other machines, with no faults of its own.
@@ -67,7 +67,7 @@ impl Places {
 fn main() -> Result<ExitCode> {
     let passed = match Command::parse() {
         Command::Run { places, run } => places.check(&[run], 1)?,
-        Command::Campaign { places, seed, jobs } => places.check(&campaign(seed), jobs)?,
+        Command::Campaign { places, seed, jobs } => places.check(&campaign(seed)?, jobs)?,
         Command::Record(remote) => record_remote(&remote).map(|()| true)?,
         Command::Judge { record, against } => {
             let record = record::load(&record)?;

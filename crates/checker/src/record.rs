@@ -231,6 +231,8 @@ pub enum Step {
     Sleep(u64),
     /// Waits until every gateway says `healthy`, after which one more disk may be lost.
     AwaitHealthy,
+    /// Waits only for the first gateway to say so, which is as much as a hasty operator would do.
+    AwaitFirstHealthy,
 }
 
 /// The ways to lose a disk.

@@ -2,42 +2,42 @@
 
 use std::path::Path;
 
-use roundhouse_checker::stories::{Run, Story};
+use roundhouse_checker::stories::Run;
 
 /// A failure prints the arguments that repeat it, and where its record is kept.
-fn check(story: Story, nodes: usize, seconds: u64, seed: u64, flags: &str) {
+fn check(arguments: &str) {
     let (binary, folder) = (Path::new(env!("CARGO_BIN_EXE_roundhouse")), Path::new(env!("CARGO_TARGET_TMPDIR")));
-    let report = Run::new(story, nodes, seconds, seed, flags).check(binary, folder);
+    let report = Run::from_arguments(arguments).expect("valid arguments").check(binary, folder);
     assert!(report.passed(), "{report}");
     println!("{report}");
 }
 
 #[test]
 fn three_nodes_keep_their_promises_in_chaos() {
-    check(Story::Chaos, 3, 50, 1, "--checkpoint-every 256KiB");
+    check("chaos --nodes 3 --seconds 50 --seed 1 -- --checkpoint-every 256KiB");
 }
 
 #[test]
 fn five_nodes_with_twins_keep_their_promises_in_chaos() {
-    check(Story::Chaos, 5, 35, 2, "--checkpoint-every 256KiB --twins on --round-delay 20ms");
+    check("chaos --nodes 5 --seconds 35 --seed 2 -- --checkpoint-every 256KiB --twins on --round-delay 20ms");
 }
 
 #[test]
 fn an_old_disk_beside_a_stale_one_loses_nothing() {
-    check(Story::OldDisk, 3, 20, 3, "--checkpoint-every 256KiB");
+    check("old-disk --nodes 3 --seconds 20 --seed 3 -- --checkpoint-every 256KiB");
 }
 
 #[test]
 fn a_fault_in_every_batch_changes_no_result() {
-    check(Story::Repeat, 5, 14, 4, "--checkpoint-every 256KiB --twins off --round-delay 20ms");
+    check("repeat --nodes 5 --seconds 14 --seed 4 -- --checkpoint-every 256KiB --twins off --round-delay 20ms");
 }
 
 #[test]
 fn a_full_node_takes_deletes_and_then_inserts_again() {
-    check(Story::Full, 1, 0, 5, "");
+    check("full --nodes 1 --seed 5");
 }
 
 #[test]
 fn a_crowd_of_slow_clients_stays_within_the_memory_cap() {
-    check(Story::Crowd, 1, 5, 6, "");
+    check("crowd --nodes 1 --seconds 5 --seed 6");
 }

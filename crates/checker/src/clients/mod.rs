@@ -17,7 +17,7 @@ use fastrand::Rng;
 pub use crowd::besiege;
 pub use producer::{Producer, Sent};
 pub use session::{Gateway, Session};
-pub use settle::{await_healthy, await_published, settle};
+pub use settle::{Witness, await_healthy, await_published, settle};
 pub use workload::{Shape, vertex};
 
 /// Runs `story` while all kinds of clients load the cluster, and then lets each finish the write that it is in.

@@ -18,12 +18,25 @@ const AGES_READ_AGAIN_S: [u64; 3] = [40, 20, 5];
 /// Long enough for a cluster without load to come to rest.
 const IDLE: Duration = Duration::from_secs(2);
 
-/// Waits until every gateway has caught up and says `healthy`, and calls `meanwhile` before each look.
-pub fn await_healthy(session: &Session, mut meanwhile: impl FnMut()) -> bool {
+/// Whose word is taken that the cluster is healthy.
+#[derive(Clone, Copy)]
+pub enum Witness {
+    /// Every gateway has to say so, and to have caught up.
+    Every,
+    /// Any one gateway's is enough.
+    Any,
+}
+
+/// Waits until the cluster says `healthy`, and calls `meanwhile` before each look.
+pub fn await_healthy(session: &Session, witness: Witness, mut meanwhile: impl FnMut()) -> bool {
     thread::sleep(STATUS_AGE_MAX);
     session.insist(Goal::Healthy, session.patience, || {
         meanwhile();
-        session.gateways().iter().all(|gateway| session.has_caught_up(gateway) && session.is_healthy(gateway))
+        let mut gateways = session.gateways().into_iter();
+        match witness {
+            Witness::Every => gateways.all(|gateway| session.has_caught_up(&gateway) && session.is_healthy(&gateway)),
+            Witness::Any => gateways.any(|gateway| session.is_healthy(&gateway)),
+        }
     })
 }
 

@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 
 pub use cluster::Cluster;
 
-use crate::clients::{Session, await_healthy};
+use crate::clients::{Session, Witness, await_healthy};
 use crate::record::{Event, Fault, Step};
 use firewall::Cut;
 
@@ -42,18 +42,22 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
                 thread::sleep(Duration::from_millis(*ms));
                 continue;
             }
-            Step::AwaitHealthy => {
-                let mut revived = Ok(());
-                let is_healthy = await_healthy(session, || {
-                    if revived.is_ok() {
-                        revived = cluster.revive(session);
-                    }
-                });
-                revived?;
-                ensure!(is_healthy, "the cluster did not heal");
-            }
+            Step::AwaitHealthy => heal(cluster, session, Witness::Every)?,
+            Step::AwaitFirstHealthy => heal(cluster, session, Witness::Any)?,
         }
         session.note(&Event::Fault(Fault { began_us, done_us: session.now_us(), step: step.clone() }));
     }
+    Ok(())
+}
+
+fn heal(cluster: &mut Cluster, session: &Session, witness: Witness) -> Result<()> {
+    let mut revived = Ok(());
+    let is_healthy = await_healthy(session, witness, || {
+        if revived.is_ok() {
+            revived = cluster.revive(session);
+        }
+    });
+    revived?;
+    ensure!(is_healthy, "the cluster did not heal");
     Ok(())
 }

@@ -51,6 +51,25 @@ pub fn old_disk_beside_stale(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
     steps
 }
 
+/// Every node in turn loses its disk as soon as any gateway says `healthy`, and in the end all are killed. If that word
+/// comes before every copy has been made again, the last copy of something is lost.
+pub fn lose_every_disk(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
+    let mut nodes = Vec::from_iter(0..layout.nodes);
+    rng.shuffle(&mut nodes);
+    let wipe = |node| [Step::AwaitFirstHealthy, Kill(vec![node]), Step::Damage(node, Damage::Wipe), Start(vec![node])];
+    nodes.into_iter().flat_map(wipe).chain(crash_all(layout, rng)).collect()
+}
+
+/// One log node is away for so long that the log is cut past all it knows, and then another returns with a disk as old.
+pub fn long_absence(layout: &Layout, absence_ms: u64, rng: &mut Rng) -> Vec<Step> {
+    let mut log = layout.log.clone();
+    rng.shuffle(&mut log);
+    let (absent, aged) = (log[0], log[log.len() - 1]);
+    let absence = [Kill(vec![absent]), Sleep(absence_ms), Start(vec![absent]), AwaitHealthy];
+    let relapse = [Kill(vec![aged]), Step::Damage(aged, Damage::OlderCopy), Start(vec![aged])];
+    [&[Sleep(3000)], &copy_disk(aged)[..], &absence, &relapse].concat()
+}
+
 /// Kills some nodes, and starts them again a little later.
 pub fn crash(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
     let nodes = some_nodes(layout, rng);

@@ -10,7 +10,7 @@ use super::Stage;
 use crate::clients::{Producer, Sent, await_published, besiege, vertex};
 use crate::nemesis::plan;
 use crate::record::{Goal, Graph, Step};
-use crate::reference::{Pair, Update};
+use crate::reference::{Pair, Update, mix};
 
 /// As many updates with 20-digit ids as fit a body of 1 MiB.
 const UPDATES_A_WRITE: u64 = 20_000;
@@ -25,8 +25,26 @@ const HUB_EDGES: u64 = 250_000;
 const CROWD_PAIRS: u64 = 150_000;
 
 /// An edge that shares no vertex with another: the most vertices and pairs that a number of edges can have.
-fn lone_edge(index: u64) -> Pair {
+pub fn lone_edge(index: u64) -> Pair {
     (vertex(FIRST_INDEX + index), vertex(FIRST_INDEX + index))
+}
+
+pub fn hub_edge(index: u64) -> Pair {
+    (vertex(FIRST_INDEX + index), vertex(FIRST_INDEX))
+}
+
+/// Fills a square shell by shell, so that deleting the first half leaves many free vertices with many edges each.
+pub fn block_edge(index: u64) -> Pair {
+    let shell = index.isqrt();
+    let place = index - shell * shell;
+    let (left, right) = if place <= shell { (shell, place) } else { (place - shell - 1, shell) };
+    (vertex(FIRST_INDEX + left), vertex(FIRST_INDEX + right))
+}
+
+/// Each new vertex is joined to three earlier ones: a small world, which does not contract.
+pub fn random_edge(index: u64) -> Pair {
+    let newest = 1 + index / 3;
+    (vertex(FIRST_INDEX + newest), vertex(FIRST_INDEX + mix(index) % newest))
 }
 
 fn insert((left, right): Pair) -> Update {
@@ -38,9 +56,14 @@ fn delete((left, right): Pair) -> Update {
 }
 
 /// Sends an update for each index, and says how many were saved before the cluster was full.
-fn send_range(producer: &mut Producer, indices: Range<u64>, update: impl Fn(u64) -> Update) -> Result<u64> {
+fn send_range(
+    producer: &mut Producer,
+    graph: Graph,
+    indices: Range<u64>,
+    update: impl Fn(u64) -> Update,
+) -> Result<u64> {
     for first in indices.clone().step_by(UPDATES_A_WRITE as usize) {
-        match producer.send(Graph::Compat, (first..indices.end.min(first + UPDATES_A_WRITE)).map(&update).collect()) {
+        match producer.send(graph, (first..indices.end.min(first + UPDATES_A_WRITE)).map(&update).collect()) {
             Sent::Saved(_) => {}
             Sent::Full => return Ok(first - indices.start),
             Sent::Stuck => bail!("a write was neither saved nor refused as too much"),
@@ -49,26 +72,28 @@ fn send_range(producer: &mut Producer, indices: Range<u64>, update: impl Fn(u64)
     Ok(indices.end - indices.start)
 }
 
-fn send_all(producer: &mut Producer, indices: Range<u64>, update: impl Fn(u64) -> Update) -> Result<()> {
+fn send_all(producer: &mut Producer, graph: Graph, indices: Range<u64>, update: impl Fn(u64) -> Update) -> Result<()> {
     let count = indices.end - indices.start;
-    let saved = send_range(producer, indices, update)?;
+    let saved = send_range(producer, graph, indices, update)?;
     ensure!(saved == count, "the cluster was full after {saved} of {count} updates");
     Ok(())
 }
 
 /// Recovery has to fit the cap on a full cluster too, so it loses a disk and all its processes before room is made.
-pub fn full(stage: &mut Stage) -> Result<()> {
+pub fn full(stage: &mut Stage, graph: Graph, edge: fn(u64) -> Pair) -> Result<()> {
+    ensure!(stage.session.graphs.contains(&graph), "this story needs --depots");
     let (session, layout) = (stage.session, stage.cluster.layout());
     let [mut filler, mut emptier] = [(); 2].map(|()| Producer::new(session, &mut stage.rng));
-    let edges = send_range(&mut filler, 0..FILL_EDGES_MAX, |index| insert(lone_edge(index)))?;
-    session.insist(Goal::Capacity, Duration::ZERO, || layout.nodes < 3 || edges >= CAPACITY_MIN);
+    let edges = send_range(&mut filler, graph, 0..FILL_EDGES_MAX, |index| insert(edge(index)))?;
+    session
+        .insist(Goal::Capacity, Duration::ZERO, || layout.nodes < 3 || graph == Graph::Routes || edges >= CAPACITY_MIN);
     ensure!(await_published(session), "the full graph was not published");
     let loss = if layout.nodes > 1 { plan::lose_disk(&layout, &mut stage.rng) } else { Vec::new() };
     let steps = [loss, vec![Step::AwaitHealthy], plan::crash_all(&layout, &mut stage.rng)].concat();
     stage.perform(&steps)?;
-    send_all(&mut emptier, 0..edges / 2, |index| delete(lone_edge(index)))?;
-    let inserts = Vec::from_iter((0..UPDATES_A_WRITE).map(|index| insert(lone_edge(FILL_EDGES_MAX + index))));
-    let has_room = || matches!(filler.send(Graph::Compat, inserts.clone()), Sent::Saved(_));
+    send_all(&mut emptier, graph, 0..edges / 2, |index| delete(edge(index)))?;
+    let inserts = Vec::from_iter((0..UPDATES_A_WRITE).map(|index| insert(edge(FILL_EDGES_MAX + index))));
+    let has_room = || matches!(filler.send(graph, inserts.clone()), Sent::Saved(_));
     ensure!(session.insist(Goal::RoomAgain, session.patience, has_room), "the cluster stayed full");
     Ok(())
 }
@@ -79,12 +104,12 @@ pub fn hub(stage: &mut Stage) -> Result<()> {
     let mut producer = Producer::new(session, &mut stage.rng);
     let hub = vertex(stage.load.side - 1);
     for leave in [Update::DeleteRight(hub), Update::DeleteLeft(hub), Update::DeleteRight(hub)] {
-        send_all(&mut producer, 0..HUB_EDGES, |index| match (leave, lone_edge(index)) {
+        send_all(&mut producer, Graph::Compat, 0..HUB_EDGES, |index| match (leave, lone_edge(index)) {
             (Update::DeleteRight(_), (left, _)) => insert((left, hub)),
             (_, (_, right)) => insert((hub, right)),
         })?;
         ensure!(await_published(session), "the hub was not published");
-        send_all(&mut producer, 0..1, |_| leave)?;
+        send_all(&mut producer, Graph::Compat, 0..1, |_| leave)?;
         let steps = [plan::trip_worker(&layout, &mut stage.rng), vec![Step::AwaitHealthy]].concat();
         stage.perform(&steps)?;
         ensure!(await_published(session), "the hub's leaving was not published");
@@ -94,7 +119,9 @@ pub fn hub(stage: &mut Stage) -> Result<()> {
 
 pub fn crowd(stage: &mut Stage) -> Result<()> {
     let (session, hold) = (stage.session, Duration::from_secs(stage.load.seconds));
-    send_all(&mut Producer::new(session, &mut stage.rng), 0..CROWD_PAIRS, |index| insert(lone_edge(index)))?;
+    send_all(&mut Producer::new(session, &mut stage.rng), Graph::Compat, 0..CROWD_PAIRS, |index| {
+        insert(lone_edge(index))
+    })?;
     ensure!(await_published(session), "the large matching was not published");
     let gateways = session.gateways();
     thread::scope(|scope| {

@@ -3,36 +3,47 @@
 use std::path::Path;
 use std::thread;
 
+use anyhow::Result;
 use parking_lot::Mutex;
 
-use super::{Report, Run, Story};
+use super::{Report, Run};
 
-/// Every story, on clusters of 1 to 16 nodes, with and without twins and a slow network. The longest come first.
-/// Chaos on five nodes lasts long enough for batches to expire.
-const CAMPAIGN: [(Story, usize, u64, &str); 16] = [
-    (Story::Chaos, 5, 110, "--checkpoint-every 256KiB"),
-    (Story::Full, 3, 0, ""),
-    (Story::Chaos, 3, 80, "--checkpoint-every 256KiB --twins off"),
-    (Story::Chaos, 16, 70, "--checkpoint-every 1MiB --twins on"),
-    (Story::Chaos, 9, 70, "--checkpoint-every 256KiB --twins off --round-delay 30ms"),
-    (Story::LostForGood, 9, 20, "--checkpoint-every 256KiB"),
-    (Story::Chaos, 3, 60, "--twins on --round-delay 150ms"),
-    (Story::Repeat, 9, 30, "--checkpoint-every 256KiB --twins off --round-delay 20ms"),
-    (Story::Repeat, 5, 30, "--twins on --round-delay 20ms"),
-    (Story::OldDisk, 3, 60, "--checkpoint-every 256KiB"),
-    (Story::OldDisk, 16, 20, ""),
-    (Story::Full, 1, 0, ""),
-    (Story::Hub, 5, 0, ""),
-    (Story::Crowd, 3, 20, ""),
-    (Story::Chaos, 1, 30, "--checkpoint-every 256KiB"),
-    (Story::Crowd, 1, 10, ""),
+/// Every story, on clusters of 1 to 16 nodes, with and without twins and a slow network. A run's seed comes from its
+/// place, so new ones go at the end. Runs of over 60 s are there so that batches expire and the log is cut.
+const CAMPAIGN: &[&str] = &[
+    "chaos --nodes 5 --seconds 110 -- --checkpoint-every 256KiB",
+    "full --nodes 3",
+    "chaos --nodes 3 --seconds 80 -- --checkpoint-every 256KiB --twins off",
+    "chaos --nodes 16 --seconds 70 -- --checkpoint-every 1MiB --twins on",
+    "chaos --nodes 9 --seconds 70 -- --checkpoint-every 256KiB --twins off --round-delay 30ms",
+    "lost-for-good --nodes 9 --seconds 20 -- --checkpoint-every 256KiB",
+    "chaos --nodes 3 --seconds 60 -- --twins on --round-delay 150ms",
+    "repeat --nodes 9 --seconds 30 -- --checkpoint-every 256KiB --twins off --round-delay 20ms",
+    "repeat --nodes 5 --seconds 30 -- --twins on --round-delay 20ms",
+    "old-disk --nodes 3 --seconds 60 -- --checkpoint-every 256KiB",
+    "old-disk --nodes 16 --seconds 20",
+    "full --nodes 1",
+    "hub --nodes 5",
+    "crowd --nodes 3 --seconds 20",
+    "chaos --nodes 1 --seconds 30 -- --checkpoint-every 256KiB",
+    "crowd --nodes 1 --seconds 10",
+    "absence --nodes 5 --seconds 70 -- --checkpoint-every 256KiB",
+    "chaos --nodes 5 --seconds 90 --side 120000 -- --checkpoint-every 1MiB",
+    "every-disk --nodes 9 --seconds 15 --side 120000 -- --checkpoint-every 1MiB",
+    "every-disk --nodes 3 --seconds 15 --side 120000",
+    "full-of-hub --nodes 3",
+    "full-of-block --nodes 1",
+    "full --nodes 5 -- --twins on",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one.
-pub fn campaign(seed: u64) -> Vec<Run> {
-    let seeds = (0..).map(|place| seed.wrapping_mul(100).wrapping_add(place));
-    let run = |((story, nodes, seconds, flags), seed)| Run::new(story, nodes, seconds, seed, flags);
-    CAMPAIGN.into_iter().zip(seeds).map(run).collect()
+pub fn campaign(seed: u64) -> Result<Vec<Run>> {
+    let seeded = |(arguments, place): (&&str, u64)| {
+        let mut run = Run::from_arguments(arguments)?;
+        run.load.seed = seed.wrapping_mul(100).wrapping_add(place);
+        Ok(run)
+    };
+    CAMPAIGN.iter().zip(0..).map(seeded).collect()
 }
 
 /// Does `jobs` runs at a time, prints each report as it comes, and gives those that failed.

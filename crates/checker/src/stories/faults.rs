@@ -23,6 +23,21 @@ pub fn old_disk(stage: &mut Stage) -> Result<()> {
     })
 }
 
+/// The graph is first given time to grow, so that there is something to copy.
+pub fn every_disk(stage: &mut Stage) -> Result<()> {
+    calm(stage)?;
+    let steps = plan::lose_every_disk(&stage.cluster.layout(), &mut stage.rng);
+    stage.perform(&steps)
+}
+
+/// Ends in a little chaos, on a log that has been cut.
+pub fn absence(stage: &mut Stage) -> Result<()> {
+    let layout = stage.cluster.layout();
+    let absence = plan::long_absence(&layout, stage.load.seconds * 1000, &mut stage.rng);
+    let steps = [absence, plan::chaos(&layout, 20_000, &mut stage.rng)].concat();
+    stage.perform(&steps)
+}
+
 /// Once the cluster says that it has healed without the lost worker, it has to survive the loss of another disk.
 pub fn lost_for_good(stage: &mut Stage) -> Result<()> {
     let layout = stage.cluster.layout();

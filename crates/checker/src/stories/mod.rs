@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use clap::{Args, ValueEnum};
+use clap::{Args, Parser, ValueEnum};
 use fastrand::Rng;
 
 pub use campaign::{campaign, run_all};
@@ -36,12 +36,22 @@ pub enum Story {
     Chaos,
     /// A and B acknowledge, both die, and B returns with an old disk beside a stale C.
     OldDisk,
+    /// Every node in turn loses its disk, as soon as the cluster says that it is healthy.
+    EveryDisk,
+    /// A log node is away for `--seconds`, and then another returns with a disk as old.
+    Absence,
     /// A worker that holds no log dies and never returns.
     LostForGood,
     /// The same manual batches on a cluster with a fault in each and on a calm one.
     Repeat,
-    /// Inserts until 507, then faults, deletes and inserts again.
+    /// Edges that share no vertex until 507, then faults, deletes and inserts again.
     Full,
+    /// The same with edges that all share one vertex.
+    FullOfHub,
+    /// The same with a complete bipartite graph.
+    FullOfBlock,
+    /// The same with a random graph of mean degree about 6 in `routes`.
+    FullOfRoutes,
     /// A vertex with 250,000 edges leaves and returns, on each side, among faults.
     Hub,
     /// Thousands of slow, half-sent and unread requests.
@@ -79,7 +89,7 @@ impl Load {
 }
 
 /// One story on one local cluster. It prints as the arguments that run it again.
-#[derive(Clone, Debug, Args)]
+#[derive(Clone, Debug, Parser)]
 pub struct Run {
     /// What is done to the cluster.
     pub story: Story,
@@ -95,10 +105,9 @@ pub struct Run {
 }
 
 impl Run {
-    /// A run with the usual load. `flags` are separated by spaces.
-    pub fn new(story: Story, nodes: usize, seconds: u64, seed: u64, flags: &str) -> Run {
-        let flags = flags.split_whitespace().map(str::to_owned).collect();
-        Run { story, nodes, load: Load { seed, seconds, side: 3000, depots: DEPOTS }, flags }
+    /// Reads a run from what follows `roundhouse-check run` on a command line.
+    pub fn from_arguments(arguments: &str) -> Result<Run> {
+        Ok(Run::try_parse_from(["run"].into_iter().chain(arguments.split_whitespace()))?)
     }
 
     /// Runs the story on the given `roundhouse` binary, in a new folder below `parent` that is kept only on failure.
@@ -123,7 +132,12 @@ impl Run {
             Story::Chaos => faults::chaos,
             Story::OldDisk => faults::old_disk,
             Story::LostForGood => faults::lost_for_good,
-            Story::Full => bulk::full,
+            Story::EveryDisk => faults::every_disk,
+            Story::Absence => faults::absence,
+            Story::Full => |stage: &mut Stage| bulk::full(stage, Graph::Compat, bulk::lone_edge),
+            Story::FullOfHub => |stage: &mut Stage| bulk::full(stage, Graph::Compat, bulk::hub_edge),
+            Story::FullOfBlock => |stage: &mut Stage| bulk::full(stage, Graph::Compat, bulk::block_edge),
+            Story::FullOfRoutes => |stage: &mut Stage| bulk::full(stage, Graph::Routes, bulk::random_edge),
             Story::Hub => bulk::hub,
             Story::Crowd => bulk::crowd,
             Story::Repeat => {

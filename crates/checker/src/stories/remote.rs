@@ -9,7 +9,7 @@ use fastrand::Rng;
 
 use super::Load;
 use crate::answers::Content;
-use crate::clients::{Gateway, Session, await_healthy, settle, under_load};
+use crate::clients::{Gateway, Session, Witness, await_healthy, settle, under_load};
 use crate::record::{At, Goal, Graph, Route};
 
 /// A cluster on other machines. Its graphs have to be empty, and nobody else may write to it.
@@ -44,7 +44,7 @@ pub fn record_remote(remote: &Remote) -> Result<()> {
     ensure!(is_empty, "the checker needs a fresh cluster that answers, but its first read gave {first:?}");
     let has_healed = under_load(&session, remote.load.shape(), &mut rng, || {
         session.rest(Duration::from_secs(remote.load.seconds));
-        await_healthy(&session, || ())
+        await_healthy(&session, Witness::Every, || ())
     });
     // A wait that fails is in the record, and so is for the judge to report.
     if has_healed {
