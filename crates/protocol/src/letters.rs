@@ -72,12 +72,29 @@ pub struct Page {
     pub close: Option<Job>,
 }
 
-/// A letter on its first, unconfirmed trip to every copy of its cell.
+/// A letter on its first, unconfirmed trip to a copy of its cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Post(pub Route, pub Letter);
 
 impl Notice for Post {
     const KIND: u8 = 42;
+}
+
+/// From a copy to its twin: it has posted its letters of one stamp, so the twin need not stand in for it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Posted {
+    /// Whose grid.
+    pub measure: MeasureId,
+    /// Whose letters.
+    pub from: Sender,
+    /// Which letters.
+    pub stamp: Stamp,
+    /// A hash of their checksums, which shows up twins that disagree.
+    pub digest: u64,
+}
+
+impl Notice for Posted {
+    const KIND: u8 = 45;
 }
 
 /// Asks a copy of a sender for letters again. It has all that it sent since the stable checkpoint.

@@ -25,7 +25,7 @@ pub use admin::{Admin, AdminError, Progress};
 pub use board::{Board, Checkpoint, Heartbeats, Holders, Holding, MeasureBoard, NodeEntry, Pulse, Roles};
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
 pub use leader::{Leadership, LogClient, WhoLeads};
-pub use letters::{FetchPiece, Letter, Page, Piece, Post, Resend, Resent, Route, Sender, Stage, Stamp};
+pub use letters::{FetchPiece, Letter, Page, Piece, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use read::{GetStatus, Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status};
 pub use write::{CloseBatch, Producer, Receipt, Refusal, Request, Submit};
 

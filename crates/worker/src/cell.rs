@@ -11,11 +11,11 @@ use roundhouse_protocol::{Finished, Holding, Job, Letter, Page, Sender, Stage, S
 use roundhouse_rounds::{Cell, Moment, Outcome, Step};
 use roundhouse_store::{History, checkpoint};
 
-use crate::checkpoints;
 use crate::desk::Desk;
 use crate::report::Reporter;
 use crate::site::Site;
 use crate::supervisor::Lease;
+use crate::{checkpoints, mail};
 
 /// Updates are unpacked this many at a time.
 const UPDATES_PER_PIECE: usize = 4096;
@@ -136,22 +136,13 @@ impl Copy<'_> {
             let own = match stepped.await? {
                 Stepped::Done(outcome) => return Ok((outcome, round)),
                 Stepped::Sent(letters, own) => {
-                    self.post(letters);
+                    mail::post(self.site, self.desk, letters);
                     own
                 }
             };
             inbox = self.desk.inbox.receive(self.site, self.desk, self.id, stamp, &others).await;
             inbox.insert(own_place, own);
             round = round.next();
-        }
-    }
-
-    fn post(&self, letters: Vec<Letter>) {
-        for (&peer, letter) in self.desk.receivers.iter().zip(letters) {
-            // A peer that is past this round has had the letter from a twin, or from this cell's earlier life.
-            if peer != self.id && !self.desk.inbox.has_heard_past(Sender::Cell(peer), letter.stamp) {
-                self.desk.post(self.site, peer, letter);
-            }
         }
     }
 

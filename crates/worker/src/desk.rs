@@ -3,11 +3,11 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{Letter, Post, Route, Sender, Stamp};
+use roundhouse_protocol::{Sender, Stamp};
 use roundhouse_store::{Outbox, Results};
 use tokio::sync::watch;
 
-use crate::mail::Inbox;
+use crate::mail::{Inbox, Twin};
 use crate::site::Site;
 
 /// One copy of a cell or a relay, from its start at a checkpoint until it is stopped. A relay only sends.
@@ -18,6 +18,7 @@ pub(crate) struct Desk {
     pub(crate) receivers: Vec<CellId>,
     pub(crate) outbox: Outbox,
     pub(crate) inbox: Inbox,
+    pub(crate) twin: Twin,
     /// A cell's view, once it is loaded.
     pub(crate) results: watch::Sender<Option<Results>>,
     reached: AtomicU64,
@@ -37,6 +38,7 @@ impl Desk {
             receivers,
             outbox: Outbox::new(site.host.disk().clone()),
             inbox: Inbox::new(Stamp::first_after(start)),
+            twin: Twin::default(),
             results: watch::Sender::new(None),
             reached: AtomicU64::new(start.0),
             is_spoilt: AtomicBool::new(false),
@@ -63,11 +65,5 @@ impl Desk {
 
     pub(crate) fn is_spoilt(&self) -> bool {
         self.is_spoilt.load(Ordering::Relaxed)
-    }
-
-    /// Posts a letter to every copy of a cell.
-    pub(crate) fn post(&self, site: &Site, to: CellId, letter: Letter) {
-        let route = Route { measure: self.measure, from: self.sender, to };
-        site.host.tell(site.copies(self.measure, Sender::Cell(to)), &Post(route, letter));
     }
 }

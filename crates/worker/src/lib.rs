@@ -1,8 +1,8 @@
 //! The round runtime: runs the copies of cells and relays that the board gives this node. It knows no measure.
 //!
 //! A relay follows the log and sends each cell of its diagonal pages of updates. A cell applies a job's pages, steps
-//! through its rounds, and goes on to the next job. Every letter is posted once to every copy of its receiver and kept
-//! in the sender's outbox. A receiver takes the first copy to arrive, and asks again for one that does not.
+//! through its rounds, and goes on to the next job. Every letter is posted once, unconfirmed, and kept in the sender's
+//! outbox. A receiver takes the first copy to arrive, and asks again for one that does not.
 //!
 //! That is also all there is to recovery. A new copy loads the stable checkpoint and runs the same loop. It finds its
 //! letters missing and asks for them, and so replays alone, faster than they were first sent. If a sender was lost too,

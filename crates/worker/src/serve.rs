@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::Batch;
-use roundhouse_protocol::{FetchPiece, Holding, Lookup, Post, ReadError, Resend, Resent, Scan};
+use roundhouse_protocol::{FetchPiece, Holding, Lookup, Post, Posted, ReadError, Resend, Resent, Scan};
 use roundhouse_store::Results;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -35,8 +35,13 @@ pub(crate) fn register(site: &Arc<Site>) {
         bulk_waiting: Semaphore::new(BULK_WAITING_MAX),
         bulk_turn: Semaphore::new(1),
     });
-    let [a, b, c, d] = [(); 4].map(|()| server.clone());
+    let [a, b, c, d, e] = [(); 5].map(|()| server.clone());
     site.host.listen(move |_, post: Post| server.take(post));
+    site.host.listen(move |_, posted: Posted| {
+        if let Some(desk) = e.site.desk(posted.measure, posted.from) {
+            desk.twin.hear(posted);
+        }
+    });
     site.host.serve(move |_, call: Resend| a.clone().resend(call));
     site.host.serve(move |_, call: FetchPiece| {
         let shelf = b.site.shelf.clone();

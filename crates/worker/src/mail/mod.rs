@@ -1,7 +1,8 @@
-//! Waiting for letters, and asking again for those that do not come.
+//! Posting letters, waiting for them, and asking again for those that do not come.
 
 mod chase;
 mod mailbox;
+mod post;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use crate::desk::Desk;
 use crate::site::Site;
 use chase::{Ask, Chase};
 use mailbox::Mailbox;
+pub(crate) use post::{Twin, post};
 
 /// An answer is still taken this late, although another copy has long been asked.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
@@ -47,10 +49,6 @@ impl Inbox {
         if mailbox.is_complete() || mailbox.has_lost(from) {
             self.news.notify_one();
         }
-    }
-
-    pub(crate) fn has_heard_past(&self, from: Sender, stamp: Stamp) -> bool {
-        self.mailbox.lock().heard(from) > Some(stamp)
     }
 
     /// The bodies of the letters that `senders` sent to the cell `to` at `stamp`, however long that takes.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use roundhouse_protocol::{Checkpoint, FeedItem, Job};
 
 use crate::desk::Desk;
+use crate::mail;
 use crate::site::Site;
 use follow::Follower;
 use pager::{Pager, Pages};
@@ -41,10 +42,10 @@ pub(crate) async fn run(site: &Arc<Site>, desk: &Arc<Desk>, from: Checkpoint) ->
     }
 }
 
-fn send(site: &Site, desk: &Desk, Pages { stamp, bodies }: Pages, is_news: bool) -> io::Result<()> {
+fn send(site: &Arc<Site>, desk: &Arc<Desk>, Pages { stamp, bodies }: Pages, is_news: bool) -> io::Result<()> {
     let letters = desk.outbox.append(stamp, bodies)?;
     if is_news {
-        desk.receivers.iter().zip(letters).for_each(|(&cell, letter)| desk.post(site, cell, letter));
+        mail::post(site, desk, letters);
     }
     Ok(())
 }

@@ -1,0 +1,105 @@
+//! Which copies of its receiver a letter is posted to.
+//!
+//! If both twins posted to both twins, a round would cost four times the messages of a cluster without them. So a copy
+//! posts to its *partner*, the receiver's copy in the same place on the board, and tells its twin that it has. Only when
+//! its twin has not said the same a moment later does it post to the other copies as well. A dead, paused or slow twin
+//! thus costs its receivers that moment, once, and on a slow network, where messages are few, both always post to all.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_model::{CellId, NodeId, mix};
+use roundhouse_protocol::{Letter, Post, Posted, Route, Sender, Stamp};
+use tokio::sync::watch;
+
+use crate::desk::Desk;
+use crate::site::Site;
+
+/// How far a twin may lag before this copy stands in for it.
+const GRACE: Duration = Duration::from_millis(25);
+
+/// What a copy knows of its twin.
+#[derive(Default)]
+pub(crate) struct Twin {
+    /// The last that it has posted.
+    posted: watch::Sender<Option<Stamp>>,
+    /// Whether it missed its last moment. Then it is not waited for.
+    is_late: AtomicBool,
+    /// The last word of whichever twin is ahead, for the other's to be checked against.
+    leading: Mutex<Option<Posted>>,
+}
+
+impl Twin {
+    pub(crate) fn hear(&self, posted: Posted) {
+        self.compare(posted);
+        self.posted.send_replace(Some(posted.stamp));
+    }
+
+    /// # Panics
+    /// If the twins sent different letters. The cell is then not deterministic, and neither can be trusted.
+    fn compare(&self, posted: Posted) {
+        let mut leading = self.leading.lock();
+        match *leading {
+            Some(first) if first.stamp > posted.stamp => {}
+            Some(first) if first.stamp == posted.stamp => {
+                assert!(first.digest == posted.digest, "copies of {:?} disagree at {:?}", posted.from, posted.stamp);
+            }
+            _ => *leading = Some(posted),
+        }
+    }
+
+    async fn keeps_up_with(&self, stamp: Stamp) -> bool {
+        let mut posted = self.posted.subscribe();
+        tokio::time::timeout(GRACE, posted.wait_for(|&posted| posted >= Some(stamp))).await.is_ok()
+    }
+}
+
+/// Posts one stamp's letters, one for each of the desk's receivers.
+pub(crate) fn post(site: &Arc<Site>, desk: &Arc<Desk>, letters: Vec<Letter>) {
+    let (measure, from, stamp) = (desk.measure, desk.sender, letters[0].stamp);
+    let mut twins = site.copies(measure, from);
+    let place = twins.iter().position(|&node| node == site.host.id()).filter(|_| twins.len() == 2);
+    twins.retain(|&node| node != site.host.id());
+    let digest = letters.iter().fold(0, |digest, letter| mix(digest ^ u64::from(letter.checksum)));
+    let posted = Posted { measure, from, stamp, digest };
+    desk.twin.compare(posted);
+    // The others are long past a replay's letters. Another replay that wants them asks.
+    if desk.twin.posted.borrow().is_some_and(|twin| twin.after > stamp.after.next()) {
+        return;
+    }
+
+    // The word between twins is held like any message, and would then always come too late.
+    let place = place.filter(|_| site.round_delay < GRACE);
+    let shared_place = place.filter(|_| !desk.twin.is_late.load(Ordering::Relaxed));
+    let mut withheld = Vec::new();
+    for (&to, letter) in desk.receivers.iter().zip(letters).filter(|&(&to, _)| is_wanted(desk, to, stamp)) {
+        let post = Post(Route { measure, from, to }, letter);
+        match (&site.copies(measure, Sender::Cell(to))[..], shared_place) {
+            (&[first, second], Some(place)) => {
+                let (partner, other) = if place == 0 { (first, second) } else { (second, first) };
+                site.host.tell([partner], &post);
+                withheld.push((other, post));
+            }
+            (all, _) => site.host.tell(all.iter().copied(), &post),
+        }
+    }
+    site.host.tell(twins, &posted);
+    if place.is_some() {
+        tokio::spawn(stand_in(site.clone(), desk.clone(), stamp, withheld));
+    }
+}
+
+fn is_wanted(desk: &Desk, to: CellId, stamp: Stamp) -> bool {
+    let heard = desk.inbox.mailbox.lock().heard(Sender::Cell(to));
+    Sender::Cell(to) != desk.sender && heard.is_none_or(|heard| heard.after <= stamp.after.next())
+}
+
+async fn stand_in(site: Arc<Site>, desk: Arc<Desk>, stamp: Stamp, withheld: Vec<(NodeId, Post)>) {
+    let is_late = !desk.twin.keeps_up_with(stamp).await;
+    desk.twin.is_late.store(is_late, Ordering::Relaxed);
+    if is_late {
+        withheld.iter().for_each(|(node, post)| site.host.tell([*node], post));
+    }
+}
