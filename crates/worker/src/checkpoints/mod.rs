@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_host::File;
-use roundhouse_model::{Batch, CellId, MeasureId, mix};
+use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Board, Holding};
 use tokio::time::sleep;
 
@@ -22,9 +22,10 @@ const LOOKS_PER_WIDE_SEARCH: u32 = 16;
 const FAR_BEHIND_BATCHES: u64 = 8;
 /// How often every checkpoint is read back, so that rot is found while the other copies are sound.
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
-/// All cells checkpoint together. Their syncs are spread out, or the log's syncs would queue behind them all.
-const SYNC_SPREAD_BYTES_PER_MS: u64 = 2_500;
-const SYNC_SPREAD_MS_MAX: u64 = 10_000;
+/// All cells checkpoint together, and may share a disk with the log, whose syncs would queue behind them all. So they
+/// take turns, to sync about this much of the grid in a millisecond, in each of its three copies.
+const SYNC_BYTES_PER_MS: u64 = 35_000;
+const SYNC_SPREAD_MS_MAX: u64 = 15_000;
 
 /// Checks what an earlier life of this node left on the disk.
 pub(crate) async fn take_stock(site: &Site) {
@@ -59,8 +60,11 @@ pub(crate) async fn recheck(site: &Site, which: Holding) {
 
 /// Syncs a newly written checkpoint, when this node's turn comes.
 pub(crate) async fn sync_in_turn(site: Arc<Site>, claim: Claim, file: Arc<dyn File>) {
-    let spread_ms = (file.len_bytes().unwrap_or(0) / SYNC_SPREAD_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
-    sleep(Duration::from_millis(mix(site.host.id().0.into()) % (spread_ms + 1))).await;
+    let cell_count = site.measures[claim.which.measure.index()].setup().grid.cell_count() as u64;
+    let spread_ms = (file.len_bytes().unwrap_or(0) * cell_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
+    // Multiples of the golden ratio fall more evenly than random turns do.
+    let turn = site.host.id().0.wrapping_mul(0x9e37_79b9);
+    sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
     if let Err(error) = site.host.blocking(move || claim.commit(&*file)).await {
         site.note_disk_error("syncing a checkpoint", &error);
     }
