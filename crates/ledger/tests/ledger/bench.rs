@@ -1,0 +1,84 @@
+//! A ledger with a clock and a log of its own.
+
+use roundhouse_ledger::{Answer, Closing, Command, Entry, Ledger, Limits, Stamp};
+use roundhouse_model::{Batch, CellId, MeasureId, Records};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
+use roundhouse_protocol::{Finished, Producer, Receipt, Refusal, Request};
+use roundhouse_rounds::Outcome;
+
+pub struct Bench {
+    pub plan: Plan,
+    pub ledger: Ledger,
+    pub now_ms: u64,
+}
+
+impl Bench {
+    pub fn new(cluster: Cluster) -> Self {
+        let plan = Plan::new(&cluster).unwrap();
+        let mut bench = Self { ledger: Ledger::new(&plan, &[outcome(0), outcome(0)]), plan, now_ms: 0 };
+        bench.commit(Command::Limit(Limits::of(&cluster)));
+        bench
+    }
+
+    pub fn commit(&mut self, command: Command) -> Answer {
+        let stamp = Stamp { at_ms: self.now_ms, ..self.ledger.stamp() };
+        self.ledger.apply(stamp.committed + 1, &Entry { stamp, command })
+    }
+
+    pub fn pass_ms(&mut self, ms: u64) {
+        self.now_ms += ms;
+        self.commit(Command::Tick);
+    }
+
+    pub fn save(&mut self, request: Request) -> Result<Receipt, Refusal> {
+        let Answer::Saved(mut fates) = self.commit(Command::Save(vec![request])) else { panic!() };
+        fates.remove(0)
+    }
+
+    /// The HTTP status that a request gets.
+    pub fn status(&mut self, request: Request) -> u16 {
+        match self.save(request) {
+            Ok(_) => 200,
+            Err(Refusal::Conflict { .. }) => 409,
+            Err(Refusal::Behind(_)) => 429,
+            Err(Refusal::Full) => 507,
+        }
+    }
+
+    pub fn try_close(&mut self, frees_room: bool) -> Result<Batch, Refusal> {
+        let closing = Closing { joining: vec![BETWEENNESS], frees_room };
+        let Answer::Closed(closed) = self.commit(Command::Close(closing)) else { panic!() };
+        closed
+    }
+
+    /// Closes a batch, and publishes it with the given `cell_bytes` for each measure.
+    pub fn run(&mut self, frees_room: bool, cell_bytes: [u64; 2]) -> Batch {
+        let batch = self.try_close(frees_room).unwrap();
+        for measure in [MATCHING, BETWEENNESS] {
+            self.commit(Command::Publish(report(measure, batch, cell_bytes[measure.index()])));
+        }
+        batch
+    }
+}
+
+pub fn outcome(cell_bytes: u64) -> Outcome {
+    Outcome { summary: cell_bytes.to_le_bytes().to_vec().into(), cell_bytes, unfinished: false }
+}
+
+pub fn report(measure: MeasureId, batch: Batch, cell_bytes: u64) -> Finished {
+    Finished { measure, batch, outcome: outcome(cell_bytes), rounds: 4 }
+}
+
+/// One update that reserves nothing.
+pub fn delete(measure: MeasureId) -> Request {
+    Request { measure, producer: None, records: Records::default(), reserve_bytes: vec![], diagonal_updates: vec![1] }
+}
+
+/// One update that reserves room in the first cell.
+pub fn insert(measure: MeasureId, bytes: u64) -> Request {
+    Request { reserve_bytes: vec![(CellId(0), bytes)], ..delete(measure) }
+}
+
+pub fn from(name: &str, seq: u64, fingerprint: u128, request: Request) -> Request {
+    Request { producer: Some(Producer { name: name.into(), seq, fingerprint }), ..request }
+}

@@ -1,0 +1,115 @@
+//! Pretended workers, which do what the board says after a delay, under the real leader's decisions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roundhouse_ledger::leader::{Roll, Survey};
+use roundhouse_ledger::{Command, Limits, Move};
+use roundhouse_model::{CellId, MeasureId, NodeId};
+use roundhouse_plan::Cluster;
+use roundhouse_protocol::{Holding, Pulse};
+
+use crate::bench::Bench;
+
+const STEP_MS: u64 = 100;
+/// How long it takes to load a cell or fetch a checkpoint.
+const FETCH_MS: u64 = 1_000;
+
+pub struct Crew {
+    pub bench: Bench,
+    pub roll: Roll,
+    pub down: BTreeSet<NodeId>,
+    /// When each node was told to run a cell (`true`) or to keep a checkpoint (`false`).
+    begun_ms: BTreeMap<NodeId, BTreeMap<(bool, Holding), u64>>,
+    /// Every duty given or taken so far.
+    pub moves: Vec<Move>,
+}
+
+impl Crew {
+    /// A cluster whose cells take `cell_bytes`, and which has a stable checkpoint.
+    pub fn new(cluster: Cluster, cell_bytes: u64) -> Self {
+        let mut bench = Bench::new(Cluster { checkpoint_every_bytes: Some(1), ..cluster });
+        bench.ledger.measures().for_each(|measure| drop(bench.save(crate::bench::delete(measure))));
+        bench.run(false, [cell_bytes, 0]);
+        let mut crew =
+            Self { bench, roll: Roll::new(0), down: BTreeSet::new(), begun_ms: BTreeMap::new(), moves: vec![] };
+        crew.run_ms(5_000);
+        assert!(crew.bench.ledger.board().measures.iter().all(|measure| measure.stable.batch.0 == 1));
+        crew
+    }
+
+    pub fn problems(&self) -> Vec<String> {
+        Survey::new(&self.bench.ledger, &self.roll, self.bench.now_ms).problems()
+    }
+
+    /// Stops a node, which loses its disk.
+    pub fn kill(&mut self, node: NodeId) {
+        self.down.insert(node);
+        self.begun_ms.remove(&node);
+    }
+
+    pub fn run_ms(&mut self, ms: u64) {
+        for _ in 0..ms / STEP_MS {
+            self.bench.now_ms += STEP_MS;
+            let nodes: Vec<_> = self.bench.ledger.board().nodes.iter().map(|node| node.id).collect();
+            let is_due = |node: &NodeId| (self.bench.now_ms / STEP_MS + u64::from(node.0)).is_multiple_of(2);
+            for node in nodes.into_iter().filter(|node| is_due(node) && !self.down.contains(node)).collect::<Vec<_>>() {
+                let pulse = self.pulse(node);
+                self.roll.hear(&self.bench.ledger, pulse, self.bench.now_ms);
+            }
+            self.lead();
+            assert!(self.bench.ledger.fullness() <= 1.0);
+        }
+    }
+
+    fn lead(&mut self) {
+        let survey = Survey::new(&self.bench.ledger, &self.roll, self.bench.now_ms);
+        let mut moves = survey.rescues();
+        if moves.is_empty() && self.bench.now_ms.is_multiple_of(500) {
+            moves = survey.upkeep();
+        }
+        let chore = survey.chore(Limits::of(self.bench.plan.cluster()));
+        self.moves.extend(moves.iter().filter(|step| matches!(step, Move::Give(..) | Move::Take(..))));
+        if let Some(command) = (!moves.is_empty()).then_some(Command::Place(moves)).or(chore) {
+            self.bench.commit(command);
+        }
+    }
+
+    fn pulse(&mut self, node: NodeId) -> Pulse {
+        let (ledger, now_ms) = (&self.bench.ledger, self.bench.now_ms);
+        let before = self.begun_ms.remove(&node).unwrap_or_default();
+        let mut wanted = Vec::new();
+        for (measure, board) in (0..).map(MeasureId).zip(&ledger.board().measures) {
+            let own = |lists: &[Vec<NodeId>], batch| -> Vec<Holding> {
+                let cells = (0..).map(CellId).zip(lists).filter(|(_, nodes)| nodes.contains(&node));
+                cells.map(|(cell, _)| Holding { measure, cell, batch }).collect()
+            };
+            wanted.extend(own(&board.runners, ledger.newest(measure)).into_iter().map(|held| (true, held)));
+            for batch in board.pending.into_iter().chain([board.stable.batch]) {
+                wanted.extend(own(&board.keepers, batch).into_iter().map(|held| (false, held)));
+            }
+        }
+        let begun: BTreeMap<_, _> = wanted.into_iter().map(|key| (key, *before.get(&key).unwrap_or(&now_ms))).collect();
+        let done = |is_run| {
+            begun
+                .iter()
+                .filter(|&(key, at_ms)| key.0 == is_run && at_ms + FETCH_MS <= now_ms)
+                .map(|(key, _)| key.1)
+                .collect()
+        };
+        let (running, keeping) = (done(true), done(false));
+        self.begun_ms.insert(node, begun);
+        Pulse { node, incarnation: 0, board_version: ledger.board().version, running, keeping, disk_failing: false }
+    }
+
+    /// The nodes that have been told to keep each stable checkpoint for long enough to have it.
+    pub fn holders(&self) -> BTreeMap<Holding, Vec<NodeId>> {
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        for (&node, begun) in &self.begun_ms {
+            for (&(_, held), _) in begun.iter().filter(|&(key, at_ms)| !key.0 && at_ms + FETCH_MS <= self.bench.now_ms)
+            {
+                holders.entry(held).or_default().push(node);
+            }
+        }
+        holders
+    }
+}

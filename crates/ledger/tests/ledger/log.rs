@@ -1,0 +1,156 @@
+//! The log is cut, and never where a relay or a replay still needs it.
+
+use proptest::prelude::*;
+use roundhouse_ledger::leader::{Pace, Turn};
+use roundhouse_ledger::{Answer, Command, DIAGONAL_UPDATES_MAX, Mark};
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_protocol::{FeedError, LogIndex, Request};
+
+use crate::bench::{Bench, delete, from, report};
+
+#[derive(Clone, Debug)]
+enum Event {
+    /// Requests of one entry: the measure, and a step from the producer's latest number.
+    Save(Vec<(u8, u64)>),
+    Close,
+    Publish(u8),
+    Stabilize(u8),
+    Restart,
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    prop_oneof![
+        6 => prop::collection::vec((0..2_u8, prop_oneof![4 => Just(1), 1 => 0..3_u64]), 1..6).prop_map(Event::Save),
+        2 => Just(Event::Close),
+        4 => (0..2_u8).prop_map(Event::Publish),
+        2 => (0..2_u8).prop_map(Event::Stabilize),
+        1 => Just(Event::Restart),
+    ]
+}
+
+/// Everything that a new relay of `measure` would be fed.
+fn marks(bench: &Bench, measure: MeasureId) -> Vec<(LogIndex, Mark)> {
+    let (mut marks, mut after) = (Vec::new(), bench.ledger.board().measures[measure.index()].stable.closed_at);
+    while after.0 < bench.ledger.stamp().committed {
+        let stretch = bench.ledger.stretch(measure, after).unwrap();
+        marks.extend(stretch.marks);
+        after = stretch.through;
+    }
+    marks
+}
+
+fn publish_next(bench: &mut Bench, measure: MeasureId) -> bool {
+    let newest = bench.ledger.newest(measure);
+    let next = marks(bench, measure).into_iter().find_map(|(_, mark)| match mark {
+        Mark::Closed(job) if job.batch > newest => Some(job.batch),
+        _ => None,
+    });
+    next.map(|batch| bench.commit(Command::Publish(report(measure, batch, 0)))).is_some()
+}
+
+fn stabilize(bench: &mut Bench, measure: MeasureId) -> bool {
+    let pending = bench.ledger.board().measures[measure.index()].pending;
+    pending.map(|batch| bench.commit(Command::Stabilize(measure, batch))).is_some()
+}
+
+/// Does what a healthy cluster would, until it rests.
+fn settle(bench: &mut Bench) {
+    for _ in 0..100 {
+        for measure in [MATCHING, BETWEENNESS] {
+            while publish_next(bench, measure) || stabilize(bench, measure) {}
+        }
+        match Pace::default().turn(&bench.ledger, bench.now_ms) {
+            Turn::Close(closing) => drop(bench.commit(Command::Close(closing))),
+            Turn::WaitUntil(at_ms) => bench.now_ms = at_ms,
+            Turn::Rest => return,
+        }
+    }
+    panic!("the cluster never rests");
+}
+
+proptest! {
+    #[test]
+    fn a_relay_is_fed_each_applied_request_once_and_in_its_batch(
+        events in prop::collection::vec(event(), 1..400),
+        log_bytes_max in prop_oneof![100..20_000_u64, Just(1 << 30)],
+    ) {
+        let mut bench = Bench::new(Cluster { log_bytes_max: Some(log_bytes_max), ..Cluster::of_size(3) });
+        let (mut applied, mut position) = (Vec::new(), 0);
+        for event in events {
+            let (cut, cut_point) = (bench.ledger.cut(), bench.ledger.cut_point());
+            match event {
+                Event::Save(requests) => {
+                    let numbered = requests.iter().scan(position, |seq, &(measure, step)| {
+                        *seq += step;
+                        Some(from("p", *seq, 0, delete(MeasureId(measure))))
+                    });
+                    let Answer::Saved(fates) = bench.commit(Command::Save(numbered.collect())) else { panic!() };
+                    for (slot, receipt) in fates.into_iter().enumerate().filter_map(|(slot, fate)| Some((slot, fate.ok()?))) {
+                        if receipt.position > std::mem::replace(&mut position, receipt.position) {
+                            applied.push((MeasureId(requests[slot].0), bench.ledger.stamp().committed, slot, receipt.batch));
+                        }
+                    }
+                }
+                Event::Close => drop(bench.try_close(false)),
+                Event::Publish(measure) => drop(publish_next(&mut bench, MeasureId(measure))),
+                Event::Stabilize(measure) => drop(stabilize(&mut bench, MeasureId(measure))),
+                Event::Restart => bench.ledger = postcard::from_bytes(&postcard::to_stdvec(&bench.ledger).unwrap()).unwrap(),
+            }
+            prop_assert!(bench.ledger.cut() >= cut);
+            prop_assert!([cut_point, bench.ledger.stamp().committed].contains(&bench.ledger.cut_point()));
+            for measure in [MATCHING, BETWEENNESS] {
+                check_feed(&bench, measure, &applied);
+            }
+        }
+        settle(&mut bench);
+        prop_assert_eq!(bench.ledger.newest(BETWEENNESS).next(), bench.ledger.open_batch());
+        prop_assert_eq!(bench.status(delete(MATCHING)), 200, "a cluster at rest takes writes");
+    }
+}
+
+/// `applied` has the measure, the entry, the slot and the batch of every applied request.
+fn check_feed(bench: &Bench, measure: MeasureId, applied: &[(MeasureId, u64, usize, Batch)]) {
+    let stable = bench.ledger.board().measures[measure.index()].stable;
+    assert!(stable.batch <= bench.ledger.newest(measure));
+    let mut owed = applied.iter().filter(|&&(of, .., batch)| of == measure && batch > stable.batch).peekable();
+    let mut fed_batch = Batch(0);
+    for (LogIndex(index), mark) in marks(bench, measure) {
+        match mark {
+            Mark::Closed(job) => assert!(fed_batch <= job.batch && owed.peek().is_none_or(|next| next.3 > job.batch)),
+            Mark::Saved(slots) => {
+                assert!(index > bench.ledger.cut());
+                for slot in (0..64).filter(|slot| slots >> slot & 1 == 1) {
+                    let &(_, owed_index, owed_slot, batch) = owed.next().unwrap();
+                    assert_eq!((index, slot), (owed_index, owed_slot));
+                    fed_batch = batch;
+                }
+            }
+        }
+    }
+    assert_eq!(owed.next(), None);
+}
+
+#[test]
+fn a_quiet_measure_does_not_pin_the_log() {
+    let mut bench = Bench::new(Cluster { checkpoint_every_bytes: Some(10_000), ..Cluster::of_size(3) });
+    bench.save(delete(BETWEENNESS)).unwrap();
+    for _ in 0..500 {
+        bench.save(delete(MATCHING)).unwrap();
+        settle(&mut bench);
+        assert!(bench.ledger.log_bytes() < 30_000);
+    }
+    assert_eq!(bench.ledger.stretch(MATCHING, LogIndex(0)), Err(FeedError::Cut));
+}
+
+#[test]
+fn a_manual_batch_takes_its_updates_even_past_the_logs_cap() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, log_bytes_max: Some(1_000), ..Cluster::of_size(1) });
+    let thousand = || Request { diagonal_updates: vec![1_000], ..delete(MATCHING) };
+    let taken = std::iter::repeat_with(|| bench.status(thousand())).take_while(|&status| status == 200).count();
+    assert_eq!(taken as u32, DIAGONAL_UPDATES_MAX / 1_000);
+    bench.try_close(false).unwrap();
+    assert_eq!(bench.status(thousand()), 429);
+    settle(&mut bench);
+    assert_eq!(bench.status(thousand()), 200);
+}

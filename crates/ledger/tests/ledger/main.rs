@@ -1,0 +1,10 @@
+//! The ledger and its leader's decisions, on a fake clock and with pretended workers.
+
+mod bench;
+mod crew;
+mod log;
+mod pace;
+mod placement;
+mod producers;
+mod results;
+mod room;

@@ -1,0 +1,139 @@
+//! P8: work is rebuilt without an operator, and a healthy cluster has all its copies.
+
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use roundhouse_ledger::leader::Roll;
+use roundhouse_ledger::{Answer, Command, Membership, Move, Task};
+use roundhouse_model::NodeId;
+use roundhouse_plan::Cluster;
+use roundhouse_plan::budget::MIB;
+use roundhouse_protocol::{AdminError, NodeEntry, Progress, Roles};
+
+use crate::crew::Crew;
+
+fn on_machines(node_count: u32, machine_count: u32) -> Cluster {
+    let mut cluster = Cluster::of_size(node_count);
+    cluster.nodes.iter_mut().for_each(|node| node.machine = Some((node.id.0 % machine_count).to_string()));
+    cluster
+}
+
+fn runners(crew: &Crew) -> &[Vec<NodeId>] {
+    &crew.bench.ledger.board().measures[0].runners
+}
+
+fn has_a_node_for_each_matching_copy(crew: &Crew) -> bool {
+    runners(crew).concat().into_iter().collect::<BTreeSet<_>>().len() == runners(crew).concat().len()
+}
+
+#[test]
+fn a_calm_cluster_never_moves_anything_even_when_its_leader_changes() {
+    for (node_count, machine_count) in
+        (3..=20).chain([1, 32, 48, 64, 128]).map(|n| (n, n)).chain([(12, 3), (128, 16), (400, 40)])
+    {
+        let mut crew = Crew::new(on_machines(node_count, machine_count), MIB);
+        crew.roll = Roll::new(crew.bench.now_ms);
+        assert!(!crew.problems().is_empty(), "a new leader knows nothing yet");
+        crew.run_ms(5_000);
+        assert_eq!((crew.problems(), &crew.moves), (vec![], &vec![]), "{node_count} nodes");
+    }
+}
+
+#[test]
+fn on_three_nodes_a_small_graph_moves_away_from_a_dead_node_and_back() {
+    let mut crew = Crew::new(Cluster::of_size(3), MIB);
+    crew.bench.try_close(false).unwrap();
+    crew.kill(NodeId(0));
+    crew.run_ms(800);
+    assert!(runners(&crew).iter().all(|nodes| nodes.iter().any(|&node| node != NodeId(0))));
+    crew.run_ms(60_000);
+    assert!(crew.problems().iter().any(|problem| problem.contains("checkpoint")));
+    crew.down.clear();
+    crew.run_ms(10_000);
+    assert!(has_a_node_for_each_matching_copy(&crew) && runners(&crew).concat().len() == 3);
+}
+
+#[test]
+fn a_cell_that_fits_nowhere_waits_for_its_node() {
+    let mut crew = Crew::new(Cluster::of_size(3), 20 * MIB);
+    let before = runners(&crew).to_vec();
+    crew.kill(NodeId(1));
+    crew.run_ms(30_000);
+    assert_eq!(runners(&crew), before);
+}
+
+#[test]
+fn a_twin_is_waited_for_and_then_rebuilt() {
+    let mut crew = Crew::new(Cluster::of_size(128), 30 * MIB);
+    let victim = runners(&crew)[5][0];
+    crew.kill(victim);
+    crew.run_ms(1_300);
+    assert!(!crew.problems().is_empty());
+    crew.run_ms(13_000);
+    assert!(
+        crew.moves
+            .iter()
+            .all(|step| matches!(step, Move::Give(_, duty) | Move::Take(_, duty) if duty.task == Task::Keep))
+    );
+    crew.run_ms(6_000);
+    assert_eq!(crew.problems(), [""; 0]);
+    assert!(!runners(&crew).concat().contains(&victim) && runners(&crew)[5].len() == 2);
+}
+
+#[test]
+fn when_many_nodes_fall_silent_together_the_leader_waits() {
+    let mut crew = Crew::new(Cluster::of_size(64), MIB);
+    crew.down.extend((20..64).map(NodeId));
+    crew.run_ms(12_000);
+    assert_eq!(crew.moves, []);
+}
+
+#[test]
+fn a_worker_is_added_and_another_drained_without_a_moment_short_of_copies() {
+    let mut crew = Crew::new(Cluster::of_size(3), 20 * MIB);
+    let drain = Command::Enrol(Membership::Drain(NodeId(2)));
+    assert_eq!(crew.bench.commit(drain.clone()), Answer::Enrolled(Err(AdminError::TooFewWorkers(3))));
+    let roles = Roles { worker: true, ..Roles::default() };
+    let new = NodeEntry { id: NodeId(9), address: "new:1".into(), machine: "new".into(), roles };
+    crew.bench.commit(Command::Enrol(Membership::Join(new, crew.bench.plan.budget(roles))));
+    crew.bench.commit(drain);
+    for _ in 0..100 {
+        crew.run_ms(100);
+        assert!(crew.holders().values().all(|nodes| nodes.len() >= 3));
+    }
+    assert_eq!((crew.bench.ledger.draining(NodeId(2)), crew.problems()), (Some(Progress::Done), vec![]));
+    assert!(has_a_node_for_each_matching_copy(&crew));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn after_any_faults_the_cluster_heals_and_then_rests(
+        (node_count, machine_count) in prop_oneof![(3..24_u32).prop_map(|n| (n, n)), (12..40_u32, 3..6_u32)],
+        cell_mib in 0..20_u64,
+        faults in prop::collection::vec((any::<u32>(), any::<bool>(), 0..20_000_u64), 1..12),
+    ) {
+        let mut crew = Crew::new(on_machines(node_count, machine_count), cell_mib * MIB);
+        for (victim, is_healing, pause_ms) in faults {
+            if is_healing {
+                crew.down.clear();
+            }
+            crew.kill(NodeId(victim % node_count));
+            crew.run_ms(1_300 + pause_ms);
+            if crew.problems().is_empty() {
+                prop_assert!(crew.holders().values().all(|nodes| nodes.len() >= 3));
+            }
+        }
+        crew.down.clear();
+        crew.run_ms(40_000);
+        crew.moves.clear();
+        crew.run_ms(5_000);
+        prop_assert_eq!((crew.problems(), &crew.moves), (vec![], &vec![]));
+        prop_assert!(has_a_node_for_each_matching_copy(&crew));
+        let machines = |nodes: &Vec<NodeId>| nodes.iter().map(|node| node.0 % machine_count).collect::<BTreeSet<_>>().len();
+        let copies = crew.bench.plan.policy(roundhouse_plan::MATCHING).copies;
+        prop_assert!(runners(&crew).iter().all(|nodes| nodes.len() == copies && machines(nodes) == copies));
+        prop_assert!(crew.holders().values().all(|nodes| machines(nodes) == 3 && nodes.len() <= 4));
+    }
+}

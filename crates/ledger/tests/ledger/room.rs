@@ -1,0 +1,77 @@
+//! P7: inserts are refused before they can overflow a node, and deletes never are.
+
+use roundhouse_ledger::{Command, Duty, Move, Task};
+use roundhouse_model::{CellId, NodeId};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_protocol::Request;
+
+use crate::bench::{Bench, delete, insert};
+
+fn bench(node_count: u32, manual_batches: bool) -> Bench {
+    Bench::new(Cluster { room_bytes_max: Some(1000), manual_batches, ..Cluster::of_size(node_count) })
+}
+
+#[test]
+fn reservations_in_flight_mean_wait_and_settled_need_means_full() {
+    let mut bench = bench(1, false);
+    assert_eq!(bench.status(insert(MATCHING, 1001)), 507);
+    assert_eq!(bench.status(insert(MATCHING, 900)), 200);
+    assert_eq!(bench.status(insert(MATCHING, 200)), 429);
+    bench.run(false, [300, 0]);
+    assert_eq!(bench.status(insert(MATCHING, 700)), 200);
+    bench.run(false, [1000, 0]);
+    assert_eq!(bench.status(insert(MATCHING, 1)), 507);
+    assert_eq!(bench.status(insert(BETWEENNESS, 1)), 507);
+    assert_eq!(bench.status(delete(MATCHING)), 200);
+    bench.run(false, [400, 0]);
+    assert_eq!(bench.status(insert(MATCHING, 600)), 200);
+}
+
+#[test]
+fn an_open_manual_batch_never_settles_by_itself_so_it_means_full() {
+    let mut bench = bench(1, true);
+    assert_eq!(bench.status(insert(MATCHING, 900)), 200);
+    assert_eq!(bench.status(insert(MATCHING, 200)), 507);
+    bench.try_close(false).unwrap();
+    assert_eq!(bench.status(insert(MATCHING, 200)), 429);
+}
+
+/// A replay from before the deletion would have the large matching cell beside the grown betweenness cell.
+#[test]
+fn room_that_one_measure_freed_goes_to_another_only_after_a_checkpoint() {
+    let mut bench = bench(1, false);
+    bench.save(insert(MATCHING, 900)).unwrap();
+    bench.run(false, [900, 0]);
+    bench.save(delete(MATCHING)).unwrap();
+    bench.run(false, [100, 0]);
+    assert_eq!(bench.status(insert(BETWEENNESS, 500)), 429);
+    let batch = bench.run(true, [100, 0]);
+    assert_eq!(bench.status(insert(BETWEENNESS, 500)), 429);
+    bench.commit(Command::Stabilize(MATCHING, batch));
+    assert_eq!(bench.status(insert(BETWEENNESS, 500)), 200);
+}
+
+#[test]
+fn a_cell_moves_only_into_room_and_its_old_room_is_free_only_once_the_node_knows() {
+    let mut bench = bench(3, false);
+    let both = |bytes| Request { reserve_bytes: vec![(CellId(0), bytes), (CellId(1), bytes)], ..delete(MATCHING) };
+    let duty = Duty { measure: MATCHING, task: Task::Run, number: 0 };
+    let runners = |bench: &Bench| bench.ledger.board().measures[0].runners[0].clone();
+    let stand_in = bench.ledger.board().measures[0].runners[1][0];
+
+    let mut large = Bench { ledger: bench.ledger.clone(), plan: bench.plan.clone(), now_ms: 0 };
+    large.save(both(600)).unwrap();
+    large.commit(Command::Place(vec![Move::Give(stand_in, duty), Move::Take(NodeId(0), duty)]));
+    assert_eq!(runners(&large), [NodeId(0)]);
+
+    bench.commit(Command::Place(vec![Move::Give(stand_in, duty)]));
+    assert_eq!(runners(&bench), [NodeId(0), stand_in]);
+    assert_eq!(bench.status(both(600)), 429);
+    bench.pass_ms(60_000);
+    assert_eq!(bench.status(both(600)), 507);
+    let version = bench.ledger.board().version;
+    bench.commit(Command::Place(vec![Move::Take(stand_in, duty), Move::Release(stand_in, version)]));
+    assert_eq!(bench.status(both(600)), 507);
+    bench.commit(Command::Place(vec![Move::Release(stand_in, version + 1)]));
+    assert_eq!(bench.status(both(600)), 200);
+}
