@@ -4,8 +4,8 @@ use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::Checkpoint;
 
 use crate::limits::{
-    CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, CHECKPOINT_EVERY_WORK_MS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
-    JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, TWIN_CHECKPOINT_EVERY_WORK_MS,
+    CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX, JOBS_SINCE_STABLE_MAX,
+    MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,
 };
 use crate::{Closing, Ledger, Obstacle};
 
@@ -67,8 +67,7 @@ impl Ledger {
                 || self.log_bytes() >= self.limits.log_bytes_max(state_bytes) / 2
                 || self.log_entries() >= ENTRIES_MAX / 2
         });
-        let work_ms_max =
-            if track.policy.copies > 1 { TWIN_CHECKPOINT_EVERY_WORK_MS } else { CHECKPOINT_EVERY_WORK_MS };
+        let work_ms_max = checkpoint_every_work_ms(track.needs.settled_bytes, track.policy.copies > 1);
         let is_worn = track.wear.jobs >= CHECKPOINT_EVERY_JOBS || track.wear.work_ms + expected_ms >= work_ms_max;
         self.pending(measure).is_none() && (pins_log || is_worn)
     }

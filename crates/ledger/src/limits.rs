@@ -31,10 +31,14 @@ pub(crate) const NODES_MAX: usize = 4_096;
 pub(crate) const CHECKPOINT_EVERY_ENTRIES: u64 = 8_192;
 /// It is also due after this many jobs.
 pub(crate) const CHECKPOINT_EVERY_JOBS: u32 = 256;
-/// It is also due after this much work, which a replay would repeat while every other cell waits.
-pub(crate) const CHECKPOINT_EVERY_WORK_MS: u64 = 10_000;
-/// The same when a twin carries on during the replay.
-pub(crate) const TWIN_CHECKPOINT_EVERY_WORK_MS: u64 = 25_000;
+
+/// It is also due after this much work, which a replay would repeat, by cells that take `cell_bytes`.
+///
+/// Small cells are cheap to save, so they are saved often. Without a twin, every cell waits for the replay.
+pub(crate) fn checkpoint_every_work_ms(cell_bytes: u64, has_twin: bool) -> u64 {
+    let work_ms = (cell_bytes * 1_000 / MIB).clamp(5_000, 25_000);
+    if has_twin { work_ms } else { work_ms * 2 / 5 }
+}
 
 /// The caps that an operator may set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

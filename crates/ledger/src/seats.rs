@@ -77,6 +77,8 @@ pub(crate) struct Member {
     pub is_draining: bool,
     /// When it was last given a cell, unless that was at the start.
     given_cell_ms: Option<u64>,
+    /// The cells that the first board gave it.
+    first_cells: Vec<Duty>,
 }
 
 impl Duty {
@@ -92,8 +94,8 @@ impl Duty {
 
 impl Member {
     fn new(budget: Budget) -> Self {
-        let (duties, vacated) = Default::default();
-        Self { budget, duties, vacated, changed_version: 0, is_draining: false, given_cell_ms: None }
+        let (duties, vacated, first_cells) = Default::default();
+        Self { budget, duties, vacated, changed_version: 0, is_draining: false, given_cell_ms: None, first_cells }
     }
 
     /// The duties of one kind that may be taking its memory.
@@ -109,6 +111,11 @@ impl Member {
     pub fn crowded_since_ms(&self) -> Option<u64> {
         let has_sibling = |one: Duty| self.tenants(Task::Run).any(|other| other != one && other.measure == one.measure);
         self.given_cell_ms.filter(|_| self.tenants(Task::Run).any(has_sibling))
+    }
+
+    /// Whether the first board gave it some cell of the same measure, but not this one.
+    pub fn is_home_of_another(&self, duty: Duty) -> bool {
+        !self.first_cells.contains(&duty) && self.first_cells.iter().any(|first| first.measure == duty.measure)
     }
 
     pub fn give(&mut self, duty: Duty) {
@@ -136,7 +143,11 @@ impl Seats {
         let mut seats = Self { board, members, replicas: plan.replicas() };
         for duty in seats.duties().collect::<Vec<_>>() {
             for node in seats.holders(duty).to_vec() {
-                seats.members.get_mut(&node).expect("the plan seats only members").give(duty);
+                let member = seats.members.get_mut(&node).expect("the plan seats only members");
+                member.give(duty);
+                if duty.task == Task::Run {
+                    member.first_cells.push(duty);
+                }
             }
         }
         seats

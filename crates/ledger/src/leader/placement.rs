@@ -30,13 +30,16 @@ struct Rank {
     shares_machine: bool,
     /// Duties of this task and measure. A measure's cells are all of one size, so two on a node halve its capacity.
     siblings: usize,
+    /// For a cell: it is in another's first place. Without this pull back to the first board, the only free node can be
+    /// left on the same machine as the twins of a crowded node's cells, and then no single move helps.
+    squats: bool,
     /// For a cell: the cells of all measures.
     cells: usize,
     /// For a cell: the node also holds the log or serves clients.
     shares_node: bool,
 }
 
-const BEST_RANK: Rank = Rank { shares_machine: false, siblings: 1, cells: 1, shares_node: false };
+const BEST_RANK: Rank = Rank { shares_machine: false, siblings: 1, squats: false, cells: 1, shares_node: false };
 
 /// Why a copy is added.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,14 +115,19 @@ impl<'a> Planner<'a> {
             self.add_copy(duty, if is_drain { Need::Pressing } else { Need::Twin });
         } else if without(&doing, worst).len() >= copies {
             self.take(worst, duty);
-        } else if holders.len() == copies && doing.len() == copies {
-            let others = without(holders, worst);
-            let rank = self.rank(worst, duty, &others);
-            let better = (rank > BEST_RANK).then(|| self.best(duty, &others, Need::Balance)).flatten();
-            if let Some(node) = better.filter(|&node| self.rank(node, duty, &others) < rank) {
-                self.give(node, duty);
-            }
+        } else if holders.len() == copies
+            && doing.len() == copies
+            && let Some(node) = holders.iter().find_map(|&holder| self.better_place(holder, duty))
+        {
+            self.give(node, duty);
         }
+    }
+
+    /// A node that suits the copy on `holder` better.
+    fn better_place(&self, holder: NodeId, duty: Duty) -> Option<NodeId> {
+        let others = without(self.survey.ledger.seats.holders(duty), holder);
+        let rank = Some(self.rank(holder, duty, &others)).filter(|&rank| rank > BEST_RANK)?;
+        self.best(duty, &others, Need::Balance).filter(|&node| self.rank(node, duty, &others) < rank)
     }
 
     fn add_copy(&mut self, duty: Duty, need: Need) {
@@ -210,6 +218,7 @@ impl<'a> Planner<'a> {
         Rank {
             shares_machine: others.iter().any(|&other| survey.machine(other) == survey.machine(node)),
             siblings: 1 + beside().filter(|held| held.measure == duty.measure).count(),
+            squats: is_cell && self.members[&node].is_home_of_another(duty),
             cells: 1 + if is_cell { beside().count() } else { 0 },
             shares_node: is_cell && (roles.log || roles.gateway),
         }
