@@ -53,7 +53,7 @@ pub enum Membership {
     Join(NodeEntry, Budget),
     /// Starts moving all work off a worker.
     Drain(NodeId),
-    /// Notes that a node no longer votes, and drains it if the cluster can spare it.
+    /// Notes that a node no longer votes or serves clients, and drains it if the cluster can spare it.
     LeaveLog(NodeId),
 }
 
@@ -211,9 +211,9 @@ impl Seats {
     pub fn check(&self, change: &Membership) -> Result<(), AdminError> {
         match change {
             Membership::Join(new, _) => {
-                let rival = self.board.nodes.iter().find(|node| node.id == new.id || node.address == new.address);
+                let rival = self.board.nodes.iter().find(|node| node.id == new.id);
                 match rival {
-                    Some(rival) if rival != new => Err(AdminError::Taken(rival.id)),
+                    Some(rival) if rival != new => Err(AdminError::Taken(new.id)),
                     None if new.roles == Roles::default() => Err(AdminError::Roles),
                     None if self.members.len() >= NODES_MAX => Err(AdminError::TooManyNodes),
                     _ => Ok(()),
@@ -246,7 +246,7 @@ impl Seats {
             }
             Membership::Drain(_) => {}
             &Membership::LeaveLog(node) => {
-                self.drop_role(node, |roles| roles.log = false);
+                self.drop_role(node, |roles| (roles.log, roles.gateway) = (false, false));
                 // With too few workers it stays one, and the cluster is unhealthy until it returns or one is added.
                 self.enrol(&Membership::Drain(node)).ok();
             }

@@ -51,7 +51,7 @@ impl Node {
         let Self { host, plan, measures, force_recovery } = self;
         let (cluster, roles) = (plan.cluster(), plan.roles(host.id()));
         cluster.nodes.iter().for_each(|node| host.net().learn(node.id, &node.address));
-        let log = LogClient::start(host.clone(), plan.log_nodes());
+        let log = LogClient::start(host.clone(), plan.log_contacts());
         let (board_sender, board) = watch::channel(None);
 
         let sequencer = roles.log.then(|| {

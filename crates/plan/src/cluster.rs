@@ -71,6 +71,9 @@ pub struct NodeConfig {
     /// It was added to a running cluster, and so has no say in the grids, the first placement or others' roles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub joined: bool,
+    /// It was drained or replaced, and is not started any more. It stays in the list, which fixes the grids.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub left: bool,
 }
 
 /// What is wrong with a configuration.
@@ -137,6 +140,11 @@ impl Cluster {
         self.nodes.iter().find(|node| node.id == id)
     }
 
+    /// The nodes that are meant to be running.
+    pub fn present(&self) -> impl Iterator<Item = &NodeConfig> {
+        self.nodes.iter().filter(|node| !node.left)
+    }
+
     pub(crate) fn check(&self) -> Result<(), PlanError> {
         if self.format != Self::FORMAT {
             return Err(PlanError::Format(self.format));
@@ -153,7 +161,9 @@ impl Cluster {
             return Err(PlanError::Grid);
         }
         let (mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new());
-        let repeated = self.nodes.iter().find(|node| !ids.insert(node.id) || !addresses.insert(&node.address));
+        let is_repeated =
+            |node: &&NodeConfig| !ids.insert(node.id) || !(node.left || addresses.insert(node.address.clone()));
+        let repeated = self.nodes.iter().find(is_repeated);
         repeated.map_or(Ok(()), |node| Err(PlanError::Repeated(node.id)))
     }
 }
@@ -161,7 +171,7 @@ impl Cluster {
 impl NodeConfig {
     /// A founding node with no other settings.
     pub fn new(id: NodeId, address: String) -> Self {
-        Self { id, address, http: None, machine: None, roles: None, joined: false }
+        Self { id, address, http: None, machine: None, roles: None, joined: false, left: false }
     }
 
     /// The machine that it runs on.

@@ -75,7 +75,8 @@ impl Plan {
 
     /// A node of the configuration, as the board has it or would have it.
     pub fn entry(&self, node: NodeId) -> Option<NodeEntry> {
-        let founder = self.founders.iter().find(|founder| founder.id == node).cloned();
+        let founder =
+            self.founders.binary_search_by_key(&node, |founder| founder.id).ok().map(|at| self.founders[at].clone());
         founder.or_else(|| self.cluster.node(node).map(|joined| entry(joined, joined.roles.unwrap_or(ONLY_WORKER))))
     }
 
@@ -87,6 +88,11 @@ impl Plan {
     /// The log's first voters, in order.
     pub fn log_nodes(&self) -> Vec<NodeId> {
         self.founders.iter().filter(|node| node.roles.log).map(|node| node.id).collect()
+    }
+
+    /// The nodes that hold the log now, as far as the configuration knows. Any of them can point to the leader.
+    pub fn log_contacts(&self) -> Vec<NodeId> {
+        self.cluster.present().map(|node| node.id).filter(|&node| self.roles(node).log).collect()
     }
 
     /// On how many nodes a checkpoint must be before the log behind it is cut.

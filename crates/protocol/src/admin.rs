@@ -35,8 +35,8 @@ pub enum Progress {
 /// Why a change was not made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum AdminError {
-    /// Another member has the new node's id or address.
-    #[error("node {0} already has that id or address")]
+    /// Another member has the new node's id.
+    #[error("there is already another node {0}")]
     Taken(NodeId),
     /// The node's roles do not suit the change.
     #[error("a node has the role log exactly when it replaces a log node, and must have some role")]

@@ -2,6 +2,7 @@
 
 mod config;
 mod local;
+mod members;
 mod node;
 mod system;
 
@@ -19,6 +20,12 @@ enum Command {
     Down(local::Down),
     /// Runs one node in the foreground, or all the nodes that a configuration places on this machine.
     Node(node::Run),
+    /// Adds a worker to a running cluster. Work moves to it from nodes that have more than their share.
+    Add(members::Add),
+    /// Moves all work off a worker, which can then be switched off.
+    Drain(members::Drain),
+    /// Has a new node take over from a log node, which is usually lost.
+    Replace(members::Replace),
     /// Shows a small cluster keeping a freight exchange matched, until Ctrl-C.
     Demo(roundhouse_bench::demo::Args),
     /// Loads a graph, streams updates at a fixed rate, checks every result, and reports freshness and quality.
@@ -31,6 +38,9 @@ fn main() -> ExitCode {
         Command::Up(up) => up.run().map(|manifest| println!("{manifest}")),
         Command::Down(down) => down.run().map(|count| println!("stopped {count} nodes")),
         Command::Node(node) => node.run(),
+        Command::Add(add) => add.run(),
+        Command::Drain(drain) => drain.run(),
+        Command::Replace(replace) => replace.run(),
         Command::Demo(args) => roundhouse_bench::demo::run(args),
         Command::Bench(args) => roundhouse_bench::run(*args),
     };

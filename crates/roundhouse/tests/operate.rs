@@ -1,10 +1,11 @@
-//! `up`, `down` and `node`, on real processes.
+//! `up`, `down`, `node` and the changes of members, on real processes.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Output, Stdio};
 
+use roundhouse_client::{At, Client, Graph, Update};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -128,4 +129,37 @@ fn one_command_runs_all_the_nodes_of_this_machine() {
     signal(parent.id(), Signal::TERM);
     messages.for_each(drop);
     assert!(parent.wait().unwrap().success() && !nodes.iter().map(pid).any(is_running));
+}
+
+/// In the end none of the first three nodes is left, and nothing that they saved is lost.
+#[tokio::test]
+async fn every_node_can_be_replaced_while_the_graph_stays() {
+    let dir = Dir::new();
+    let succeeds = |words: &str| {
+        let output = dir.run(words);
+        assert!(output.status.success(), "{words}: {output:?}");
+    };
+    let mut edge_count = 0;
+    let mut write_and_check = async |nodes: Vec<Value>| {
+        let client = Client::new(nodes.iter().filter_map(|node| node["http"].as_str())).unwrap();
+        let updates: Vec<_> = (edge_count..edge_count + 5_000).map(|id| Update::insert(id, id)).collect();
+        let receipt = client.producer().send(Graph::Compat, &updates).await.unwrap();
+        edge_count += 5_000;
+        assert_eq!(client.matching(At::showing(receipt)).await.unwrap().edges, edge_count);
+        nodes
+    };
+    let first = write_and_check(dir.up("--nodes 3 --checkpoint-every 64KiB")).await;
+    assert!(String::from_utf8_lossy(&dir.run("drain --id 2").stderr).contains("at least 3 workers"));
+
+    kill(&first[0]);
+    fs::remove_dir_all(first[0]["data_dir"].as_str().unwrap()).unwrap();
+    succeeds("replace --id 0");
+    write_and_check(dir.up("")).await;
+    for words in ["add", "drain --id 1", "replace --id 1", "replace --id 2", "drain --id 4"] {
+        succeeds(words);
+        write_and_check(dir.up("")).await;
+    }
+    succeeds("down");
+    let last = write_and_check(dir.up("")).await;
+    assert_eq!(last.iter().map(|node| node["id"].as_u64().unwrap()).collect::<Vec<_>>(), [3, 5, 6]);
 }

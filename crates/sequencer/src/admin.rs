@@ -76,9 +76,9 @@ async fn replace(office: &Office, old: NodeId, new: NodeEntry) -> Changed<Progre
     if !holds_log(old) {
         return if holds_log(new_id) { progress(office, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
     }
-    let voters = office.status.borrow().voters.clone();
-    // Replacing a voter by another voter would leave the group one short.
-    if old == new_id || (voters.contains(&new_id) && office.plan.log_nodes().contains(&new_id)) {
+    let log_count = office.read(|ledger| ledger.board().nodes.iter().filter(|node| node.roles.log).count());
+    // Replacing a voter by another voter would leave the group one short. One more than usual means that this is a repeat.
+    if old == new_id || (holds_log(new_id) && log_count == office.plan.log_nodes().len()) {
         return Ok(Err(AdminError::Taken(new_id)));
     }
     let address = new.address.clone();

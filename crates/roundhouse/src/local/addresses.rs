@@ -43,6 +43,11 @@ impl Block {
         free.find(|block| lock.is_none() || block.link(claims, dir)).context("no loopback addresses are free")
     }
 
+    /// The block whose first address is `first`.
+    pub fn starting_at(first: Ipv4Addr) -> Self {
+        Self { first_subnet: first.to_bits() >> 8 & 0xffff }
+    }
+
     /// The address of the node at `place`.
     pub fn address(self, place: u32) -> Ipv4Addr {
         Ipv4Addr::from(127 << 24 | (self.first_subnet + place / HOSTS_PER_SUBNET) << 8 | (1 + place % HOSTS_PER_SUBNET))

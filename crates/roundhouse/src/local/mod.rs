@@ -10,6 +10,7 @@
 mod addresses;
 mod down;
 mod manifest;
+pub mod members;
 mod processes;
 mod readiness;
 mod settings;
@@ -25,7 +26,8 @@ use rustix::fs::{FlockOperation, flock};
 pub use down::Down;
 pub use up::Up;
 
-fn config_path(dir: &Path) -> PathBuf {
+/// Where the cluster in `dir` has its configuration.
+pub fn config_path(dir: &Path) -> PathBuf {
     dir.join("config.json")
 }
 
@@ -41,7 +43,7 @@ fn lock(folder: &Path) -> io::Result<File> {
 }
 
 /// Replaces a file so that neither a reader nor a loss of power finds half of it.
-fn write_json(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
+pub fn write_json(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
     let draft = path.with_extension("draft");
     let mut file = File::create(&draft)?;
     file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;

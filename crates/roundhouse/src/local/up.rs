@@ -39,7 +39,7 @@ impl Up {
 
         let running = processes::find(&super::config_path(&dir))?;
         let (mut manifest, mut children) = (Manifest { nodes: Vec::new() }, Vec::new());
-        for node in &plan.cluster().nodes {
+        for node in plan.cluster().present() {
             let mut member = Member::new(&dir, &plan, node)?;
             member.pid = match running.iter().find(|process| process.id == node.id) {
                 Some(process) => process.pid,
@@ -88,7 +88,7 @@ impl Up {
     }
 }
 
-fn start(dir: &Path, member: &Member) -> Result<Child> {
+pub(super) fn start(dir: &Path, member: &Member) -> Result<Child> {
     let output = node::output::open(&super::output_path(dir, member.id))?;
     let mut command = Command::new(&member.command[0]);
     command.args(&member.command[1..]).current_dir("/").stdin(Stdio::null()).stdout(Stdio::null()).stderr(output);

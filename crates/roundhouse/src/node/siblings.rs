@@ -51,7 +51,7 @@ pub(super) async fn run(flags: &Run, cluster: &Cluster) -> Result<()> {
 /// A host is this machine if a socket can be bound to it.
 fn nodes_here(cluster: &Cluster) -> Result<Vec<NodeId>> {
     let (mut is_here, mut nodes) = (BTreeMap::new(), Vec::new());
-    for node in &cluster.nodes {
+    for node in cluster.present() {
         let (host, _) = config::host_and_port(node)?;
         if *is_here.entry(host).or_insert_with(|| UdpSocket::bind(format!("{host}:0")).is_ok()) {
             nodes.push(node.id);

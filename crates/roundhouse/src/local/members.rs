@@ -1,0 +1,51 @@
+//! Starting and stopping single nodes of a cluster on this machine, as its members change.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use roundhouse_model::NodeId;
+use roundhouse_plan::{Cluster, NodeConfig, Plan};
+
+use super::addresses::{Block, NODES_MAX};
+use super::manifest::{Manifest, Member};
+use super::{processes, up};
+use crate::config;
+
+/// The address in the cluster's block that belongs to the node `id`.
+pub fn address(cluster: &Cluster, id: NodeId) -> Result<String> {
+    ensure!(id.0 < NODES_MAX, "a cluster on one machine has addresses for {NODES_MAX} nodes");
+    let block = Block::starting_at(config::host_and_port(&cluster.nodes[0])?.0.parse()?);
+    Ok(format!("{}:{}", block.address(id.0), config::PORT))
+}
+
+/// Starts `node` unless it runs, and lists it in `cluster.json`.
+pub fn start(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<()> {
+    edit_manifest(dir, node.id, |manifest, running| {
+        let mut member = Member::new(dir, plan, node)?;
+        member.pid =
+            running.first().map_or_else(|| up::start(dir, &member).map(|child| child.id()), |it| Ok(it.pid))?;
+        manifest.nodes.push(member);
+        Ok(())
+    })
+}
+
+/// Stops the node `id`, and strikes it from `cluster.json`. Its data stays.
+pub fn stop(dir: &Path, id: NodeId) -> Result<()> {
+    edit_manifest(dir, id, |_, running| processes::stop(running))
+}
+
+/// Hands `edit` the manifest without the node `id`, and that node's processes.
+fn edit_manifest(
+    dir: &Path,
+    id: NodeId,
+    edit: impl FnOnce(&mut Manifest, Vec<processes::Process>) -> Result<()>,
+) -> Result<()> {
+    let (_lock, path) = (super::lock(dir)?, dir.join("cluster.json"));
+    let mut manifest: Manifest = serde_json::from_slice(&fs::read(&path)?)?;
+    manifest.nodes.retain(|member| member.id != id);
+    let mut running = processes::find(&super::config_path(dir))?;
+    running.retain(|process| process.id == id);
+    edit(&mut manifest, running)?;
+    Ok(super::write_json(&path, &manifest)?)
+}
