@@ -26,6 +26,8 @@ pub struct Machine {
     pub has_threads: bool,
     /// Random bits that differ at every start, whatever is on the disk.
     pub incarnation: u64,
+    /// Measures the process's resident memory.
+    pub resident_bytes: fn() -> u64,
 }
 
 /// One node's handle on its machine. Clones share everything.
@@ -52,6 +54,11 @@ impl Host {
     /// Tells this start of the node from every other, so that it can ignore what was meant for an earlier one.
     pub fn incarnation(&self) -> u64 {
         self.0.machine.incarnation
+    }
+
+    /// How much memory the process holds. It is for operators to see, and no decision may rest on it.
+    pub fn resident_bytes(&self) -> u64 {
+        (self.0.machine.resident_bytes)()
     }
 
     /// This node's folder.

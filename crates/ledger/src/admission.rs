@@ -95,7 +95,7 @@ impl Ledger {
             Verdict::Accept => {
                 self.position += 1;
                 let receipt = Receipt { batch: self.open_batch, position: self.position };
-                self.tracks[request.measure.index()].take(request, start, index, slot);
+                self.tracks[request.measure.index()].take(request, start, index, slot, self.now_ms);
                 if let Some(producer) = &request.producer {
                     self.producers.remember(producer, receipt, self.now_ms);
                 }

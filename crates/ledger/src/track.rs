@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use roundhouse_model::Batch;
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Finished, Job, LogIndex, Published, Request};
+use roundhouse_protocol::{Finished, Job, LogIndex, MeasureStatus, Published, Request};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,11 @@ pub(crate) struct Track {
     /// When the newest job was closed, and the newest that had updates.
     pub closed_ms: Option<u64>,
     pub closed_updates_ms: Option<u64>,
+    /// When the next job was given its first request.
+    opened_ms: Option<u64>,
+    /// These two are for operators to see.
+    saved_updates: u64,
+    freshness_ms: u64,
     pub timings: VecDeque<Timing>,
     pub wear: Wear,
     pub needs: Needs,
@@ -41,6 +46,8 @@ pub(crate) struct Track {
 pub(crate) struct InFlight {
     pub job: Job,
     pub closed_ms: u64,
+    /// When it was given its first request, if it has any.
+    opened_ms: Option<u64>,
 }
 
 /// How long one job took.
@@ -74,6 +81,9 @@ impl Track {
             is_unfinished: false,
             closed_ms: None,
             closed_updates_ms: None,
+            opened_ms: None,
+            saved_updates: 0,
+            freshness_ms: 0,
             timings: VecDeque::new(),
             wear: Wear::default(),
             needs: Needs::new(policy.grid.cell_count(), empty.cell_bytes),
@@ -99,12 +109,24 @@ impl Track {
         figures.get(figures.len() / 2).copied().unwrap_or(0)
     }
 
+    pub fn status(&self, now_ms: u64) -> MeasureStatus {
+        let oldest_ms = self.in_flight.iter().find_map(|job| job.opened_ms).or(self.opened_ms);
+        MeasureStatus {
+            published: self.results.newest(),
+            saved_updates: self.saved_updates,
+            waiting_ms: oldest_ms.map_or(0, |oldest_ms| now_ms.saturating_sub(oldest_ms)),
+            freshness_ms: self.freshness_ms,
+        }
+    }
+
     /// Adds a request to the next job. It is at `slot` of the entry `index`, which begins at `start`.
-    pub fn take(&mut self, request: &Request, start: Point, index: u64, slot: usize) {
+    pub fn take(&mut self, request: &Request, start: Point, index: u64, slot: usize, now_ms: u64) {
         for (open, more) in self.open_updates.iter_mut().zip(&request.diagonal_updates) {
             *open = open.saturating_add(*more);
         }
         self.has_updates = true;
+        self.opened_ms.get_or_insert(now_ms);
+        self.saved_updates += u64::from(request.update_count);
         self.needs.reserve(&request.reserve_bytes);
         self.wear.first_update.get_or_insert(start);
         self.trail.save(index, slot);
@@ -113,7 +135,7 @@ impl Track {
     /// Ends the updates of the job for `batch`.
     pub fn close(&mut self, batch: Batch, checkpoint: bool, index: u64, now_ms: u64) {
         let job = Job { batch, checkpoint_keeping: checkpoint.then(|| self.results.oldest()) };
-        self.in_flight.push_back(InFlight { job, closed_ms: now_ms });
+        self.in_flight.push_back(InFlight { job, closed_ms: now_ms, opened_ms: self.opened_ms.take() });
         self.trail.close(index, job);
         self.needs.close();
         self.open_updates.fill(0);
@@ -129,12 +151,13 @@ impl Track {
 
     /// Publishes the oldest job in flight, if that is the one reported.
     pub fn publish(&mut self, report: &Finished, index: u64, now_ms: u64) {
-        let Some(&InFlight { job, closed_ms }) =
+        let Some(&InFlight { job, closed_ms, opened_ms }) =
             self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)
         else {
             return;
         };
         self.in_flight.pop_front();
+        self.freshness_ms = opened_ms.map_or(self.freshness_ms, |opened_ms| now_ms - opened_ms);
         let started_ms = closed_ms.max(self.results.newest_ms());
         let timing = Timing { waited_ms: started_ms - closed_ms, ran_ms: now_ms - started_ms, rounds: report.rounds };
         self.timings.truncate(TIMINGS_KEPT - 1);

@@ -46,11 +46,23 @@ impl std::fmt::Display for Identity {
 /// Starts taking connections on `port`, in the current runtime. Frames on their way get about `network_bytes`.
 pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usize) -> Host {
     let net = tcp::Tcp::new(identity, &port, network_bytes);
-    let machine =
-        Machine { net: Arc::new(net.clone()), disk: Arc::new(folder), has_threads: true, incarnation: random() };
+    let machine = Machine {
+        net: Arc::new(net.clone()),
+        disk: Arc::new(folder),
+        has_threads: true,
+        incarnation: random(),
+        resident_bytes,
+    };
     let host = Host::new(identity.node, machine);
     net.serve(host.clone(), port);
     host
+}
+
+/// The process's resident memory, or 0 if the system does not say.
+fn resident_bytes() -> u64 {
+    let pages =
+        std::fs::read_to_string("/proc/self/statm").ok().and_then(|sizes| sizes.split(' ').nth(1)?.parse().ok());
+    pages.unwrap_or(0) * rustix::param::page_size() as u64
 }
 
 /// Sixty-four bits from the operating system's randomness. They must never reach a result.

@@ -80,6 +80,8 @@ pub struct Pulse {
     pub keeping: Vec<Holding>,
     /// Its disk has just refused a write, so its work is better done elsewhere.
     pub disk_failing: bool,
+    /// Its memory, for operators to see.
+    pub resident_bytes: u64,
 }
 
 /// One cell at one batch.

@@ -26,7 +26,7 @@ pub use board::{Board, Checkpoint, Heartbeats, Holders, Holding, MeasureBoard, N
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
 pub use leader::{Leadership, LogClient, WhoLeads};
 pub use letters::{FetchPiece, Letter, Page, Piece, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
-pub use read::{GetStatus, Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status};
+pub use read::{GetStatus, Lookup, MeasureStatus, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status};
 pub use write::{CloseBatch, Producer, Receipt, Refusal, Request, Submit};
 
 use roundhouse_model::NodeId;

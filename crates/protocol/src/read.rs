@@ -55,14 +55,29 @@ pub struct Status {
     pub leader: NodeId,
     /// The batch that takes updates now.
     pub open_batch: Batch,
-    /// Each measure's newest result.
-    pub published: Vec<Batch>,
+    /// One for each measure.
+    pub measures: Vec<MeasureStatus>,
     /// The members that have not been heard from lately.
     pub silent: Vec<NodeId>,
+    /// The memory of each member that has been heard from lately.
+    pub resident_bytes: Vec<(NodeId, u64)>,
     /// The share of its room that the fullest node has given out.
     pub fullness: f64,
     /// The size of the log since it was last cut.
     pub log_bytes: u64,
+}
+
+/// How one measure is keeping up. Times are by the log's clock, which stands still while there is no leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MeasureStatus {
+    /// Its newest result.
+    pub published: Batch,
+    /// How many updates its graph has ever been given.
+    pub saved_updates: u64,
+    /// How long the oldest saved update that is in no result yet has waited; 0 if there is none.
+    pub waiting_ms: u64,
+    /// How long the oldest update waited that went into the latest result to have any.
+    pub freshness_ms: u64,
 }
 
 /// Asks a node that runs a cell for one entry of its view. The node waits a little if it is about to have the batch.

@@ -19,6 +19,8 @@ pub struct Request {
     pub producer: Option<Producer>,
     /// The updates.
     pub records: Records,
+    /// How many they are.
+    pub update_count: u32,
     /// The most that it can make each cell grow, in bytes, leaving out zeros. Empty if it only deletes.
     pub reserve_bytes: Vec<(CellId, u64)>,
     /// How many of the updates each diagonal of the grid is handed.

@@ -74,5 +74,6 @@ fn idle_pulse(host: &Host, board_version: u64) -> Pulse {
         running: Vec::new(),
         keeping: Vec::new(),
         disk_failing: false,
+        resident_bytes: host.resident_bytes(),
     }
 }

@@ -36,8 +36,9 @@ async fn status(office: Arc<Office>) -> FromLeader<Status> {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
             leader: office.host.id(),
             open_batch: ledger.open_batch(),
-            published: ledger.measures().map(|measure| ledger.newest(measure)).collect(),
+            measures: survey.measures(),
             silent: survey.silent(),
+            resident_bytes: survey.resident_bytes(),
             fullness: ledger.fullness(),
             log_bytes: ledger.log_bytes(),
         }

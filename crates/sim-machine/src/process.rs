@@ -50,7 +50,10 @@ impl Process {
             .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
         let runtime = builder.build().expect("a runtime without I/O needs nothing from the system");
         let outbox = Arc::new(Outbox { frames: Mutex::default(), disk: disk.clone() });
-        let host = Host::new(id, Machine { net: outbox.clone(), disk: disk.mount(), has_threads: false, incarnation });
+        let host = Host::new(
+            id,
+            Machine { net: outbox.clone(), disk: disk.mount(), has_threads: false, incarnation, resident_bytes: || 0 },
+        );
         Self { host, runtime, inbox: Vec::new(), outbox, is_paused: false, clock_rate: 1, missed: Duration::ZERO }
     }
 

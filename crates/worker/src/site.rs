@@ -88,7 +88,7 @@ impl Site {
     /// A batch that `measure` has surely published: the newest, if the log answers promptly.
     pub(crate) async fn published(&self, measure: MeasureId) -> Batch {
         let status = self.log.ask_once(&GetStatus, STATUS_TIMEOUT).await;
-        status.ok().and_then(|status| status.published.get(measure.index()).copied()).unwrap_or_default()
+        status.ok().and_then(|status| Some(status.measures.get(measure.index())?.published)).unwrap_or_default()
     }
 
     pub(crate) fn note_disk_error(&self, doing: &str, error: &io::Error) {
@@ -108,6 +108,7 @@ impl Site {
             running: self.desks.lock().values().filter_map(running).collect(),
             keeping: self.shelf.held(),
             disk_failing: self.disk_failed_at.lock().is_some_and(|at| at.elapsed() < DISK_DOUBT),
+            resident_bytes: self.host.resident_bytes(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use roundhouse_protocol::Status;
+use roundhouse_protocol::{MeasureStatus, Status};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -47,6 +47,12 @@ pub(super) struct ClusterStatus {
     open_batch: Option<u64>,
     /// For each graph, the newest batch that its measure has published.
     published: BTreeMap<&'static str, u64>,
+    /// For each graph, how many updates it has ever been given.
+    saved_updates: BTreeMap<&'static str, u64>,
+    /// For each graph, how long the oldest saved update that is in no result yet has waited; 0 if there is none.
+    waiting_ms: BTreeMap<&'static str, u64>,
+    /// For each graph, the longest time from saving to publishing in the latest result that had updates.
+    freshness_ms: BTreeMap<&'static str, u64>,
     /// The nodes that have not been heard from lately.
     silent: Vec<u32>,
     /// The share of its room that the fullest node has given out.
@@ -61,7 +67,7 @@ pub(super) struct ClusterStatus {
     responses((status = 200, description = "As of less than 2 s ago.", body = ClusterStatus)),
 )]
 pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
-    let Some(Status { mut problems, leader, open_batch, published, silent, fullness, log_bytes }) =
+    let Some(Status { mut problems, leader, open_batch, measures, silent, fullness, log_bytes, .. }) =
         gateway.status.ask().await
     else {
         let problems = vec!["this node cannot reach a leader of the log".to_owned()];
@@ -70,12 +76,18 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
     if !gateway.has_caught_up() {
         problems.push("this node is catching up".to_owned());
     }
+    let by_graph = |figure: fn(&MeasureStatus) -> u64| {
+        gateway.graphs.iter().zip(&measures).map(|(graph, measure)| (graph.name, figure(measure))).collect()
+    };
     Json(ClusterStatus {
         healthy: problems.is_empty(),
         problems,
         leader: Some(leader.0),
         open_batch: Some(open_batch.0),
-        published: gateway.graphs.iter().zip(published).map(|(graph, batch)| (graph.name, batch.0)).collect(),
+        published: by_graph(|measure| measure.published.0),
+        saved_updates: by_graph(|measure| measure.saved_updates),
+        waiting_ms: by_graph(|measure| measure.waiting_ms),
+        freshness_ms: by_graph(|measure| measure.freshness_ms),
         silent: silent.into_iter().map(|node| node.0).collect(),
         fullness: Some(fullness),
         log_bytes: Some(log_bytes),

@@ -74,6 +74,7 @@ impl Graph {
             measure: self.id,
             producer,
             records: records.finish(),
+            update_count: lane_updates.iter().sum(),
             reserve_bytes: grid.cells().zip(cell_bytes).filter(|&(_, bytes)| bytes > 0).collect(),
             diagonal_updates: (0..grid.diagonal_count()).map(handed_to).collect(),
         })

@@ -3,6 +3,9 @@
 //! An operator who sees `healthy` may destroy the next disk. So nothing is taken on trust: every copy that counts is
 //! one that a live node has just said it has.
 
+use roundhouse_model::NodeId;
+use roundhouse_protocol::MeasureStatus;
+
 use super::Survey;
 use crate::{Duty, Task};
 
@@ -23,6 +26,17 @@ impl Survey<'_> {
         let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
         problems.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
         problems
+    }
+
+    /// How each measure is keeping up.
+    pub fn measures(&self) -> Vec<MeasureStatus> {
+        self.ledger.tracks.iter().map(|track| track.status(self.now_ms)).collect()
+    }
+
+    /// The memory of each member that has been heard from lately.
+    pub fn resident_bytes(&self) -> Vec<(NodeId, u64)> {
+        let live = self.ledger.seats.members.keys().filter(|&&node| self.is_live(node));
+        live.filter_map(|&node| Some((node, self.roll.heard(node)?.pulse.resident_bytes))).collect()
     }
 
     fn shortfall(&self, duty: Duty) -> Option<String> {

@@ -71,7 +71,14 @@ pub fn report(measure: MeasureId, batch: Batch, cell_bytes: u64) -> Finished {
 
 /// One update that reserves nothing.
 pub fn delete(measure: MeasureId) -> Request {
-    Request { measure, producer: None, records: Records::default(), reserve_bytes: vec![], diagonal_updates: vec![1] }
+    Request {
+        measure,
+        producer: None,
+        records: Records::default(),
+        update_count: 1,
+        reserve_bytes: vec![],
+        diagonal_updates: vec![1],
+    }
 }
 
 /// One update that reserves room in the first cell.

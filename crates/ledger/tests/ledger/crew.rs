@@ -98,7 +98,15 @@ impl Crew {
         };
         let (running, keeping) = (done(true), done(false));
         self.begun_ms.insert(node, begun);
-        Pulse { node, incarnation: 0, board_version: ledger.board().version, running, keeping, disk_failing: false }
+        Pulse {
+            node,
+            incarnation: 0,
+            board_version: ledger.board().version,
+            running,
+            keeping,
+            disk_failing: false,
+            resident_bytes: 0,
+        }
     }
 
     /// The nodes that have been told to keep each stable checkpoint for long enough to have it.
