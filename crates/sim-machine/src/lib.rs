@@ -25,6 +25,7 @@
 mod disk;
 mod folder;
 mod network;
+mod panics;
 mod process;
 mod world;
 

@@ -45,9 +45,7 @@ impl Process {
         let mut builder = Builder::new_current_thread();
         builder.enable_time().start_paused(true);
         #[cfg(tokio_unstable)]
-        builder
-            .rng_seed(tokio::runtime::RngSeed::from_bytes(&incarnation.to_le_bytes()))
-            .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
+        builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&incarnation.to_le_bytes()));
         let runtime = builder.build().expect("a runtime without I/O needs nothing from the system");
         let outbox = Arc::new(Outbox { frames: Mutex::default(), disk: disk.clone() });
         let host = Host::new(

@@ -9,7 +9,7 @@ use roundhouse_model::NodeId;
 
 use crate::network::{Network, Packet};
 use crate::process::Process;
-use crate::{SimDisk, Task, Weather};
+use crate::{SimDisk, Task, Weather, panics};
 
 /// With no frame due, time moves in steps this long. A frame sent during one just arrives a little later.
 const IDLE_STEP_MS: u64 = 5;
@@ -173,7 +173,7 @@ impl World {
         let mut dark = Vec::new();
         for (&from, process) in &mut self.processes {
             let _span = tracing::info_span!("node", id = from.0, ms = self.now_ms).entered();
-            process.advance(Duration::from_millis(step_ms));
+            panics::insist_on_none(|| process.advance(Duration::from_millis(step_ms)));
             for (to, frame) in process.outbox.frames.lock().drain(..) {
                 self.network.send(self.now_ms, Packet { from, to, frame: Some(frame) });
             }

@@ -77,7 +77,7 @@ fn one_seed_gives_one_trace() {
 }
 
 #[test]
-#[should_panic = "a spawned task panicked"]
+#[should_panic = "a bug"]
 fn a_panic_in_a_node_fails_the_test() {
     let mut world = World::new(5);
     world.start(A, |_| tokio::spawn(async { panic!("a bug") }));

@@ -28,6 +28,7 @@ mod clients;
 mod faults;
 mod http;
 mod machines;
+mod operator;
 mod record;
 mod scenario;
 mod simulation;
@@ -35,6 +36,7 @@ mod sweep;
 
 pub use checkers::{Broken, Promise};
 pub use machines::Machines;
+pub use operator::Change;
 pub use record::{Answer, Ask, Content, Exchange, Health, Moment, Receipt, Record, Request, Summary, What, When};
 pub use scenario::Scenario;
 pub use simulation::{Report, Simulation};

@@ -18,7 +18,7 @@ pub struct Machines {
     /// What the nodes are started from.
     pub plan: Arc<Plan>,
     /// The nodes that will never be started again.
-    pub lost: BTreeSet<NodeId>,
+    lost: BTreeSet<NodeId>,
     /// A planted bug: nodes that start from now on compute with this other plan's seed.
     pub replay_plan: Option<Plan>,
     routes: BTreeMap<NodeId, Router>,
@@ -33,14 +33,26 @@ impl Machines {
         machines
     }
 
-    /// Every node of the configuration.
+    /// Every node that has not been destroyed.
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.plan.cluster().nodes.iter().map(|node| node.id).collect()
+        self.plan.cluster().nodes.iter().map(|node| node.id).filter(|node| !self.lost.contains(node)).collect()
     }
 
     /// The nodes that serve clients.
     pub fn gateways(&self) -> Vec<NodeId> {
         self.routes.keys().copied().collect()
+    }
+
+    /// The nodes that hold the log, or are about to.
+    pub fn log_nodes(&self) -> Vec<NodeId> {
+        self.nodes().into_iter().filter(|&node| self.plan.roles(node).log).collect()
+    }
+
+    /// Ends `node` for good.
+    pub fn destroy(&mut self, node: NodeId) {
+        self.world.cut_power(node);
+        self.routes.remove(&node);
+        self.lost.insert(node);
     }
 
     /// Starts `node` on whatever its disk holds, unless it is up or lost.

@@ -8,49 +8,41 @@ use std::time::Duration;
 use fastrand::Rng;
 use roundhouse_model::mix;
 use roundhouse_plan::Cluster;
+use roundhouse_protocol::Roles;
 
 use crate::clients::{Load, Producer, Reader};
-use crate::faults::{Fault, Nemesis};
+use crate::faults::{Fault, Mischief, Nemesis};
 use crate::{Broken, Report, Simulation};
 
 /// Everything about one seeded run that is settled before it starts.
 #[derive(Debug)]
 pub struct Scenario {
     seed: u64,
-    cluster: Cluster,
     load: Load,
     producer_count: usize,
-    faults: Vec<Fault>,
-    fault_gap_ms_max: u64,
+    mischief: Mischief,
     length: Duration,
+    cluster: Cluster,
 }
 
 impl Scenario {
     /// The scenario of `seed`.
     pub fn new(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(mix(seed));
-        let cluster = Cluster {
-            seed: rng.u64(..),
-            twins: Some(rng.bool()),
-            manual_batches: rng.u8(..6) == 0,
-            round_delay_ms: pick(rng, &[0, 0, 0, 10, 150]),
-            checkpoint_every_bytes: Some(pick(rng, &[500, 4000, 4000, 50_000])),
-            ..Cluster::of_size(pick(rng, &[1, 3, 3, 3, 3, 4, 5, 5, 5, 9, 9, 16]))
-        };
+        let cluster = cluster(rng);
         let load = Load {
             vertices: pick(rng, &[6, 40, 40, 300, 3000]),
             updates_max: pick(rng, &[10, 100, 100, 100, 1000]),
             rest_ms_max: pick(rng, &[100, 400, 400, 3000]),
         };
-        Self {
-            seed,
-            cluster,
-            load,
-            producer_count: rng.usize(1..=3),
+        let mischief = Mischief {
             faults: Fault::ALL.into_iter().filter(|_| rng.bool()).collect(),
-            fault_gap_ms_max: pick(rng, &[1000, 3000, 6000]),
-            length: Duration::from_secs(pick(rng, &[10, 20, 20, 30, 30, 30, 30, 90])),
-        }
+            gap_ms_max: pick(rng, &[1000, 3000, 6000]),
+            has_ambushes: rng.u8(..3) == 0,
+            has_operator: rng.u8(..5) == 0 && cluster.nodes.len() > 1,
+        };
+        let length = Duration::from_secs(pick(rng, &[10, 20, 20, 30, 30, 30, 30, 90]));
+        Self { seed, load, producer_count: rng.usize(1..=3), mischief, length, cluster }
     }
 
     /// Runs it to the end, and checks every promise.
@@ -64,9 +56,9 @@ impl Scenario {
         tamper(&mut sim);
         (1..=self.producer_count).for_each(|name| sim.clients.add(Producer::new(name, self.load)));
         (0..2).for_each(|_| sim.clients.add(Reader { load: self.load, seen_batch: 0 }));
-        let mut nemesis = Nemesis::new(sim.clients.shared.rng.fork(), self.faults.clone(), self.fault_gap_ms_max);
+        let mut nemesis = Nemesis::new(sim.clients.shared.rng.fork(), self.mischief.clone());
         while sim.machines.world.now() < self.length {
-            nemesis.poll(&mut sim.machines, &mut sim.clients.shared);
+            nemesis.poll(&mut sim);
             sim.step();
         }
         nemesis.end_by(Duration::MAX, &mut sim.machines);
@@ -74,6 +66,23 @@ impl Scenario {
     }
 }
 
-fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+fn cluster(rng: &mut Rng) -> Cluster {
+    let mut cluster = Cluster {
+        seed: rng.u64(..),
+        twins: Some(rng.bool()),
+        manual_batches: rng.u8(..6) == 0,
+        round_delay_ms: pick(rng, &[0, 0, 0, 10, 150]),
+        checkpoint_every_bytes: Some(pick(rng, &[500, 4000, 4000, 50_000])),
+        log_bytes_max: pick(rng, &[None, None, None, Some(30_000)]),
+        ..Cluster::of_size(pick(rng, &[1, 3, 3, 3, 3, 4, 5, 5, 5, 9, 9, 16]))
+    };
+    if cluster.nodes.len() >= 5 && rng.u8(..4) == 0 {
+        let everything = Roles { log: true, gateway: true, worker: true };
+        cluster.nodes[..5].iter_mut().for_each(|node| node.roles = Some(everything));
+    }
+    cluster
+}
+
+pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }

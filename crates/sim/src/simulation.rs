@@ -7,7 +7,10 @@ use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
 
 use crate::clients::{Auditor, Clients, Closer, Watcher};
-use crate::{Answer, Ask, Broken, Content, Health, Machines, Receipt, Record, Request, Summary, What, When, checkers};
+use crate::operator::Operation;
+use crate::{
+    Answer, Ask, Broken, Change, Content, Health, Machines, Receipt, Record, Request, Summary, What, When, checkers,
+};
 
 /// How long a request made by hand waits for its answer.
 const PATIENCE: Duration = Duration::from_secs(12);
@@ -20,6 +23,7 @@ pub struct Simulation {
     /// The nodes.
     pub machines: Machines,
     pub(crate) clients: Clients,
+    pub(crate) operation: Option<Operation>,
     /// How many requests the producer that is led by hand has had saved.
     saved_count: u64,
 }
@@ -48,7 +52,7 @@ impl Simulation {
         if cluster.manual_batches {
             clients.add(Closer { closed_batch: 0 });
         }
-        Self { machines: Machines::new(cluster, seed), clients, saved_count: 0 }
+        Self { machines: Machines::new(cluster, seed), clients, operation: None, saved_count: 0 }
     }
 
     /// All that clients have sent and got back so far.
@@ -60,6 +64,12 @@ impl Simulation {
     pub fn step(&mut self) {
         self.machines.world.step();
         self.clients.poll(&self.machines);
+        self.operation.take_if(|operation| operation.poll(&mut self.machines));
+    }
+
+    /// Has an operator begin `change` and see it through, unless another is under way.
+    pub fn begin(&mut self, change: Change) {
+        self.operation.get_or_insert_with(|| Operation::begin(change, &mut self.machines));
     }
 
     /// Runs them for at least `duration`.
@@ -119,9 +129,7 @@ impl Simulation {
         tracing::info!(ms = self.machines.world.now().as_millis(), "the faults are over");
         self.clients.shared.is_loading = false;
         self.machines.mend();
-        // While a request is unsettled, no one knows which graph a result should reflect.
-        checkers::live::check(&mut self)?;
-        checkers::check_safety(self.record(), &self.machines.plan)?;
+        checkers::check_all(&mut self)?;
         let world = &self.machines.world;
         Ok(Report {
             trace: world.trace(),
@@ -146,7 +154,10 @@ impl Simulation {
     }
 
     pub(crate) fn try_save(&mut self, write: Ask) -> Result<Receipt, Answer> {
-        self.insist(write, |answer| if let Answer::Saved(receipt) = answer { Some(*receipt) } else { None })
+        let saved =
+            self.insist(write, |answer| if let Answer::Saved(receipt) = answer { Some(*receipt) } else { None });
+        self.clients.shared.unsettled_count += usize::from(saved.is_err());
+        saved
     }
 
     pub(crate) fn try_summary_through(&mut self, batch: u64) -> Result<Summary, Answer> {

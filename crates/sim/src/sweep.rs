@@ -27,7 +27,7 @@ pub fn sweep(
         while let Some(seed) = next() {
             let outcome = match catch_unwind(AssertUnwindSafe(|| run(seed))) {
                 Ok(outcome) => outcome.map_err(|broken| broken.to_string()),
-                Err(_already_printed) => Err("it panicked".to_owned()),
+                Err(panic) => Err(panic.downcast().map_or("it panicked".to_owned(), |message| *message)),
             };
             outcomes.lock().expect("no one panics with it").push((seed, outcome));
         }

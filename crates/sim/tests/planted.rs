@@ -5,8 +5,8 @@ use roundhouse_consensus::planted::{Bug, plant};
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_sim::{Scenario, Simulation, sweep};
 
-/// Half of the seeds that CI runs, which pass without the bug.
-const SEEDS: std::ops::Range<u64> = 0..500;
+/// The seeds that CI runs, which pass without the bug.
+const SEEDS: std::ops::Range<u64> = 0..1000;
 
 /// Runs seeds, each on a thread of its own that has done `switch_on`, until one fails with any of `signs`.
 fn assert_caught(switch_on: fn(), tamper: fn(&mut Simulation), signs: &[&str]) {

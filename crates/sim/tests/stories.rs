@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roundhouse_model::{NodeId, Op, Update};
 use roundhouse_plan::Cluster;
-use roundhouse_sim::{Answer, Ask, Content, Simulation, What, When};
+use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, What, When};
 use roundhouse_sim_machine::Trouble;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -163,11 +163,27 @@ fn the_work_of_a_machine_that_never_returns_is_rebuilt_and_the_next_may_go() {
     for (node, updates) in (5..9).map(NodeId).zip(exchange(400).chunks(300)) {
         sim.save(updates.to_vec());
         sim.run_for(3 * SECOND);
-        sim.machines.world.cut_power(node);
-        sim.machines.lost.insert(node);
+        sim.machines.destroy(node);
         sim.run_for(2 * SECOND);
         sim.await_health();
     }
+    sim.finish().unwrap();
+}
+
+#[test]
+fn every_log_node_is_lost_and_replaced_in_turn() {
+    let mut sim = start(Cluster { checkpoint_every_bytes: Some(2000), ..Cluster::of_size(3) });
+    for (old, updates) in (0..3).map(NodeId).zip(exchange(300).chunks(300)) {
+        sim.save(updates.to_vec());
+        sim.machines.destroy(old);
+        sim.begin(Change::ReplaceLogNode(old));
+        sim.run_for(2 * SECOND);
+        sim.await_health();
+        sim.run_for(2 * SECOND);
+    }
+    // No founder is left for a node to ask the way, and one of the new disks is empty.
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    sim.machines.world.disk(NodeId(4)).wipe();
     sim.finish().unwrap();
 }
 

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use roundhouse_model::Update;
 
-use super::{Broken, Promise, Verdict, require};
-use crate::clients::Shared;
+use super::{Verdict, require};
 use crate::simulation::WAIT_MAX;
 use crate::{Answer, Ask, Simulation, What, When};
 
@@ -13,16 +12,17 @@ use crate::{Answer, Ask, Simulation, What, When};
 const QUIET: Duration = Duration::from_secs(2);
 
 /// Unlike the others it needs a running cluster. It leaves every request settled, and every batch read.
-pub(crate) fn check(sim: &mut Simulation) -> Result<(), Broken> {
+pub(super) fn check(sim: &mut Simulation) -> Verdict {
     heal(sim).map_err(|evidence| {
         let health = sim.clients.shared.health.as_ref().map(|(_, health)| &health.problems);
-        Broken { promise: Promise::Live, evidence: format!("{evidence}; the last status says {health:?}") }
+        format!("{evidence}; the last status says {health:?}")
     })
 }
 
 fn heal(sim: &mut Simulation) -> Verdict {
     let never = |what: &'static str| move |last: Answer| format!("{what}; the last answer is {last:?}");
-    require!(wait(sim, |shared| shared.unsettled_count == 0), "a request is never saved");
+    require!(wait(sim, |sim| sim.clients.shared.unsettled_count == 0), "a request is never saved");
+    require!(wait(sim, |sim| sim.operation.is_none()), "{:?} never ends", sim.operation.as_ref().map(|it| &it.call));
     sim.try_summary_through(sim.clients.shared.saved_batch).map_err(never("a saved update is never published"))?;
     sim.try_await_health().map_err(never("the cluster is never healthy"))?;
 
@@ -32,14 +32,14 @@ fn heal(sim: &mut Simulation) -> Verdict {
     sim.try_summary_through(lone.batch).map_err(never("a lone update is never published"))?;
     let is_result = |answer: &Answer| matches!(answer, Answer::Result(..)).then_some(());
     sim.insist(Ask::Read(What::Pairs, When::Newest), is_result).map_err(never("the pairs can never be read"))?;
-    require!(wait(sim, |shared| shared.audited_batch > shared.shown_batch), "a batch can never be read");
+    require!(wait(sim, |sim| sim.clients.shared.is_audited()), "a batch can never be read");
     Ok(())
 }
 
-fn wait(sim: &mut Simulation, is_done: impl Fn(&Shared) -> bool) -> bool {
+fn wait(sim: &mut Simulation, is_done: impl Fn(&Simulation) -> bool) -> bool {
     let deadline = sim.machines.world.now() + WAIT_MAX;
-    while !is_done(&sim.clients.shared) && sim.machines.world.now() < deadline {
+    while !is_done(sim) && sim.machines.world.now() < deadline {
         sim.step();
     }
-    is_done(&sim.clients.shared)
+    is_done(sim)
 }

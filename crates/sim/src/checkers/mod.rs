@@ -5,14 +5,12 @@ mod forward;
 mod good;
 mod honest;
 mod labelled;
-pub(crate) mod live;
+mod live;
 mod repeatable;
 mod saved;
 mod truth;
 
-use roundhouse_plan::Plan;
-
-use crate::Record;
+use crate::Simulation;
 use truth::Truth;
 
 /// A promise of the contract, P1 to P8.
@@ -60,15 +58,22 @@ macro_rules! require {
 }
 use require;
 
-/// Checks P1 to P7 on a record in which every request is settled.
-pub(crate) fn check_safety(record: &Record, plan: &Plan) -> Result<(), Broken> {
+/// Has the cluster heal, and checks every promise. Wrong answers are reported first, as they may be why it cannot.
+pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
     let of = |promise| move |evidence| Broken { promise, evidence };
-    let truth = Truth::new(record);
-    saved::check(record, &truth).map_err(of(Promise::Saved))?;
-    labelled::check(record, &truth).map_err(of(Promise::Labelled))?;
+    let liveness = live::check(sim).map_err(of(Promise::Live));
+    let (record, plan) = (sim.record(), &*sim.machines.plan);
+    saved::check_receipts(record).map_err(of(Promise::Saved))?;
     forward::check(record).map_err(of(Promise::Forward))?;
-    good::check(&truth, plan).map_err(of(Promise::Good))?;
     honest::check(record).map_err(of(Promise::Honest))?;
-    repeatable::check(&truth, plan).map_err(of(Promise::Repeatable))?;
-    bounded::check(record).map_err(of(Promise::Bounded))
+    bounded::check(record).map_err(of(Promise::Bounded))?;
+    // While a request is unsettled, no one knows which graph a result should reflect. The cluster is then not live.
+    if sim.clients.shared.unsettled_count == 0 {
+        let truth = Truth::new(record);
+        saved::check_last_graph(&truth).map_err(of(Promise::Saved))?;
+        labelled::check(record, &truth).map_err(of(Promise::Labelled))?;
+        good::check(&truth, plan).map_err(of(Promise::Good))?;
+        repeatable::check(&truth, plan).map_err(of(Promise::Repeatable))?;
+    }
+    liveness
 }

@@ -6,7 +6,8 @@ use super::truth::{HighWater, Truth};
 use super::{Verdict, require};
 use crate::{Answer, Content, Record};
 
-pub(super) fn check(record: &Record, truth: &Truth) -> Verdict {
+/// The receipts tell of one order, which agrees with the order of events.
+pub(super) fn check_receipts(record: &Record) -> Verdict {
     let (mut receipt_of, mut owner_of) = (BTreeMap::new(), BTreeMap::new());
     for (exchange, request, receipt) in record.receipts() {
         let first = *receipt_of.entry(request).or_insert(receipt);
@@ -31,8 +32,11 @@ pub(super) fn check(record: &Record, truth: &Truth) -> Verdict {
         require!(!is_wrongly_refused, "{exchange:?}");
         *was_acknowledged |= matches!(exchange.answer, Answer::Saved(_));
     }
+    Ok(())
+}
 
-    // Whether each update came at its time is P2's to check. This is whether it is there in the end.
+/// Every update is there in the end. Whether each came at its time is P2's to check.
+pub(super) fn check_last_graph(truth: &Truth) -> Verdict {
     let last = truth.batches.len() as u64 - 1;
     truth.replay(|batch, graph| {
         for (exchange, content) in batch.shown.iter().filter(|_| batch.number == last) {

@@ -43,6 +43,12 @@ pub(crate) struct Shared {
     pub(crate) health: Option<(Duration, Health)>,
 }
 
+impl Shared {
+    pub(crate) fn is_audited(&self) -> bool {
+        self.audited_batch > self.shown_batch
+    }
+}
+
 /// A request on its way.
 pub(crate) struct Flight {
     exchange: usize,

@@ -41,8 +41,7 @@ pub(crate) struct Auditor;
 
 impl Client for Auditor {
     fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
-        let batch = shared.audited_batch;
-        (batch <= shared.shown_batch).then_some(Ask::Read(What::Summary, When::Exactly(batch)))
+        (!shared.is_audited()).then_some(Ask::Read(What::Summary, When::Exactly(shared.audited_batch)))
     }
 
     fn hear(&mut self, answer: &Answer, shared: &mut Shared) -> u64 {

@@ -60,7 +60,7 @@ impl Fault {
         let (mut near, far): (Vec<_>, Vec<_>) = others.iter().partition(|_| rng.u8(..3) == 0);
         near.push(node);
         let (disk, world) = (machines.world.disk(node), &mut machines.world);
-        if matches!(self, CutPower | Wipe | RollBack | Corrupt | LoseForGood) {
+        if matches!(self, CutPower | Wipe | RollBack | Corrupt) {
             world.cut_power(node);
         }
         match self {
@@ -82,7 +82,7 @@ impl Fault {
             Wipe => disk.wipe(),
             RollBack => disk.restore(backup.unwrap_or(&DiskCopy::default())),
             Corrupt => (0..rng.u8(1..4)).for_each(|_| drop(disk.corrupt(|_| true))),
-            LoseForGood => machines.lost.extend([node]),
+            LoseForGood => machines.destroy(node),
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod fault;
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -13,20 +14,39 @@ use fastrand::Rng;
 use roundhouse_model::NodeId;
 use roundhouse_sim_machine::DiskCopy;
 
-use crate::Machines;
-use crate::clients::Shared;
+use crate::scenario::pick;
+use crate::{Change, Machines, Simulation};
 pub(crate) use fault::Fault;
 
 /// A status may be this old, so only a later one says anything of a fault.
 const STATUS_AGE_MAX: Duration = Duration::from_secs(2);
+/// Some faults end before anyone notices, and some only after the node's work has been given to others.
+const LENGTHS_MS_MAX: [u64; 6] = [50, 1000, 1000, 4000, 4000, 15_000];
+
+/// What a run's nemesis may do.
+#[derive(Clone, Debug)]
+pub(crate) struct Mischief {
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) gap_ms_max: u64,
+    pub(crate) has_ambushes: bool,
+    pub(crate) has_operator: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Blow {
+    fault: Fault,
+    node: NodeId,
+    begins_at: Duration,
+    ends_at: Duration,
+}
 
 pub(crate) struct Nemesis {
     rng: Rng,
-    faults: Vec<Fault>,
-    gap_ms_max: u64,
+    mischief: Mischief,
     next_at: Duration,
-    /// One fault at a time for each node, with the time when it ends.
-    active: BTreeMap<NodeId, (Fault, Duration)>,
+    planned: Vec<Blow>,
+    /// One at a time for each node.
+    active: Vec<Blow>,
     /// Each node's disk, as it was at some earlier time.
     backups: BTreeMap<NodeId, DiskCopy>,
     /// No disk may be lost until a status that was asked for after this time says healthy.
@@ -34,67 +54,112 @@ pub(crate) struct Nemesis {
 }
 
 impl Nemesis {
-    pub(crate) fn new(rng: Rng, faults: Vec<Fault>, gap_ms_max: u64) -> Self {
-        let (active, backups) = Default::default();
-        Self { rng, faults, gap_ms_max, next_at: Duration::ZERO, active, backups, fragile_since: None }
+    pub(crate) fn new(rng: Rng, mischief: Mischief) -> Self {
+        let (next_at, planned, active, backups, fragile_since) = Default::default();
+        Self { rng, mischief, next_at, planned, active, backups, fragile_since }
     }
 
-    /// Ends the faults whose time is up, and perhaps begins one.
-    pub(crate) fn poll(&mut self, machines: &mut Machines, shared: &mut Shared) {
-        let now = machines.world.now();
-        self.end_by(now, machines);
-        if let Some((asked_at, health)) = &shared.health {
+    /// Ends and begins the faults whose time has come, and perhaps plans more.
+    pub(crate) fn poll(&mut self, sim: &mut Simulation) {
+        let now = sim.machines.world.now();
+        self.end_by(now, &mut sim.machines);
+        if let Some((asked_at, health)) = &sim.clients.shared.health {
             self.fragile_since.take_if(|since| health.healthy && *since < *asked_at);
         }
-        if now < self.next_at {
-            return;
+        if now >= self.next_at {
+            self.next_at = now + self.up_to_ms(self.mischief.gap_ms_max);
+            for node in sim.machines.nodes() {
+                if self.rng.u8(..4) == 0 {
+                    self.backups.insert(node, sim.machines.world.disk(node).copy());
+                }
+            }
+            match self.rng.u8(..4) {
+                0 if self.mischief.has_ambushes => self.plan_ambush(&sim.machines),
+                1 if self.mischief.has_operator => self.change_members(sim),
+                _ => self.plan_fault(sim),
+            }
         }
-        self.next_at = now + Duration::from_millis(self.rng.u64(..=self.gap_ms_max));
-        let any = self.rng.choice(machines.nodes()).expect("a cluster has a node");
-        self.backups.insert(any, machines.world.disk(any).copy());
-
-        let leader = shared.health.as_ref().and_then(|(_, health)| health.leader).filter(|_| self.rng.u8(..3) == 0);
-        let node = leader.or_else(|| self.rng.choice(machines.nodes())).expect("a cluster has a node");
-        if let Some(&fault) = self.rng.choice(&self.faults)
-            && self.is_allowed(fault, node, machines)
-        {
-            shared.record.had_fast_clock |= fault == Fault::FastClock;
-            self.begin(fault, node, machines);
+        for blow in self.planned.extract_if(.., |blow| blow.begins_at <= now).collect::<Vec<_>>() {
+            if self.is_allowed(blow, &sim.machines) {
+                self.strike(blow, sim);
+            }
         }
     }
 
     /// Ends the faults that are to end by `time`.
     pub(crate) fn end_by(&mut self, time: Duration, machines: &mut Machines) {
-        self.active.retain(|&node, &mut (fault, ends_at)| {
-            if ends_at <= time {
-                tracing::info!(ms = machines.world.now().as_millis(), "END {fault:?} at node {node}");
-                fault.end(node, machines);
-            }
-            ends_at > time
+        for Blow { fault, node, .. } in self.active.extract_if(.., |blow| blow.ends_at <= time) {
+            tracing::info!(ms = machines.world.now().as_millis(), "END {fault:?} at node {node}");
+            fault.end(node, machines);
+        }
+    }
+
+    fn plan_fault(&mut self, sim: &Simulation) {
+        let leader = sim.clients.shared.health.as_ref().and_then(|(_, health)| health.leader);
+        let node =
+            leader.filter(|_| self.rng.u8(..3) == 0).unwrap_or_else(|| pick(&mut self.rng, &sim.machines.nodes()));
+        let (begins_at, length_ms_max) = (sim.machines.world.now(), pick(&mut self.rng, &LENGTHS_MS_MAX));
+        let ends_at = begins_at + self.up_to_ms(length_ms_max);
+        self.planned.extend(self.rng.choice(&self.mischief.faults).map(|&fault| Blow {
+            fault,
+            node,
+            begins_at,
+            ends_at,
+        }));
+    }
+
+    /// Leaves a minority of the log behind. Then one of the others forgets what it knows, just as the rest go silent.
+    /// Chance alone seldom lines that up.
+    fn plan_ambush(&mut self, machines: &Machines) {
+        let (mut nodes, now) = (machines.log_nodes(), machines.world.now());
+        self.rng.shuffle(&mut nodes);
+        let (turn, stale_count) = (now + self.up_to_ms(2500), (nodes.len() - 1) / 2);
+        for (place, node) in nodes.into_iter().enumerate() {
+            let (faults, begins_at, ends_at) = match place.cmp(&stale_count) {
+                Ordering::Less => ([Fault::Isolate, Fault::Isolate, Fault::Kill], now, turn),
+                Ordering::Equal => ([Fault::Wipe, Fault::RollBack, Fault::Corrupt], turn, turn + self.up_to_ms(300)),
+                Ordering::Greater => {
+                    ([Fault::CutPower, Fault::Pause, Fault::Isolate], turn, turn + self.up_to_ms(6000))
+                }
+            };
+            self.planned.push(Blow { fault: pick(&mut self.rng, &faults), node, begins_at, ends_at });
+        }
+    }
+
+    fn change_members(&mut self, sim: &mut Simulation) {
+        let node = pick(&mut self.rng, &sim.machines.nodes());
+        sim.begin(match sim.machines.plan.roles(node) {
+            _ if self.rng.u8(..4) == 0 => Change::AddWorker,
+            roles if roles.log => Change::ReplaceLogNode(node),
+            _ => Change::Drain(node),
         });
     }
 
-    fn is_allowed(&self, fault: Fault, node: NodeId, machines: &Machines) -> bool {
-        let (node_count, roles) = (machines.nodes().len(), machines.plan.roles(node));
-        let may_lose_disk = self.fragile_since.is_none() && (node_count > 1 || fault == Fault::SyncsFail);
-        // Only an operator can replace a log node, and the others must have room for the work.
-        let may_lose_node = !roles.log && !roles.gateway && machines.lost.len() < node_count / 4;
-        !self.active.contains_key(&node)
-            && !machines.lost.contains(&node)
+    fn is_allowed(&self, Blow { fault, node, .. }: Blow, machines: &Machines) -> bool {
+        let (nodes, roles) = (machines.nodes(), machines.plan.roles(node));
+        let may_lose_disk = self.fragile_since.is_none() && (nodes.len() > 1 || fault == Fault::SyncsFail);
+        // The log cannot do without a node if another restarts, and the workers that are left must have room.
+        let may_lose_node = !roles.log
+            && !self.mischief.has_operator
+            && 4 * (nodes.len() - 1) >= 3 * machines.plan.cluster().nodes.len();
+        nodes.contains(&node)
+            && self.active.iter().all(|blow| blow.node != node)
             && (may_lose_disk || !fault.loses_disk())
             && (may_lose_node || fault != Fault::LoseForGood)
     }
 
-    fn begin(&mut self, fault: Fault, node: NodeId, machines: &mut Machines) {
-        // Some end before anyone notices, and some only after the node's work has been given to others.
-        let length_ms_max = self.rng.choice([50, 1000, 1000, 4000, 4000, 15_000]).expect("there are lengths");
-        let now = machines.world.now();
-        let ends_at = now + Duration::from_millis(self.rng.u64(..length_ms_max));
+    fn strike(&mut self, blow: Blow, sim: &mut Simulation) {
+        let (Blow { fault, node, ends_at, .. }, now) = (blow, sim.machines.world.now());
         tracing::info!(ms = now.as_millis(), "BEGIN {fault:?} at node {node}");
-        fault.begin(node, machines, &mut self.rng, self.backups.get(&node));
+        fault.begin(node, &mut sim.machines, &mut self.rng, self.backups.get(&node));
         if fault.loses_disk() {
             self.fragile_since = Some(if fault == Fault::SyncsFail { ends_at } else { now } + STATUS_AGE_MAX);
         }
-        self.active.insert(node, (fault, ends_at));
+        sim.clients.shared.record.had_fast_clock |= fault == Fault::FastClock;
+        self.active.push(blow);
+    }
+
+    fn up_to_ms(&mut self, most_ms: u64) -> Duration {
+        Duration::from_millis(self.rng.u64(..=most_ms))
     }
 }

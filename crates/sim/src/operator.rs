@@ -1,0 +1,87 @@
+//! Changes of members, made as an operator would: one at a time, and asked for again until they are done.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_model::NodeId;
+use roundhouse_plan::{NodeConfig, Plan};
+use roundhouse_protocol::{Admin, AdminError, LogClient, NodeEntry, Progress, Roles};
+use roundhouse_sim_machine::Task;
+
+use crate::Machines;
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+const ASK_PAUSE: Duration = Duration::from_millis(300);
+
+/// A change of members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// A new worker joins.
+    AddWorker,
+    /// A worker's work is moved, and then its machine is destroyed.
+    Drain(NodeId),
+    /// A new node takes all the roles of a log node, and then the old machine is destroyed.
+    ReplaceLogNode(NodeId),
+}
+
+/// A change that is under way.
+pub(crate) struct Operation {
+    pub(crate) call: Admin,
+    asking: Option<Task<Option<Result<Progress, AdminError>>>>,
+    ask_at: Duration,
+}
+
+impl Operation {
+    pub(crate) fn begin(change: Change, machines: &mut Machines) -> Self {
+        tracing::info!(ms = machines.world.now().as_millis(), "BEGIN {change:?}");
+        let call = match change {
+            Change::AddWorker => Admin::Add(start_new(Roles { worker: true, ..Roles::default() }, machines)),
+            Change::Drain(node) => Admin::Drain(node),
+            Change::ReplaceLogNode(old) => {
+                Admin::ReplaceLogNode { old, new: start_new(machines.plan.roles(old), machines) }
+            }
+        };
+        Self { call, asking: None, ask_at: Duration::ZERO }
+    }
+
+    /// Says whether it is over. Panics if it is refused for a reason that does not hold.
+    pub(crate) fn poll(&mut self, machines: &mut Machines) -> bool {
+        let now = machines.world.now();
+        match self.asking.as_mut().map_or(Some(None), Task::poll).map(Option::flatten) {
+            Some(Some(Ok(Progress::Done))) => {
+                tracing::info!(ms = now.as_millis(), "END {:?}", self.call);
+                if let Admin::Drain(old) | Admin::ReplaceLogNode { old, .. } = self.call {
+                    machines.destroy(old);
+                }
+                return true;
+            }
+            Some(Some(Err(AdminError::TooFewWorkers(_)))) => return true,
+            Some(Some(Err(error))) => panic!("{:?} is refused: {error}", self.call),
+            Some(_) if now >= self.ask_at => (self.asking, self.ask_at) = (self.ask(machines), now + ASK_PAUSE),
+            Some(_) => self.asking = None,
+            None => {}
+        }
+        false
+    }
+
+    fn ask(&self, machines: &Machines) -> Option<Task<Option<Result<Progress, AdminError>>>> {
+        let from = machines.gateways().into_iter().rfind(|&node| machines.world.is_up(node))?;
+        let (call, log_nodes) = (self.call.clone(), machines.log_nodes());
+        let ask = |host| async move { LogClient::start(host, log_nodes).ask(&call, ASK_TIMEOUT).await.ok() };
+        Some(machines.world.spawn(from, ask))
+    }
+}
+
+/// Adds a node to the configuration, and starts it.
+fn start_new(roles: Roles, machines: &mut Machines) -> NodeEntry {
+    let mut cluster = machines.plan.cluster().clone();
+    let id = NodeId(cluster.nodes.len() as u32);
+    cluster.nodes.push(NodeConfig {
+        roles: Some(roles),
+        joined: true,
+        ..NodeConfig::new(id, format!("node{id}:7300"))
+    });
+    machines.plan = Arc::new(Plan::new(&cluster).expect("the configuration is still sound"));
+    machines.start(id);
+    machines.plan.entry(id).expect("it has just been added")
+}
