@@ -72,8 +72,10 @@ pub(crate) struct Member {
     pub duties: Vec<Duty>,
     /// Duties that it may still be doing: a node that was cut off goes on with its cells, and they go on growing.
     pub vacated: Vec<Duty>,
-    /// The board that last changed its duties. An older pulse may tell of files that it has deleted since.
+    /// The board that last changed its duties.
     pub changed_version: u64,
+    /// The duties that it was given after the first board, and by which.
+    given_versions: Vec<(Duty, u64)>,
     pub is_draining: bool,
     /// When it was last given a cell, unless that was at the start.
     given_cell_ms: Option<u64>,
@@ -94,8 +96,17 @@ impl Duty {
 
 impl Member {
     fn new(budget: Budget) -> Self {
-        let (duties, vacated, first_cells) = Default::default();
-        Self { budget, duties, vacated, changed_version: 0, is_draining: false, given_cell_ms: None, first_cells }
+        let (duties, vacated, given_versions, first_cells) = Default::default();
+        Self {
+            budget,
+            duties,
+            vacated,
+            changed_version: 0,
+            given_versions,
+            is_draining: false,
+            given_cell_ms: None,
+            first_cells,
+        }
     }
 
     /// The duties of one kind that may be taking its memory.
@@ -111,6 +122,11 @@ impl Member {
     pub fn crowded_since_ms(&self) -> Option<u64> {
         let has_sibling = |one: Duty| self.tenants(Task::Run).any(|other| other != one && other.measure == one.measure);
         self.given_cell_ms.filter(|_| self.tenants(Task::Run).any(has_sibling))
+    }
+
+    /// The board since which it has had `duty`. An older pulse may tell of a copy that it has dropped in between.
+    pub fn given_version(&self, duty: Duty) -> u64 {
+        self.given_versions.iter().find(|&&(given, _)| given == duty).map_or(1, |&(_, version)| version)
     }
 
     /// Whether the first board gave it some cell of the same measure, but not this one.
@@ -190,6 +206,7 @@ impl Seats {
 
     /// Replaces a member, and brings the board's lists for `duty` into line with it.
     fn reseat(&mut self, node: NodeId, mut member: Member, duty: Duty) {
+        member.changed_version = self.board.version + 1;
         let board = self.edit(duty.measure);
         let lists = match duty.task {
             Task::Relay => vec![(Task::Relay, &mut board.relays)],
@@ -199,11 +216,13 @@ impl Seats {
             let holders = &mut lists[duty.index()];
             if !member.duties.contains(&duty.with(task)) {
                 holders.retain(|&holder| holder != node);
+                member.given_versions.retain(|&(given, _)| given != duty.with(task));
             } else if !holders.contains(&node) {
                 holders.push(node);
+                member.given_versions.push((duty.with(task), member.changed_version));
             }
         }
-        member.changed_version = self.board.version;
+
         self.members.insert(node, member);
     }
 

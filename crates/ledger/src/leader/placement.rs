@@ -6,7 +6,7 @@
 //!
 //! A copy is moved only to a place of strictly better [`Rank`], so a cluster at rest stops moving.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_model::NodeId;
 
@@ -57,6 +57,9 @@ struct Planner<'a> {
     /// The members as they will be after `moves`.
     members: BTreeMap<NodeId, Member>,
     moves: Vec<Move>,
+    /// The nodes of cells and relays that are on the move. Their ranks count copies that are about to go, so moves for
+    /// the sake of balance leave them alone: two such moves could each undo the reason for the other, again and again.
+    unsettled: BTreeSet<NodeId>,
 }
 
 impl Survey<'_> {
@@ -74,7 +77,7 @@ impl Survey<'_> {
     pub fn upkeep(&self) -> Vec<Move> {
         let mut planner = Planner::new(self);
         for (&node, member) in &self.ledger.seats.members {
-            match self.current(node) {
+            match self.roll.heard(node).filter(|heard| heard.pulse.board_version >= member.changed_version) {
                 Some(heard) if !member.vacated.is_empty() => {
                     planner.moves.push(Move::Release(node, heard.pulse.board_version));
                 }
@@ -91,7 +94,12 @@ impl Survey<'_> {
 
 impl<'a> Planner<'a> {
     fn new(survey: &'a Survey<'a>) -> Self {
-        Self { survey, members: survey.ledger.seats.members.clone(), moves: Vec::new() }
+        let (ledger, seats) = (survey.ledger, &survey.ledger.seats);
+        let is_moving = |&duty: &Duty| {
+            duty.task != Task::Keep && seats.holders(duty).len() > ledger.track(duty.measure).policy.copies
+        };
+        let unsettled = seats.duties().filter(is_moving).flat_map(|duty| seats.holders(duty)).copied().collect();
+        Self { survey, members: seats.members.clone(), moves: Vec::new(), unsettled }
     }
 
     fn plan(mut self, duties: impl Iterator<Item = Duty>, tend: impl Fn(&mut Self, Duty)) -> Vec<Move> {
@@ -126,7 +134,8 @@ impl<'a> Planner<'a> {
     /// A node that suits the copy on `holder` better.
     fn better_place(&self, holder: NodeId, duty: Duty) -> Option<NodeId> {
         let others = without(self.survey.ledger.seats.holders(duty), holder);
-        let rank = Some(self.rank(holder, duty, &others)).filter(|&rank| rank > BEST_RANK)?;
+        let rank = Some(self.rank(holder, duty, &others))
+            .filter(|&rank| rank > BEST_RANK && !self.unsettled.contains(&holder))?;
         self.best(duty, &others, Need::Balance).filter(|&node| self.rank(node, duty, &others) < rank)
     }
 
@@ -189,7 +198,7 @@ impl<'a> Planner<'a> {
             !member.duties.contains(&duty)
                 && survey.is_fit(node)
                 && survey.is_live_within(node, CANDIDATE_SILENCE_MS)
-                && (need != Need::Balance || is_steady(node))
+                && (need != Need::Balance || (is_steady(node) && !self.unsettled.contains(&node)))
         });
         // Among equals, a node that has the checkpoint starts sooner.
         let mut ranked: Vec<_> = candidates
@@ -227,6 +236,9 @@ impl<'a> Planner<'a> {
     fn give(&mut self, node: NodeId, duty: Duty) {
         self.members.entry(node).and_modify(|member| member.give(duty));
         self.moves.push(Move::Give(node, duty));
+        if duty.task != Task::Keep {
+            self.unsettled.extend(self.survey.ledger.seats.holders(duty).iter().chain([&node]));
+        }
     }
 
     fn take(&mut self, node: NodeId, duty: Duty) {

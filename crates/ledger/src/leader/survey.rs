@@ -114,7 +114,7 @@ impl<'a> Survey<'a> {
 
     /// Whether `node` is alive and doing `duty` in full: it has caught up, or it has the stable checkpoint.
     pub(super) fn is_doing(&self, node: NodeId, duty: Duty) -> bool {
-        let Some(heard) = self.current(node).filter(|_| self.is_live(node)) else { return false };
+        let Some(heard) = self.current(node, duty).filter(|_| self.is_live(node)) else { return false };
         let stable = self.ledger.board().measures[duty.measure.index()].stable.batch;
         match duty.task {
             Task::Relay => true,
@@ -128,7 +128,7 @@ impl<'a> Survey<'a> {
 
     /// Whether `node` last said that it has the checkpoint at `batch` of the cell of `duty`.
     pub(super) fn keeps(&self, node: NodeId, duty: Duty, batch: Batch) -> bool {
-        self.current(node).is_some_and(|heard| heard.pulse.keeping.contains(&holding(duty, batch)))
+        self.current(node, duty).is_some_and(|heard| heard.pulse.keeping.contains(&holding(duty, batch)))
     }
 
     /// Whether copies on `nodes` are enough for a checkpoint.
@@ -148,10 +148,10 @@ impl<'a> Survey<'a> {
         nodes.map(|node| self.machine(node)).collect::<BTreeSet<_>>().len()
     }
 
-    /// The last pulse of `node`, unless its duties have changed since.
-    pub(super) fn current(&self, node: NodeId) -> Option<&'a Heard> {
-        let changed_version = self.ledger.seats.members.get(&node)?.changed_version;
-        self.roll.heard(node).filter(|heard| heard.pulse.board_version >= changed_version.max(1))
+    /// The last pulse of `node`, if it knew of `duty` by then.
+    fn current(&self, node: NodeId, duty: Duty) -> Option<&'a Heard> {
+        let given_version = self.ledger.seats.members.get(&node)?.given_version(duty);
+        self.roll.heard(node).filter(|heard| heard.pulse.board_version >= given_version)
     }
 }
 

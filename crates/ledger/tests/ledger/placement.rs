@@ -129,7 +129,7 @@ proptest! {
         crew.run_ms(40_000);
         crew.moves.clear();
         crew.run_ms(5_000);
-        prop_assert_eq!((crew.problems(), &crew.moves), (vec![], &vec![]));
+        prop_assert_eq!((&crew.moves, crew.problems()), (&vec![], vec![]));
         prop_assert!(has_a_node_for_each_matching_copy(&crew));
         let machines = |nodes: &Vec<NodeId>| nodes.iter().map(|node| node.0 % machine_count).collect::<BTreeSet<_>>().len();
         let copies = crew.bench.plan.policy(roundhouse_plan::MATCHING).copies;
