@@ -4,8 +4,7 @@
 
 use roundhouse_protocol::{Receipt, Refusal, Request};
 
-use crate::cuts::Point;
-use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX};
+use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, RUNS_MAX};
 use crate::{DIAGONAL_UPDATES_MAX, Ledger, REQUESTS_PER_ENTRY_MAX};
 
 /// What the ledger would do with a request.
@@ -80,28 +79,36 @@ impl Ledger {
     /// Judges the requests of the entry `index`, and applies those that pass.
     pub(crate) fn save(&mut self, requests: &[Request], index: u64) -> Vec<Result<Receipt, Refusal>> {
         assert!(requests.len() <= REQUESTS_PER_ENTRY_MAX, "the leader packed too many requests");
-        let start = self.end;
-        requests.iter().enumerate().map(|(slot, request)| self.save_one(request, start, index, slot)).collect()
+        let mut applied = vec![0_u64; self.tracks.len()];
+        let save = |(slot, request): (usize, &Request)| {
+            let verdict = self.judge(request, self.now_ms);
+            if let Some(producer) = &request.producer {
+                self.producers.refresh(producer, self.now_ms);
+            }
+            match verdict {
+                Verdict::Repeat(receipt) => Ok(receipt),
+                Verdict::Refuse(obstacle) => Err(obstacle.into()),
+                Verdict::Accept => {
+                    applied[request.measure.index()] |= 1 << slot;
+                    Ok(self.accept(request))
+                }
+            }
+        };
+        let fates = requests.iter().enumerate().map(save).collect();
+        for (track, applied) in self.tracks.iter_mut().zip(applied).filter(|&(_, applied)| applied != 0) {
+            track.trail.save(index, !applied & (u64::MAX >> (REQUESTS_PER_ENTRY_MAX - requests.len())));
+        }
+        fates
     }
 
-    fn save_one(&mut self, request: &Request, start: Point, index: u64, slot: usize) -> Result<Receipt, Refusal> {
-        let verdict = self.judge(request, self.now_ms);
+    fn accept(&mut self, request: &Request) -> Receipt {
+        self.position += 1;
+        let receipt = Receipt { batch: self.open_batch, position: self.position };
+        self.tracks[request.measure.index()].take(request, self.end, self.now_ms);
         if let Some(producer) = &request.producer {
-            self.producers.refresh(producer, self.now_ms);
+            self.producers.remember(producer, receipt, self.now_ms);
         }
-        match verdict {
-            Verdict::Repeat(receipt) => Ok(receipt),
-            Verdict::Refuse(obstacle) => Err(obstacle.into()),
-            Verdict::Accept => {
-                self.position += 1;
-                let receipt = Receipt { batch: self.open_batch, position: self.position };
-                self.tracks[request.measure.index()].take(request, start, index, slot, self.now_ms);
-                if let Some(producer) = &request.producer {
-                    self.producers.remember(producer, receipt, self.now_ms);
-                }
-                Ok(receipt)
-            }
-        }
+        receipt
     }
 
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
@@ -112,10 +119,11 @@ impl Ledger {
         let can_wait = !self.is_manual || self.is_checkpointing();
         let is_long = self.log_bytes() >= self.limits.log_bytes_max(self.state_bytes())
             || track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
+        let is_out_of_memory = self.log_entries() >= ENTRIES_MAX || track.trail.run_count() >= RUNS_MAX;
         [
             self.room_obstacle(request, now_ms),
             (overfills && track.has_updates).then_some(Obstacle::OpenBatch),
-            ((is_long && can_wait) || self.log_entries() >= ENTRIES_MAX).then_some(Obstacle::Log),
+            ((is_long && can_wait) || is_out_of_memory).then_some(Obstacle::Log),
         ]
         .into_iter()
         .max()

@@ -5,8 +5,9 @@ use roundhouse_protocol::Checkpoint;
 
 use crate::limits::{
     CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX, JOBS_SINCE_STABLE_MAX,
-    MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,
+    MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, RUNS_MAX, checkpoint_every_work_ms,
 };
+use crate::track::Track;
 use crate::{Closing, Ledger, Obstacle};
 
 impl Ledger {
@@ -109,9 +110,12 @@ impl Ledger {
         self.measures().any(|measure| self.pending(measure).is_some())
     }
 
-    /// Whether entries are piling up behind a checkpoint, so that each had better carry many requests.
+    /// Whether entries are piling up behind a checkpoint, so that batches and entries had better be few and large.
     pub fn is_short_of_entries(&self) -> bool {
-        self.is_checkpointing() && self.log_entries() >= 2 * CHECKPOINT_EVERY_ENTRIES
+        let is_long = |track: &Track| {
+            track.trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4 || track.trail.run_count() >= RUNS_MAX / 4
+        };
+        self.is_checkpointing() && (self.log_entries() >= ENTRIES_MAX / 4 || self.tracks.iter().any(is_long))
     }
 
     /// About what one copy of every cell takes.

@@ -22,8 +22,10 @@ pub(crate) const MANUAL_JOBS_IN_FLIGHT_MAX: usize = 256;
 pub(crate) const RESULTS_MAX: usize = 4_096;
 /// The most jobs that a new copy of a cell may have to replay. Requests are told to wait for a checkpoint.
 pub(crate) const JOBS_SINCE_STABLE_MAX: usize = 16_384;
-/// The most entries since the cut, each of which costs the log's index memory. Requests are told to wait.
-pub(crate) const ENTRIES_MAX: u64 = 40_000;
+/// The most entries since the cut, at 4 bytes each in the log's index. Requests are told to wait.
+pub(crate) const ENTRIES_MAX: u64 = 400_000;
+/// The most runs in a measure's trail, at 24 bytes each. Requests are told to wait.
+pub(crate) const RUNS_MAX: usize = 32_768;
 /// The most members. No more can be added.
 pub(crate) const NODES_MAX: usize = 4_096;
 

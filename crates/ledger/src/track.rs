@@ -119,8 +119,8 @@ impl Track {
         }
     }
 
-    /// Adds a request to the next job. It is at `slot` of the entry `index`, which begins at `start`.
-    pub fn take(&mut self, request: &Request, start: Point, index: u64, slot: usize, now_ms: u64) {
+    /// Adds a request to the next job. Its entry begins at `start`.
+    pub fn take(&mut self, request: &Request, start: Point, now_ms: u64) {
         for (open, more) in self.open_updates.iter_mut().zip(&request.diagonal_updates) {
             *open = open.saturating_add(*more);
         }
@@ -129,7 +129,6 @@ impl Track {
         self.saved_updates += u64::from(request.update_count);
         self.needs.reserve(&request.reserve_bytes);
         self.wear.first_update.get_or_insert(start);
-        self.trail.save(index, slot);
     }
 
     /// Ends the updates of the job for `batch`.

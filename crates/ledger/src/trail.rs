@@ -15,8 +15,11 @@ const STRETCH_MARKS_MAX: usize = 128;
 /// What one entry means to a measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mark {
-    /// It holds requests that were applied: those whose bits are set, counted from the lowest.
-    Saved(u64),
+    /// It holds requests that were applied to the measure.
+    Saved {
+        /// A bit for each of its other requests, counted from the lowest.
+        skipped: u64,
+    },
     /// It ended a job's updates.
     Closed(Job),
 }
@@ -34,18 +37,29 @@ pub struct Stretch {
 pub(crate) struct Trail {
     /// Marks up to here have been dropped.
     start: u64,
-    /// Kept apart from the closes because there are far more, and they are half the size.
-    saves: VecDeque<(u64, u64)>,
+    runs: VecDeque<Run>,
     closes: VecDeque<(u64, Job)>,
 }
 
+/// Consecutive entries with the same [`Mark::Saved`]. Most entries have no request to skip, so most runs are long.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Run {
+    first: u64,
+    last: u64,
+    skipped: u64,
+}
+
 impl Trail {
-    /// Notes that the request at `slot` of entry `index` was applied.
-    pub fn save(&mut self, index: u64, slot: usize) {
-        match self.saves.back_mut() {
-            Some((last, slots)) if *last == index => *slots |= 1 << slot,
-            _ => self.saves.push_back((index, 1 << slot)),
+    /// Notes that all requests of entry `index` but the `skipped` were applied.
+    pub fn save(&mut self, index: u64, skipped: u64) {
+        match self.runs.back_mut() {
+            Some(run) if (run.last + 1, run.skipped) == (index, skipped) => run.last = index,
+            _ => self.runs.push_back(Run { first: index, last: index, skipped }),
         }
+    }
+
+    pub fn run_count(&self) -> usize {
+        self.runs.len()
     }
 
     pub fn close(&mut self, index: u64, job: Job) {
@@ -58,15 +72,15 @@ impl Trail {
 
     /// The oldest entry whose updates a replay would read.
     pub fn first_needed(&self) -> Option<u64> {
-        self.saves.front().map(|&(index, _)| index)
+        self.runs.front().map(|run| run.first)
     }
 
     /// Drops everything through the job of `batch`, and returns the entry that closed it.
     pub fn drop_through(&mut self, batch: Batch) -> LogIndex {
         let count = self.closes.partition_point(|(_, job)| job.batch <= batch);
         self.start = self.closes.drain(..count).next_back().expect("a pending checkpoint has a job").0;
-        self.saves.drain(..self.saves.partition_point(|&(index, _)| index <= self.start));
-        self.saves.shrink_to_fit();
+        self.runs.drain(..self.runs.partition_point(|run| run.last <= self.start));
+        self.runs.shrink_to_fit();
         self.closes.shrink_to_fit();
         LogIndex(self.start)
     }
@@ -76,21 +90,16 @@ impl Trail {
         if after < self.start {
             return Err(FeedError::Cut);
         }
-        let mut marks: Vec<_> = marks_after(&self.saves, after, Mark::Saved)
-            .chain(marks_after(&self.closes, after, Mark::Closed))
-            .collect();
+        let runs = self.runs.range(self.runs.partition_point(|run| run.last <= after)..);
+        let saves = runs.flat_map(|&Run { first, last, skipped }| {
+            (first.max(after + 1)..=last).map(move |index| (LogIndex(index), Mark::Saved { skipped }))
+        });
+        let closes = self.closes.range(self.closes.partition_point(|&(index, _)| index <= after)..);
+        let closes = closes.map(|&(index, job)| (LogIndex(index), Mark::Closed(job)));
+        let mut marks: Vec<_> = saves.take(STRETCH_MARKS_MAX).chain(closes.take(STRETCH_MARKS_MAX)).collect();
         marks.sort_by_key(|&(index, _)| index);
         marks.truncate(STRETCH_MARKS_MAX);
         let through = marks.get(STRETCH_MARKS_MAX - 1).map_or(LogIndex(applied.max(after)), |&(index, _)| index);
         Ok(Stretch { marks, through })
     }
-}
-
-fn marks_after<T: Copy>(
-    items: &VecDeque<(u64, T)>,
-    after: u64,
-    mark: fn(T) -> Mark,
-) -> impl Iterator<Item = (LogIndex, Mark)> {
-    let later = items.range(items.partition_point(|&(index, _)| index <= after)..);
-    later.take(STRETCH_MARKS_MAX).map(move |&(index, item)| (LogIndex(index), mark(item)))
 }

@@ -46,7 +46,7 @@ async fn follow(office: Arc<Office>, reads: Arc<Semaphore>, call: Follow) -> Res
             through = index;
             match mark {
                 Mark::Closed(job) => break 'gathering Some(job),
-                Mark::Saved(slots) => pick(&office, &reads, index, slots, &call.lanes, &mut picked).await?,
+                Mark::Saved { skipped } => pick(&office, &reads, index, skipped, &call.lanes, &mut picked).await?,
             }
             if picked.len_bytes() >= FEED_BYTES || began.elapsed() >= STILL_WAIT {
                 break 'gathering None;
@@ -71,7 +71,7 @@ async fn pick(
     office: &Office,
     reads: &Semaphore,
     LogIndex(index): LogIndex,
-    slots: u64,
+    skipped: u64,
     lanes: &LaneSet,
     picked: &mut RecordsBuilder,
 ) -> Result<(), FeedError> {
@@ -83,7 +83,7 @@ async fn pick(
     let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else {
         unreachable!("the trail has requests at entry {index}, and the log has none");
     };
-    let applied = requests.iter().enumerate().filter(|(slot, _)| slots >> slot & 1 == 1);
+    let applied = requests.iter().enumerate().filter(|(slot, _)| skipped >> slot & 1 == 0);
     for (_, request) in applied {
         request.records.iter().filter(|record| lanes.contains(record.lane())).for_each(|record| picked.copy(record));
     }

@@ -1,5 +1,7 @@
 //! The log is cut, and never where a relay or a replay still needs it.
 
+use std::collections::BTreeMap;
+
 use proptest::prelude::*;
 use roundhouse_ledger::leader::{Pace, Turn};
 use roundhouse_ledger::{Answer, Command, DIAGONAL_UPDATES_MAX, Mark};
@@ -76,7 +78,7 @@ proptest! {
         log_bytes_max in prop_oneof![100..20_000_u64, Just(1 << 30)],
     ) {
         let mut bench = Bench::new(Cluster { log_bytes_max: Some(log_bytes_max), ..Cluster::of_size(3) });
-        let (mut applied, mut position) = (Vec::new(), 0);
+        let (mut applied, mut request_counts, mut position) = (Vec::new(), BTreeMap::new(), 0);
         for event in events {
             let (cut, cut_point) = (bench.ledger.cut(), bench.ledger.cut_point());
             match event {
@@ -86,6 +88,7 @@ proptest! {
                         Some(from("p", *seq, 0, delete(MeasureId(measure))))
                     });
                     let Answer::Saved(fates) = bench.commit(Command::Save(numbered.collect())) else { panic!() };
+                    request_counts.insert(bench.ledger.stamp().committed, fates.len());
                     for (slot, receipt) in fates.into_iter().enumerate().filter_map(|(slot, fate)| Some((slot, fate.ok()?))) {
                         if receipt.position > std::mem::replace(&mut position, receipt.position) {
                             applied.push((MeasureId(requests[slot].0), bench.ledger.stamp().committed, slot, receipt.batch));
@@ -100,7 +103,7 @@ proptest! {
             prop_assert!(bench.ledger.cut() >= cut);
             prop_assert!([cut_point, bench.ledger.stamp().committed].contains(&bench.ledger.cut_point()));
             for measure in [MATCHING, BETWEENNESS] {
-                check_feed(&bench, measure, &applied);
+                check_feed(&bench, measure, &applied, &request_counts);
             }
         }
         settle(&mut bench);
@@ -110,7 +113,12 @@ proptest! {
 }
 
 /// `applied` has the measure, the entry, the slot and the batch of every applied request.
-fn check_feed(bench: &Bench, measure: MeasureId, applied: &[(MeasureId, u64, usize, Batch)]) {
+fn check_feed(
+    bench: &Bench,
+    measure: MeasureId,
+    applied: &[(MeasureId, u64, usize, Batch)],
+    request_counts: &BTreeMap<u64, usize>,
+) {
     let stable = bench.ledger.board().measures[measure.index()].stable;
     assert!(stable.batch <= bench.ledger.newest(measure));
     let mut owed = applied.iter().filter(|&&(of, .., batch)| of == measure && batch > stable.batch).peekable();
@@ -118,9 +126,9 @@ fn check_feed(bench: &Bench, measure: MeasureId, applied: &[(MeasureId, u64, usi
     for (LogIndex(index), mark) in marks(bench, measure) {
         match mark {
             Mark::Closed(job) => assert!(fed_batch <= job.batch && owed.peek().is_none_or(|next| next.3 > job.batch)),
-            Mark::Saved(slots) => {
+            Mark::Saved { skipped } => {
                 assert!(index > bench.ledger.cut());
-                for slot in (0..64).filter(|slot| slots >> slot & 1 == 1) {
+                for slot in (0..request_counts[&index]).filter(|slot| skipped >> slot & 1 == 0) {
                     let &(_, owed_index, owed_slot, batch) = owed.next().unwrap();
                     assert_eq!((index, slot), (owed_index, owed_slot));
                     fed_batch = batch;
@@ -141,6 +149,13 @@ fn a_quiet_measure_does_not_pin_the_log() {
         assert!(bench.ledger.log_bytes() < 30_000);
     }
     assert_eq!(bench.ledger.stretch(MATCHING, LogIndex(0)), Err(FeedError::Cut));
+}
+
+#[test]
+fn a_manual_batch_takes_its_updates_even_one_at_a_time() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    assert!((0..200_000).all(|_| bench.status(delete(MATCHING)) == 200));
+    assert!(postcard::to_stdvec(&bench.ledger).unwrap().len() < 1_000);
 }
 
 #[test]
