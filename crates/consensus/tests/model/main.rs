@@ -1,0 +1,72 @@
+//! Model-checks the recovery rule, and shows that no part of it can be left out.
+//!
+//! The model calls the rule's own code. It has a fixed membership and no damage: `tests/group` covers those.
+
+mod state;
+mod steps;
+
+use state::Budget;
+use stateright::{Checker, Model};
+use steps::{Group, Rule};
+
+const LITTLE: Budget = Budget { campaigns: 1, appends: 1, restarts: 1, backups: 0, later_floors: 0, late_entries: 0 };
+
+const THREE: Group = Group {
+    rule: Rule::Whole,
+    size: 3,
+    budget: LITTLE,
+    restarting: &[0, 1, 2],
+    campaigning: &[0, 1, 2],
+    asked: &[0b001, 0b010, 0b100],
+};
+
+/// All answer at once, or all but one of those that may restart or campaign.
+const FIVE: Group =
+    Group { size: 5, restarting: &[0, 1], campaigning: &[2], asked: &[0b11111, 0b11110, 0b11101, 0b11011], ..THREE };
+
+/// Whether the group can lose a committed entry. It prints a shortest way, or how many states there are.
+fn can_lose(group: Group) -> bool {
+    let name = format!("{:?} with {} nodes and {:?}", group.rule, group.size, group.budget);
+    let checker = group.checker().spawn_bfs().join();
+    let way = checker.discoveries().into_values().next();
+    println!("{name}: {} states, {:?}", checker.unique_state_count(), way.clone().map(|way| way.into_actions()));
+    way.is_some()
+}
+
+#[test]
+fn three_nodes_lose_nothing() {
+    let budgets = [
+        Budget { restarts: 2, ..LITTLE },
+        Budget { campaigns: 2, ..LITTLE },
+        Budget { backups: 1, later_floors: 1, late_entries: 1, ..LITTLE },
+    ];
+    assert!(!budgets.into_iter().any(|budget| can_lose(Group { budget, ..THREE })));
+}
+
+#[test]
+fn five_nodes_lose_nothing() {
+    assert!(!can_lose(FIVE));
+}
+
+#[test]
+#[ignore = "takes some minutes and gigabytes"]
+fn nor_do_they_with_more_faults() {
+    assert!(!can_lose(Group { budget: Budget { restarts: 2, ..LITTLE }, ..FIVE }));
+    assert!(!can_lose(Group { budget: Budget { restarts: 3, ..LITTLE }, ..THREE }));
+    assert!(!can_lose(Group { budget: Budget { restarts: 2, campaigns: 2, ..LITTLE }, ..THREE }));
+    assert!(!can_lose(Group { budget: Budget { restarts: 2, later_floors: 1, late_entries: 1, ..LITTLE }, ..THREE }));
+}
+
+#[test]
+fn weaker_rules_fail_with_three_nodes() {
+    for rule in [Rule::TrustTheDisk, Rule::NoTerm, Rule::NoEntry, Rule::AnyMajority, Rule::UncommittedBarrier] {
+        assert!(can_lose(Group { rule, ..THREE }));
+    }
+}
+
+#[test]
+fn subtler_ones_fail_with_five() {
+    assert!(can_lose(Group { rule: Rule::RecoveredMajority, ..FIVE }));
+    assert!(can_lose(Group { rule: Rule::RecoveredMajorityWithLeader, ..FIVE }));
+    assert!(can_lose(Group { rule: Rule::OneSweep, budget: Budget { restarts: 2, ..LITTLE }, ..FIVE }));
+}

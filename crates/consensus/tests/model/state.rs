@@ -1,0 +1,154 @@
+//! The state of a small Raft group, packed so that millions fit in memory.
+//!
+//! A call and its answer are one step, and acting on the answer is a later one. So a vote or an acknowledgement that a
+//! node remembers also stands for one that is still on its way, from a life that has ended since.
+
+use roundhouse_consensus::rule::{EntryId, Floor, Term};
+
+pub const NODES_MAX: usize = 5;
+const ENTRIES_MAX: usize = 5;
+
+/// A term's number and its node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ballot(pub u8, pub u8);
+
+/// An entry's term and its index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Place(pub Ballot, pub u8);
+
+/// A [`Floor`], packed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Bound(pub Ballot, pub Place);
+
+impl From<Place> for EntryId {
+    fn from(Place(term, index): Place) -> Self {
+        Self::new(term.into(), index.into())
+    }
+}
+
+impl From<Ballot> for Term {
+    fn from(Ballot(number, node): Ballot) -> Self {
+        Self { term: number.into(), node_id: node.into() }
+    }
+}
+
+impl From<Bound> for Floor {
+    fn from(Bound(term, entry): Bound) -> Self {
+        Self { term: term.into(), entry: entry.into() }
+    }
+}
+
+impl From<Floor> for Bound {
+    fn from(Floor { term, entry }: Floor) -> Self {
+        let pack = |term: Term| Ballot(term.term as u8, term.node_id as u8);
+        Self(pack(term), Place(pack(entry.leader_id), entry.index as u8))
+    }
+}
+
+/// The terms of a log's entries. A leader writes each index once, so the term says which entry it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Log {
+    terms: [Ballot; ENTRIES_MAX],
+    pub len: u8,
+}
+
+impl Log {
+    pub fn last(self) -> Place {
+        Place(self.terms[..self.len.into()].last().copied().unwrap_or_default(), self.len)
+    }
+
+    pub fn push(&mut self, term: Ballot) {
+        self.terms[usize::from(self.len)] = term;
+        self.len += 1;
+    }
+
+    pub fn prefix(mut self, len: u8) -> Self {
+        self.len = self.len.min(len);
+        self.terms[self.len.into()..].fill(Ballot::default());
+        self
+    }
+
+    pub fn starts_with(self, other: Self) -> bool {
+        self.prefix(other.len) == other
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Disk {
+    pub term: Ballot,
+    pub log: Log,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Role {
+    #[default]
+    Follower,
+    /// Whose votes it has, as bits.
+    Candidate(u8),
+    /// How many entries each node has said that it has synced, the leader included.
+    Leader([u8; NODES_MAX]),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Standing {
+    /// It has no floor.
+    Suspect,
+    /// Its log is short of this floor.
+    Short(Bound),
+    #[default]
+    Recovered,
+}
+
+/// What a node has found out on its way to a floor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Inquiry {
+    /// Who has answered in this sweep, as bits.
+    pub answered: u8,
+    /// The most that any answer has shown. Summing up at once makes for far fewer states than keeping each report.
+    pub seen: Bound,
+    pub is_second_sweep: bool,
+    /// The entry that a leader has appended for it.
+    pub barrier: Option<Place>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub disk: Disk,
+    pub role: Role,
+    pub standing: Standing,
+    pub inquiry: Inquiry,
+}
+
+impl Node {
+    pub fn holds(&self) -> Bound {
+        Bound(self.disk.term, self.disk.log.last())
+    }
+}
+
+/// How many more times each thing may happen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub campaigns: u8,
+    pub appends: u8,
+    pub restarts: u8,
+    pub backups: u8,
+    /// Sweeps by a node that has a floor already.
+    pub later_floors: u8,
+    /// Entries that arrive after their leader has crashed.
+    pub late_entries: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    pub nodes: [Node; NODES_MAX],
+    pub budget: Budget,
+    /// An old copy of one node's disk.
+    pub backup: Option<(u8, Disk)>,
+    /// What the last leader to crash held. Its entries may still be on their way.
+    pub dead_leader: Option<Disk>,
+    /// The nodes that have lost their disks, as bits.
+    pub losers: u8,
+    /// The longest log that any leader has found on a majority.
+    pub committed: Log,
+    pub has_two_histories: bool,
+}

@@ -1,0 +1,332 @@
+//! What may happen in the model: Raft, restarts, and the recovery rule or a weakened form of it.
+
+use std::collections::BTreeMap;
+
+use roundhouse_consensus::rule::{Floor, Report, Sweep};
+use roundhouse_model::NodeId;
+use stateright::{Model, Property};
+
+use crate::state::{Ballot, Bound, Budget, Disk, Inquiry, NODES_MAX, Node, Role, Standing, State};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    Whole,
+    /// Plain Raft.
+    TrustTheDisk,
+    /// The floor's term is not honoured.
+    NoTerm,
+    /// The floor's entry is not waited for.
+    NoEntry,
+    /// Any majority will do, suspects and the asker included.
+    AnyMajority,
+    /// A majority of recovered nodes is asked, and there is no barrier.
+    RecoveredMajority,
+    /// The same, and the leader must be among them, as in Viewstamped Replication.
+    RecoveredMajorityWithLeader,
+    OneSweep,
+    /// The leader answers as soon as it has appended the barrier.
+    UncommittedBarrier,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Campaign(u8),
+    Vote {
+        voter: u8,
+        candidate: u8,
+    },
+    Win(u8),
+    Append(u8),
+    /// A leader's first `len` entries reach a node's disk, which may be its own.
+    Replicate {
+        leader: u8,
+        to: u8,
+        len: u8,
+    },
+    ReplicateFromDeadLeader(u8),
+    BackUp(u8),
+    Restart(u8, Outcome),
+    /// Some nodes, as bits, answer a sweep.
+    Ask {
+        asker: u8,
+        asked: u8,
+    },
+    AskBarrier {
+        asker: u8,
+        leader: u8,
+    },
+    TakeBarrier(u8),
+}
+
+/// What a restart does to a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Kept,
+    Wiped,
+    RolledBack,
+}
+
+/// A group in which node 0 leads at first.
+#[derive(Clone)]
+pub struct Group {
+    pub rule: Rule,
+    pub size: u8,
+    pub budget: Budget,
+    /// Which nodes may restart. The others differ only in their numbers, so leaving them out loses little.
+    pub restarting: &'static [u8],
+    pub campaigning: &'static [u8],
+    /// The sets of nodes, as bits, that may answer a sweep at one moment.
+    pub asked: &'static [u8],
+}
+
+impl Model for Group {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State { budget: self.budget, ..State::default() };
+        state.nodes.iter_mut().for_each(|node| node.disk.term = Ballot(1, 0));
+        state.nodes[0].role = Role::Leader([0; NODES_MAX]);
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        steps.extend(self.campaigning.iter().map(|&node| Step::Campaign(node)));
+        for &node in self.restarting {
+            steps.extend([Outcome::Kept, Outcome::Wiped, Outcome::RolledBack].map(|how| Step::Restart(node, how)));
+            steps.extend([Step::BackUp(node), Step::TakeBarrier(node)]);
+            steps.extend(self.asked.iter().map(|&asked| Step::Ask { asker: node, asked }));
+        }
+        for (own, node) in (0..self.size).zip(&state.nodes) {
+            steps.push(Step::ReplicateFromDeadLeader(own));
+            match node.role {
+                Role::Follower => {}
+                Role::Candidate(_) => {
+                    steps.push(Step::Win(own));
+                    steps.extend((0..self.size).map(|voter| Step::Vote { voter, candidate: own }));
+                }
+                Role::Leader(_) => {
+                    steps.push(Step::Append(own));
+                    for other in 0..self.size {
+                        steps.push(Step::AskBarrier { asker: other, leader: own });
+                        steps.extend((1..=node.disk.log.len).map(|len| Step::Replicate {
+                            leader: own,
+                            to: other,
+                            len,
+                        }));
+                    }
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        self.take(&mut next, step)?;
+        for node in &mut next.nodes {
+            if matches!(node.standing, Standing::Short(floor) if self.is_reached(floor, node)) {
+                (node.standing, node.inquiry) = Default::default();
+            }
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![Property::always("every leader has what was committed in earlier terms", |_, state: &State| {
+            let leaders = state.nodes.iter().filter(|node| matches!(node.role, Role::Leader(_)));
+            let mut later = leaders.filter(|leader| leader.disk.term >= state.committed.last().0);
+            !state.has_two_histories && later.all(|leader| leader.disk.log.starts_with(state.committed))
+        })]
+    }
+}
+
+impl Group {
+    /// Gives `None` if the step is not possible.
+    fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        match step {
+            Step::Campaign(own) => {
+                spend(&mut state.budget.campaigns)?;
+                let node = &mut state.nodes[own as usize];
+                require(node.standing == Standing::Recovered && !matches!(node.role, Role::Leader(_)))?;
+                (node.disk.term, node.role) = (Ballot(node.disk.term.0 + 1, own), Role::Candidate(1 << own));
+            }
+            Step::Vote { voter, candidate } => self.vote(state, voter, candidate)?,
+            Step::Win(own) => {
+                let node = &mut state.nodes[own as usize];
+                require(matches!(node.role, Role::Candidate(votes) if self.is_majority(votes)))?;
+                node.role = Role::Leader([0; NODES_MAX]);
+                node.disk.log.push(node.disk.term);
+            }
+            Step::Append(leader) => append(state, leader)?,
+            Step::Replicate { leader, to, len } => self.replicate(state, leader, to, len)?,
+            Step::ReplicateFromDeadLeader(to) => {
+                spend(&mut state.budget.late_entries)?;
+                follow(&mut state.nodes[to as usize], state.dead_leader.take()?)?;
+            }
+            Step::BackUp(own) => {
+                spend(&mut state.budget.backups)?;
+                state.backup = Some((own, state.nodes[own as usize].disk));
+            }
+            Step::Restart(own, outcome) => self.restart(state, own, outcome)?,
+            Step::Ask { asker, asked } => self.ask(state, asker, asked)?,
+            Step::AskBarrier { asker, leader } => {
+                let Node { standing, inquiry, .. } = state.nodes[asker as usize];
+                require(standing == Standing::Suspect && inquiry == Inquiry::default())?;
+                append(state, leader)?;
+                state.nodes[asker as usize].inquiry.barrier = Some(state.nodes[leader as usize].disk.log.last());
+            }
+            Step::TakeBarrier(own) => {
+                let node = &mut state.nodes[own as usize];
+                let entry = node.inquiry.barrier?;
+                require(state.committed.prefix(entry.1).last() == entry || self.rule == Rule::UncommittedBarrier)?;
+                self.learn(node, Floor::of_barrier(entry.into()));
+            }
+        }
+        Some(())
+    }
+
+    fn vote(&self, state: &mut State, voter: u8, candidate: u8) -> Option<()> {
+        let (asking, node) = (state.nodes[candidate as usize], &mut state.nodes[voter as usize]);
+        require(match node.standing {
+            Standing::Suspect => false,
+            Standing::Short(floor) => self.is_reached(floor, &asking),
+            Standing::Recovered => voter != candidate,
+        })?;
+        require(asking.disk.term >= node.disk.term && asking.disk.log.last() >= node.disk.log.last())?;
+        (node.disk.term, node.role) = (asking.disk.term, Role::Follower);
+        let Role::Candidate(votes) = &mut state.nodes[candidate as usize].role else { return None };
+        *votes |= 1 << voter;
+        Some(())
+    }
+
+    fn replicate(&self, state: &mut State, leader: u8, to: u8, len: u8) -> Option<()> {
+        let Disk { term, log } = state.nodes[leader as usize].disk;
+        let log = log.prefix(len);
+        if to != leader {
+            follow(&mut state.nodes[to as usize], Disk { term, log })?;
+        }
+        // The leader never hears that a follower has lost what it acknowledged, which is the worst case.
+        let Role::Leader(synced) = &mut state.nodes[leader as usize].role else { return None };
+        synced[to as usize] = len.max(synced[to as usize]);
+        let holders = (0..self.size).filter(|&node| synced[node as usize] >= len).map(|node| 1 << node).sum();
+        if log.last().0 == term && self.is_majority(holders) && !state.committed.starts_with(log) {
+            state.has_two_histories |= !log.starts_with(state.committed);
+            state.committed = log;
+        }
+        Some(())
+    }
+
+    fn restart(&self, state: &mut State, own: u8, outcome: Outcome) -> Option<()> {
+        spend(&mut state.budget.restarts)?;
+        let Node { mut disk, role, .. } = state.nodes[own as usize];
+        if let Role::Leader(synced) = role {
+            state.dead_leader = Some(disk).filter(|_| state.budget.late_entries > 0);
+            // Only its own entries can be unsynced.
+            while disk.log.len > synced[own as usize] && disk.log.last().0 == disk.term {
+                disk.log = disk.log.prefix(disk.log.len - 1);
+            }
+        }
+        let disk = match outcome {
+            Outcome::Kept => disk,
+            Outcome::Wiped => Disk::default(),
+            Outcome::RolledBack => state.backup.take().filter(|&(owner, _)| owner == own)?.1,
+        };
+        state.losers |= u8::from(outcome != Outcome::Kept) << own;
+        let standing = if self.rule == Rule::TrustTheDisk { Standing::Recovered } else { Standing::Suspect };
+        state.nodes[own as usize] = Node { disk, standing, ..Node::default() };
+        require(!self.is_majority(state.losers))
+    }
+
+    fn ask(&self, state: &mut State, asker: u8, asked: u8) -> Option<()> {
+        let Node { standing, inquiry, .. } = state.nodes[asker as usize];
+        require(standing != Standing::Recovered && inquiry.barrier.is_none())?;
+        if standing != Standing::Suspect && inquiry == Inquiry::default() {
+            spend(&mut state.budget.later_floors)?;
+        }
+        let asked = asked & !inquiry.answered & !(1 << asker);
+        let others: Vec<_> = self.each(asked).map(|other| state.nodes[other as usize]).collect();
+        require(!others.is_empty())?;
+        let node = &mut state.nodes[asker as usize];
+        let holdings = others.iter().map(Node::holds).chain([inquiry.seen, node.holds()]);
+        let floor = Floor::of_whoever_answered(&Vec::from_iter(holdings.map(|holds| self.report(holds))));
+        let (answered, seen) = (inquiry.answered | asked, floor.into());
+        let is_enough = match self.rule {
+            Rule::AnyMajority => self.is_majority(answered | 1 << asker),
+            Rule::RecoveredMajority | Rule::RecoveredMajorityWithLeader => {
+                let leads =
+                    |other: &Node| matches!(other.role, Role::Leader(_)) && floor.term == other.disk.term.into();
+                self.is_majority(asked)
+                    && others.iter().all(|other| other.standing == Standing::Recovered)
+                    && (self.rule == Rule::RecoveredMajority || others.iter().any(leads))
+            }
+            _ => false,
+        };
+        match self.sweep(answered | 1 << asker, seen) {
+            _ if is_enough => self.learn(node, floor),
+            None => node.inquiry = Inquiry { answered, seen, ..inquiry },
+            Some(both) if inquiry.is_second_sweep || self.rule == Rule::OneSweep => {
+                self.learn(node, Floor::of_sweeps(both, both));
+            }
+            Some(_) => node.inquiry = Inquiry { seen, is_second_sweep: true, ..Inquiry::default() },
+        }
+        Some(())
+    }
+
+    fn learn(&self, node: &mut Node, floor: Floor) {
+        if let Standing::Short(earlier) = node.standing {
+            node.standing = Standing::Short(Floor::from(earlier).relax(floor).into());
+        } else {
+            node.standing = Standing::Short(floor.into());
+            if self.rule != Rule::NoTerm {
+                node.disk.term = node.disk.term.max(Bound::from(floor).0);
+            }
+        }
+        node.inquiry = Inquiry::default();
+    }
+
+    fn sweep(&self, answered: u8, seen: Bound) -> Option<Sweep> {
+        Sweep::of(&BTreeMap::from_iter(self.each(answered).map(|node| (NodeId(node.into()), self.report(seen))))).ok()
+    }
+
+    fn report(&self, holds: Bound) -> Report {
+        Report {
+            holds: holds.into(),
+            held_before_damage: None,
+            can_lead: true,
+            members: (0..self.size.into()).map(NodeId).collect(),
+        }
+    }
+
+    fn is_reached(&self, floor: Bound, by: &Node) -> bool {
+        self.rule == Rule::NoEntry || Floor::from(floor).is_reached_by(by.disk.log.last().into())
+    }
+
+    fn each(&self, nodes: u8) -> impl Iterator<Item = u8> {
+        (0..self.size).filter(move |node| nodes & 1 << node != 0)
+    }
+
+    fn is_majority(&self, nodes: u8) -> bool {
+        2 * nodes.count_ones() > self.size.into()
+    }
+}
+
+fn append(state: &mut State, leader: u8) -> Option<()> {
+    let disk = &mut state.nodes[leader as usize].disk;
+    disk.log.push(disk.term);
+    spend(&mut state.budget.appends)
+}
+
+fn follow(node: &mut Node, sent: Disk) -> Option<()> {
+    require(node.standing != Standing::Suspect && sent.term >= node.disk.term)?;
+    let log = if node.disk.log.starts_with(sent.log) { node.disk.log } else { sent.log };
+    (node.disk, node.role) = (Disk { term: sent.term, log }, Role::Follower);
+    Some(())
+}
+
+fn spend(budget: &mut u8) -> Option<()> {
+    budget.checked_sub(1).map(|left| *budget = left)
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
