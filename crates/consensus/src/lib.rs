@@ -1,4 +1,41 @@
 //! A replicated state machine that is safe against old, empty and damaged disks.
+//!
+//! openraft orders the commands. This crate adds what it leaves to its user: files with checksums, a network on the
+//! [`Host`](roundhouse_host::Host), a bound on memory, and above all the [`rule`] by which a node that starts regains its
+//! say. A command that was answered is never lost, provided that only a minority loses its disks between two moments at
+//! which the leader sees no voter [lagging](Status::lagging). The same code runs on real and on simulated machines.
+//!
+//! ```
+//! use roundhouse_consensus::{Log, Settings, StateMachine};
+//! use roundhouse_model::NodeId;
+//! use roundhouse_sim_machine::World;
+//!
+//! #[derive(serde::Serialize, serde::Deserialize)]
+//! struct Sum(u64);
+//!
+//! impl StateMachine for Sum {
+//!     type Command = u64;
+//!     type Answer = u64;
+//!     fn apply(&mut self, _index: u64, term: &u64) -> u64 { self.0 += term; self.0 }
+//!     fn cut_point(&self) -> u64 { 0 }
+//!     fn cut(&self) -> u64 { 0 }
+//! }
+//!
+//! let (mut world, node) = (World::new(1), NodeId(0));
+//! for expected in [5, 10] {
+//!     let settings = Settings { first_voters: vec![node], force_recovery: false };
+//!     let log = world.start(node, |host| Log::start(host, settings, Sum(0)));
+//!     let sum = world.run(node, |_| async move {
+//!         log.status().wait_for(|status| status.is_leading).await.unwrap();
+//!         log.propose(5).await
+//!     });
+//!     assert_eq!(sum, Ok(expected));
+//!     world.cut_power(node);
+//! }
+//! ```
+//!
+//! To read the code, start at `life`, which takes a node from opening its disk (`copy`, on `store`) through `recovery`
+//! to running openraft (`raft`, `serve`, `election`).
 
 mod contacts;
 mod copy;

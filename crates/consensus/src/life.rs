@@ -3,10 +3,12 @@
 //! There is one way to deal with a full disk, a failed sync or a bad checksum: the node behaves as if it had crashed.
 //! It stops answering, opens what the disk really holds, and is suspect like any node that starts.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
@@ -52,21 +54,20 @@ pub(crate) async fn run(node: Arc<Node>) {
             *status = Status { term: status.term, voters: status.voters.clone(), disk_error, ..Status::default() };
         });
         match life.copy {
-            Some(copy) => copy.close().await,
+            // Together, because each may be waiting for the other, and a disk that hangs must not keep a leader alive.
+            Some(copy) => drop(join(copy.close(), OptionFuture::from(life.raft.as_ref().map(Raft::shutdown))).await),
             None => sleep(rest).await,
-        }
-        if let Some(raft) = life.raft {
-            let _ = raft.shutdown().await;
         }
         *node.contacts.lock() = Contacts::new(node.host.id());
     }
 }
 
-async fn live(node: &Arc<Node>, rest: Duration, is_forced: &mut bool) -> Result<std::convert::Infallible, Ending> {
+async fn live(node: &Arc<Node>, rest: Duration, is_forced: &mut bool) -> Result<Infallible, Ending> {
     let copy = LocalCopy::open(&node.host, &node.origin).await?;
+    // The state goes back first: what it has applied says nothing about this copy's entries.
+    node.load(&copy.read_cut().await?).map_err(|error| copy.spoil(error))?;
     // Others may need this node's report in order to start, so it gives one even while it rests.
     node.life.lock().copy = Some(copy.clone());
-    node.load(&copy.read_cut().await?)?;
     node.wanted_cut.send_replace(0);
     sleep(rest).await;
     tokio::select! {
@@ -76,11 +77,7 @@ async fn live(node: &Arc<Node>, rest: Duration, is_forced: &mut bool) -> Result<
     }
 }
 
-async fn take_part(
-    node: &Arc<Node>,
-    copy: &Arc<LocalCopy>,
-    is_forced: &mut bool,
-) -> Result<std::convert::Infallible, Ending> {
+async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>, is_forced: &mut bool) -> Result<Infallible, Ending> {
     let recovery = Recovery::new(node, copy);
     let floor = if *is_forced { recovery.force_floor().await? } else { recovery.learn_floor().await? };
     copy.settle(floor.term).await?;
@@ -102,7 +99,7 @@ async fn take_part(
 }
 
 /// Moves the cut as the state machine allows, and has openraft purge the entries through it.
-async fn follow_cut(node: &Node, copy: &Arc<LocalCopy>, raft: &Raft) -> Result<std::convert::Infallible, Ending> {
+async fn follow_cut(node: &Node, copy: &Arc<LocalCopy>, raft: &Raft) -> Result<Infallible, Ending> {
     const RETRY_PAUSE: Duration = Duration::from_millis(20);
     let mut wanted = node.wanted_cut.subscribe();
     loop {

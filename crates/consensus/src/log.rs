@@ -39,8 +39,8 @@ struct Shared<M> {
     state: Arc<RwLock<M>>,
     /// How many rounds of [`Log::confirm`] have begun.
     rounds_begun: AtomicU64,
-    /// The last one that has ended, and how. Whoever holds this may run the next.
-    last_round: Mutex<(u64, Result<(), Failure>)>,
+    /// The last one that has ended, and the index that it confirmed. Whoever holds this may run the next.
+    last_round: Mutex<(u64, Result<u64, Failure>)>,
 }
 
 impl<M> Clone for Log<M> {
@@ -56,7 +56,7 @@ impl<M: StateMachine> Log<M> {
         let node = Arc::new(Node::new(host, settings, state.clone()));
         crate::serve::serve(&node);
         tokio::spawn(crate::life::run(node.clone()));
-        Self(Arc::new(Shared { node, state, rounds_begun: AtomicU64::new(0), last_round: Mutex::new((0, Ok(()))) }))
+        Self(Arc::new(Shared { node, state, rounds_begun: AtomicU64::new(0), last_round: Mutex::new((0, Ok(0))) }))
     }
 
     /// Appends `command`, and answers once a majority has synced it and this node has applied it.
@@ -67,11 +67,11 @@ impl<M: StateMachine> Log<M> {
         drop(command);
         assert!(encoded.len() <= COMMAND_BYTES_MAX, "a command of {} bytes is too large", encoded.len());
         let copy = self.0.node.life().copy.ok_or(Failure::NotLeader(None))?;
-        let written = self.while_leading(PROPOSAL_TIMEOUT, async {
-            copy.room().await;
-            raft.client_write(Command(encoded)).await
-        });
-        match written.await? {
+        let has_room = self.while_leading(copy.room()).await.is_ok();
+        if !has_room || !self.0.node.may_append() {
+            return Err(Failure::NotLeader(None));
+        }
+        match self.while_leading(raft.client_write(Command(encoded))).await? {
             Ok(written) => {
                 Ok(*written.data.value.and_then(|answer| answer.downcast().ok()).expect("M gave the answer"))
             }
@@ -85,6 +85,7 @@ impl<M: StateMachine> Log<M> {
     /// Returns once this node's state holds everything that was committed before the call. Only the leader can.
     ///
     /// It takes a round of messages to a majority that begins after the call. Callers that wait together share one.
+    /// Read the state before awaiting anything else.
     pub async fn confirm(&self) -> Result<(), Failure> {
         let needed = self.0.rounds_begun.load(Ordering::Relaxed) + 1;
         let mut last_round = self.0.last_round.lock().await;
@@ -92,7 +93,8 @@ impl<M: StateMachine> Log<M> {
             let round = self.0.rounds_begun.fetch_add(1, Ordering::Relaxed) + 1;
             *last_round = (round, self.confirm_alone().await);
         }
-        last_round.1
+        // The node may have started over, and its state gone back, while this caller waited for its turn.
+        if last_round.1? <= *self.0.node.applied.borrow() { Ok(()) } else { Err(Failure::Unsure) }
     }
 
     /// Looks at the state. It holds only committed commands, but goes back to the cut if the node must start over.
@@ -135,10 +137,10 @@ impl<M: StateMachine> Log<M> {
         replaced.await.unwrap_or(Err(Failure::Unsure))
     }
 
-    async fn confirm_alone(&self) -> Result<(), Failure> {
+    async fn confirm_alone(&self) -> Result<u64, Failure> {
         let raft = self.raft()?;
-        match self.while_leading(PROPOSAL_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await? {
-            Ok(_) => Ok(()),
+        match self.while_leading(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await? {
+            Ok(confirmed) => Ok(confirmed.index()),
             Err(RaftError::APIError(LinearizableReadError::ForwardToLeader(to))) => {
                 Err(Failure::NotLeader(to.leader_id.map(NodeId)))
             }
@@ -154,11 +156,11 @@ impl<M: StateMachine> Log<M> {
     }
 
     /// Gives up on `work` if it takes too long, or this node stops leading or loses touch with the majority.
-    async fn while_leading<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Result<T, Failure> {
+    async fn while_leading<T>(&self, work: impl Future<Output = T>) -> Result<T, Failure> {
         let mut status = self.status();
         tokio::select! {
             biased;
-            done = timeout(limit, work) => done.map_err(|_| Failure::Unsure),
+            done = timeout(PROPOSAL_TIMEOUT, work) => done.map_err(|_| Failure::Unsure),
             _ = status.wait_for(|status| !status.is_leading) => Err(Failure::Unsure),
         }
     }

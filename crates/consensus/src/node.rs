@@ -10,7 +10,7 @@ use roundhouse_model::NodeId;
 use tokio::sync::{Notify, watch};
 
 use crate::contacts::Contacts;
-use crate::copy::{LocalCopy, Point, Saved};
+use crate::copy::{LocalCopy, Outline, Point, Saved};
 use crate::recovery::rule::Floor;
 use crate::state_machine::AnyStateMachine;
 use crate::types::{EntryId, Members, ORIGIN, Raft, StoredMembers, Term};
@@ -32,6 +32,8 @@ pub(crate) struct Node {
     pub applied_term: Mutex<Term>,
     /// The cut point that the state machine has given up the entries through.
     pub wanted_cut: watch::Sender<u64>,
+    /// Held by a leader while it takes itself out of the group.
+    pub leaving: tokio::sync::Mutex<()>,
     pub status: watch::Sender<Status>,
     /// Has the status worked out again without delay.
     pub news: Notify,
@@ -69,6 +71,7 @@ impl Node {
             wanted_cut: watch::Sender::new(0),
             status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
             news: Notify::new(),
+            leaving: tokio::sync::Mutex::default(),
             host,
             settings,
         }
@@ -76,6 +79,13 @@ impl Node {
 
     pub fn life(&self) -> Life {
         self.life.lock().clone()
+    }
+
+    /// Whether this node, if it leads, may add an entry. It adds none after the one that removes it: a voter that
+    /// recovers would not ask it, and so could forget an acknowledgement that it still counts.
+    pub fn may_append(&self) -> bool {
+        let is_voter = |outline: &Outline| outline.members().voter_ids().any(|voter| voter == self.host.id().0);
+        self.leaving.try_lock().is_ok() && self.life.lock().copy.as_ref().is_some_and(|copy| copy.outline(is_voter))
     }
 
     /// Notes an answer from `peer`.

@@ -34,5 +34,6 @@ pub(crate) async fn replace_voter(node: &Node, raft: &Raft, old: NodeId, new: No
             sleep(POLL_PAUSE).await;
         }
     }
+    let _leaving = if voters.contains(&node.host.id().0) { None } else { Some(node.leaving.lock().await) };
     raft.change_membership(voters, false).await.map(drop).map_err(|_| Failure::Unsure)
 }

@@ -20,7 +20,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
     handle(node, install);
     handle(node, barrier);
     handle(node, fetch);
-    handle(node, |node, AskReport| async move { node.life().copy.map(|copy| recovery::report(&copy)) });
+    handle(node, |node, AskReport| async move { node.life().copy.map(|copy| recovery::report(&node, &copy)) });
     let pinged = node.clone();
     node.host.serve(move |from, Ping| {
         pinged.acquaintances.lock().insert(from);
@@ -77,7 +77,7 @@ async fn install(node: Arc<Node>, Install { vote, saved }: Install) -> Option<Sn
 }
 
 async fn barrier(node: Arc<Node>, _: AskBarrier) -> Option<EntryId> {
-    Some(node.life().raft?.write_blank().await.ok()?.log_id)
+    Some(node.life().raft.filter(|_| node.may_append())?.write_blank().await.ok()?.log_id)
 }
 
 async fn fetch(node: Arc<Node>, Fetch(id): Fetch) -> Option<Fetched> {

@@ -19,7 +19,7 @@ pub(super) const CUT_POINT: &str = "log-cut-point-";
 /// Followed by an index: another node's copy of a damaged entry.
 pub(super) const PATCH: &str = "log-patch-";
 
-/// What this file and the store hold: a small value, and then bytes that are passed on without being copied.
+/// Decodes a file or a record: a small value, and then bytes that are passed on without being copied.
 pub(super) fn split<T: DeserializeOwned>(bytes: &Bytes) -> Option<(T, Bytes)> {
     postcard::take_from_bytes(bytes).ok().map(|(head, body)| (head, bytes.slice_ref(body)))
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use roundhouse_model::NodeId;
+
 use super::Point;
 use crate::types::{Command, Entry, EntryId, Members, Payload, Term};
 
@@ -34,6 +36,11 @@ impl Outline {
     /// The newest membership, committed or not.
     pub fn members(&self) -> &Members {
         self.members.values().next_back().expect("one is always in force")
+    }
+
+    /// Whether `node` may campaign: it votes, or did until a change that may not be committed yet.
+    pub fn can_lead(&self, node: NodeId) -> bool {
+        self.members.values().rev().take(2).any(|members| members.voter_ids().any(|voter| voter == node.0))
     }
 
     /// The id of an entry that is held.

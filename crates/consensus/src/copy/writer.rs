@@ -2,12 +2,17 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::sleep;
 
 use super::{LocalCopy, Record, entry_bytes, files};
 use crate::store::Parts;
 use crate::types::{Term, encode};
+
+/// A write that takes this long has failed. A leader whose disk hangs would otherwise lead for ever, and save nothing.
+const HANG_SECONDS: u32 = 15;
 
 /// Told once a change is on the disk. It is dropped if the change fails.
 pub(crate) type Done = Box<dyn FnOnce() + Send>;
@@ -38,7 +43,11 @@ impl LocalCopy {
                     records.extend(more);
                     waiting.push(done);
                 }
-                self.carry_out(change).await?;
+                tokio::select! {
+                    biased;
+                    outcome = self.carry_out(change) => outcome?,
+                    error = hang() => return Err(self.spoil(error)),
+                }
                 waiting.into_iter().for_each(|done| done());
             }
         }
@@ -72,6 +81,14 @@ impl LocalCopy {
         self.synced.send_replace(last);
         Ok(())
     }
+}
+
+/// Takes [`HANG_SECONDS`]. They are counted one by one, so that a pause of the whole process is not blamed on the disk.
+async fn hang() -> io::Error {
+    for _ in 0..HANG_SECONDS {
+        sleep(Duration::from_secs(1)).await;
+    }
+    io::Error::new(io::ErrorKind::TimedOut, format!("a write has taken over {HANG_SECONDS} s"))
 }
 
 fn continues(records: &[Record], next: &Change) -> bool {

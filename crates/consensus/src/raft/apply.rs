@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::types::{Answer, Entry, EntryId, Payload, StoredMembers, Types, damaged};
 
 /// Beyond this many cut points after the cut, one is forgotten. A cut there frees only through the one before it.
-const CUT_POINTS_MAX: usize = 8;
+const CUT_POINTS_MAX: usize = 20;
 
 pub(crate) type Snapshot = SnapshotOf<Types, Bytes>;
 
@@ -61,11 +61,16 @@ impl Applier {
         if applied.is_cut_point {
             self.keep_cut_point().await?;
         }
-        while let Some(&reached) = self.cut_points.front().filter(|&&point| point <= applied.cut) {
-            self.cut_points.pop_front();
+        self.reach(applied.cut);
+        Ok(applied.answer)
+    }
+
+    /// Asks for the log to be cut at the newest cut point through `cut`.
+    fn reach(&mut self, cut: u64) {
+        let count = self.cut_points.partition_point(|&point| point <= cut);
+        if let Some(reached) = self.cut_points.drain(..count).next_back() {
             self.node.wanted_cut.send_replace(reached);
         }
-        Ok(applied.answer)
     }
 
     async fn keep_cut_point(&mut self) -> io::Result<()> {

@@ -27,11 +27,12 @@ const PAUSE: Duration = Duration::from_millis(100);
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
 /// What this node tells one that asks.
-pub(crate) fn report(copy: &LocalCopy) -> Report {
+pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     let (entry, members) =
         copy.outline(|outline| (outline.last(), outline.members().nodes().map(|(&id, ())| NodeId(id)).collect()));
+    let can_lead = copy.outline(|outline| outline.can_lead(node.host.id()));
     let holds = Floor { term: copy.vote().leader_id, entry };
-    Report { holds, held_before_damage: copy.damage().map(|damage| damage.reached), members }
+    Report { holds, held_before_damage: copy.damage().map(|damage| damage.reached), members, can_lead }
 }
 
 /// One life's recovery.
@@ -57,7 +58,7 @@ impl<'a> Recovery<'a> {
     /// Waits for a floor, by either way.
     pub async fn learn_floor(&self) -> Result<Floor, Ending> {
         #[cfg(feature = "planted-bugs")]
-        if let Some(floor) = crate::planted::trust_the_disk(&report(self.copy)) {
+        if let Some(floor) = crate::planted::trust_the_disk(&report(self.node, self.copy)) {
             return Ok(floor);
         }
         tokio::select! {
@@ -143,7 +144,7 @@ impl<'a> Recovery<'a> {
     async fn gather(&self) -> BTreeMap<NodeId, Report> {
         let ask = |peer| async move { (peer, self.node.host.call(peer, &AskReport, CALL_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
-        let mut reports = BTreeMap::from([(self.node.host.id(), report(self.copy))]);
+        let mut reports = BTreeMap::from([(self.node.host.id(), report(self.node, self.copy))]);
         while Sweep::of(&reports).is_err()
             && let Some((peer, reply)) = replies.next().await
         {
@@ -160,7 +161,7 @@ impl<'a> Recovery<'a> {
 
     /// Every other node that is or may be a member.
     fn peers(&self) -> BTreeSet<NodeId> {
-        let mut peers = report(self.copy).members;
+        let mut peers = report(self.node, self.copy).members;
         peers.extend(self.node.acquaintances.lock().iter());
         peers.remove(&self.node.host.id());
         peers

@@ -45,6 +45,9 @@ pub struct Report {
     pub held_before_damage: Option<EntryId>,
     /// The voters at the end of its log, and any node that is about to become one.
     pub members: BTreeSet<NodeId>,
+    /// Whether its log lets it campaign. If not, no commit has counted on its entries, and waiting for one that it alone
+    /// was sent would never end.
+    pub can_lead: bool,
 }
 
 impl Floor {
@@ -60,7 +63,9 @@ impl Floor {
 
     /// The most that `reports` show, whoever is missing. It is an operator's last resort, and may lose data.
     pub fn of_whoever_answered<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Self {
-        reports.into_iter().map(|report| report.holds).fold(Self::of_barrier(ORIGIN), Self::join)
+        let counted =
+            |report: &Report| if report.can_lead { report.holds } else { Self { entry: ORIGIN, ..report.holds } };
+        reports.into_iter().map(counted).fold(Self::of_barrier(ORIGIN), Self::join)
     }
 
     /// Whether a log that ends in `last` holds every committed entry that the node may have acknowledged.
@@ -95,9 +100,52 @@ impl Sweep {
         let floor = Floor::of_whoever_answered(reports.values());
         // A minority may lose their disks, and what only they held was never committed. But if more are damaged, it may
         // have been: then the group waits until someone has it.
-        let lost: Vec<_> = longest.members.iter().filter_map(|node| reports[node].held_before_damage).collect();
-        let is_minority = 2 * lost.len() < longest.members.len();
+        let voters = longest.members.iter().map(|node| &reports[node]).filter(|report| report.can_lead);
+        let lost: Vec<_> = voters.clone().filter_map(|report| report.held_before_damage).collect();
+        let is_minority = 2 * lost.len() < voters.count();
         let feared = lost.into_iter().max().filter(|_| !is_minority);
         Ok(Self(feared.map_or(floor, |entry| floor.join(Floor::of_barrier(entry)))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEARNER: u32 = 9;
+
+    fn entry(index: u64) -> EntryId {
+        EntryId::new(Term { term: 1, node_id: 0 }, index)
+    }
+
+    /// The last index of the floor from nodes given as (id, last index, last index before damage, members).
+    fn floor(nodes: &[(u32, u64, Option<u64>, &[u32])]) -> Result<u64, Vec<NodeId>> {
+        let reports = nodes.iter().map(|&(id, last, before_damage, members)| {
+            let can_lead = id != LEARNER;
+            let (holds, members) = (Floor::of_barrier(entry(last)), members.iter().copied().map(NodeId).collect());
+            (NodeId(id), Report { holds, held_before_damage: before_damage.map(entry), members, can_lead })
+        });
+        Sweep::of(&reports.collect()).map(|sweep| sweep.0.entry.index)
+    }
+
+    #[test]
+    fn the_longest_log_says_who_must_answer() {
+        let (old, new): (&[u32], &[u32]) = (&[0, 1, 2], &[0, 1, 3]);
+        assert_eq!(floor(&[(0, 2, None, old), (1, 9, None, new), (2, 5, None, old)]), Err(vec![NodeId(3)]));
+        assert_eq!(floor(&[(0, 2, None, old), (1, 9, None, new), (3, 8, None, new)]), Ok(9));
+    }
+
+    #[test]
+    fn what_only_a_learner_holds_is_not_waited_for() {
+        let all: &[u32] = &[0, LEARNER];
+        assert_eq!(floor(&[(0, 5, None, all), (LEARNER, 6, None, all)]), Ok(5));
+    }
+
+    #[test]
+    fn what_was_lost_to_damage_is_waited_for_only_if_a_majority_is_damaged() {
+        let all: &[u32] = &[0, 1, 2];
+        assert_eq!(floor(&[(0, 2, Some(9), all), (1, 7, None, all), (2, 5, None, all)]), Ok(7));
+        assert_eq!(floor(&[(0, 2, Some(9), all), (1, 3, Some(7), all), (2, 5, None, all)]), Ok(9));
+        assert_eq!(floor(&[(0, 2, Some(9), &[0])]), Ok(9));
     }
 }

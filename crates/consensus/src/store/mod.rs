@@ -5,6 +5,8 @@
 //! A record costs 4 bytes of memory.
 
 mod frame;
+#[cfg(test)]
+mod tests;
 
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;

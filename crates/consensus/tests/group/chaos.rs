@@ -16,6 +16,8 @@ const TASKS_MAX: usize = 12;
 
 struct Chaos {
     group: Group,
+    /// The nodes that are meant to be up.
+    nodes: Vec<NodeId>,
     rng: Rng,
     /// Proposals and confirmed reads, each with how many commands had been acknowledged when it began.
     tasks: Vec<(u64, Task<Result<Tally, Failure>>)>,
@@ -25,6 +27,18 @@ struct Chaos {
 }
 
 impl Chaos {
+    fn start(seed: u64) -> Self {
+        let group = Group::start(seed, [3, 5, 3, 1, 3, 5][seed as usize % 6]);
+        let (tasks, old_disks, losers) = Default::default();
+        Self { nodes: group.first_voters.clone(), group, rng: Rng::with_seed(seed), tasks, old_disks, losers }
+    }
+
+    fn load_and_fault(&mut self) {
+        let pause_ms = if self.rng.bool() { self.rng.u64(..50) } else { self.rng.u64(..1500) };
+        self.load(Duration::from_millis(pause_ms));
+        self.fault();
+    }
+
     fn load(&mut self, duration: Duration) {
         let Self { group, rng, tasks, .. } = self;
         group.run_until(duration, |group| {
@@ -52,7 +66,7 @@ impl Chaos {
     }
 
     fn fault(&mut self) {
-        let all = self.group.first_voters.clone();
+        let all = self.nodes.clone();
         let node = self.group.leader().filter(|_| self.rng.bool()).unwrap_or(all[self.rng.usize(..all.len())]);
         let (some, rest): (Vec<_>, Vec<_>) = all.iter().partition(|_| self.rng.bool());
         let world = &mut self.group.world;
@@ -86,7 +100,7 @@ impl Chaos {
 
     fn end_faults(&mut self) {
         self.group.world.heal();
-        for node in self.group.first_voters.clone() {
+        for node in self.nodes.clone() {
             self.group.world.set_paused(node, false);
             self.group.world.disk(node).set_trouble(None);
             self.group.world.disk(node).keep_power();
@@ -110,30 +124,54 @@ impl Chaos {
 
 /// Returns a hash of all that was sent.
 fn run(seed: u64) -> u64 {
-    let group = Group::start(seed, [3, 5, 3, 1, 3, 5][seed as usize % 6]);
-    let (tasks, old_disks, losers) = Default::default();
-    let mut chaos = Chaos { group, rng: Rng::with_seed(seed), tasks, old_disks, losers };
+    let mut chaos = Chaos::start(seed);
     for _ in 0..2 {
-        for _ in 0..25 {
-            let pause_ms = if chaos.rng.bool() { chaos.rng.u64(..50) } else { chaos.rng.u64(..1500) };
-            chaos.load(Duration::from_millis(pause_ms));
-            chaos.fault();
-        }
+        (0..25).for_each(|_| chaos.load_and_fault());
         chaos.heal();
     }
     chaos.group.world.trace()
 }
 
-fn fails(seed: &u64) -> bool {
-    catch_unwind(|| run(*seed)).is_err()
+/// Keeps asking for a voter to be replaced while nodes fail, and then restarts the new group without the old voter.
+fn run_replacement(seed: u64) {
+    let mut chaos = Chaos::start(seed);
+    let (old, new) = (chaos.group.wait_for_health(), NodeId(9));
+    chaos.group.boot(new);
+    chaos.nodes.push(new);
+    let spawn = |group: &Group, leader| {
+        let log = group.log(leader);
+        group.world.spawn(leader, |_| async move { log.replace_voter(old, new).await })
+    };
+    let mut attempts = Vec::new();
+    for round in 0..15 {
+        attempts.extend(chaos.group.leader().filter(|_| round >= seed % 8).map(|leader| spawn(&chaos.group, leader)));
+        chaos.load_and_fault();
+    }
+    chaos.heal();
+    let leader = chaos.group.wait_for_leader();
+    let mut last = spawn(&chaos.group, leader);
+    assert_eq!(chaos.group.run_until(10 * SECOND, |_| last.poll()), Some(Some(Ok(()))));
+    chaos.nodes.iter().for_each(|&node| chaos.group.world.cut_power(node));
+    chaos.nodes.retain(|&node| node != old);
+    chaos.heal();
+}
+
+fn assert_all_pass(default_seeds: &str, run: fn(u64)) {
+    let seeds = std::env::var("SEEDS").unwrap_or(default_seeds.to_owned());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is a range");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let failed: Vec<u64> = seeds.filter(|&seed| catch_unwind(|| run(seed)).is_err()).collect();
+    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
 
 #[test]
 fn faults_never_cost_an_acknowledged_command() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..120".to_owned());
-    let (first, end) = seeds.split_once("..").expect("SEEDS is a range");
-    let failed: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap()).filter(fails).collect();
-    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
+    assert_all_pass("0..120", |seed| _ = run(seed));
+}
+
+#[test]
+fn nor_do_they_while_a_voter_is_replaced() {
+    assert_all_pass("0..60", run_replacement);
 }
 
 #[test]
@@ -148,7 +186,9 @@ fn planted_bugs_are_caught() {
 
     for bug in [Bug::AcknowledgeBeforeSync, Bug::VoteFromEmptyDisk] {
         plant(Some(bug));
-        let seed = (0..500).find(fails).unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
+        let seed = (0..500)
+            .find(|&seed| catch_unwind(|| run(seed)).is_err())
+            .unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
         println!("{bug:?} is caught by seed {seed}");
     }
 }

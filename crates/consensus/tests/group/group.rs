@@ -103,7 +103,7 @@ impl Group {
             status.leader.filter(|_| status.lagging.is_empty() && status.voters.iter().all(is_current))
         });
         healthy
-            .unwrap_or_else(|| panic!("not healthy: {:#?}", Vec::from_iter(self.up().iter().map(|&n| self.status(n)))))
+            .unwrap_or_else(|| panic!("not healthy: {:?}", Vec::from_iter(self.up().iter().map(|&n| self.status(n)))))
     }
 
     /// A command like no other.
