@@ -27,7 +27,7 @@ pub(crate) struct Error {
 /// The body of every error.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct ErrorBody {
-    error: Error,
+    pub error: Error,
 }
 
 impl Error {

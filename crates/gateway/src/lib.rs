@@ -18,6 +18,7 @@
 //! # Ok::<(), String>(())
 //! ```
 
+mod arrow;
 mod coalesce;
 mod error;
 mod limits;
@@ -70,6 +71,7 @@ pub fn router(parts: Parts) -> axum::Router {
 
 /// What the routes share.
 struct Gateway {
+    plan: Arc<Plan>,
     log: LogClient,
     caught_up: Arc<dyn Fn() -> bool + Send + Sync>,
     matching: Arc<Matching>,
@@ -80,6 +82,7 @@ struct Gateway {
     cells: Cells,
     writer: Writer,
     status: Coalesced<Option<Status>>,
+    traffic: routes::Traffic,
 }
 
 impl Gateway {
@@ -97,6 +100,17 @@ impl Gateway {
         });
         let cells = Cells::new(host.clone(), board, limits.pages_max);
         let writer = Writer::new(host, log.clone(), limits.packing_bytes);
-        Self { log, caught_up, matching, graphs, results, cells, writer, status }
+        Self {
+            plan,
+            log,
+            caught_up,
+            matching,
+            graphs,
+            results,
+            cells,
+            writer,
+            status,
+            traffic: routes::Traffic::default(),
+        }
     }
 }

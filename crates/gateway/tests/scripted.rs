@@ -241,3 +241,15 @@ fn a_stream_is_whole_or_is_cut_off() {
     stage.script.lock().unreadable = Some(0);
     assert_eq!(stage.get("/pairs?batch=3").0, 503);
 }
+
+#[test]
+fn a_subscriber_whose_batch_expires_is_dropped_with_the_reason() {
+    let mut stage = Stage::new(&[0, 1]);
+    let subscriber = stage.begin_get("/subscribe?from=0");
+    stage.world.run_for(Duration::from_secs(1));
+    *stage.script.lock() = Script { oldest: 3, published: vec![3], ..Script::default() };
+    let events = stage.finish(subscriber).1.unwrap();
+    let names: Vec<_> = events.lines().filter_map(|line| line.strip_prefix("event: ")).collect();
+    assert_eq!(names, ["batch", "changes", "batch", "dropped"]);
+    assert!(events.contains("data: +,0,1\n\n") && events.contains(r#""code":"gone","message":"too slow"#), "{events}");
+}

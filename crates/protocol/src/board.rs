@@ -41,6 +41,14 @@ pub struct Roles {
     pub worker: bool,
 }
 
+impl Roles {
+    /// The contract's names for them.
+    pub fn names(self) -> Vec<&'static str> {
+        let names = [(self.gateway, "gateway"), (self.log, "log"), (self.worker, "worker")];
+        names.into_iter().filter(|&(has, _)| has).map(|(_, name)| name).collect()
+    }
+}
+
 /// Where one measure's work is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MeasureBoard {

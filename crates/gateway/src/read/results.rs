@@ -82,6 +82,13 @@ impl Results {
         catalog.back_to(oldest).filter(|result| result.batch < batch).take(count).cloned().collect()
     }
 
+    /// Waits for the result that follows the published `batch`. `None` if `batch` has expired.
+    pub async fn after(&self, batch: Batch) -> Option<Published> {
+        let mut news = self.follower.catalog.subscribe();
+        let catalog = news.wait_for(|catalog| catalog.back_to(batch.next()).next().is_some()).await.ok()?;
+        catalog.back_to(batch.next()).last().filter(|_| catalog.standing(batch) != Standing::Expired).cloned()
+    }
+
     /// The result that answers a client who wants `wanted`.
     pub async fn choose(&self, wanted: Wanted) -> Result<Published, Error> {
         match wanted {

@@ -39,6 +39,22 @@ pub(super) struct MatchingSummary {
     rounds: u32,
 }
 
+impl MatchingSummary {
+    pub fn of(result: &Published) -> Result<Self, Error> {
+        let Summary { size, upper_bound, edges, graph_digest, matching_digest } = figures(result)?;
+        let (graph_digest, matching_digest) = (hex(graph_digest), hex(matching_digest));
+        Ok(Self {
+            batch: result.batch.0,
+            size,
+            upper_bound,
+            edges,
+            graph_digest,
+            matching_digest,
+            rounds: result.rounds,
+        })
+    }
+}
+
 pub(super) fn figures(result: &Published) -> Result<Summary, Error> {
     Summary::decode(&result.summary).ok_or_else(|| Error::unavailable("this result is in an unknown format"))
 }
@@ -50,11 +66,7 @@ pub(super) fn figures(result: &Published) -> Result<Summary, Error> {
 )]
 pub(super) async fn summary(State(gateway): Shared, wanted: Wanted) -> Result<Response, Error> {
     let result = gateway.results[MATCHING.index()].choose(wanted).await?;
-    let Summary { size, upper_bound, edges, graph_digest, matching_digest } = figures(&result)?;
-    let (graph_digest, matching_digest) = (hex(graph_digest), hex(matching_digest));
-    let (batch, rounds) = (result.batch.0, result.rounds);
-    let answer = MatchingSummary { batch, size, upper_bound, edges, graph_digest, matching_digest, rounds };
-    Ok(labelled(result.batch, Json(answer)))
+    Ok(labelled(result.batch, Json(MatchingSummary::of(&result)?)))
 }
 
 /// A vertex and its mate.

@@ -1,9 +1,13 @@
 //! The routes, each with the description that `/openapi.json` is made from.
 
+mod console;
+mod diff;
 mod extract;
 mod matching;
+mod metrics;
 mod operate;
 mod streams;
+mod subscribe;
 mod updates;
 
 use std::sync::Arc;
@@ -11,6 +15,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderName, Method, StatusCode, Uri};
+use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
@@ -22,6 +27,7 @@ use utoipa_axum::routes;
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 
+pub(crate) use metrics::Traffic;
 pub(crate) use operate::STATUS_TIMEOUT;
 
 type Shared = axum::extract::State<Arc<Gateway>>;
@@ -42,11 +48,16 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(matching::right))
         .routes(routes!(streams::pairs))
         .routes(routes!(streams::changes))
+        .routes(routes!(subscribe::subscribe))
         .routes(routes!(operate::healthz))
+        .routes(routes!(console::nodes))
+        .routes(routes!(metrics::metrics))
         .routes(routes!(operate::status))
         .split_for_parts();
     let document = Bytes::from(api.to_json().expect("the description is plain data"));
     router
+        .route_layer(from_fn_with_state(gateway.clone(), metrics::observe))
+        .merge(console::files())
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
         .fallback(|uri: Uri| async move { Error::not_found(format!("there is no route {}", uri.path())) })
         .method_not_allowed_fallback(|method: Method| async move {

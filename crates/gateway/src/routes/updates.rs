@@ -77,6 +77,7 @@ pub(super) struct Receipt {
     request_body(description = "Up to 1 MiB of updates", content(
         (String = "text/csv", example = "insert,12,40\ndelete_left,7\n"),
         (Object = "application/json", example = json!({"updates": [{"op": "insert", "src": 12, "dst": 40}]})),
+        ("application/vnd.apache.arrow.stream"),
     )),
     responses(
         (status = 200, description = "It is on the disks of a majority.", body = Receipt),
@@ -101,7 +102,7 @@ pub(super) async fn post_updates(
     let graph = graph.ok_or_else(|| Error::not_found(format!("there is no graph {name}")))?;
     let sender = sender.checked()?;
     let format = format.ok_or_else(|| {
-        let message = "the Content-Type must be text/csv or application/json";
+        let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";
         Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
     })?;
     let receipt = gateway.writer.write(graph, format, sender, body).await?;

@@ -138,7 +138,7 @@ impl Server {
             Err(Failure::Refused(error)) => (error.into_response(), Manners::LAST),
             Err(Failure::Disconnected(error)) => return Err(error),
         };
-        let mut client = Client::new(&socket, self.downloads.take());
+        let mut client = Client::new(&socket, &self.downloads);
         send::respond(&mut client, &self.spooler, response, manners).await?;
         if is_refused {
             client.hear_out().await?;

@@ -59,7 +59,7 @@ impl Server {
             });
             return Ok((request??, turn));
         }
-        let mut client = Client::new(socket, self.uploads.take());
+        let mut client = Client::new(socket, &self.uploads);
         let bytes_max = head_bytes + framing.body_bytes.map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
         let mut spool = self.spooler.spool(bytes_max).map_err(cannot_spool)?;
         if framing.expects_continue {

@@ -31,8 +31,8 @@ pub(super) async fn respond(
     if ends_by_closing {
         rustix::net::sockopt::set_socket_linger(client.socket, Some(Duration::ZERO))?;
     }
-    while let Some(frame) = client.place.during(body.frame()).await.ok_or(ErrorKind::TimedOut)? {
-        let data = frame.map_err(io::Error::other)?.into_data().unwrap_or_default();
+    while let Some(frame) = client.wait(async { body.frame().await.transpose().map_err(io::Error::other) }).await? {
+        let data = frame.into_data().unwrap_or_default();
         if data.is_empty() {
             continue;
         }
@@ -99,7 +99,7 @@ async fn send(client: &mut Client<'_>, spooler: &Spooler, mut bytes: impl Buf) -
             Err(error) if error.kind() == ErrorKind::WouldBlock => continue,
             Err(error) => return Err(error),
         }
-        client.place.renew();
+        client.renew();
     }
     Ok(())
 }

@@ -3,9 +3,11 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Buf;
+use futures::future::poll_immediate;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
 use tokio::io::Interest;
@@ -14,7 +16,7 @@ use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use super::head::{HEAD_BYTES_MAX, SMALL_BODY_BYTES_MAX};
-use crate::places::Place;
+use crate::places::{Place, Places};
 
 const PEEK_BYTES: usize = HEAD_BYTES_MAX + SMALL_BODY_BYTES_MAX;
 const READ_BYTES: usize = 64 << 10;
@@ -48,17 +50,29 @@ pub(super) async fn peek<T>(socket: &TcpStream, parse: impl Fn(&[u8]) -> Option<
 /// A client in the middle of a message. Every wait ends in [`ErrorKind::TimedOut`] if it loses its place.
 pub(super) struct Client<'a> {
     pub socket: &'a TcpStream,
-    pub place: Place,
+    places: &'a Places,
+    /// Taken at the first wait, so that a client who never holds anything up displaces nobody.
+    place: Option<Place>,
 }
 
 impl<'a> Client<'a> {
-    pub fn new(socket: &'a TcpStream, place: Place) -> Self {
-        Self { socket, place }
+    pub fn new(socket: &'a TcpStream, places: &'a Places) -> Self {
+        Self { socket, places, place: None }
     }
 
-    /// Waits for something that the client holds up.
-    pub async fn wait<T>(&self, event: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        match self.place.during(timeout(STALL_TIMEOUT, event)).await {
+    /// Notes that the client has made progress.
+    pub fn renew(&mut self) {
+        self.place.iter_mut().for_each(Place::renew);
+    }
+
+    /// Waits for something that the message needs.
+    pub async fn wait<T>(&mut self, event: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let mut event = pin!(event);
+        if let Some(outcome) = poll_immediate(&mut event).await {
+            return outcome;
+        }
+        let place = self.place.get_or_insert_with(|| self.places.take());
+        match place.during(timeout(STALL_TIMEOUT, event)).await {
             Some(Ok(outcome)) => outcome,
             _ => Err(ErrorKind::TimedOut.into()),
         }
@@ -75,7 +89,7 @@ impl<'a> Client<'a> {
             match self.socket.try_io(Interest::READABLE, read) {
                 Ok(sunk) => {
                     count -= sunk?;
-                    self.place.renew();
+                    self.renew();
                     consume_budget().await;
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.wait(self.socket.readable()).await?,
@@ -96,7 +110,7 @@ impl<'a> Client<'a> {
                 Err(Errno::WOULDBLOCK) => break,
                 Err(error) => return Err(error.into()),
             }
-            self.place.renew();
+            self.renew();
         }
         Ok(())
     }

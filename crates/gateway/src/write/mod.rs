@@ -18,7 +18,7 @@ use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 
 pub(crate) use pack::Graph;
-pub(crate) use parse::decimal;
+pub(crate) use parse::{Fault, decimal, op_named};
 pub use parse::{Format, Shape, parse_updates};
 
 /// How long a request waits for memory before it is sent away.

@@ -3,6 +3,7 @@
 use roundhouse_model::{Op, Update};
 
 use super::{csv, json};
+use crate::arrow;
 
 /// How a body is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,13 +12,15 @@ pub enum Format {
     Csv,
     /// `application/json`: `{"updates": [{"op", "src", "dst", "weight"}]}`.
     Json,
+    /// `application/vnd.apache.arrow.stream`: columns named as those fields. Without `op`, every row is an insert.
+    Arrow,
 }
 
 impl Format {
     /// The format that a `Content-Type` names.
     pub fn of_content_type(content_type: &str) -> Option<Self> {
         let essence = content_type.split(';').next()?.trim();
-        let known = [("text/csv", Self::Csv), ("application/json", Self::Json)];
+        let known = [("text/csv", Self::Csv), ("application/json", Self::Json), (arrow::MEDIA_TYPE, Self::Arrow)];
         known.into_iter().find(|(name, _)| essence.eq_ignore_ascii_case(name)).map(|(_, format)| format)
     }
 }
@@ -41,18 +44,19 @@ pub fn parse_updates(format: Format, shape: Shape, body: &[u8], mut sink: impl F
     match format {
         Format::Csv => csv::parse(shape, body, sink)?,
         Format::Json => json::parse(shape, body, sink)?,
+        Format::Arrow => arrow::parse(shape, body, sink)?,
     }
     if is_empty { Err("the body has no updates".into()) } else { Ok(()) }
 }
 
 /// What is wrong with one update.
-pub(super) type Fault = &'static str;
+pub(crate) type Fault = &'static str;
 
 pub(super) const BAD_NUMBER: Fault = "ids and weights are whole decimal numbers from 0 to 18446744073709551615";
 
 /// The operation called `name`.
 #[inline]
-pub(super) fn op_named(name: &[u8]) -> Result<Op, Fault> {
+pub(crate) fn op_named(name: &[u8]) -> Result<Op, Fault> {
     match name {
         b"insert" => Ok(Op::Insert),
         b"delete" => Ok(Op::Delete),
@@ -83,7 +87,7 @@ pub(super) fn leading_decimal(text: &[u8]) -> Option<(u64, &[u8])> {
 impl Shape {
     /// The update with these fields, if this kind of graph takes it.
     #[inline]
-    pub(super) fn update(self, op: Op, src: u64, dst: Option<u64>, weight: Option<u64>) -> Result<Update, Fault> {
+    pub(crate) fn update(self, op: Op, src: u64, dst: Option<u64>, weight: Option<u64>) -> Result<Update, Fault> {
         let weight = weight.unwrap_or(1);
         match (self, op, dst) {
             (Self::Bipartite, Op::DeleteVertex, _) => Err("this graph takes delete_left and delete_right instead"),

@@ -40,7 +40,6 @@ impl Member {
     /// A node that has no process yet.
     pub(super) fn new(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<Self> {
         let roles = plan.roles(node.id);
-        let names = [(roles.gateway, "gateway"), (roles.log, "log"), (roles.worker, "worker")];
         let mut command = vec![std::env::current_exe()?.display().to_string()];
         command.extend(node::arguments(&super::config_path(dir), dir, node.id));
         command.extend(["--output".into(), super::output_path(dir, node.id).display().to_string()]);
@@ -50,7 +49,7 @@ impl Member {
             host: config::host_and_port(node)?.0.into(),
             http: roles.gateway.then(|| config::http_address(node)).transpose()?,
             data_dir: node::data_dir(dir, node.id),
-            roles: names.into_iter().filter(|&(has, _)| has).map(|(_, name)| name.into()).collect(),
+            roles: roles.names().into_iter().map(String::from).collect(),
             command,
         })
     }

@@ -39,6 +39,13 @@ impl Gateway {
         self.try_get(path).unwrap()
     }
 
+    /// The body of a 200, to be read as it comes.
+    pub fn open(&self, path: &str, (name, value): (&str, &str)) -> impl std::io::Read + use<> {
+        let response = self.agent.get(format!("http://{}{path}", self.address)).header(name, value).call().unwrap();
+        assert_eq!(response.status(), 200);
+        response.into_body().into_reader()
+    }
+
     /// A route under the matching's.
     pub fn matching(&self, tail: &str) -> Answer {
         self.get(&format!("{MATCHING}{tail}"))

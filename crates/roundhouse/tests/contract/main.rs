@@ -6,4 +6,5 @@ mod http;
 mod model;
 mod reading;
 mod running;
+mod watching;
 mod writing;

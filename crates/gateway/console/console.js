@@ -1,0 +1,175 @@
+// The console. It polls the public routes of the gateway that served it, and keeps two minutes of figures.
+
+const POLL_MS = 500;
+const TIMEOUT_MS = 2500;
+const SAMPLES_MAX = 240;
+/** A result is stale once a saved update has waited this long to be in one. */
+const DEADLINE_MS = { compat: 2000, routes: 30000 };
+/** The rate is averaged over this many polls, as requests come in lumps. */
+const RATE_POLLS = 5;
+const MATCHING = "/v1/graphs/compat/matching";
+
+const $ = (selector) => document.querySelector(selector);
+const count = (number) => Math.round(number).toLocaleString("en");
+const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(0)} MiB`;
+const samples = [];
+
+function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...children);
+  return made;
+}
+
+/** A route's JSON, an error's too. Vertex ids become strings, because a JavaScript number cannot hold 64 bits. */
+async function get(path) {
+  try {
+    const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+    return JSON.parse((await response.text()).replace(/"(left|right|vertex)":(\d+)/g, '"$1":"$2"'));
+  } catch {
+    return { error: { code: "unreachable", message: "this gateway does not answer" } };
+  }
+}
+
+/** Draws `value` over time, and `limit` as a dashed line. What was not known at the time is a gap. */
+function chart(card, value, limit = () => undefined) {
+  const series = [["limit", samples.map(limit)], ["value", samples.map(value)]];
+  const top = Math.max(1, ...series.flatMap(([, values]) => values).filter(Number.isFinite)) * 1.1;
+  $(`${card} svg`).replaceChildren(...series.map(([className, values]) => {
+    const steps = values.map((number, at) => {
+      const point = `${SAMPLES_MAX - values.length + at},${60 - (60 * number) / top}`;
+      return Number.isFinite(number) ? (Number.isFinite(values[at - 1]) ? "L" : "M") + point : "";
+    });
+    const path = document.createElementNS("http://www.w3.org/2000/svg", "path");
+    path.setAttribute("class", className);
+    path.setAttribute("d", steps.join(""));
+    return path;
+  }));
+}
+
+function show(card, figure, note) {
+  $(`${card} .figure`).textContent = figure;
+  if (note !== undefined) $(`${card} .note`).textContent = note;
+}
+
+function takeSample(status, matching) {
+  const saved = status.saved_updates?.compat === undefined
+    ? undefined
+    : Object.values(status.saved_updates).reduce((sum, more) => sum + more);
+  const [atMs, earlier] = [performance.now(), samples.at(-RATE_POLLS) ?? samples[0]];
+  const rate = (1000 * (saved - earlier?.saved)) / (atMs - earlier?.atMs);
+  // While no updates come, the latest result's freshness is old news.
+  const isBusy = matching.batch !== samples.at(-1)?.batch && rate > 0;
+  const freshnessMs = Math.max(status.waiting_ms?.compat, isBusy ? status.freshness_ms.compat : 0);
+  samples.push({ atMs, saved, rate, freshnessMs, ...matching });
+  samples.splice(0, samples.length - SAMPLES_MAX);
+  return samples.at(-1);
+}
+
+function showHealth(status) {
+  const isKnown = Number.isInteger(status.leader);
+  $("#health").textContent = status.healthy ? "healthy" : isKnown ? "degraded" : "out of touch";
+  $("#health").classList.toggle("good", status.healthy === true);
+  $("#facts").textContent = isKnown
+    ? `node ${status.leader} leads a log of ${mebibytes(status.log_bytes)} · ${count(100 * status.fullness)}% full`
+    : "";
+  const problems = status.problems ?? [status.error.message];
+  $("#problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
+  $("#problems").hidden = problems.length === 0;
+  for (const [graph, deadlineMs] of Object.entries(DEADLINE_MS)) {
+    const isStale = !isKnown || status.waiting_ms[graph] > deadlineMs;
+    document.querySelectorAll(`.of-${graph}`).forEach((card) => card.classList.toggle("stale", isStale));
+  }
+}
+
+function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, upper_bound: bound, edges }) {
+  show("#freshness", Number.isFinite(freshnessMs) ? `${count(freshnessMs)} ms` : "unknown");
+  $("#freshness").classList.toggle("late", !(freshnessMs <= DEADLINE_MS.compat));
+  show("#rate", Number.isFinite(rate) ? count(rate) : "–", saved === undefined ? undefined : `${count(saved)} saved in all`);
+  if (!error) {
+    show("#rounds", rounds, `batch ${count(batch)} · ${count(edges)} edges`);
+    const share = bound === 0 ? 100 : Math.floor((1000 * size) / bound) / 10;
+    show("#size", count(size), `${share}% of the proved bound, ${count(bound)}`);
+  }
+  chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.compat);
+  chart("#rate", (sample) => sample.rate);
+  chart("#rounds", (sample) => sample.rounds);
+  chart("#size", (sample) => sample.size, (sample) => sample.upper_bound);
+}
+
+function showNodes({ error, nodes, grids, memory_bytes_max: capBytes }) {
+  $("#cluster").classList.toggle("stale", Boolean(error) || nodes[0].live === null);
+  if (error) return;
+  const byId = new Map(nodes.map((node) => [node.id, node]));
+  const tile = (id) => {
+    const { live, resident_bytes: bytes, machine, roles } = byId.get(id);
+    const state = live === null ? "unknown" : live ? "live" : "silent";
+    const made = element("span", `node ${state}`, `${id}`);
+    made.title = `node ${id} on ${machine} (${roles.join(", ")}): ${live ? mebibytes(bytes) : state}`;
+    made.style.setProperty("--used", `${(100 * bytes) / capBytes}%`);
+    return made;
+  };
+  const cell = (ids) => element("span", "cell", ...ids.map(tile));
+  const group = (title, members) => members.length === 0
+    ? []
+    : [element("h3", "", title), element("div", "row loose", ...members.map((node) => cell([node.id])))];
+  const running = new Set(Object.values(grids).flat(3));
+  $("#grids").replaceChildren(
+    ...Object.entries(grids).flatMap(([graph, rows]) => [
+      element("h3", "", `${graph}: ${rows.length} × ${rows[0].length} cells, each with the nodes that run it`),
+      ...rows.map((row) => element("div", "row", ...row.map(cell))),
+    ]),
+    ...group("log", nodes.filter((node) => node.roles.includes("log"))),
+    ...group("gateways", nodes.filter((node) => node.roles.includes("gateway"))),
+    ...group("spare workers", nodes.filter((node) => node.roles.includes("worker") && !running.has(node.id))),
+  );
+  const live = nodes.filter((node) => node.live);
+  const largest = mebibytes(Math.max(0, ...live.map((node) => node.resident_bytes)));
+  $("#cluster .note").textContent =
+    `${live.length} of ${nodes.length} are heard from. Bars show memory: the largest has ${largest} of ${mebibytes(capBytes)}.`;
+}
+
+function showDepots({ error, batch, vertices, error_bound: bound, top }) {
+  if (error) {
+    if ($("#depots table").rows.length === 0) $("#depots .note").textContent = error.message;
+    return;
+  }
+  const exactness = bound > 0 ? `within ${bound.toPrecision(2)}` : "exact";
+  $("#depots .note").textContent = vertices === 0 ? "The route graph is empty." : `batch ${count(batch)} · ${count(vertices)} depots · ${exactness}`;
+  $("#depots table").replaceChildren(...top.map(({ vertex, score }) =>
+    element("tr", "", element("td", "", vertex), element("td", "", score.toFixed(4)))));
+}
+
+async function lookUp(side, vertex) {
+  const path = `${MATCHING}/${side}/${encodeURIComponent(vertex)}`;
+  const sure = await get(path);
+  const { error, batch, left, right } = sure.error ? await get(`${path}?min_batch=0`) : sure;
+  const answer = left === null ? `Carrier ${right} is free`
+    : right === null ? `Load ${left} has no carrier`
+    : `Load ${left} goes with carrier ${right}`;
+  $("#lookup output").textContent = error ? error.message : `${answer} at batch ${count(batch)}.`;
+  $("#lookup").classList.toggle("stale", Boolean(sure.error) && !error);
+}
+
+async function poll() {
+  const paths = ["/v1/status", `${MATCHING}?min_batch=0`, "/v1/nodes", "/v1/graphs/routes/betweenness?k=10&min_batch=0"];
+  const [status, matching, layout, depots] = await Promise.all(paths.map(get));
+  setTimeout(poll, POLL_MS);
+  showHealth(status);
+  showFigures(takeSample(status, matching));
+  showNodes(layout);
+  showDepots(depots);
+}
+
+// A look-up is kept in the address, so that it can be sent to someone as a link.
+const form = $("#lookup form");
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  history.replaceState(null, "", `#${form.side.value}/${form.vertex.value}`);
+  lookUp(form.side.value, form.vertex.value);
+});
+const linked = location.hash.match(/^#(left|right)\/(\d+)$/);
+if (linked) {
+  [, form.side.value, form.vertex.value] = linked;
+  form.requestSubmit();
+}
+poll();

@@ -1,0 +1,141 @@
+//! Updates as the columns `src`, and where needed `op` (else all are inserts), `dst` and `weight`.
+
+use arrow_ipc::{Endianness, Field, Message, RecordBatch, Type, root_as_message_with_opts};
+use flatbuffers::VerifierOptions;
+use roundhouse_model::{Op, Update};
+
+use super::CONTINUATION;
+use crate::Shape;
+use crate::write::{Fault, op_named};
+
+const NAMES: [&str; 4] = ["op", "src", "dst", "weight"];
+const DAMAGED: Fault = "this is not a whole, sound Arrow IPC stream";
+/// About as many as the densest CSV has, so that a request is no larger in the log for being written in Arrow.
+const ROWS_MAX: usize = 100_000;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Integer { width: usize, is_signed: bool },
+    Text { offset_width: usize },
+}
+
+struct Column<'a> {
+    kind: Kind,
+    /// A bit for each row that has a value, unless all have.
+    present: Option<&'a [u8]>,
+    offsets: &'a [u8],
+    values: &'a [u8],
+}
+
+pub(crate) fn parse(shape: Shape, mut stream: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
+    // A sound row takes eight bytes at least. Columns that overlap must not make a small body into a large request.
+    let sound_rows_max = stream.len() / 8;
+    let schema = next_message(&mut stream)?.and_then(|(message, _)| message.header_as_schema());
+    let fields = schema.filter(|schema| schema.endianness() == Endianness::Little).and_then(|schema| schema.fields());
+    let fields = fields.ok_or(DAMAGED)?.iter().take(NAMES.len() + 1).map(describe).collect::<Result<Vec<_>, _>>()?;
+    let mut row_count = 0;
+    while let Some((message, body)) = next_message(&mut stream)? {
+        let batch = message.header_as_record_batch().ok_or(DAMAGED)?;
+        let columns = columns(&fields, batch, body)?;
+        for row in 0..usize::try_from(batch.length()).map_err(|_| DAMAGED)? {
+            row_count += 1;
+            if row_count > ROWS_MAX.min(sound_rows_max) {
+                return Err(format!("row {row_count}: a request has at most {ROWS_MAX} rows, of 8 bytes or more"));
+            }
+            sink(update(shape, &columns, row).map_err(|fault| format!("row {row_count}: {fault}"))?);
+        }
+    }
+    if stream.is_empty() { Ok(()) } else { Err(DAMAGED.into()) }
+}
+
+/// Takes the next message and its body off `stream`, unless the stream has ended.
+fn next_message<'a>(stream: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8])>, Fault> {
+    if stream.is_empty() {
+        return Ok(None);
+    }
+    let mut take = |count: i64| stream.split_off(..usize::try_from(count).map_err(|_| DAMAGED)?).ok_or(DAMAGED);
+    let length = take(8)?.strip_prefix(&CONTINUATION).and_then(|length| word(length, 4, 0)).ok_or(DAMAGED)?;
+    if length == 0 {
+        return Ok(None);
+    }
+    // Tables may refer to the same bytes again and again, and by default the verifier would go through 2 GiB of that.
+    let limits = VerifierOptions { max_tables: 256, max_apparent_size: 16 * length as usize, ..Default::default() };
+    let message = root_as_message_with_opts(&limits, take(length as i64)?).map_err(|_| DAMAGED)?;
+    Ok(Some((message, take(message.bodyLength())?)))
+}
+
+/// A field's place in [`NAMES`], and its kind.
+fn describe(field: Field) -> Result<(usize, Kind), Fault> {
+    let place = NAMES.iter().position(|&name| field.name() == Some(name));
+    let place = place.ok_or("the columns are op, src, dst and weight")?;
+    let kind = match (NAMES[place], field.type_type(), field.type_as_int()) {
+        _ if field.dictionary().is_some() => None,
+        ("op", Type::Utf8, _) => Some(Kind::Text { offset_width: 4 }),
+        ("op", Type::LargeUtf8, _) => Some(Kind::Text { offset_width: 8 }),
+        ("op", ..) | (.., None) => None,
+        (.., Some(int)) => matches!(int.bitWidth(), 32 | 64)
+            .then(|| Kind::Integer { width: int.bitWidth() as usize / 8, is_signed: int.is_signed() }),
+    };
+    Ok((place, kind.ok_or("op is a string or a large string, and the other columns are integers of 32 or 64 bits")?))
+}
+
+/// A batch's columns, in the order of [`NAMES`].
+fn columns<'a>(fields: &[(usize, Kind)], batch: RecordBatch, body: &'a [u8]) -> Result<[Option<Column<'a>>; 4], Fault> {
+    if batch.compression().is_some() {
+        return Err("the stream must not be compressed");
+    }
+    let (mut nodes, mut buffers) = (batch.nodes().ok_or(DAMAGED)?.iter(), batch.buffers().ok_or(DAMAGED)?.iter());
+    let mut next_buffer = || {
+        let buffer = buffers.next()?;
+        body.get(usize::try_from(buffer.offset()).ok()?..)?.get(..usize::try_from(buffer.length()).ok()?)
+    };
+    let mut columns = [const { None }; 4];
+    for &(place, kind) in fields {
+        let node = nodes.next().filter(|node| node.length() == batch.length()).ok_or(DAMAGED)?;
+        let present = Some(next_buffer().ok_or(DAMAGED)?).filter(|_| node.null_count() != 0);
+        let offsets = if matches!(kind, Kind::Text { .. }) { next_buffer().ok_or(DAMAGED)? } else { &[] };
+        let column = Column { kind, present, offsets, values: next_buffer().ok_or(DAMAGED)? };
+        if columns[place].replace(column).is_some() {
+            return Err("two columns have the same name");
+        }
+    }
+    Ok(columns)
+}
+
+fn update(shape: Shape, [op, src, dst, weight]: &[Option<Column>; 4], row: usize) -> Result<Update, Fault> {
+    let op = op.as_ref().map_or(Ok(Op::Insert), |op| op_named(op.bytes(row)?.ok_or("op is missing")?))?;
+    let number = |column: &Option<Column>| column.as_ref().map_or(Ok(None), |column| column.number(row));
+    shape.update(op, number(src)?.ok_or("src is missing")?, number(dst)?, number(weight)?)
+}
+
+impl Column<'_> {
+    /// The bytes of one row's value, unless it is null.
+    fn bytes(&self, row: usize) -> Result<Option<&[u8]>, Fault> {
+        if let Some(bits) = self.present
+            && (bits.get(row / 8).ok_or(DAMAGED)? >> (row % 8)) & 1 == 0
+        {
+            return Ok(None);
+        }
+        let range = match self.kind {
+            Kind::Integer { width, .. } => row * width..(row + 1) * width,
+            Kind::Text { offset_width } => {
+                let offset = |row| word(self.offsets, offset_width, row).map(|offset| offset as usize).ok_or(DAMAGED);
+                offset(row)?..offset(row + 1)?
+            }
+        };
+        self.values.get(range).map(Some).ok_or(DAMAGED)
+    }
+
+    fn number(&self, row: usize) -> Result<Option<u64>, Fault> {
+        match (self.kind, self.bytes(row)?) {
+            (Kind::Integer { is_signed: true, .. }, Some([.., 0x80..=0xff])) => Err("a number is negative"),
+            (_, bytes) => Ok(bytes.and_then(|bytes| word(bytes, bytes.len(), 0))),
+        }
+    }
+}
+
+/// The unsigned number at `index` in an array of numbers of `width` bytes each.
+fn word(array: &[u8], width: usize, index: usize) -> Option<u64> {
+    let bytes = array.get(index * width..(index + 1) * width)?;
+    Some(bytes.iter().rev().fold(0, |number, &byte| (number << 8) | u64::from(byte)))
+}

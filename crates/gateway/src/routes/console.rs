@@ -1,0 +1,82 @@
+//! The console: a page inside the binary that uses only the public routes, and the one route that it needed added.
+
+use std::collections::BTreeMap;
+
+use axum::extract::State;
+use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::routing::get;
+use axum::{Json, Router};
+use roundhouse_protocol::NodeEntry;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::Shared;
+use crate::error::{Error, ErrorBody};
+
+const FILES: [(&str, &str, &str); 3] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
+    ("/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
+    ("/console.js", "text/javascript; charset=utf-8", include_str!("../../console/console.js")),
+];
+
+/// The console's files. The browser is told to fetch nothing from anywhere else.
+pub(super) fn files<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.into_iter().fold(Router::new(), |router, (path, media_type, text)| {
+        let policy = (CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
+        router.route(path, get(([(CONTENT_TYPE, media_type), policy], text)))
+    })
+}
+
+/// The members, and which of them run which cells.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Layout {
+    /// The cap on each node's resident memory.
+    memory_bytes_max: u64,
+    nodes: Vec<Member>,
+    /// For each graph, its rows of cells, each with the nodes that run a copy of it.
+    grids: BTreeMap<&'static str, Vec<Vec<Vec<u32>>>>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Member {
+    id: u32,
+    /// Nodes that name the same machine fail together.
+    machine: String,
+    /// Any of `gateway`, `log` and `worker`.
+    roles: Vec<&'static str>,
+    /// Whether it has been heard from lately; `null` while the log's leader is out of reach.
+    live: Option<bool>,
+    /// Its memory, if it is live.
+    resident_bytes: Option<u64>,
+}
+
+/// The nodes and the grids.
+#[utoipa::path(
+    get, path = "/v1/nodes", tag = "operate",
+    responses(
+        (status = 200, description = "As this node has last heard.", body = Layout),
+        (status = 503, description = "It has not heard yet.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error> {
+    let heard = gateway.status.ask().await.map(|status| BTreeMap::from_iter(status.resident_bytes));
+    let board = gateway.cells.board().ok_or_else(|| Error::unavailable("this node is catching up"))?;
+    let member = |NodeEntry { id, machine, roles, .. }: &NodeEntry| {
+        let resident_bytes = heard.as_ref().map(|heard| heard.get(id).copied());
+        let live = resident_bytes.map(|bytes| bytes.is_some());
+        Member {
+            id: id.0,
+            machine: machine.clone(),
+            roles: roles.names(),
+            live,
+            resident_bytes: resident_bytes.flatten(),
+        }
+    };
+    let grids = gateway.graphs.iter().zip(&board.measures).map(|(graph, measure)| {
+        let cells: Vec<Vec<u32>> =
+            measure.runners.iter().map(|nodes| nodes.iter().map(|node| node.0).collect()).collect();
+        (graph.name, cells.chunks(gateway.plan.policy(graph.id).grid.columns.into()).map(<[_]>::to_vec).collect())
+    });
+    let memory_bytes_max = gateway.plan.cluster().memory_bytes;
+    Ok(Json(Layout { memory_bytes_max, nodes: board.nodes.iter().map(member).collect(), grids: grids.collect() }))
+}

@@ -1,0 +1,122 @@
+//! Prometheus metrics: this gateway's requests, and the whole cluster as the log's leader sees it.
+
+use std::sync::atomic::AtomicU64;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+use roundhouse_plan::MATCHING;
+use roundhouse_protocol::Status;
+use tokio::time::Instant;
+
+use super::Shared;
+use super::matching::figures;
+use crate::Gateway;
+
+const BUCKETS_SECONDS: [f64; 11] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 2.0, 10.0];
+
+type Labels<const N: usize> = [(&'static str, String); N];
+
+/// What this gateway has answered. A route is named by its pattern, so clients cannot make more of them.
+pub(crate) struct Traffic {
+    answers: Family<Labels<2>, Counter>,
+    durations: Family<Labels<1>, Histogram>,
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        Self { answers: Family::default(), durations: Family::new_with_constructor(|| Histogram::new(BUCKETS_SECONDS)) }
+    }
+}
+
+/// Counts and times a request to a known route.
+pub(super) async fn observe(State(gateway): Shared, path: MatchedPath, request: Request, next: Next) -> Response {
+    let began = Instant::now();
+    let response = next.run(request).await;
+    let (route, status) = (("route", path.as_str().to_owned()), ("status", response.status().as_str().to_owned()));
+    gateway.traffic.durations.get_or_create(std::array::from_ref(&route)).observe(began.elapsed().as_secs_f64());
+    gateway.traffic.answers.get_or_create(&[route, status]).inc();
+    response
+}
+
+/// Metrics for Prometheus.
+///
+/// Every gateway reports the whole cluster, so only gateways need to be scraped.
+#[utoipa::path(
+    get, path = "/metrics", tag = "operate",
+    responses((status = 200, description = "The text format.", content_type = "text/plain", body = String)),
+)]
+pub(super) async fn metrics(State(gateway): Shared) -> impl IntoResponse {
+    let status = gateway.status.ask().await;
+    let mut page = Page(Registry::with_prefix("roundhouse"));
+    page.0.register("http_requests", "Requests that this gateway answered", gateway.traffic.answers.clone());
+    let help = "The time from the end of a request to the start of its answer";
+    page.0.register("http_request_duration_seconds", help, gateway.traffic.durations.clone());
+    let is_healthy = status.as_ref().is_some_and(|status| status.problems.is_empty());
+    page.gauge("healthy", "Whether all saved data has its replicas and results are being published", is_healthy.into());
+    page.gauge("leader_reachable", "Whether this gateway can reach the log's leader", status.is_some().into());
+    page.results(&gateway);
+    if let Some(status) = status {
+        page.cluster(&gateway, &status);
+    }
+    let mut text = String::new();
+    prometheus_text::encode(&mut text, &page.0).expect("writing to a string cannot fail");
+    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], text)
+}
+
+/// One scrape. It is made afresh, so that a figure which is no longer known is left out, and never stale.
+struct Page(Registry);
+
+impl Page {
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    fn gauges(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels<1>, f64)>) {
+        let family = Family::<Labels<1>, Gauge<f64, AtomicU64>>::default();
+        values.for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value));
+        self.0.register(name, help, family);
+    }
+
+    fn results(&mut self, gateway: &Gateway) {
+        let newest =
+            || graph_labels(gateway).zip(&gateway.results).filter_map(|(graph, all)| Some((graph, all.at_hand()?)));
+        let batches = newest().map(|(graph, result)| (graph, result.batch.0 as f64));
+        self.gauges("published_batch", "The newest result that this gateway has heard of", batches);
+        let rounds = newest().map(|(graph, result)| (graph, result.rounds.into()));
+        self.gauges("rounds", "The exchanges between nodes that it waited for", rounds);
+        if let Some(Ok(summary)) = gateway.results[MATCHING.index()].at_hand().as_ref().map(figures) {
+            self.gauge("matching_pairs", "The size of the matching", summary.size as f64);
+            self.gauge("matching_upper_bound_pairs", "No matching is larger than this", summary.upper_bound as f64);
+            self.gauge("matching_edges", "The edges of the graph under the matching", summary.edges as f64);
+        }
+    }
+
+    fn cluster(&mut self, gateway: &Gateway, status: &Status) {
+        let measures = || graph_labels(gateway).zip(&status.measures);
+        let saved = Family::<Labels<1>, Counter>::default();
+        measures().for_each(|(graph, measure)| _ = saved.get_or_create(&graph).inc_by(measure.saved_updates));
+        self.0.register("saved_updates", "Updates that the cluster has saved", saved);
+        let waits = measures().map(|(graph, measure)| (graph, measure.waiting_ms as f64 / 1e3));
+        self.gauges("waiting_seconds", "The age of the oldest saved update that is in no result yet", waits);
+        let lags = measures().map(|(graph, measure)| (graph, measure.freshness_ms as f64 / 1e3));
+        self.gauges("freshness_seconds", "The longest time from saving to publishing in the latest result", lags);
+        self.gauge("silent_nodes", "Members that have not been heard from lately", status.silent.len() as f64);
+        self.gauge("fullness_ratio", "The share of its room that the fullest node has given out", status.fullness);
+        self.gauge("log_bytes", "The size of the log since it was last cut", status.log_bytes as f64);
+        let memory = status.resident_bytes.iter().map(|&(node, bytes)| ([("node", node.to_string())], bytes as f64));
+        self.gauges("node_resident_bytes", "The resident memory of each node that is heard from", memory);
+        self.gauge("node_memory_cap_bytes", "The cap on a node's memory", gateway.plan.cluster().memory_bytes as f64);
+    }
+}
+
+fn graph_labels(gateway: &Gateway) -> impl Iterator<Item = Labels<1>> {
+    gateway.graphs.iter().map(|graph| [("graph", graph.name.to_owned())])
+}

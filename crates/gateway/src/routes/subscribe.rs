@@ -1,0 +1,123 @@
+//! The matching as server-sent events: a snapshot, and then each batch's changes.
+//!
+//! Nothing is queued for a subscriber. It is a place in the readable results, and the next changes are fetched only
+//! once it has taken the last. So a slow one costs nothing, until its place expires and it is dropped.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::Response;
+use futures::stream;
+use roundhouse_model::Batch;
+use roundhouse_plan::MATCHING;
+use roundhouse_protocol::Published;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use utoipa::IntoParams;
+
+use super::diff::Diff;
+use super::extract::{Params, ReadErrors, Which};
+use super::matching::MatchingSummary;
+use super::{Shared, labelled};
+use crate::Gateway;
+use crate::error::{Error, ErrorBody};
+use crate::read::{Patience, Wanted};
+use crate::write::decimal;
+
+/// A comment after this much quiet keeps proxies from hanging up, and finds subscribers that have gone.
+const QUIET_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Resume {
+    /// The published batch whose matching the client has, so that it needs no snapshot. `Last-Event-ID` overrides it.
+    from: Option<u64>,
+}
+
+/// Follow the matching.
+///
+/// The events are `snapshot` (start from no pairs), `changes` (lines `-,left,right` and `+,left,right`), `batch` and
+/// `dropped`. A `batch` has that result's summary, and its number as the event's id. It says that the `changes` since
+/// the last one are complete: apply them then, removals first. A `dropped` has an error, and is the last event.
+#[utoipa::path(
+    get, path = "/v1/graphs/compat/matching/subscribe", tag = "matching", params(Resume, Which),
+    responses((status = 200, description = "Events.", content_type = "text/event-stream", body = String), ReadErrors),
+)]
+pub(super) async fn subscribe(
+    State(gateway): Shared,
+    Params(Resume { from }): Params<Resume>,
+    wanted: Wanted,
+    headers: HeaderMap,
+) -> Result<Response, Error> {
+    let last_id = headers.get("last-event-id").map(|id| decimal(id.as_bytes()));
+    let from = last_id.map(|id| id.ok_or_else(|| Error::bad_request("Last-Event-ID is a batch"))).transpose()?.or(from);
+    drop(headers);
+    let wanted = from.map_or(wanted, |from| Wanted::Exactly(Batch(from)));
+    let result = gateway.results[MATCHING.index()].choose(wanted).await?;
+    let (label, step) = (result.batch, if from.is_some() { Step::Conclude } else { Step::Snapshot });
+    let events = stream::unfold(Some(Subscriber { gateway, result, step }), |subscriber| async move {
+        let mut subscriber = subscriber?;
+        Some(match subscriber.next().await {
+            Ok(text) => (Ok::<_, Infallible>(text), Some(subscriber)),
+            Err(error) => (Ok(event("dropped", None, &ErrorBody { error })), None),
+        })
+    });
+    Ok(labelled(label, ([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")], Body::from_stream(events))))
+}
+
+struct Subscriber {
+    gateway: Arc<Gateway>,
+    /// The result that it has, or is being sent.
+    result: Published,
+    step: Step,
+}
+
+enum Step {
+    Snapshot,
+    Send(Diff),
+    Conclude,
+    Wait,
+}
+
+impl Subscriber {
+    /// The next text to send, which may be empty.
+    async fn next(&mut self) -> Result<Vec<u8>, Error> {
+        let results = &self.gateway.results[MATCHING.index()];
+        match &mut self.step {
+            Step::Snapshot => {
+                self.step = Step::Send(Diff::between(self.gateway.clone(), None, &self.result)?);
+                Ok(event("snapshot", None, &MatchingSummary::of(&self.result)?))
+            }
+            Step::Send(diff) => {
+                let lines = diff.fetch_lines(Patience::LONG, ["data: -,", "data: +,"]).await?;
+                if diff.is_finished() {
+                    self.step = Step::Conclude;
+                }
+                Ok(if lines.is_empty() { lines } else { [b"event: changes\n", &lines[..], b"\n"].concat() })
+            }
+            Step::Conclude => {
+                self.step = Step::Wait;
+                Ok(event("batch", Some(self.result.batch), &MatchingSummary::of(&self.result)?))
+            }
+            Step::Wait => {
+                let Ok(next) = timeout(QUIET_MAX, results.after(self.result.batch)).await else {
+                    return Ok(b": no news\n\n".into());
+                };
+                let next = next.ok_or_else(|| Error::gone("too slow: your batch has expired, so subscribe afresh"))?;
+                self.step = Step::Send(Diff::between(self.gateway.clone(), Some(&self.result), &next)?);
+                self.result = next;
+                Ok(Vec::new())
+            }
+        }
+    }
+}
+
+fn event(name: &str, id: Option<Batch>, data: &impl Serialize) -> Vec<u8> {
+    let id = id.map(|batch| format!("id: {batch}\n")).unwrap_or_default();
+    format!("event: {name}\n{id}data: {}\n\n", serde_json::to_string(data).expect("events are plain data")).into()
+}

@@ -1,0 +1,84 @@
+//! Updates in Arrow, as the Arrow library writes them.
+
+use std::sync::Arc;
+
+use arrow_array::{
+    ArrayRef, Float64Array, Int32Array, Int64Array, LargeStringArray, RecordBatch, StringArray, UInt64Array,
+};
+use arrow_ipc::writer::StreamWriter;
+use proptest::prelude::*;
+use roundhouse_gateway::{Format, Shape, parse_updates};
+use roundhouse_model::{Op, Update};
+
+/// A stream of the columns, in batches of two rows.
+fn stream<const N: usize>(columns: [(&str, ArrayRef); N]) -> Vec<u8> {
+    let table = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = StreamWriter::try_new(Vec::new(), &table.schema()).unwrap();
+    for start in (0..table.num_rows()).step_by(2) {
+        writer.write(&table.slice(start, 2.min(table.num_rows() - start))).unwrap();
+    }
+    writer.into_inner().unwrap()
+}
+
+fn parse(body: &[u8]) -> Result<Vec<Update>, String> {
+    let mut updates = Vec::new();
+    parse_updates(Format::Arrow, Shape::Undirected, body, |update| updates.push(update)).map(|()| updates)
+}
+
+fn ids(ids: &[i64]) -> ArrayRef {
+    Arc::new(Int64Array::from(ids.to_vec()))
+}
+
+fn all_columns(is_large: bool) -> Vec<u8> {
+    let ops = vec!["insert", "delete_vertex", "delete"];
+    stream([
+        ("weight", Arc::new(Int32Array::from(vec![Some(250), None, None]))),
+        ("op", if is_large { Arc::new(LargeStringArray::from(ops)) } else { Arc::new(StringArray::from(ops)) }),
+        ("src", Arc::new(UInt64Array::from(vec![u64::MAX, 7, 1]))),
+        ("dst", Arc::new(Int64Array::from(vec![Some(9), None, Some(2)]))),
+    ])
+}
+
+#[test]
+fn columns_are_read_in_any_order_and_only_the_needed_ones_must_be_there() {
+    let heavy = Update { weight: 250, ..Update::insert(u64::MAX, 9) };
+    for is_large in [false, true] {
+        assert_eq!(
+            parse(&all_columns(is_large)),
+            Ok(vec![heavy, Update::on_vertex(Op::DeleteVertex, 7), Update::delete(1, 2)])
+        );
+    }
+    assert_eq!(parse(&stream([("src", ids(&[1])), ("dst", ids(&[2]))])), Ok(vec![Update::insert(1, 2)]));
+}
+
+#[test]
+fn what_is_wrong_is_named() {
+    let whole = all_columns(false);
+    for (body, named) in [
+        (stream([("src", ids(&[1, 2, -3])), ("dst", ids(&[4, 5, 6]))]), "row 3: a number is negative"),
+        (stream([("src", ids(&[1]))]), "row 1: dst is missing"),
+        (stream([("src", ids(&[1])), ("to", ids(&[2]))]), "the columns are"),
+        (stream([("src", ids(&[1])), ("src", ids(&[2]))]), "the same name"),
+        (stream([("src", Arc::new(Float64Array::from(vec![1.0])))]), "integers of 32 or 64 bits"),
+        (stream([("src", ids(&[])), ("dst", ids(&[]))]), "no updates"),
+        (whole[..whole.len() - 20].to_vec(), "not a whole"),
+        ([&whole[..], &whole].concat(), "not a whole"),
+    ] {
+        assert!(parse(&body).unwrap_err().contains(named), "{named}: {:?}", parse(&body));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+    #[test]
+    fn damaged_streams_do_not_panic(
+        is_large: bool,
+        damage in prop::collection::vec((any::<prop::sample::Index>(), prop_oneof![any::<u8>(), Just(0), Just(0x7f), Just(0xff)]), 1..5),
+    ) {
+        let mut body = all_columns(is_large);
+        for (at, byte) in damage {
+            *at.get_mut(&mut body) = byte;
+        }
+        let _ = parse(&body);
+    }
+}

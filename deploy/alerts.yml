@@ -1,0 +1,41 @@
+# Alert rules for Prometheus. Scrape /metrics on every gateway, under the job name "roundhouse".
+groups:
+  - name: roundhouse
+    rules:
+      - alert: RoundhouseMatchingStale
+        expr: max by (job) (roundhouse_waiting_seconds{graph="compat"}) > 2
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Saved updates are waiting over 2 s for a matching. /v1/status lists the problems.
+      - alert: RoundhouseBetweennessStale
+        expr: max by (job) (roundhouse_waiting_seconds{graph="routes"}) > 60
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Saved updates are waiting over two refreshes for betweenness.
+      # Without a leader no update is saved, so none is seen to wait, and the two rules above are silent.
+      - alert: RoundhouseNoQuorum
+        expr: max by (job) (roundhouse_leader_reachable) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No gateway can reach a leader of the log. Writes get 503 and results are stale.
+      - alert: RoundhouseReplicasMissing
+        expr: max by (job) (roundhouse_healthy) == 0 and max by (job) (roundhouse_leader_reachable) == 1
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: The cluster has not healed by itself. Lose no further disk until it is healthy.
+      - alert: RoundhouseGatewayDown
+        expr: up{job="roundhouse"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: A gateway does not answer.
+      - alert: RoundhouseNearlyFull
+        expr: max by (job) (roundhouse_fullness_ratio) > 0.9
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A node has given out nine tenths of its room. When it is full, inserts get 507.
