@@ -66,13 +66,22 @@ pub fn http_address(node: &NodeConfig) -> Result<String> {
 ///
 /// Nodes and disks that differ in it refuse each other: a slip in one host's file would otherwise mix two computations.
 pub fn fingerprint(plan: &Plan) -> u64 {
-    let setups = roundhouse_node::Measures::new(plan).all().into_iter().map(|measure| measure.setup());
+    let measures = roundhouse_node::Measures::new(plan).all();
+    let setups = measures.iter().map(|measure| measure.setup());
     let settings = setups.flat_map(|setup| {
         let sides = [setup.grid.rows, setup.grid.columns].map(u64::from);
         [setup.seed, setup.cell_bytes_max, setup.epsilon_thousandths.into(), sides[0], sides[1]]
     });
-    let voters = plan.log_nodes().into_iter().map(|node| node.0.into());
-    settings.chain(voters).fold(mix(plan.cluster().id), |hash, setting| mix(hash ^ setting))
+    // The log's nodes must also begin with equal ledgers, or the same entries would have different effects on them.
+    let board = plan.first_board(measures.len());
+    let places = board.measures.iter().flat_map(|measure| [&measure.runners, &measure.keepers]).flatten().flatten();
+    let nodes = plan.log_nodes().into_iter().chain(places.copied()).map(|node| node.0.into());
+    let rooms = board.nodes.iter().map(|node| plan.budget(node.roles).work_bytes);
+    settings
+        .chain(nodes)
+        .chain(rooms)
+        .chain([plan.cluster().manual_batches.into()])
+        .fold(mix(plan.cluster().id), |hash, setting| mix(hash ^ setting))
 }
 
 #[cfg(test)]
@@ -94,6 +103,7 @@ mod tests {
         let usual = Cluster::of_size(3);
         assert_eq!(of(usual.clone()), of(Cluster { round_delay_ms: 150, ..usual.clone() }));
         assert_ne!(of(usual.clone()), of(Cluster { seed: 2, ..usual.clone() }));
+        assert_ne!(of(usual.clone()), of(Cluster { manual_batches: true, ..usual.clone() }));
         assert_ne!(of(usual.clone()), of(Cluster { id: 2, ..usual }));
     }
 }
