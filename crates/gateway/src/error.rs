@@ -69,7 +69,7 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         let (status, code) = match refusal {
             Refusal::Conflict { .. } => (StatusCode::CONFLICT, "conflict"),
-            Refusal::Behind(_) => (StatusCode::TOO_MANY_REQUESTS, "behind"),
+            Refusal::Busy | Refusal::Behind(_) => (StatusCode::TOO_MANY_REQUESTS, "behind"),
             Refusal::Full => (StatusCode::INSUFFICIENT_STORAGE, "full"),
         };
         Self::new(status, code, refusal.to_string())

@@ -22,8 +22,6 @@ pub enum Verdict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message says what it is")]
 pub enum Obstacle {
-    #[error("too many requests are on their way into the log")]
-    Busy,
     #[error("the open batch is full")]
     OpenBatch,
     #[error("too many batches are waiting for their results")]

@@ -63,6 +63,9 @@ pub enum Refusal {
         /// The producer's latest applied number; 0 if it has none.
         latest: u64,
     },
+    /// The leader had no memory to hold it. That passes in moments, so the gateway tries again before it says so.
+    #[error("the cluster is behind: too many requests are on their way into the log")]
+    Busy,
     /// It may be taken later.
     #[error("the cluster is behind: {0}")]
     Behind(String),

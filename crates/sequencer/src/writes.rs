@@ -84,7 +84,7 @@ impl Writes {
         Ok(match office.lead(|ledger, tenure| judge(ledger, tenure, &request))? {
             Verdict::Repeat(receipt) => Ok(receipt),
             Verdict::Refuse(obstacle) => Err(obstacle.into()),
-            Verdict::Accept => Err(Obstacle::Busy.into()),
+            Verdict::Accept => Err(Refusal::Busy),
         })
     }
 }

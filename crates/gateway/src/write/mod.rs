@@ -26,6 +26,8 @@ const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long it waits for the log: enough for an election, or two.
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How long it is offered again to a leader that is busy. A refusal would cost its writer a whole second.
+const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 /// A smaller body is packed in less time than it takes to hand it to another thread.
 const INLINE_BYTES_MAX: usize = 32 << 10;
 
@@ -75,11 +77,12 @@ impl Writer {
     }
 
     async fn submit(&self, submit: &Submit) -> Result<Receipt, Error> {
-        let deadline = Instant::now() + LOG_TIMEOUT;
+        let (deadline, patient_until) = (Instant::now() + LOG_TIMEOUT, Instant::now() + BUSY_PATIENCE);
         let mut is_retry = false;
         loop {
             match self.log.ask_once(submit, deadline - Instant::now()).await {
                 Ok(Ok(receipt)) => return Ok(receipt),
+                Ok(Err(Refusal::Busy)) if Instant::now() < patient_until => {}
                 // A refusal promises that nothing was applied, but the earlier copy may still be on its way.
                 Ok(Err(refusal)) if is_retry => return Err(Error::unavailable(refusal.to_string())),
                 Ok(Err(refusal)) => return Err(refusal.into()),

@@ -40,7 +40,7 @@ impl Bench {
         match self.save(request) {
             Ok(_) => 200,
             Err(Refusal::Conflict { .. }) => 409,
-            Err(Refusal::Behind(_)) => 429,
+            Err(Refusal::Busy | Refusal::Behind(_)) => 429,
             Err(Refusal::Full) => 507,
         }
     }
