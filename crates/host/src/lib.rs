@@ -9,6 +9,7 @@ mod net;
 mod rpc;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roundhouse_model::NodeId;
 
@@ -22,12 +23,20 @@ pub struct Machine {
     pub net: Arc<dyn Net>,
     /// This node's folder.
     pub disk: Arc<dyn Disk>,
-    /// Whether [`Host::blocking`] may use another thread.
-    pub has_threads: bool,
+    /// Where [`Host::blocking`] does its work.
+    pub threads: Threads,
     /// Random bits that differ at every start, whatever is on the disk.
     pub incarnation: u64,
     /// Measures the process's resident memory.
     pub resident_bytes: fn() -> u64,
+}
+
+/// A machine's spare threads.
+pub enum Threads {
+    /// Tokio's own.
+    Real,
+    /// None. Work is done in an instant, between two waits that this draws, in which the node may crash.
+    Simulated(Box<dyn Fn() -> [Duration; 2] + Send + Sync>),
 }
 
 /// One node's handle on its machine. Clones share everything.
@@ -71,14 +80,21 @@ impl Host {
         &self.0.machine.net
     }
 
-    /// Runs a long computation or a sync without holding up the node's messages.
+    /// Runs a long computation or a sync without holding up the node's messages. It goes on if the caller gives up.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if !self.0.machine.has_threads {
-            // Stands for the time that the work takes, in which other things happen and the node may crash.
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
-            return work();
-        }
-        match tokio::task::spawn_blocking(work).await {
+        let task = match &self.0.machine.threads {
+            Threads::Real => tokio::task::spawn_blocking(work),
+            Threads::Simulated(draw_waits) => {
+                let [before, after] = draw_waits();
+                tokio::spawn(async move {
+                    tokio::time::sleep(before).await;
+                    let result = work();
+                    tokio::time::sleep(after).await;
+                    result
+                })
+            }
+        };
+        match task.await {
             Ok(result) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             Err(_shutting_down) => std::future::pending().await,

@@ -21,7 +21,7 @@ mod tcp;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
-use roundhouse_host::{Host, Machine};
+use roundhouse_host::{Host, Machine, Threads};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +49,7 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
     let machine = Machine {
         net: Arc::new(net.clone()),
         disk: Arc::new(folder),
-        has_threads: true,
+        threads: Threads::Real,
         incarnation: random(),
         resident_bytes,
     };

@@ -1,11 +1,12 @@
 //! One life of one node: a runtime whose clock moves only when the world says so.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_host::{FRAME_BYTES_MAX, Host, Machine, Net};
+use roundhouse_host::{FRAME_BYTES_MAX, Host, Machine, Net, Threads};
 use roundhouse_model::NodeId;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -21,6 +22,8 @@ pub(crate) struct Process {
     pub(crate) is_paused: bool,
     /// How much faster than true time its clock runs.
     pub(crate) clock_rate: u32,
+    /// The longest that blocking work takes, to begin and again to return.
+    pub(crate) work_ms_max: Arc<AtomicU64>,
     /// Time that passed while it was paused, by which its clock must jump.
     missed: Duration,
 }
@@ -48,11 +51,26 @@ impl Process {
         builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&incarnation.to_le_bytes()));
         let runtime = builder.build().expect("a runtime without I/O needs nothing from the system");
         let outbox = Arc::new(Outbox { frames: Mutex::default(), disk: disk.clone() });
+        let (work_ms_max, rng) = (Arc::new(AtomicU64::new(1)), Mutex::new(fastrand::Rng::with_seed(incarnation)));
+        let slowness = work_ms_max.clone();
+        let threads = Threads::Simulated(Box::new(move || {
+            let (rng, most_ms) = (&mut *rng.lock(), slowness.load(Ordering::Relaxed));
+            [rng.u64(1..=most_ms), rng.u64(..most_ms)].map(Duration::from_millis)
+        }));
         let host = Host::new(
             id,
-            Machine { net: outbox.clone(), disk: disk.mount(), has_threads: false, incarnation, resident_bytes: || 0 },
+            Machine { net: outbox.clone(), disk: disk.mount(), threads, incarnation, resident_bytes: || 0 },
         );
-        Self { host, runtime, inbox: Vec::new(), outbox, is_paused: false, clock_rate: 1, missed: Duration::ZERO }
+        Self {
+            host,
+            runtime,
+            inbox: Vec::new(),
+            outbox,
+            is_paused: false,
+            clock_rate: 1,
+            work_ms_max,
+            missed: Duration::ZERO,
+        }
     }
 
     /// Hands the node its packets, and runs it until `step` has passed.

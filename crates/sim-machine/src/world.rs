@@ -1,6 +1,7 @@
 //! The machines, the network between them, and the one true clock.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -73,6 +74,11 @@ impl World {
     /// Has a node's clock run `rate` times as fast as it should, for the rest of this life.
     pub fn set_clock_rate(&mut self, node: NodeId, rate: u32) {
         self.processes.entry(node).and_modify(|process| process.clock_rate = rate);
+    }
+
+    /// Has each of a node's syncs and computations take up to about twice `ms`, for the rest of this life. It starts at 1.
+    pub fn set_slowness(&mut self, node: NodeId, ms: u64) {
+        self.processes.entry(node).and_modify(|process| process.work_ms_max.store(ms.max(1), Ordering::Relaxed));
     }
 
     /// Loses all frames from any of `from` to any of `to`, but not those that go the other way.

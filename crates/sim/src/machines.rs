@@ -21,14 +21,22 @@ pub struct Machines {
     lost: BTreeSet<NodeId>,
     /// A planted bug: nodes that start from now on compute with this other plan's seed.
     pub replay_plan: Option<Plan>,
+    /// How slow syncs and computations usually are, for [`World::set_slowness`].
+    pub(crate) slowness_ms: u64,
     routes: BTreeMap<NodeId, Router>,
 }
 
 impl Machines {
     pub(crate) fn new(cluster: &Cluster, seed: u64) -> Self {
         let plan = Arc::new(Plan::new(cluster).expect("the configuration is sound"));
-        let mut machines =
-            Self { world: World::new(seed), plan, lost: BTreeSet::new(), replay_plan: None, routes: BTreeMap::new() };
+        let mut machines = Self {
+            world: World::new(seed),
+            plan,
+            lost: BTreeSet::new(),
+            replay_plan: None,
+            slowness_ms: 1,
+            routes: BTreeMap::new(),
+        };
         machines.start_all();
         machines
     }
@@ -63,6 +71,7 @@ impl Machines {
         let (plan, measures) = (self.plan.clone(), Measures::new(self.replay_plan.as_ref().unwrap_or(&self.plan)));
         let boot = |host| Node { host, plan, measures, force_recovery: false }.start();
         self.routes.extend(self.world.start(node, boot).map(|routes| (node, routes)));
+        self.world.set_slowness(node, self.slowness_ms);
     }
 
     /// Starts every node that is down and not lost.
@@ -79,6 +88,7 @@ impl Machines {
             self.world.disk(node).keep_power();
             self.world.set_paused(node, false);
             self.world.set_clock_rate(node, 1);
+            self.world.set_slowness(node, self.slowness_ms);
         }
         self.start_all();
     }

@@ -21,6 +21,7 @@ pub struct Scenario {
     load: Load,
     producer_count: usize,
     mischief: Mischief,
+    slowness_ms: u64,
     length: Duration,
     cluster: Cluster,
 }
@@ -42,7 +43,15 @@ impl Scenario {
             has_operator: rng.u8(..5) == 0 && cluster.nodes.len() > 1,
         };
         let length = Duration::from_secs(pick(rng, &[10, 20, 20, 30, 30, 30, 30, 90]));
-        Self { seed, load, producer_count: rng.usize(1..=3), mischief, length, cluster }
+        Self {
+            seed,
+            load,
+            producer_count: rng.usize(1..=3),
+            mischief,
+            slowness_ms: pick(rng, &[1, 1, 3, 10]),
+            length,
+            cluster,
+        }
     }
 
     /// Runs it to the end, and checks every promise.
@@ -53,6 +62,8 @@ impl Scenario {
     /// The same, after `tamper` has had its way with the newly started cluster.
     pub fn run_with(&self, tamper: impl FnOnce(&mut Simulation)) -> Result<Report, Broken> {
         let mut sim = Simulation::start(&self.cluster, self.seed);
+        sim.machines.slowness_ms = self.slowness_ms;
+        sim.machines.mend();
         tamper(&mut sim);
         (1..=self.producer_count).for_each(|name| sim.clients.add(Producer::new(name, self.load)));
         (0..2).for_each(|_| sim.clients.add(Reader { load: self.load, seen_batch: 0 }));

@@ -15,6 +15,8 @@ pub(crate) enum Fault {
     CutAllPower,
     Pause,
     FastClock,
+    /// Its syncs and computations take long, and end in any order.
+    SlowWork,
     Isolate,
     /// The node and some others are on one side.
     Partition,
@@ -26,19 +28,24 @@ pub(crate) enum Fault {
     Wipe,
     RollBack,
     Corrupt,
+    /// Its files are damaged while it runs.
+    Rot,
+    /// Its folder was copied carelessly: files are old, cut short or missing.
+    Mangle,
     LoseForGood,
 }
 
 use Fault::*;
 
 impl Fault {
-    pub(crate) const ALL: [Self; 16] = [
+    pub(crate) const ALL: [Self; 19] = [
         Kill,
         CutPower,
         CutPowerMidWrite,
         CutAllPower,
         Pause,
         FastClock,
+        SlowWork,
         Isolate,
         Partition,
         OneWayCut,
@@ -48,19 +55,26 @@ impl Fault {
         Wipe,
         RollBack,
         Corrupt,
+        Rot,
+        Mangle,
         LoseForGood,
     ];
 
     pub(super) fn loses_disk(self) -> bool {
-        matches!(self, SyncsFail | Wipe | RollBack | Corrupt | LoseForGood)
+        self.is_hidden() || matches!(self, Wipe | RollBack | Corrupt | Mangle | LoseForGood)
     }
 
-    pub(super) fn begin(self, node: NodeId, machines: &mut Machines, rng: &mut Rng, backup: Option<&DiskCopy>) {
+    /// Whether it damages a disk in a way that its node need not notice before it restarts.
+    pub(super) fn is_hidden(self) -> bool {
+        matches!(self, SyncsFail | Rot)
+    }
+
+    pub(super) fn begin(self, node: NodeId, machines: &mut Machines, rng: &mut Rng, backup: &DiskCopy) {
         let others: Vec<NodeId> = machines.nodes().into_iter().filter(|&other| other != node).collect();
         let (mut near, far): (Vec<_>, Vec<_>) = others.iter().partition(|_| rng.u8(..3) == 0);
         near.push(node);
         let (disk, world) = (machines.world.disk(node), &mut machines.world);
-        if matches!(self, CutPower | Wipe | RollBack | Corrupt) {
+        if matches!(self, CutPower | Wipe | RollBack | Corrupt | Mangle) {
             world.cut_power(node);
         }
         match self {
@@ -70,6 +84,7 @@ impl Fault {
             CutAllPower => [near, far].concat().into_iter().for_each(|node| world.cut_power(node)),
             Pause => world.set_paused(node, true),
             FastClock => world.set_clock_rate(node, rng.u32(2..=4)),
+            SlowWork => world.set_slowness(node, rng.u64(20..400)),
             Isolate => world.partition(&[node], &others),
             Partition => world.partition(&near, &far),
             OneWayCut if rng.bool() => world.cut(&[node], &far),
@@ -80,8 +95,9 @@ impl Fault {
             FullDisk => disk.set_trouble(Some(Trouble::Full)),
             SyncsFail => disk.set_trouble(Some(Trouble::SyncsFail)),
             Wipe => disk.wipe(),
-            RollBack => disk.restore(backup.unwrap_or(&DiskCopy::default())),
-            Corrupt => (0..rng.u8(1..4)).for_each(|_| drop(disk.corrupt(|_| true))),
+            RollBack => disk.restore(backup),
+            Mangle => disk.restore(&mangled(disk.copy(), backup, rng)),
+            Corrupt | Rot => (0..rng.u8(1..4)).for_each(|_| drop(disk.corrupt(|_| true))),
             LoseForGood => machines.destroy(node),
         }
     }
@@ -94,12 +110,23 @@ impl Fault {
             CutAllPower => machines.start_all(),
             Pause => world.set_paused(node, false),
             FastClock => world.set_clock_rate(node, 1),
+            SlowWork => world.set_slowness(node, machines.slowness_ms),
             Isolate | Partition | OneWayCut => world.heal(),
             BadWeather => world.set_weather(Weather::CALM),
-            // Shows what the failed syncs have lost, which until then is still in memory.
-            SyncsFail => world.cut_power(node),
+            _ if self.is_hidden() => world.cut_power(node),
             _ => {}
         }
         machines.start(node);
     }
+}
+
+fn mangled(DiskCopy(mut files): DiskCopy, DiskCopy(old_files): &DiskCopy, rng: &mut Rng) -> DiskCopy {
+    files.extend(old_files.clone().into_iter().filter(|_| rng.u8(..4) == 0));
+    files.retain(|_, bytes| {
+        if rng.u8(..8) == 0 {
+            bytes.truncate(rng.usize(..=bytes.len()));
+        }
+        rng.u8(..8) != 0
+    });
+    DiskCopy(files)
 }

@@ -151,9 +151,9 @@ impl Nemesis {
     fn strike(&mut self, blow: Blow, sim: &mut Simulation) {
         let (Blow { fault, node, ends_at, .. }, now) = (blow, sim.machines.world.now());
         tracing::info!(ms = now.as_millis(), "BEGIN {fault:?} at node {node}");
-        fault.begin(node, &mut sim.machines, &mut self.rng, self.backups.get(&node));
+        fault.begin(node, &mut sim.machines, &mut self.rng, self.backups.entry(node).or_default());
         if fault.loses_disk() {
-            self.fragile_since = Some(if fault == Fault::SyncsFail { ends_at } else { now } + STATUS_AGE_MAX);
+            self.fragile_since = Some(if fault.is_hidden() { ends_at } else { now } + STATUS_AGE_MAX);
         }
         sim.clients.shared.record.had_fast_clock |= fault == Fault::FastClock;
         self.active.push(blow);
