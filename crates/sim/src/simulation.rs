@@ -15,7 +15,9 @@ use crate::{
 /// How long a request made by hand waits for its answer.
 const PATIENCE: Duration = Duration::from_secs(12);
 /// What should happen soon, and has not in this long, never will.
-pub(crate) const WAIT_MAX: Duration = Duration::from_secs(120);
+const WAIT_MAX: Duration = Duration::from_secs(120);
+/// A client may close batches faster than they can be published. Each that is waiting is allowed the brief's deadline.
+const WAIT_PER_CLOSED_BATCH: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A running cluster, whose every exchange with a client is recorded.
@@ -50,7 +52,7 @@ impl Simulation {
         clients.add(Auditor);
         clients.add(Watcher);
         if cluster.manual_batches {
-            clients.add(Closer { closed_batch: 0 });
+            clients.add(Closer);
         }
         Self { machines: Machines::new(cluster, seed), clients, operation: None, saved_count: 0 }
     }
@@ -140,9 +142,15 @@ impl Simulation {
         })
     }
 
+    /// By when anything that is waited for from now on must have happened.
+    pub(crate) fn deadline(&self) -> Duration {
+        let backlog = self.clients.shared.closed_batch.saturating_sub(self.clients.shared.shown_batch);
+        self.machines.world.now() + WAIT_MAX + WAIT_PER_CLOSED_BATCH * backlog as u32
+    }
+
     /// Asks any gateway, again and again, until `accept` takes the answer. The error is the last one that it did not.
     pub(crate) fn insist<T>(&mut self, ask: Ask, accept: impl Fn(&Answer) -> Option<T>) -> Result<T, Answer> {
-        let deadline = self.machines.world.now() + WAIT_MAX;
+        let deadline = self.deadline();
         loop {
             let gateway = self.clients.any_gateway(&self.machines);
             let answer = self.ask(gateway, ask);

@@ -5,7 +5,6 @@ use std::time::Duration;
 use roundhouse_model::Update;
 
 use super::{Verdict, require};
-use crate::simulation::WAIT_MAX;
 use crate::{Answer, Ask, Simulation, What, When};
 
 /// Long enough for the cluster to come to rest.
@@ -37,7 +36,7 @@ fn heal(sim: &mut Simulation) -> Verdict {
 }
 
 fn wait(sim: &mut Simulation, is_done: impl Fn(&Simulation) -> bool) -> bool {
-    let deadline = sim.machines.world.now() + WAIT_MAX;
+    let deadline = sim.deadline();
     while !is_done(sim) && sim.machines.world.now() < deadline {
         sim.step();
     }

@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     /// How many requests are neither saved nor surely refused.
     pub(crate) unsettled_count: usize,
     pub(crate) saved_batch: u64,
+    /// The last batch that a client has closed.
+    pub(crate) closed_batch: u64,
     pub(crate) shown_batch: u64,
     /// Every batch before this one has been read.
     pub(crate) audited_batch: u64,
@@ -76,6 +78,7 @@ impl Clients {
             is_loading: true,
             unsettled_count: 0,
             saved_batch: 0,
+            closed_batch: 0,
             shown_batch: 0,
             audited_batch: 0,
             pairs: Vec::new(),

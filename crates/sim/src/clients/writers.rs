@@ -81,19 +81,17 @@ impl Client for Producer {
 }
 
 /// Closes batches in a cluster that does not do so by itself: at random, and in the end only for saved updates.
-pub(crate) struct Closer {
-    pub(crate) closed_batch: u64,
-}
+pub(crate) struct Closer;
 
 impl Client for Closer {
     fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
-        (shared.is_loading || shared.unsettled_count > 0 || self.closed_batch < shared.saved_batch)
+        (shared.is_loading || shared.unsettled_count > 0 || shared.closed_batch < shared.saved_batch)
             .then_some(Ask::CloseBatch)
     }
 
     fn hear(&mut self, answer: &Answer, shared: &mut Shared) -> u64 {
         if let Answer::Closed(batch) = answer {
-            self.closed_batch = *batch;
+            shared.closed_batch = *batch;
         }
         shared.rng.u64(20..600)
     }
