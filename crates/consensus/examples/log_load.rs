@@ -93,12 +93,13 @@ async fn run_node(flags: &Flags, node: NodeId, duration: Duration) -> Result<()>
 
     let status = std::fs::read_to_string("/proc/self/status")?;
     let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("?").trim();
+    // Of the event loop alone.
     let cpu_ns: f64 = std::fs::read_to_string("/proc/self/schedstat")?.split(' ').next().unwrap_or("0").parse()?;
     waits_us.sort();
     let wait_ms =
         |share: f64| waits_us.get((share * waits_us.len() as f64) as usize).map_or(0.0, |&us| us as f64 / 1e3);
     let line = format!(
-        "node {node}: {:.0}/s, median {:.1} ms, p99 {:.1} ms, term {}, heap {:.1} MiB, resident {}, event loop {:.2} CPU-s",
+        "node {node}: {:.0}/s, median {:.1} ms, p99 {:.1} ms, term {}, heap {:.1} MiB, resident {}, CPU {:.2} s",
         waits_us.len() as f64 / duration.as_secs_f64(),
         wait_ms(0.5),
         wait_ms(0.99),

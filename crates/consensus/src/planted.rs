@@ -1,4 +1,4 @@
-//! Bugs that can be switched on, to show that the checkers notice them. They exist only with the feature `planted-bugs`.
+//! Bugs that can be switched on, to show that the checkers notice them. They need the feature `planted-bugs`.
 
 use std::cell::Cell;
 

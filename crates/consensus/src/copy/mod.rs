@@ -132,7 +132,7 @@ impl LocalCopy {
     /// Returns once `vote` and all changes before it are on the disk.
     pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
         let earlier = std::mem::replace(&mut self.memory.lock().vote, vote);
-        // That a term was won need not survive a restart, which saves two of the four waits for the disk in an election.
+        // That a term was won need not survive a restart, which spares an election two waits for the disk.
         let change = if earlier.leader_id == vote.leader_id { Change::Wait } else { Change::Promise(vote.leader_id) };
         let (done, finished) = oneshot::channel();
         self.enqueue(change, Box::new(|| done.send(()).unwrap_or(())));

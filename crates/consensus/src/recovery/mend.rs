@@ -1,7 +1,7 @@
 //! Filling the holes in a damaged log from the other copies.
 //!
-//! It only ever adds files, and asks for entries by id, so it needs no leader and cannot make things worse. Three copies
-//! that are damaged in three different places all become whole.
+//! It only ever adds files, and asks for entries by id, so it needs no leader and cannot make things worse. Three
+//! copies that are damaged in three different places all become whole.
 
 use std::collections::BTreeSet;
 use std::io;

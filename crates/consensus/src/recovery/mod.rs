@@ -70,7 +70,10 @@ impl<'a> Recovery<'a> {
 
     /// Takes the floor from whoever answers.
     pub async fn force_floor(&self) -> Result<Floor, Ending> {
-        tracing::warn!("recovery is forced: updates that were saved only on nodes that do not answer now may be lost");
+        tracing::warn!(
+            "recovery is forced: what was saved only on log nodes that do not answer now may be lost, \
+             and those nodes must be wiped before they return"
+        );
         let reports = self.gather().await;
         self.mend(&reports).await?;
         Ok(Floor::of_whoever_answered(reports.values()))

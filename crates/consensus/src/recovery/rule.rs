@@ -45,8 +45,8 @@ pub struct Report {
     pub held_before_damage: Option<EntryId>,
     /// The voters at the end of its log, and any node that is about to become one.
     pub members: BTreeSet<NodeId>,
-    /// Whether its log lets it campaign. If not, no commit has counted on its entries, and waiting for one that it alone
-    /// was sent would never end.
+    /// Whether its log lets it campaign. If not, no commit has counted on its entries, and waiting for one that it
+    /// alone was sent would never end.
     pub can_lead: bool,
 }
 
