@@ -25,6 +25,7 @@ mod exchange;
 mod fixed;
 mod hub;
 pub mod reference;
+pub mod routes;
 mod workload;
 
 pub use edge_file::{BadLine, parse_edges};

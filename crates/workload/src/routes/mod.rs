@@ -1,0 +1,127 @@
+//! Graphs for the `routes` measure, and the traffic that changes them.
+//!
+//! ```
+//! use roundhouse_workload::{reference::Network, routes::{self, Traffic}};
+//!
+//! let (mut traffic, mut network) = (Traffic::new(routes::roads(2_000, 7), 7), Network::default());
+//! network.extend(traffic.load(usize::MAX));
+//! let before = network.digest();
+//! network.extend(traffic.stream(100));
+//! assert_ne!(network.digest(), before);
+//! ```
+
+mod shapes;
+
+use std::collections::VecDeque;
+
+use roundhouse_model::{Coin, Op, Update};
+
+pub use shapes::{grid, hub_and_spoke, roads, small_world};
+
+use crate::BadLine;
+use crate::dice::{Dice, Tour};
+
+/// An edge, as (one end, the other, weight).
+pub type Route = (u64, u64, u32);
+
+/// At most one route in this many is closed, and there are as many temporary depots.
+const ROUTES_PER_CLOSURE: usize = 200;
+/// Half of the events happen in one of this many busy stretches, each a thousandth of the routes.
+const BUSY_STRETCHES: u64 = 20;
+
+/// The lines `u,v,weight` of a file, or `u,v` for a weight of 1. The first line may be a header.
+pub fn parse(text: &str) -> Result<Vec<Route>, BadLine> {
+    let route = |line: &str| {
+        let mut fields = line.split(',').map(str::trim);
+        Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next().unwrap_or("1").parse().ok()?))
+    };
+    let lines =
+        text.lines().enumerate().filter(|&(at, line)| !line.trim().is_empty() && (at > 0 || route(line).is_some()));
+    lines.map(|(at, line)| route(line).ok_or(BadLine { number: at + 1 })).collect()
+}
+
+/// A route graph to load, and an endless stream of changes that keeps its size steady.
+///
+/// Eight events in ten change a weight, one closes a route for a while, and one opens a temporary depot. Ids are
+/// scrambled and the load comes in scattered order, so neither says anything about where a vertex is.
+pub struct Traffic {
+    routes: Vec<Route>,
+    ids: Coin,
+    dice: Dice,
+    unloaded: Tour,
+    closed: VecDeque<usize>,
+    /// The temporary depots are numbered downwards from the greatest number.
+    opened: u64,
+}
+
+impl Traffic {
+    /// # Panics
+    /// If there are no routes.
+    pub fn new(routes: Vec<Route>, seed: u64) -> Self {
+        let mut dice = Dice::new(seed, "traffic");
+        let (ids, unloaded) = (Coin::new(dice.bits()), dice.tour(routes.len(), true));
+        Self { routes, ids, dice, unloaded, closed: VecDeque::new(), opened: 0 }
+    }
+
+    /// The id under which a vertex of the routes is sent.
+    pub fn id(&self, vertex: u64) -> u64 {
+        self.ids.toss(vertex)
+    }
+
+    /// How many routes the first load has.
+    pub fn route_count(&self) -> usize {
+        self.routes.len()
+    }
+
+    fn insert(&self, (a, b, weight): Route) -> Update {
+        Update { weight, ..Update::insert(self.id(a), self.id(b)) }
+    }
+
+    /// The next `count` inserts of the first load; fewer at its end.
+    pub fn load(&mut self, count: usize) -> Vec<Update> {
+        let next: Vec<usize> = self.unloaded.by_ref().take(count).collect();
+        next.into_iter().map(|at| self.insert(self.routes[at])).collect()
+    }
+
+    /// The next `count` or slightly more updates of the stream.
+    pub fn stream(&mut self, count: usize) -> Vec<Update> {
+        let mut out = Vec::with_capacity(count + 2);
+        while out.len() < count {
+            self.step(&mut out);
+        }
+        out
+    }
+
+    fn pick(&mut self) -> usize {
+        let count = self.routes.len();
+        if self.dice.chance(0.5) {
+            return self.dice.below(count);
+        }
+        let start = self.ids.below(self.dice.bits() % BUSY_STRETCHES, count as u64) as usize;
+        (start + self.dice.below(count.div_ceil(1_000))) % count
+    }
+
+    fn step(&mut self, out: &mut Vec<Update>) {
+        let (at, open_max) = (self.pick(), self.routes.len().div_ceil(ROUTES_PER_CLOSURE));
+        let (a, b, weight) = self.routes[at];
+        match self.dice.below(10) {
+            0 => {
+                out.push(Update::delete(self.id(a), self.id(b)));
+                self.closed.push_back(at);
+                let reopened = (self.closed.len() > open_max).then(|| self.closed.pop_front()).flatten();
+                out.extend(reopened.map(|at| self.insert(self.routes[at])));
+            }
+            1 => {
+                let ends = &[a, b][..1 + self.dice.below(2)];
+                out.extend(ends.iter().map(|&end| self.insert((!self.opened, end, weight))));
+                let gone = self.opened.checked_sub(open_max as u64);
+                out.extend(gone.map(|depot| Update::on_vertex(Op::DeleteVertex, self.id(!depot))));
+                self.opened += 1;
+            }
+            _ => {
+                let weight = (f64::from(weight) * (0.8 + self.dice.unit() * self.dice.unit())).round() as u32;
+                out.push(self.insert((a, b, weight.max(1))));
+            }
+        }
+    }
+}
