@@ -1,0 +1,129 @@
+//! Runs the measure in one process, and prints each job's rounds, work, memory and accuracy.
+//!
+//! `cargo run --release -p roundhouse-betweenness --example study -- roads --vertices 3000000 --grid 4x5`
+
+#[path = "../tests/support/mod.rs"]
+mod support;
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use roundhouse_betweenness::Effort;
+use roundhouse_workload::reference::{Network, recall};
+use roundhouse_workload::routes::{self, Route, Traffic};
+
+use self::support::{Published, Rig};
+
+#[derive(Parser)]
+struct Arguments {
+    /// roads, hubs, grid, weighted-grid, small-world, or a file of lines `u,v,weight`.
+    graph: String,
+    #[arg(long, default_value_t = 100_000)]
+    vertices: usize,
+    /// The cells, as ROWSxCOLUMNS.
+    #[arg(long, default_value = "1x3")]
+    grid: String,
+    /// Run under this many seeds, from the first one on. The graph stays the same.
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    #[arg(long, default_value_t = 1)]
+    first_seed: u64,
+    /// After the load, run a job of each of these numbers of updates.
+    #[arg(long, value_delimiter = ',')]
+    updates: Vec<usize>,
+    /// Judge the first result by a file of lines `vertex,score`, or by `exact` scores.
+    #[arg(long)]
+    truth: Option<String>,
+    /// Draw this many samples whatever it costs, and print the first result as a file for --truth.
+    #[arg(long)]
+    make_truth: Option<u64>,
+    /// Print the graph as lines `u,v,weight`, and do nothing else.
+    #[arg(long)]
+    print_graph: bool,
+}
+
+fn graph(arguments: &Arguments) -> Result<Vec<Route>> {
+    let vertices = arguments.vertices;
+    Ok(match arguments.graph.as_str() {
+        "roads" => routes::roads(vertices, 1),
+        "hubs" => routes::hub_and_spoke(vertices, 1),
+        "grid" => routes::grid(vertices, 1, 1),
+        "weighted-grid" => routes::grid(vertices, 1_000, 1),
+        "small-world" => routes::small_world(vertices, 2, 100, 1),
+        path => routes::parse(&std::fs::read_to_string(path).with_context(|| format!("reading {path}"))?)?,
+    })
+}
+
+fn truth(source: &str, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
+    if source == "exact" {
+        let mut network = Network::default();
+        network.extend(traffic.load(usize::MAX));
+        return Ok(network.betweenness());
+    }
+    let text = std::fs::read_to_string(source).with_context(|| format!("reading {source}"))?;
+    let scored = |(vertex, score): (&str, &str)| Some((traffic.id(vertex.parse().ok()?), score.parse().ok()?));
+    Ok(text.lines().filter_map(|line| scored(line.split_once(',')?)).collect())
+}
+
+fn judge(result: &Published, truth: &BTreeMap<u64, f64>) {
+    let errors = result.top.iter().filter_map(|ranked| Some((ranked.score - truth.get(&ranked.vertex)?).abs()));
+    let (error, bound) = (errors.fold(0.0, f64::max), result.summary.error_bound);
+    let recall = recall(result.top.iter().map(|ranked| ranked.vertex), truth, 1_000);
+    let score = result.top.get(999).map_or(0.0, |ranked| ranked.score);
+    eprintln!(
+        "  recall {recall:.3}, largest error {error:.5} = {:.2} of the bound, 1,000th score {score:.5}",
+        error / bound
+    );
+}
+
+fn run(rig: &mut Rig, updates: &[roundhouse_model::Update]) -> Published {
+    let (start, result) = (Instant::now(), rig.run(updates));
+    let ((peak, room), summary) = (rig.peak_and_room_bytes(), result.summary);
+    let megabytes = |bytes: u64| bytes as f64 / 1e6;
+    eprintln!(
+        "{} updates: {} vertices, {} edges, core {}, {} samples, bound {:.5}, work {}, {} rounds, {:.1} s, \
+         sent {:.0} MB, peak {:.1} of {:.1} MB",
+        updates.len(),
+        summary.vertices,
+        summary.edges,
+        summary.core_edges,
+        summary.samples,
+        summary.error_bound,
+        summary.contraction_work,
+        result.rounds,
+        start.elapsed().as_secs_f64(),
+        megabytes(result.sent_bytes),
+        megabytes(peak),
+        megabytes(room),
+    );
+    result
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let routes = graph(&arguments)?;
+    if arguments.print_graph {
+        print!("{}", routes.iter().map(|(a, b, weight)| format!("{a},{b},{weight}\n")).collect::<String>());
+        return Ok(());
+    }
+    let (rows, columns) = arguments.grid.split_once('x').context("a grid is written like 4x5")?;
+    let truth = arguments.truth.as_ref().map(|source| truth(source, Traffic::new(routes.clone(), 1))).transpose()?;
+    for seed in (arguments.first_seed..).take(arguments.seeds as usize) {
+        let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
+        if let Some(samples) = arguments.make_truth {
+            measure = measure.with_effort(Effort::of_samples(samples));
+        }
+        let (mut rig, mut traffic) = (Rig::new(measure), Traffic::new(routes.clone(), 1));
+        let result = run(&mut rig, &traffic.load(usize::MAX));
+        truth.iter().for_each(|truth| judge(&result, truth));
+        if arguments.make_truth.is_some() {
+            let numbers: BTreeMap<u64, u64> =
+                routes.iter().flat_map(|&(a, b, _)| [a, b]).map(|it| (traffic.id(it), it)).collect();
+            result.top.iter().for_each(|ranked| println!("{},{}", numbers[&ranked.vertex], ranked.score));
+        }
+        arguments.updates.iter().for_each(|&count| drop(run(&mut rig, &traffic.stream(count))));
+    }
+    Ok(())
+}

@@ -1,0 +1,62 @@
+//! A [`Cell`] that runs each job as a future.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roundhouse_model::Update;
+use roundhouse_rounds::{Cell, Moment, Step, View};
+
+use crate::job::Share;
+use crate::link::{Link, Mailbox, Rounds};
+use crate::ranking::{self, Ranked};
+
+/// A job owns the cell's share while it runs. It gives it back with the ranking that it replaced, if any.
+type Job = Rounds<'static, (Share, Option<Vec<Ranked>>)>;
+
+pub(crate) struct RoutesCell {
+    resting: Option<Share>,
+    running: Option<Job>,
+    mailbox: Arc<Mutex<Mailbox>>,
+}
+
+impl RoutesCell {
+    pub fn new(share: Share) -> Self {
+        Self { resting: Some(share), running: None, mailbox: Arc::default() }
+    }
+}
+
+impl Cell for RoutesCell {
+    fn apply(&mut self, updates: &[Update]) {
+        let store = &mut self.resting.as_mut().expect("updates come between jobs").store;
+        updates.iter().for_each(|&update| store.apply(update));
+    }
+
+    fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
+        if let Some(mut share) = self.resting.take() {
+            let mut link = Link::new(share.layout.me, share.layout.cells, self.mailbox.clone());
+            self.running = Some(Box::pin(async move {
+                let replaced = share.refresh(&mut link, at.batch).await;
+                (share, replaced)
+            }));
+        } else {
+            self.mailbox.lock().inbox = Some(inbox);
+        }
+        let job = self.running.as_mut().expect("a cell rests or runs");
+        let Poll::Ready((share, replaced)) = job.as_mut().poll(&mut Context::from_waker(Waker::noop())) else {
+            return Step::Send(self.mailbox.lock().outbox.take().expect("a job waits only for an exchange"));
+        };
+        if let Some(old) = replaced {
+            ranking::publish(&old, &share.ranking, view);
+        }
+        let outcome = share.layout.room.outcome(&share.summary);
+        (self.resting, self.running) = (Some(share), None);
+        Step::Done(outcome)
+    }
+
+    fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.resting.as_ref().expect("a cell is saved between jobs").save(out)
+    }
+}

@@ -1,0 +1,55 @@
+//! The most central vertices of a changing weighted graph, in a few rounds a batch.
+//!
+//! A round for each hop would be thousands of rounds on a road network, so the hops are compressed away:
+//!
+//! 1. Edges are stored by hash. Their copies are sorted into regions, along an order in which neighbours are close.
+//! 2. One sample vertex is drawn from each of a few thousand slices of that order.
+//! 3. Each region eliminates its inner vertices, keeping distances and numbers of shortest paths. Only the regions that
+//!    a batch touched are done again.
+//! 4. Every cell gathers the small core that is left, and follows the paths from its share of the samples to all others.
+//! 5. The flows go back through the eliminations, which gives every vertex a score, and one cell picks the best.
+//!
+//! Up to 4,096 vertices all are samples, and the scores are exact. A graph that does not contract is searched as it is,
+//! from fewer sources and under a wider bound, in the same room.
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use roundhouse_betweenness::{Betweenness, RANKING_TABLE, Ranked, Summary};
+//! use roundhouse_model::{Batch, Grid, Update};
+//! use roundhouse_rounds::{Lockstep, Setup};
+//!
+//! let setup = Setup { seed: 7, grid: Grid::new(1, 3), cell_bytes_max: 28 << 20, epsilon_thousandths: 100 };
+//! let mut cells = Lockstep::new(Arc::new(Betweenness::new(setup)));
+//! let report = cells.run(Batch(1), &[Update::insert(10, 20), Update::insert(20, 30)]);
+//! assert_eq!(Summary::decode(&report.outcome.summary).unwrap().vertices, 3);
+//!
+//! // Two of the six ordered pairs pass through the middle.
+//! let values: Vec<u64> = cells.table(RANKING_TABLE).map(|(_, value)| value).collect();
+//! let best = Ranked::from_view(&values).next().unwrap();
+//! assert!(best.vertex == 20 && (best.score - 1.0 / 3.0).abs() < 1e-12);
+//! ```
+
+mod cell;
+mod count;
+mod directory;
+mod effort;
+mod flow;
+mod job;
+mod layout;
+mod link;
+mod measure;
+mod order;
+mod ranking;
+mod regions;
+mod room;
+mod saved;
+mod solve;
+mod store;
+mod summary;
+mod table;
+
+pub use effort::Effort;
+pub use measure::Betweenness;
+pub use ranking::{ENTRIES_PER_RANK, RANKING_CELL, RANKING_TABLE, RANKS_MAX, Ranked};
+pub use summary::Summary;

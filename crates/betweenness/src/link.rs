@@ -1,0 +1,265 @@
+//! Talking to the other cells, so that a job can be written as straight-line code.
+//!
+//! A job is a future that is polled once a round, and each [`Link::exchange`] ends a round. No executor, clock or thread
+//! is involved. Every cell must make the same calls in the same order.
+//!
+//! Memory is bounded by a *window*: no outbox and no inbox is ever larger, whatever is sent and however it is skewed.
+//! What does not fit waits for a further round, and is produced only then.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytemuck::{Pod, bytes_of, pod_read_unaligned};
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+/// A message holds a few records even in the narrowest window, and stays well under what the transport carries.
+const MESSAGE_BYTES: (usize, usize) = (256, 3 << 20);
+/// A message ends with its notice, the notice's length, and whether the sender has more to send.
+const TRAILER_BYTES: usize = 2;
+
+/// Some rounds' work. It is boxed because the compiler cannot see that a future which holds closures may be sent.
+pub(crate) type Rounds<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
+
+/// Plain data, which travels as it lies in memory.
+pub(crate) trait Record: Pod + Send {}
+
+impl<T: Pod + Send> Record for T {}
+
+/// Where a job and the cell that polls it leave messages for each other.
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    pub inbox: Option<Vec<Bytes>>,
+    pub outbox: Option<Vec<Bytes>>,
+}
+
+/// One cell's end of the exchanges.
+pub(crate) struct Link {
+    pub me: usize,
+    pub cells: usize,
+    mailbox: Arc<Mutex<Mailbox>>,
+    message_bytes_max: usize,
+    posted: Vec<u8>,
+    notices: Vec<u8>,
+    exchanges: u32,
+}
+
+/// The messages of one exchange, in the making.
+pub(crate) struct Outbox {
+    messages: Vec<Vec<u8>>,
+    message_bytes_max: usize,
+    /// Whether this cell has more to send than the outbox took.
+    more: bool,
+}
+
+/// What one exchange brought.
+pub(crate) struct Inbox {
+    messages: Vec<Bytes>,
+    /// Whether any cell has more to send.
+    pub more: bool,
+}
+
+impl Outbox {
+    /// Whether the message for cell `to` can take another record. If not, there is more to send.
+    #[inline]
+    pub fn has_room<T>(&mut self, to: usize) -> bool {
+        let has_room = self.messages[to].len() + size_of::<T>() <= self.message_bytes_max;
+        self.more |= !has_room;
+        has_room
+    }
+
+    /// Adds a record to a message that has room for it.
+    #[inline]
+    pub fn push<T: Pod>(&mut self, to: usize, record: &T) {
+        let message = &mut self.messages[to];
+        if message.capacity() - message.len() < size_of::<T>() {
+            message.reserve_exact((message.len() + 64).min(self.message_bytes_max - message.len()));
+        }
+        message.extend_from_slice(bytes_of(record));
+    }
+
+    /// Moves records in until one does not fit. That one stays in `records`.
+    fn fill<T: Pod>(&mut self, records: &mut std::iter::Peekable<impl Iterator<Item = (usize, T)>>) {
+        while let Some((to, record)) = records.next_if(|&(to, _)| self.has_room::<T>(to)) {
+            self.push(to, &record);
+        }
+    }
+}
+
+impl Inbox {
+    /// The records that one cell sent.
+    fn from<T: Pod>(&self, sender: usize) -> impl Iterator<Item = T> {
+        self.messages[sender].chunks_exact(size_of::<T>()).map(pod_read_unaligned)
+    }
+
+    /// Every record with its sender, in the order of the senders.
+    pub fn records<T: Pod>(&self) -> impl Iterator<Item = (usize, T)> {
+        (0..self.messages.len()).flat_map(move |sender| self.from(sender).map(move |record| (sender, record)))
+    }
+
+    /// Hands over every record, and returns whether more are coming.
+    fn deliver<T: Pod>(self, mut receive: impl FnMut(usize, T)) -> bool {
+        self.records().for_each(|(sender, record)| receive(sender, record));
+        self.more
+    }
+}
+
+impl Link {
+    pub fn new(me: usize, cells: usize, mailbox: Arc<Mutex<Mailbox>>) -> Self {
+        let (posted, notices) = Default::default();
+        Self { me, cells, mailbox, message_bytes_max: MESSAGE_BYTES.0, posted, notices, exchanges: 0 }
+    }
+
+    /// Caps every outbox, and so every inbox if all cells do the same.
+    pub fn set_window(&mut self, window_bytes: usize) {
+        self.message_bytes_max = (window_bytes / self.cells).clamp(MESSAGE_BYTES.0, MESSAGE_BYTES.1);
+    }
+
+    /// How many exchanges the job has had.
+    pub fn exchanges(&self) -> u32 {
+        self.exchanges
+    }
+
+    /// An empty outbox.
+    pub fn outbox(&self) -> Outbox {
+        Outbox { messages: vec![Vec::new(); self.cells], message_bytes_max: self.message_bytes_max, more: false }
+    }
+
+    /// Lets a small notice for all cells ride on the next exchange, which saves it a round of its own.
+    pub fn post<T: Pod>(&mut self, notice: T) {
+        self.posted = bytes_of(&notice).to_vec();
+    }
+
+    /// The notices that were last posted, one from each cell.
+    pub fn notices<T: Pod>(&self) -> Vec<T> {
+        assert_eq!(self.notices.len(), self.cells * size_of::<T>(), "all cells post the same kind of notice");
+        self.notices.chunks_exact(size_of::<T>()).map(pod_read_unaligned).collect()
+    }
+
+    /// Tells all cells one small value, and learns theirs. One round.
+    pub async fn share<T: Pod>(&mut self, notice: T) -> Vec<T> {
+        self.post(notice);
+        self.exchange(self.outbox()).await;
+        self.notices()
+    }
+
+    /// Sends `outbox`, and waits for the next round's inbox.
+    pub async fn exchange(&mut self, outbox: Outbox) -> Inbox {
+        let messages = outbox.messages.into_iter().map(|message| self.seal(message, outbox.more)).collect();
+        self.swap(messages).await
+    }
+
+    /// Sends each record to the cell that it names. As many rounds as the window needs; mostly one.
+    pub fn shuffle<'a, T: Record>(
+        &'a mut self,
+        records: impl Iterator<Item = (usize, T)> + Send + 'a,
+        receive: impl FnMut(usize, T) + Send + 'a,
+    ) -> Rounds<'a, ()> {
+        let mut records = records.peekable();
+        self.pump(move |outbox| outbox.fill(&mut records), receive)
+    }
+
+    /// Like [`Link::shuffle`], from a separate stream of records for each cell.
+    pub fn scatter<'a, T: Record, S: Iterator<Item = T> + Send + 'a>(
+        &'a mut self,
+        stream_for: impl Fn(usize) -> S,
+        receive: impl FnMut(usize, T) + Send + 'a,
+    ) -> Rounds<'a, ()> {
+        let addressed = |to| stream_for(to).map(move |record| (to, record)).peekable();
+        let mut streams: Vec<_> = (0..self.cells).map(addressed).collect();
+        self.pump(move |outbox| streams.iter_mut().for_each(|stream| outbox.fill(stream)), receive)
+    }
+
+    /// Sends every record to every cell. The copies share their bytes.
+    pub fn broadcast<'a, T: Record>(
+        &'a mut self,
+        records: impl Iterator<Item = T> + Send + 'a,
+        mut receive: impl FnMut(usize, T) + Send + 'a,
+    ) -> Rounds<'a, ()> {
+        let mut records = std::iter::repeat(0).zip(records).peekable();
+        Box::pin(async move {
+            loop {
+                let mut outbox = self.outbox();
+                outbox.fill(&mut records);
+                let message = self.seal(outbox.messages.swap_remove(0), outbox.more);
+                if !self.swap(vec![message; self.cells]).await.deliver(&mut receive) {
+                    return;
+                }
+            }
+        })
+    }
+
+    /// Puts each question to the cell that it names, and returns the answers in order. Two rounds a window.
+    pub fn ask<'a, Q: Record, A: Record>(
+        &'a mut self,
+        questions: impl ExactSizeIterator<Item = (usize, Q)> + Clone + Send + 'a,
+        mut answer: impl FnMut(Q) -> A + Send + 'a,
+    ) -> Rounds<'a, Vec<A>> {
+        const { assert!(size_of::<A>() <= size_of::<Q>(), "the answers must fit the window that the questions did") };
+        let mut answers = Vec::with_capacity(questions.len());
+        let (mut asked, mut unasked) = (questions.clone(), questions.peekable());
+        Box::pin(async move {
+            loop {
+                let (mut outbox, mut replies) = (self.outbox(), self.outbox());
+                outbox.fill(&mut unasked);
+                let inbox = self.exchange(outbox).await;
+                let more = inbox.deliver(|asker, question| replies.push(asker, &answer(question)));
+
+                let inbox = self.exchange(replies).await;
+                let mut replies: Vec<_> = (0..self.cells).map(|sender| inbox.from::<A>(sender)).collect();
+                let waiting = asked.len() - unasked.len();
+                answers
+                    .extend(asked.by_ref().take(waiting).map(|(to, _)| replies[to].next().expect("one answer each")));
+                if !more {
+                    return answers;
+                }
+            }
+        })
+    }
+
+    fn pump<'a, T: Record>(
+        &'a mut self,
+        mut fill: impl FnMut(&mut Outbox) + Send + 'a,
+        mut receive: impl FnMut(usize, T) + Send + 'a,
+    ) -> Rounds<'a, ()> {
+        Box::pin(async move {
+            loop {
+                let mut outbox = self.outbox();
+                fill(&mut outbox);
+                if !self.exchange(outbox).await.deliver(&mut receive) {
+                    return;
+                }
+            }
+        })
+    }
+
+    fn seal(&self, mut message: Vec<u8>, more: bool) -> Bytes {
+        if !message.is_empty() || !self.posted.is_empty() || more {
+            message.reserve_exact(self.posted.len() + TRAILER_BYTES);
+            message.extend_from_slice(&self.posted);
+            message.extend([u8::try_from(self.posted.len()).expect("a notice is small"), u8::from(more)]);
+        }
+        message.into_boxed_slice().into()
+    }
+
+    async fn swap(&mut self, outbox: Vec<Bytes>) -> Inbox {
+        if !std::mem::take(&mut self.posted).is_empty() {
+            self.notices.clear();
+        }
+        self.exchanges += 1;
+        self.mailbox.lock().outbox = Some(outbox);
+        let messages = poll_fn(|_| self.mailbox.lock().inbox.take().map_or(Poll::Pending, Poll::Ready)).await;
+        let mut inbox = Inbox { messages, more: false };
+        for message in &mut inbox.messages {
+            if let [ref body @ .., notice_bytes, more] = message[..] {
+                let records_bytes = body.len() - usize::from(notice_bytes);
+                self.notices.extend_from_slice(&body[records_bytes..]);
+                inbox.more |= more != 0;
+                message.truncate(records_bytes);
+            }
+        }
+        inbox
+    }
+}

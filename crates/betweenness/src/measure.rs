@@ -1,0 +1,81 @@
+//! Betweenness as a [`Measure`].
+
+use std::io::{self, Read};
+
+use roundhouse_model::{CellId, Lane, Op, Update};
+use roundhouse_rounds::{Cell, Measure, Outcome, Setup};
+
+use crate::cell::RoutesCell;
+use crate::job::Share;
+use crate::layout::Layout;
+use crate::room::Room;
+use crate::{Effort, Summary};
+
+/// The measure of the `routes` graph.
+#[derive(Clone, Debug)]
+pub struct Betweenness {
+    setup: Setup,
+    layout: Layout,
+}
+
+impl Betweenness {
+    /// The measure for one cluster.
+    pub fn new(setup: Setup) -> Self {
+        Self { setup, layout: Layout::new(setup.seed, setup.grid.cell_count(), Room::new(setup)) }
+    }
+
+    /// The same measure with another balance of time and accuracy.
+    pub fn with_effort(self, effort: Effort) -> Self {
+        Self { layout: Layout { effort, ..self.layout }, ..self }
+    }
+
+    /// Any cell may have edges of a vertex, so its deletion goes to all.
+    fn lane_of_all(&self) -> Lane {
+        Lane(self.layout.cells as u16)
+    }
+
+    fn layout_of(&self, cell: CellId) -> Layout {
+        Layout { me: cell.index(), ..self.layout }
+    }
+}
+
+impl Measure for Betweenness {
+    fn setup(&self) -> Setup {
+        self.setup
+    }
+
+    fn lane(&self, update: &Update) -> Lane {
+        if update.op.is_on_edge() {
+            Lane(self.layout.store_of(update.src, update.dst) as u16)
+        } else {
+            self.lane_of_all()
+        }
+    }
+
+    fn lanes_of(&self, cell: CellId) -> Vec<Lane> {
+        vec![Lane(cell.0), self.lane_of_all()]
+    }
+
+    /// All to all: a cluster of N nodes has about 2√N of these cells.
+    fn peers(&self, _: CellId) -> Vec<CellId> {
+        self.setup.grid.cells().collect()
+    }
+
+    fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
+        let inserts = request.iter().filter(|update| update.op == Op::Insert).count();
+        let growth_bytes = self.layout.room.growth_bytes(inserts as u64);
+        cell_bytes.iter_mut().for_each(|bytes| *bytes += growth_bytes);
+    }
+
+    fn empty(&self) -> Outcome {
+        self.layout.room.outcome(&Summary::default())
+    }
+
+    fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
+        Box::new(RoutesCell::new(Share::new(self.layout_of(cell))))
+    }
+
+    fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
+        Ok(Box::new(RoutesCell::new(Share::load(self.layout_of(cell), saved)?)))
+    }
+}

@@ -1,0 +1,303 @@
+//! One level of clustering: a graph whose nodes are vertices or clusters, each kept with its arcs at its home.
+
+use bytemuck::{Pod, Zeroable};
+use roundhouse_model::Coin;
+
+use super::{DEGREE_MAX, Size, merge};
+use crate::directory::{Directory, Ends};
+use crate::layout::Layout;
+use crate::link::Link;
+use crate::store::Store;
+use crate::table::{grow, grown_bytes};
+
+/// The cell that merges the last level.
+const MERGER: usize = 0;
+/// Set in the weight of a [`Note`] that is about a node and not an arc.
+const OF_NODE: u32 = 1 << 31;
+
+/// An arc from `node` to `other` that stands for `weight` edges, or a node with its anchor and its load.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(4))]
+pub(super) struct Note {
+    pub node: u64,
+    pub other: u64,
+    pub weight: u32,
+}
+
+impl Note {
+    fn of_node(node: u64, anchor: u64, load: u32) -> Self {
+        Self { node, other: anchor, weight: load | OF_NODE }
+    }
+
+    /// The load, if it is about a node.
+    pub fn load(self) -> Option<u32> {
+        (self.weight >= OF_NODE).then_some(self.weight & !OF_NODE)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Arc {
+    from: u32,
+    weight: u32,
+    to: u64,
+}
+
+/// The nodes of a level, in order of id.
+#[derive(Default)]
+pub(super) struct Nodes {
+    ids: Vec<u64>,
+    /// How long a stretch of the line each gets: about twice the edges that will be placed there.
+    loads: Vec<u32>,
+    /// The node of the next level that each is part of. Until there is one, its anchor, or else its own id.
+    labels: Vec<u64>,
+}
+
+pub(super) struct Level {
+    layout: Layout,
+    nodes: Nodes,
+    arcs: Vec<Arc>,
+}
+
+const NODE_BYTES: usize = 20;
+/// What clustering takes besides: for each node its label twice and two flags, and then its note and its next node.
+const CLUSTERING_NODE_BYTES: usize = 8 + 2 * NODE_BYTES + 2;
+
+impl Nodes {
+    /// With the answers of [`Nodes::take_stretches`].
+    pub fn bytes(&self) -> usize {
+        self.ids.len() * (NODE_BYTES + 4)
+    }
+
+    fn index(&self, id: u64) -> usize {
+        self.ids.binary_search(&id).expect("a node is known at its home")
+    }
+
+    /// Cuts each node's stretch from that of its label, given the ids and starts of the level above. Returns its own.
+    pub async fn take_stretches(
+        self,
+        link: &mut Link,
+        layout: Layout,
+        above: Vec<u64>,
+        mut starts: Vec<u32>,
+    ) -> (Vec<u64>, Vec<u32>) {
+        let groups =
+            group(self.labels.iter().zip(&self.loads).map(|(&label, &load)| Note::of_node(label, label, load)));
+        let questions = groups.iter().copied().map(|note| (layout.home(note.node), note));
+        let cut = |start: &mut u32, load: u32| std::mem::replace(start, *start + load);
+        let answer = |note: Note| {
+            let label = above.binary_search(&{ note.node }).expect("a label is a node of the level above");
+            cut(&mut starts[label], note.weight & !OF_NODE)
+        };
+        let mut cuts = link.ask(questions, answer).await;
+        let own_cut = |(&label, &load): (&u64, &u32)| {
+            cut(&mut cuts[groups.binary_search_by_key(&label, |note| note.node).expect("it was grouped")], load)
+        };
+        let starts = self.labels.iter().zip(&self.loads).map(own_cut).collect();
+        (self.ids, starts)
+    }
+}
+
+/// One note for each node that `notes` are about, in order: with all their load, and with an anchor if any has one.
+fn group(notes: impl IntoIterator<Item = Note>) -> Vec<Note> {
+    let mut notes: Vec<Note> = notes.into_iter().collect();
+    notes.sort_unstable_by_key(|note| (note.node, note.other == note.node, note.other));
+    fold_runs(&mut notes, |note| (note.node, 0));
+    notes
+}
+
+/// Makes one note of each run with the same key, adding up the weights.
+fn fold_runs(notes: &mut Vec<Note>, key: impl Fn(&Note) -> (u64, u64)) {
+    notes.dedup_by(|next, kept| {
+        let is_same = key(next) == key(kept);
+        kept.weight += if is_same { next.weight & !OF_NODE } else { 0 };
+        is_same
+    });
+    notes.shrink_to_fit();
+}
+
+fn fold_arcs(arcs: &mut Vec<Note>) {
+    arcs.sort_unstable_by_key(|arc| (arc.node, arc.other));
+    fold_runs(arcs, |arc| (arc.node, arc.other));
+}
+
+impl Level {
+    /// How many arcs a home keeps of the first level, at most.
+    fn first_arcs_max(edges: usize) -> usize {
+        2 * edges + edges / 8 + 256
+    }
+
+    pub fn first_bytes(edges: usize, vertices: usize) -> usize {
+        edges * Ends::<u8>::EDGE_BYTES + vertices * (NODE_BYTES + 4) + grown_bytes::<Arc>(Self::first_arcs_max(edges))
+    }
+
+    /// The graph without its hubs. No home gets many arcs of one vertex, as only hubs have many.
+    pub async fn first(
+        link: &mut Link,
+        layout: Layout,
+        store: &Store,
+        directory: &Directory,
+        edges_max: usize,
+    ) -> Self {
+        let mut ids = Vec::with_capacity(directory.table().len());
+        ids.extend(directory.table().iter().map(|resident| resident.id));
+        ids.sort_unstable();
+        let mut nodes = Nodes { loads: vec![1; ids.len()], labels: ids.clone(), ids };
+        let mut anchor_weights = vec![u32::MAX; nodes.ids.len()];
+        let mut arcs = Vec::new();
+
+        let hubs =
+            directory.look_up(link, store.table().iter(), |resident| u8::from(resident.degree > DEGREE_MAX)).await;
+        let notes = store.table().iter().flat_map(|edge| {
+            let [a_is_hub, b_is_hub] = hubs.of(edge).map(|flag| flag == 1);
+            [(edge.a, a_is_hub, edge.b, b_is_hub), (edge.b, b_is_hub, edge.a, a_is_hub)].map(|way| match way {
+                (_, true, _, _) => None,
+                (node, _, hub, true) => Some(Note::of_node(node, hub, edge.weight >> 1)),
+                (node, _, other, _) => Some(Note { node, other, weight: 1 }),
+            })
+        });
+        link.shuffle(notes.flatten().map(|note| (layout.home(note.node), note)), |_, note: Note| {
+            let from = nodes.index(note.node);
+            // An edge to a hub is always placed here, and any other half of the time.
+            nodes.loads[from] += if note.load().is_some() { 2 } else { 1 };
+            match note.load() {
+                Some(weight) if weight < anchor_weights[from] => {
+                    (anchor_weights[from], nodes.labels[from]) = (weight, note.other);
+                }
+                None if arcs.len() < Self::first_arcs_max(edges_max) => {
+                    grow(&mut arcs).push(Arc { from: from as u32, weight: 1, to: note.other });
+                }
+                _ => {}
+            }
+        })
+        .await;
+        Self { layout, nodes, arcs }
+    }
+
+    fn linked(&self) -> Vec<bool> {
+        let mut linked = vec![false; self.nodes.ids.len()];
+        self.arcs.iter().for_each(|arc| linked[arc.from as usize] = true);
+        linked
+    }
+
+    /// How many arcs between clusters a home keeps. Where there are more, clustering has failed anyway.
+    fn crossings_max(&self) -> usize {
+        self.arcs.len() / 3 * 2 + 256
+    }
+
+    pub fn size(&self, below_bytes: usize) -> Size {
+        let Nodes { ids, loads, labels } = &self.nodes;
+        let arc_bytes = grown_bytes::<Arc>(self.arcs.len()) + grown_bytes::<Note>(self.crossings_max());
+        let bytes = below_bytes + self.nodes.bytes() + ids.len() * CLUSTERING_NODE_BYTES + arc_bytes;
+        let mut size = Size { bytes: bytes as u64, linked_records: self.arcs.len() as u64 / 2, ..Size::default() };
+        for (node, is_linked) in self.linked().into_iter().enumerate() {
+            let load = u64::from(loads[node]);
+            size.linked_records += u64::from(is_linked);
+            *(if is_linked { &mut size.linked_load } else { &mut size.lone_load }) += load;
+            size.anchored_load += if !is_linked && labels[node] != ids[node] { load } else { 0 };
+        }
+        size
+    }
+
+    /// Spreads the least label over `hops` hops. A node without arcs takes its anchor instead.
+    async fn spread_labels(&self, link: &mut Link, hops: usize, coin: Coin) -> Vec<u64> {
+        let (nodes, mut changed) = (&self.nodes, self.linked());
+        let start = |node: usize| if changed[node] { nodes.ids[node] } else { nodes.labels[node] };
+        let mut labels: Vec<u64> = (0..nodes.ids.len()).map(start).collect();
+        let lower = |label: &mut u64, heard: u64| *label = std::cmp::min_by_key(*label, heard, |&id| coin.toss(id));
+        // A node knows the ids of its neighbours, so the first hop is free.
+        if hops > 0 {
+            self.arcs.iter().for_each(|arc| lower(&mut labels[arc.from as usize], arc.to));
+        }
+        for _ in 0..hops {
+            let told = labels.clone();
+            let news = self
+                .arcs
+                .iter()
+                .filter(|arc| changed[arc.from as usize] && coin.toss(told[arc.from as usize]) < coin.toss(arc.to));
+            let records = news.map(|arc| (self.layout.home(arc.to), [arc.to, told[arc.from as usize]]));
+            link.shuffle(records, |_, [node, label]: [u64; 2]| lower(&mut labels[nodes.index(node)], label)).await;
+            changed.iter_mut().enumerate().for_each(|(node, changed)| *changed = labels[node] != told[node]);
+        }
+        labels
+    }
+
+    /// Returns its own nodes with their labels, and the level that the labels make.
+    pub async fn cluster(self, link: &mut Link, hops: usize, coin: Coin) -> (Nodes, Self) {
+        let labels = self.spread_labels(link, hops, coin).await;
+        let (crossings_max, Self { layout, nodes, arcs }) = (self.crossings_max(), self);
+
+        // Each edge is told one way only, and the end that hears of it makes both arcs of the next level.
+        let mut crossings = Vec::new();
+        let told = arcs.into_iter().filter(|arc| coin.toss(arc.to) < coin.toss(nodes.ids[arc.from as usize]));
+        let told = told.map(|arc| Note { node: arc.to, other: labels[arc.from as usize], weight: arc.weight });
+        link.shuffle(told.map(|note| (layout.home(note.node), note)), |_, note: Note| {
+            let node = labels[nodes.index(note.node)];
+            if node != note.other && crossings.len() < crossings_max / 2 {
+                grow(&mut crossings).push(Note { node: node.min(note.other), other: node.max(note.other), ..note });
+            }
+        })
+        .await;
+        fold_arcs(&mut crossings);
+
+        let part = |node: usize| {
+            let anchor = if nodes.labels[node] == nodes.ids[node] { labels[node] } else { nodes.labels[node] };
+            Note::of_node(labels[node], anchor, nodes.loads[node])
+        };
+        let parts = group((0..labels.len()).map(part));
+        let nodes = Nodes { labels, ..nodes };
+        let arcs = crossings.into_iter().flat_map(|arc| [arc, Note { node: arc.other, other: arc.node, ..arc }]);
+        let (mut next_nodes, mut next_arcs) = (Vec::new(), Vec::new());
+        let notes = parts.into_iter().chain(arcs).map(|note| (layout.home(note.node), note));
+        link.shuffle(notes, |_, note: Note| match note.load() {
+            Some(_) => grow(&mut next_nodes).push(note),
+            None if next_arcs.len() < crossings_max => grow(&mut next_arcs).push(note),
+            None => {}
+        })
+        .await;
+        (nodes, Self::from_notes(layout, group(next_nodes), next_arcs))
+    }
+
+    fn from_notes(layout: Layout, notes: Vec<Note>, mut arcs: Vec<Note>) -> Self {
+        fold_arcs(&mut arcs);
+        let nodes = Nodes {
+            ids: notes.iter().map(|note| note.node).collect(),
+            loads: notes.iter().map(|note| note.weight & !OF_NODE).collect(),
+            labels: notes.iter().map(|note| note.other).collect(),
+        };
+        drop(notes);
+        let arcs = arcs.iter().map(|arc| Arc { from: nodes.index(arc.node) as u32, weight: arc.weight, to: arc.other });
+        Self { layout, arcs: arcs.collect(), nodes }
+    }
+
+    /// Where each node's stretch starts. If `is_merged`, the linked nodes come first, in the order of their merging.
+    /// The others follow as they lie, cell by cell.
+    pub async fn line_up(&self, link: &mut Link, sizes: &[Size], is_merged: bool) -> Vec<u32> {
+        let Nodes { ids, loads, .. } = &self.nodes;
+        let merged = if is_merged { self.linked() } else { vec![false; ids.len()] };
+        let linked_before = &sizes[..if is_merged { sizes.len() } else { link.me }];
+        let mut next_start = linked_before.iter().map(|size| size.linked_load as u32).sum::<u32>()
+            + sizes[..link.me].iter().map(|size| size.lone_load as u32).sum::<u32>();
+        let mut starts = vec![0; ids.len()];
+        for node in (0..ids.len()).filter(|&node| !merged[node]) {
+            starts[node] = next_start;
+            next_start += loads[node];
+        }
+        if !is_merged {
+            return starts;
+        }
+        let nodes = (0..ids.len()).filter(|&node| merged[node]).map(|node| Note::of_node(ids[node], 0, loads[node]));
+        let arcs = self.arcs.iter().map(|arc| Note { node: ids[arc.from as usize], other: arc.to, weight: arc.weight });
+        let notes = nodes.chain(arcs.filter(|arc| (arc.node < arc.other) == ((arc.node ^ arc.other) & 1 == 0)));
+        let records_max = sizes.iter().map(|size| size.linked_records as usize).sum();
+        let mut gathered = merge::Gathered::new(records_max);
+        link.shuffle(notes.map(|note| (MERGER, note)), |_, note| gathered.push(note)).await;
+        let line = gathered.line_up();
+        let records = line.into_iter().map(|note| (self.layout.home(note.node), note));
+        link.shuffle(records, |_, note: Note| starts[self.nodes.index(note.node)] = note.weight).await;
+        starts
+    }
+
+    pub fn into_ids(self) -> Vec<u64> {
+        self.nodes.ids
+    }
+}

@@ -1,0 +1,163 @@
+//! What is kept of a contracted region: the edges that are left, and a tape that turns their flows into scores.
+
+use std::io::{self, Read, Write};
+
+use bytemuck::{Pod, Zeroable};
+
+use super::eliminate::Region;
+use crate::count::Count;
+use crate::flow::Flow;
+use crate::saved;
+
+const UNUSED: u32 = u32::MAX;
+
+/// The shortest paths between two vertices that pass only through eliminated ones. An edge is a shortcut too.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, packed(4))]
+pub(crate) struct Shortcut {
+    pub ends: [u64; 2],
+    pub length: u64,
+    pub count: Count,
+}
+
+impl Shortcut {
+    pub fn of_edge(a: u64, b: u64, weight: u32) -> Self {
+        Self { ends: [a, b], length: u64::from(weight), count: Count::ONE }
+    }
+}
+
+/// `share` of the flow in the slot `whole` passes through `via`, and so over both `parts`.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Split {
+    via: u64,
+    whole: u32,
+    parts: [u32; 2],
+    share: f32,
+}
+
+/// An input's `share` of the flow in `slot`.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Feed {
+    slot: u32,
+    share: f32,
+}
+
+/// Each edge that flow can reach has a *slot*. The output's edges have the first ones, in their order.
+#[derive(Clone)]
+pub(super) struct Contraction {
+    pub output: Vec<Shortcut>,
+    /// The last elimination comes first.
+    splits: Vec<Split>,
+    /// One for each input, unless the inputs are the graph's own edges.
+    feeds: Vec<Feed>,
+    slot_count: u32,
+}
+
+impl Contraction {
+    /// Eliminates what it can of the vertices that are `free`, within `bytes_max`. Also returns the work that it took.
+    ///
+    /// A region that is too large is left as it is. Only a leaf's inputs need no flows of their own.
+    pub fn new(input: Vec<Shortcut>, is_free: impl Fn(u64) -> bool, is_leaf: bool, bytes_max: usize) -> (Self, u64) {
+        let mut ids: Vec<u64> = input.iter().flat_map(|edge| edge.ends).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        ids.shrink_to_fit();
+        let fed_count = if is_leaf { 0 } else { input.len() };
+        if Region::bytes(input.len(), ids.len()) > bytes_max {
+            let feeds = (0..fed_count as u32).map(|slot| Feed { slot, share: 1.0 }).collect();
+            return (Self { slot_count: input.len() as u32, output: input, splits: Vec::new(), feeds }, 0);
+        }
+
+        let mut region = Region::new(ids.len(), input.len());
+        let number = |id: u64| ids.binary_search(&id).expect("every end was listed") as u32;
+        let joined: Vec<u32> = input.iter().map(|edge| region.add_input({ edge.ends }.map(number), edge)).collect();
+        region.eliminate((0..ids.len() as u32).filter(|&vertex| is_free(ids[vertex as usize])));
+        let survivors = region.survivors();
+        let (mut contraction, slots) = Self::record(&region, &survivors, &ids);
+        let feed = |(input, &edge): (&Shortcut, &u32)| match region.edges[edge as usize] {
+            whole if whole.length == input.length => {
+                Feed { slot: slots[edge as usize], share: input.count.share_of(whole.count) as f32 }
+            }
+            _ => Feed { slot: UNUSED, share: 0.0 },
+        };
+        contraction.feeds = input[..fed_count].iter().zip(&joined).map(feed).collect();
+        (contraction, region.work)
+    }
+
+    /// Keeps only the eliminations that flow on `survivors` can reach. Also returns the slot of each edge.
+    fn record(region: &Region, survivors: &[u32], ids: &[u64]) -> (Self, Vec<u32>) {
+        let (mut slots, mut slot_count) = (vec![UNUSED; region.edges.len()], survivors.len() as u32);
+        survivors.iter().zip(0..).for_each(|(&edge, slot)| slots[edge as usize] = slot);
+        let mut splits = Vec::with_capacity(region.origins.len());
+        for origin in region.origins.iter().rev() {
+            let [first, second] = origin.parts.map(|part| region.edges[part as usize]);
+            let (edge, whole) = (region.edges[origin.whole as usize], slots[origin.whole as usize]);
+            if whole == UNUSED || first.length + second.length != edge.length {
+                continue;
+            }
+            let parts = origin.parts.map(|part| {
+                if slots[part as usize] == UNUSED {
+                    (slots[part as usize], slot_count) = (slot_count, slot_count + 1);
+                }
+                slots[part as usize]
+            });
+            let share = (first.count * second.count).share_of(edge.count) as f32;
+            splits.push(Split { via: ids[origin.via as usize], whole, parts, share });
+        }
+        splits.shrink_to_fit();
+        let shortcut = |&edge: &u32| {
+            let edge = region.edges[edge as usize];
+            Shortcut { ends: { edge.ends }.map(|end| ids[end as usize]), length: edge.length, count: edge.count }
+        };
+        (Self { output: survivors.iter().map(shortcut).collect(), splits, feeds: Vec::new(), slot_count }, slots)
+    }
+
+    /// The least that making one takes, which is when its region is left as it is.
+    pub fn bytes_min(input_count: usize) -> usize {
+        input_count * (size_of::<Shortcut>() + 2 * size_of::<[u64; 2]>())
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.output[..]) + size_of_val(&self.splits[..]) + size_of_val(&self.feeds[..])
+    }
+
+    /// What [`Contraction::expand`] takes.
+    pub fn expansion_bytes(&self) -> usize {
+        (self.slot_count as usize + self.feeds.len()) * size_of::<Flow>()
+    }
+
+    /// Given the flows on the output, credits each eliminated vertex once, and returns the flows on the input.
+    pub fn expand(&self, output_flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) -> Vec<Flow> {
+        let mut flows = vec![Flow::default(); self.slot_count as usize];
+        flows[..self.output.len()].copy_from_slice(output_flows);
+        for splits in self.splits.chunk_by(|x, y| x.via == y.via) {
+            let mut through = Flow::default();
+            for split in splits {
+                let (whole, share) = (flows[split.whole as usize], f64::from(split.share));
+                through.add(&whole, share);
+                split.parts.iter().for_each(|&part| flows[part as usize].add(&whole, share));
+            }
+            credit(splits[0].via, &through);
+        }
+        let fed = |feed: &Feed| {
+            let mut flow = Flow::default();
+            flows.get(feed.slot as usize).into_iter().for_each(|whole| flow.add(whole, f64::from(feed.share)));
+            flow
+        };
+        self.feeds.iter().map(fed).collect()
+    }
+
+    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        saved::write_list(out, &self.output)?;
+        saved::write_list(out, &self.splits)?;
+        saved::write_list(out, &self.feeds)?;
+        saved::write(out, &self.slot_count)
+    }
+
+    pub fn load(saved: &mut dyn Read) -> io::Result<Self> {
+        let (output, splits, feeds) = (saved::read_list(saved)?, saved::read_list(saved)?, saved::read_list(saved)?);
+        Ok(Self { output, splits, feeds, slot_count: saved::read(saved)? })
+    }
+}

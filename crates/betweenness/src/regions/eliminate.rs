@@ -1,0 +1,229 @@
+//! Taking vertices out of one region without changing any distance, or any number of shortest paths, among the rest.
+//!
+//! A vertex is replaced by a shortcut between each two of its neighbours, which carries the length and the number of the
+//! paths through it. This is the step of contraction hierarchies (Geisberger, Sanders, Schultes, Delling 2008), except
+//! that a shortcut is left out only for a *strictly* shorter witness, as ties must be counted.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::contraction::Shortcut;
+use crate::count::Count;
+
+/// A vertex with more neighbours stays, and so does one whose shortcuts would outnumber its edges by more than this.
+const DEGREE_MAX: usize = 16;
+const NET_EDGES_MAX: usize = 2;
+/// A search for witnesses gives up after this many vertices, and passes by those with many edges.
+const SETTLED_MAX: usize = 20;
+const SEARCHED_DEGREE_MAX: usize = 48;
+
+/// An edge or a shortcut between two vertices of the region, by their numbers there.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub(super) struct Edge {
+    pub ends: [u32; 2],
+    pub length: u64,
+    pub count: Count,
+}
+
+/// The edges `parts`, which meet at `via`, were offered as a way for the edge `whole`.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub whole: u32,
+    pub parts: [u32; 2],
+    pub via: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Hop {
+    to: u32,
+    edge: u32,
+}
+
+/// A region whose vertices are being eliminated. Its two lists never grow: elimination stops when they are full.
+pub(super) struct Region {
+    pub edges: Vec<Edge>,
+    pub origins: Vec<Origin>,
+    /// How many edges have been looked at.
+    pub work: u64,
+    hops: Vec<Vec<Hop>>,
+    distances: Vec<u64>,
+    reached: Vec<u32>,
+    queue: BinaryHeap<Reverse<(u64, u32)>>,
+    /// The twos of hops that [`Region::plan`] found no witness for.
+    needed: Vec<(Hop, Hop)>,
+    input_count: usize,
+}
+
+impl Region {
+    /// The most that contracting takes, its input and its result included.
+    pub fn bytes(edges: usize, vertices: usize) -> usize {
+        edges * 330 + vertices * 96
+    }
+
+    pub fn new(vertex_count: usize, input_count: usize) -> Self {
+        Self {
+            edges: Vec::with_capacity(Self::edges_max(input_count)),
+            origins: Vec::with_capacity(Self::origins_max(input_count)),
+            work: input_count as u64,
+            hops: vec![Vec::new(); vertex_count],
+            distances: vec![u64::MAX; vertex_count],
+            reached: Vec::new(),
+            queue: BinaryHeap::new(),
+            needed: Vec::new(),
+            input_count,
+        }
+    }
+
+    fn edges_max(input_count: usize) -> usize {
+        input_count * 5 / 2
+    }
+
+    fn origins_max(input_count: usize) -> usize {
+        input_count * 3
+    }
+
+    /// Adds an input, and returns the edge that it became or joined.
+    pub fn add_input(&mut self, ends: [u32; 2], input: &Shortcut) -> u32 {
+        self.add(Edge { ends, length: input.length, count: input.count })
+    }
+
+    fn find(&self, [a, b]: [u32; 2]) -> Option<u32> {
+        let (from, to) = if self.hops[a as usize].len() <= self.hops[b as usize].len() { (a, b) } else { (b, a) };
+        self.hops[from as usize].iter().find(|hop| hop.to == to).map(|hop| hop.edge)
+    }
+
+    fn add(&mut self, new: Edge) -> u32 {
+        if let Some(edge) = self.find(new.ends) {
+            let old = &mut self.edges[edge as usize];
+            if new.length < old.length {
+                *old = new;
+            } else if new.length == old.length {
+                old.count += new.count;
+            }
+            return edge;
+        }
+        let (edge, [a, b]) = (self.edges.len() as u32, new.ends);
+        self.edges.push(new);
+        self.hops[a as usize].push(Hop { to: b, edge });
+        self.hops[b as usize].push(Hop { to: a, edge });
+        edge
+    }
+
+    fn unlink(&mut self, from: u32, edge: u32) {
+        let hops = &mut self.hops[from as usize];
+        hops.swap_remove(hops.iter().rposition(|hop| hop.edge == edge).expect("an edge is listed at both ends"));
+    }
+
+    fn length(&self, hop: Hop) -> u64 {
+        self.edges[hop.edge as usize].length
+    }
+
+    /// Leaves in `distances` the lengths of some paths from `source` that are shorter than `length_max`.
+    fn search(&mut self, source: u32, length_max: u64) {
+        self.reached.drain(..).for_each(|vertex| self.distances[vertex as usize] = u64::MAX);
+        self.queue.clear();
+        self.distances[source as usize] = 0;
+        self.reached.push(source);
+        self.queue.push(Reverse((0, source)));
+        let mut settled = 0;
+        while let Some(Reverse((distance, vertex))) = self.queue.pop().filter(|_| settled < SETTLED_MAX) {
+            let hops = &self.hops[vertex as usize];
+            if distance > self.distances[vertex as usize] || hops.len() > SEARCHED_DEGREE_MAX {
+                continue;
+            }
+            settled += 1;
+            self.work += hops.len() as u64;
+            for hop in hops {
+                let (offered, known) =
+                    (distance + self.edges[hop.edge as usize].length, self.distances[hop.to as usize]);
+                if offered < known.min(length_max) {
+                    self.reached.extend((known == u64::MAX).then_some(hop.to));
+                    self.distances[hop.to as usize] = offered;
+                    self.queue.push(Reverse((offered, hop.to)));
+                }
+            }
+        }
+    }
+
+    /// Finds the shortcuts that would replace `vertex`, and returns how many are new edges, unless too many are.
+    fn plan(&mut self, vertex: u32) -> Option<usize> {
+        let (degree, mut new_count) = (self.hops[vertex as usize].len(), 0);
+        self.needed.clear();
+        self.work += degree as u64;
+        for first in 0..degree.saturating_sub(1) {
+            let from = self.hops[vertex as usize][first];
+            let farthest = self.hops[vertex as usize][first + 1..].iter().map(|&hop| self.length(hop)).max();
+            // One shortcut for two edges is a gain anyway.
+            if degree > 2 {
+                self.search(from.to, self.length(from) + farthest.unwrap_or(0));
+            }
+            for &to in &self.hops[vertex as usize][first + 1..] {
+                if degree == 2 || self.distances[to.to as usize] >= self.length(from) + self.length(to) {
+                    self.needed.push((from, to));
+                    new_count += usize::from(self.find([from.to, to.to]).is_none());
+                }
+            }
+            if new_count > degree + NET_EDGES_MAX {
+                return None;
+            }
+        }
+        let has_room = self.edges.len() + new_count <= Self::edges_max(self.input_count)
+            && self.origins.len() + self.needed.len() <= Self::origins_max(self.input_count);
+        has_room.then_some(new_count)
+    }
+
+    /// Carries out the last [`Region::plan`].
+    fn replace(&mut self, via: u32) {
+        for hop in std::mem::take(&mut self.hops[via as usize]) {
+            self.unlink(hop.to, hop.edge);
+        }
+        for at in 0..self.needed.len() {
+            let (from, to) = self.needed[at];
+            let [first, second] = [from, to].map(|hop| self.edges[hop.edge as usize]);
+            let (length, count) = (first.length + second.length, first.count * second.count);
+            let whole = self.add(Edge { ends: [from.to, to.to], length, count });
+            self.origins.push(Origin { whole, parts: [from.edge, to.edge], via });
+        }
+    }
+
+    /// Eliminates those of the `free` vertices that are cheap to, the cheapest first.
+    pub fn eliminate(&mut self, free: impl Iterator<Item = u32>) {
+        // Shortcuts would otherwise keep absorbing their neighbours in one place, and grow dense there.
+        let mut depths = vec![0u32; self.hops.len()];
+        let cost = |degree: usize, depth: u32| 4 * degree as u32 + depth;
+        let mut waiting = BinaryHeap::with_capacity(self.hops.len());
+        waiting.extend(free.map(|vertex| Reverse((cost(self.hops[vertex as usize].len(), 0), vertex))));
+        while let Some(Reverse((queued_cost, vertex))) = waiting.pop() {
+            let (degree, depth) = (self.hops[vertex as usize].len(), depths[vertex as usize]);
+            if degree > 2 && cost(degree, depth) > queued_cost {
+                waiting.push(Reverse((cost(degree, depth), vertex)));
+            } else if degree <= DEGREE_MAX && self.plan(vertex).is_some() {
+                for hop in &self.hops[vertex as usize] {
+                    depths[hop.to as usize] = depths[hop.to as usize].max(depth + 1);
+                }
+                self.replace(vertex);
+            }
+        }
+    }
+
+    /// Drops the edges that have a strictly shorter witness, and returns the others in order.
+    pub fn survivors(&mut self) -> Vec<u32> {
+        for vertex in 0..self.hops.len() as u32 {
+            let hops = &self.hops[vertex as usize];
+            if !(2..=SEARCHED_DEGREE_MAX).contains(&hops.len()) {
+                continue;
+            }
+            self.search(vertex, hops.iter().map(|&hop| self.length(hop)).max().unwrap_or(0));
+            for at in (0..self.hops[vertex as usize].len()).rev() {
+                let hop = self.hops[vertex as usize][at];
+                if self.distances[hop.to as usize] < self.length(hop) {
+                    self.hops[vertex as usize].swap_remove(at);
+                    self.unlink(hop.to, hop.edge);
+                }
+            }
+        }
+        let lists = std::mem::take(&mut self.hops).into_iter().zip(0..);
+        lists.flat_map(|(hops, from)| hops.into_iter().filter(move |hop| from < hop.to)).map(|hop| hop.edge).collect()
+    }
+}

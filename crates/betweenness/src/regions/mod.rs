@@ -1,0 +1,275 @@
+//! One cell's slice of the order: a copy of the edges placed there, kept contracted.
+//!
+//! The slice is cut in two ways. *Leaves* are the smallest regions, and are contracted one by one. *Strata* each give one
+//! sample vertex, which stands for all the stratum's vertices and is never eliminated.
+//!
+//! The invariant: a vertex is eliminated only in a region that has all its edges. Each vertex is a *member* of the cell
+//! that its place is in, and its level only rises as edges arrive. A level that is too high costs speed alone, and is
+//! put right when the order is renewed.
+
+mod contraction;
+mod eliminate;
+mod tree;
+
+use std::io::{self, Read, Write};
+
+use bytemuck::{Pod, Zeroable};
+
+pub(crate) use contraction::Shortcut;
+
+use self::tree::{Tree, common_level};
+use crate::directory::{Directory, Ends};
+use crate::flow::Flow;
+use crate::layout::{Layout, Purpose};
+use crate::link::Link;
+use crate::order::Place;
+use crate::saved;
+use crate::store::Store;
+use crate::table::{HASHED_SHELVES, Keyed, Table, grow};
+
+/// About how many edges a leaf has.
+const LEAF_EDGES: usize = 1_024;
+/// The level of a vertex that has edges in other cells.
+const PINNED: u8 = u8::MAX;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Member {
+    id: u64,
+    place: Place,
+    /// The lowest level on which one region has all its edges.
+    level: u8,
+    is_sample: u8,
+    /// Whether it has been listed for the core in this job.
+    is_listed: u16,
+}
+
+impl Keyed for Member {
+    type Key = u64;
+
+    fn key(&self) -> u64 {
+        self.id
+    }
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(4))]
+struct Road {
+    ends: [u64; 2],
+    weight: u32,
+}
+
+impl Keyed for Road {
+    type Key = [u64; 2];
+
+    fn key(&self) -> [u64; 2] {
+        self.ends
+    }
+}
+
+/// News of an edge, or of a vertex if both ends are the same. A weight of zero says that it is gone.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(4))]
+struct News {
+    road: Road,
+    places: [Place; 2],
+}
+
+/// A vertex of the core, and how many vertices it stands for as a sample.
+#[derive(Clone, Copy)]
+pub(crate) struct Listed {
+    pub id: u64,
+    pub mass: u32,
+}
+
+/// How the slice is cut, and what all cells remember alike to tell when the order has decayed.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Cut {
+    /// The batch at which the order was made. Samples are drawn anew with each order.
+    pub batch: u64,
+    /// The size of the core, and the largest mass of a sample, at that batch.
+    pub core_edges: u64,
+    pub mass_max: u64,
+    /// The graph's edges at that batch, and how many have been added or removed since.
+    pub edges: u64,
+    pub drift: u64,
+    /// How many strata each cell has.
+    pub strata: u32,
+    leaves: u32,
+}
+
+pub(crate) struct Regions {
+    pub cut: Cut,
+    layout: Layout,
+    members: Table<Member>,
+    /// A shelf for each leaf.
+    roads: Table<Road>,
+    tree: Tree,
+    /// Set when news had to be dropped for want of room. The regions are useless from then on.
+    has_overflowed: bool,
+}
+
+impl Regions {
+    pub fn new(layout: Layout, batch: u64, edges: u64, strata: u32) -> Self {
+        let leaves = (edges as usize).div_ceil(layout.cells * LEAF_EDGES).max(1);
+        let cut = Cut { batch, edges, strata, leaves: leaves as u32, ..Cut::zeroed() };
+        let (members, roads) = (Table::new(HASHED_SHELVES), Table::new(leaves));
+        Self { cut, layout, members, roads, tree: Tree::new(leaves), has_overflowed: false }
+    }
+
+    /// What an even share of a graph takes before it is contracted.
+    pub fn uncontracted_bytes(edges: usize, vertices: usize) -> usize {
+        (edges * size_of::<Road>() + vertices * size_of::<Member>()) / 16 * 17
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.members.bytes() + self.roads.bytes() + self.tree.bytes()
+    }
+
+    /// What [`Regions::expand`] takes, with the flows of all this cell's part of the core.
+    pub fn expansion_bytes(&self, listed: &[Listed]) -> usize {
+        self.tree.expansion_bytes() + (listed.len() + self.core_edges().len()) * size_of::<Flow>()
+    }
+
+    fn leaf(&self, place: Place) -> usize {
+        place.slice(self.layout.cells, self.cut.leaves as usize)
+    }
+
+    /// Copies the changed edges of all stores to the regions that they are in; all edges, if the regions are new.
+    /// The regions grow to `bytes_max` at most.
+    pub async fn catch_up(&mut self, link: &mut Link, store: &Store, directory: &Directory, bytes_max: usize) {
+        let (layout, is_new) = (self.layout, self.cut.mass_max == 0);
+        let edges = || store.table().iter().filter(move |edge| is_new || edge.has_changed());
+        let ends: Ends<Place> = directory.look_up(link, edges(), |resident| resident.place).await;
+        let of_edges = edges().flat_map(|edge| {
+            let news = News { road: Road { ends: [edge.a, edge.b], weight: edge.weight }, places: ends.of(edge) };
+            let holder = Place::of_edge(news.places, layout.edge_key(edge.a, edge.b)).cell(layout.cells);
+            // An end in another cell has to be pinned there. A hub is already, and must not hear of all its edges.
+            let far_ends = news.places.map(|place| Some(place.cell(layout.cells)).filter(|_| !place.is_hub()));
+            let far_end = far_ends.into_iter().flatten().find(|&cell| cell != holder && edge.weight > 0);
+            [Some(holder), far_end].into_iter().flatten().map(move |cell| (cell, news))
+        });
+        let residents = directory.table().iter();
+        let of_vertices = residents.filter(|it| it.degree == 0 || (is_new && it.place.is_hub())).map(|it| {
+            let road = Road { ends: [it.id; 2], weight: it.degree };
+            (it.place.cell(layout.cells), News { road, places: [it.place; 2] })
+        });
+        let tables_bytes_max = bytes_max.saturating_sub(self.tree.bytes());
+        link.shuffle(of_edges.chain(of_vertices), |_, news| {
+            self.has_overflowed |= self.members.bytes() + self.roads.bytes() > tables_bytes_max;
+            if !self.has_overflowed {
+                self.hear(news);
+            }
+        })
+        .await;
+    }
+
+    fn hear(&mut self, News { road, places }: News) {
+        let (Layout { me, cells, .. }, [a, b]) = (self.layout, road.ends);
+        if a == b {
+            match road.weight {
+                0 => drop(self.members.remove(self.layout.shelf(a), a)),
+                _ => self.raise(a, places[0], PINNED),
+            }
+            return;
+        }
+        let place = Place::of_edge(places, self.layout.edge_key(a, b));
+        let (leaf, is_here) = (self.leaf(place), place.cell(cells) == me);
+        if is_here {
+            self.tree.touch(leaf);
+            match road.weight {
+                0 => drop(self.roads.remove(leaf, road.ends)),
+                _ => *self.roads.entry(leaf, road) = road,
+            }
+        }
+        for (id, place) in [a, b].into_iter().zip(places) {
+            if road.weight > 0 && !place.is_hub() && place.cell(cells) == me {
+                self.raise(id, place, if is_here { common_level(leaf, self.leaf(place)) } else { PINNED });
+            }
+        }
+    }
+
+    /// Makes sure that a vertex is a member, and of `level` at least.
+    fn raise(&mut self, id: u64, place: Place, level: u8) {
+        let member = self.members.entry(self.layout.shelf(id), Member { id, place, ..Member::zeroed() });
+        if level > member.level {
+            member.level = level;
+            self.tree.touch(self.leaf(place));
+        }
+    }
+
+    /// Picks the member with the least hash in each stratum. So a sample stays put while its stratum barely changes.
+    fn draw_samples(&mut self) -> Vec<Listed> {
+        let (cells, strata, leaves) = (self.layout.cells, self.cut.strata as usize, self.cut.leaves as usize);
+        let coin = self.layout.coin(Purpose::Sample).with(self.cut.batch);
+        let mut samples = vec![Listed { id: 0, mass: 0 }; strata];
+        for member in self.members.iter() {
+            let sample = &mut samples[member.place.slice(cells, strata)];
+            if sample.mass == 0 || coin.toss(member.id) < coin.toss(sample.id) {
+                sample.id = member.id;
+            }
+            sample.mass += 1;
+        }
+        for member in self.members.iter_mut() {
+            let is_sample = samples[member.place.slice(cells, strata)].id == member.id;
+            if member.is_sample != u8::from(is_sample) {
+                self.tree.touch(member.place.slice(cells, leaves));
+            }
+            (member.is_sample, member.is_listed) = (u8::from(is_sample), u16::from(is_sample));
+        }
+        samples.retain(|sample| sample.mass > 0);
+        samples
+    }
+
+    /// Contracts what has changed, within `bytes_max` in all. Returns the work that it took, and the members that are
+    /// left: first the samples, in the order of their strata.
+    pub fn contract(&mut self, bytes_max: usize) -> Option<(u64, Vec<Listed>)> {
+        if self.has_overflowed {
+            return None;
+        }
+        let mut listed = self.draw_samples();
+        let Self { layout, members, roads, tree, .. } = self;
+        let edge = |&Road { ends: [a, b], weight }: &Road| Shortcut::of_edge(a, b, weight);
+        let is_free =
+            |id, level| members.get(layout.shelf(id), id).is_some_and(|it| it.level <= level && it.is_sample == 0);
+        let tables_bytes = members.bytes() + roads.bytes() + self.cut.strata as usize * size_of::<Listed>();
+        let work =
+            tree.contract(|leaf| roads.shelf(leaf).iter().map(edge), is_free, bytes_max.checked_sub(tables_bytes)?)?;
+
+        let listed_max = (bytes_max - tables_bytes - tree.bytes()) / (2 * size_of::<Listed>());
+        let mut list = |member: &mut Member| {
+            if std::mem::replace(&mut member.is_listed, 1) == 0 && listed.len() < listed_max {
+                grow(&mut listed).push(Listed { id: member.id, mass: 0 });
+            }
+        };
+        for id in tree.output().iter().flat_map(|edge| edge.ends) {
+            members.get_mut(layout.shelf(id), id).into_iter().for_each(&mut list);
+        }
+        members.iter_mut().filter(|member| member.level == PINNED).for_each(list);
+        (listed.len() < listed_max).then_some((work, listed))
+    }
+
+    /// This cell's edges of the core.
+    pub fn core_edges(&self) -> &[Shortcut] {
+        self.tree.output()
+    }
+
+    /// Given the flows on [`Regions::core_edges`], credits each eliminated vertex that they reach once.
+    pub fn expand(&self, flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) {
+        self.tree.expand(flows, credit);
+    }
+
+    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        saved::write(out, &self.cut)?;
+        self.members.save(out)?;
+        self.roads.save(out)?;
+        self.tree.save(out)
+    }
+
+    pub fn load(layout: Layout, saved: &mut dyn Read) -> io::Result<Self> {
+        let cut: Cut = saved::read(saved)?;
+        let (members, roads) = (Table::load(HASHED_SHELVES, saved)?, Table::load(cut.leaves as usize, saved)?);
+        Ok(Self { cut, layout, members, roads, tree: Tree::load(cut.leaves as usize, saved)?, has_overflowed: false })
+    }
+}

@@ -1,0 +1,32 @@
+//! Following shortest paths from sample vertices: on a graph that every cell has gathered, or else where it lies.
+
+mod brandes;
+pub(crate) mod gathered;
+pub(crate) mod waves;
+
+use crate::ranking::Ranked;
+
+/// The probability that is claimed for an error bound.
+pub(crate) const CONFIDENCE: f64 = 0.9;
+/// Up to this many vertices every one is a source, whatever it costs.
+pub(crate) const EXACT_VERTICES_MAX: u64 = 4_096;
+/// However large the graph, there are this many sources.
+const SOURCES_MIN: u64 = 16;
+
+/// What a search came to. All cells have the same figures, and one has the ranking.
+pub(crate) struct Estimate {
+    pub ranking: Vec<Ranked>,
+    pub samples: u64,
+    /// Zero if the scores are exact.
+    pub error_bound: f64,
+}
+
+/// How many sources to take when `affordable` is what there is time for.
+fn source_count(vertices: u64, affordable: u64) -> u64 {
+    if vertices <= EXACT_VERTICES_MAX { vertices } else { affordable.clamp(SOURCES_MIN, vertices) }
+}
+
+/// The number of ordered pairs, which scores are divided by.
+fn pair_count(vertices: u64) -> f64 {
+    vertices as f64 * (vertices as f64 - 1.0)
+}

@@ -1,0 +1,173 @@
+//! The edges that a cell stores, and how they have changed since the last job.
+//!
+//! This is the only state that cannot be worked out again. Changes are marked in place, so that deletions, for which no
+//! room is reserved, take none.
+
+use std::io::{self, Read, Write};
+
+use bytemuck::{Pod, Zeroable};
+use roundhouse_model::{Op, Update, mix};
+use rustc_hash::FxHashMap;
+
+use crate::layout::Layout;
+use crate::table::{HASHED_SHELVES, Keyed, Table};
+
+/// An edge, with the lower id first.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Stored {
+    pub a: u64,
+    pub b: u64,
+    /// Zero once it is deleted.
+    pub weight: u32,
+    /// How many vertex deletions were waiting when it was last inserted. It survives those.
+    stamp: u16,
+    was_present: u8,
+    changed: u8,
+}
+
+impl Keyed for Stored {
+    type Key = (u64, u64);
+
+    fn key(&self) -> (u64, u64) {
+        (self.a, self.b)
+    }
+}
+
+impl Stored {
+    /// What the changes since the last job have added to the degree of each end.
+    pub fn degree_change(&self) -> i32 {
+        i32::from(self.weight > 0) - i32::from(self.was_present)
+    }
+
+    pub fn has_changed(&self) -> bool {
+        self.changed == 1
+    }
+
+    fn set_weight(&mut self, weight: u32) {
+        self.changed |= u8::from(self.weight != weight);
+        self.weight = weight;
+    }
+}
+
+/// What one store holds, or several together.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Tally {
+    pub edges: u64,
+    pub digest: u64,
+    pub added: u64,
+    pub removed: u64,
+    /// The added, the removed, and those with another weight.
+    pub changed: u64,
+}
+
+impl std::ops::Add for Tally {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            edges: self.edges + other.edges,
+            digest: self.digest.wrapping_add(other.digest),
+            added: self.added + other.added,
+            removed: self.removed + other.removed,
+            changed: self.changed + other.changed,
+        }
+    }
+}
+
+pub(crate) struct Store {
+    layout: Layout,
+    table: Table<Stored>,
+    /// Deleted vertices whose edges are still to be found, each with the number of its latest deletion.
+    doomed: FxHashMap<u64, u16>,
+    deletions: u16,
+}
+
+impl Store {
+    /// There is no index by vertex, so this many deletions of vertices share one scan.
+    const DELETIONS_PER_SCAN: u16 = 1_500;
+
+    pub fn new(layout: Layout) -> Self {
+        Self { layout, table: Table::new(HASHED_SHELVES), doomed: FxHashMap::default(), deletions: 0 }
+    }
+
+    pub fn table(&self) -> &Table<Stored> {
+        &self.table
+    }
+
+    pub fn apply(&mut self, update: Update) {
+        let (a, b) = (update.src.min(update.dst), update.src.max(update.dst));
+        let shelf = self.layout.shelf(self.layout.edge_key(a, b));
+        match update.op {
+            Op::Insert if a != b && update.weight > 0 => {
+                let edge = self.table.entry(shelf, Stored { a, b, ..Stored::zeroed() });
+                edge.set_weight(update.weight);
+                edge.stamp = self.deletions;
+            }
+            Op::Delete => self.table.get_mut(shelf, (a, b)).into_iter().for_each(|edge| edge.set_weight(0)),
+            Op::DeleteVertex => {
+                self.deletions += 1;
+                self.doomed.insert(update.src, self.deletions);
+                if self.deletions == Self::DELETIONS_PER_SCAN {
+                    self.delete_doomed();
+                }
+            }
+            // The gateway refuses all of these.
+            Op::Insert | Op::DeleteLeft | Op::DeleteRight => {}
+        }
+    }
+
+    fn delete_doomed(&mut self) {
+        let doomed = std::mem::take(&mut self.doomed);
+        for edge in self.table.iter_mut() {
+            if [edge.a, edge.b].iter().any(|end| doomed.get(end).is_some_and(|&number| number > edge.stamp)) {
+                edge.set_weight(0);
+            }
+            edge.stamp = 0;
+        }
+        self.deletions = 0;
+    }
+
+    /// Ends the updates of a job.
+    pub fn close(&mut self) -> Tally {
+        if self.deletions > 0 {
+            self.delete_doomed();
+        }
+        self.table.retain(|edge| edge.weight > 0 || edge.was_present == 1);
+        let tally = |edge: &Stored| Tally {
+            edges: u64::from(edge.weight > 0),
+            digest: if edge.weight > 0 { digest_term(edge) } else { 0 },
+            added: u64::from(edge.degree_change() > 0),
+            removed: u64::from(edge.degree_change() < 0),
+            changed: u64::from(edge.changed),
+        };
+        self.table.iter().fold(Tally::default(), |sum, edge| sum + tally(edge))
+    }
+
+    /// The edges that have changed since the last [`Store::settle`], deleted ones included.
+    pub fn changes(&self) -> impl Iterator<Item = &Stored> + Clone {
+        self.table.iter().filter(|edge| edge.has_changed())
+    }
+
+    /// Forgets the changes, and the deleted edges with them.
+    pub fn settle(&mut self) {
+        self.table.retain(|edge| {
+            (edge.was_present, edge.changed) = (1, 0);
+            edge.weight > 0
+        });
+    }
+
+    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.table.save(out)
+    }
+
+    pub fn load(layout: Layout, saved: &mut dyn Read) -> io::Result<Self> {
+        Ok(Self { table: Table::load(HASHED_SHELVES, saved)?, ..Self::new(layout) })
+    }
+}
+
+/// What one edge adds to the contract's digest.
+fn digest_term(edge: &Stored) -> u64 {
+    mix(mix(mix(edge.a).wrapping_add(edge.b)).wrapping_add(u64::from(edge.weight)))
+}

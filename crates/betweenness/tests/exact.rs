@@ -1,0 +1,102 @@
+//! Small graphs equal an independent Brandes after every batch, whatever their weights, ties and density.
+
+mod support;
+
+use roundhouse_model::{Coin, Op, Update};
+use roundhouse_workload::reference::Network;
+use roundhouse_workload::routes::{self, Route};
+
+use self::support::{Published, Rig, inserts, measure};
+
+fn assert_exact(result: &Published, network: &Network) {
+    let (truth, summary) = (network.betweenness(), result.summary);
+    let counts = (summary.vertices as usize, summary.edges as usize, summary.graph_digest);
+    assert_eq!(counts, (truth.len(), network.edge_count(), network.digest()));
+    assert_eq!((summary.samples, summary.error_bound, summary.confidence), (summary.vertices, 0.0, 1.0));
+    assert!(result.top.is_sorted());
+    for ranked in &result.top {
+        assert!((ranked.score - truth[&ranked.vertex]).abs() < 1e-11, "{ranked:?} is not {}", truth[&ranked.vertex]);
+    }
+    let is_listed = |vertex| result.top.iter().any(|ranked| ranked.vertex == vertex);
+    assert!(truth.iter().all(|(&vertex, &score)| score < 1e-30 || is_listed(vertex)));
+}
+
+fn check(routes: Vec<Route>, rows: u16, columns: u16) -> Published {
+    let (updates, mut network) = (inserts(routes), Network::default());
+    let result = Rig::new(measure(rows, columns, 1)).run(&updates);
+    network.extend(updates);
+    assert_exact(&result, &network);
+    result
+}
+
+#[test]
+fn random_batches_with_every_kind_of_update() {
+    for (seed, (rows, columns)) in (0..12).zip([(1, 1), (1, 3), (2, 3), (4, 5)].into_iter().cycle()) {
+        let (mut rig, mut network) = (Rig::new(measure(rows, columns, seed)), Network::default());
+        let (vertices, weight_max) = (5 + seed * 10, [1, 3, u64::from(u32::MAX)][seed as usize % 3]);
+        for batch in 0..20 {
+            let coin = Coin::new(seed).with(batch);
+            let update = |at: u64| {
+                let toss = |purpose: u64, bound: u64| coin.with(purpose).below(at, bound);
+                let a = toss(0, vertices);
+                // Ids wrap around, so that the least and the greatest are among them.
+                let [a, b] = [a, (a + 1 + toss(1, vertices - 1)) % vertices].map(|id| id.wrapping_sub(2));
+                match toss(2, 10) {
+                    0 => Update::on_vertex(Op::DeleteVertex, a),
+                    1..4 => Update::delete(a, b),
+                    _ => Update { weight: 1 + toss(3, weight_max) as u32, ..Update::insert(a, b) },
+                }
+            };
+            // Now and then there are enough deletions of vertices to need several scans of a store.
+            let updates: Vec<Update> = (0..if batch == 9 { 40_000 } else { coin.below(0, 300) }).map(update).collect();
+            let result = rig.run(&updates);
+            network.extend(updates);
+            assert_exact(&result, &network);
+        }
+        let all = network.vertices().into_iter().map(|vertex| Update::on_vertex(Op::DeleteVertex, vertex));
+        assert_exact(&rig.run(&all.collect::<Vec<_>>()), &Network::default());
+    }
+}
+
+/// 3^700 shortest paths join its ends, which are more than 2^42 apart.
+#[test]
+fn path_counts_pass_f64_and_distances_pass_32_bits() {
+    let diamond = |at: u64| (1..4).flat_map(move |middle| [0, 4].map(|end| (4 * at + end, 4 * at + middle, u32::MAX)));
+    check((0..700).flat_map(diamond).collect(), 1, 3);
+}
+
+#[test]
+fn the_largest_exact_graph_is_gathered_in_a_few_rounds() {
+    assert!(check(routes::grid(4_096, 1, 1), 1, 3).rounds <= 12);
+}
+
+#[test]
+fn equal_scores_go_by_id() {
+    let top = check((0..101).map(|at| (at, (at + 1) % 101, 7)).collect(), 2, 2).top;
+    assert!(top.iter().map(|ranked| ranked.vertex).eq(0..101));
+}
+
+#[test]
+fn a_dense_graph_that_no_cell_can_gather_is_exact_by_waves() {
+    let coin = Coin::new(1);
+    let pairs = (0..330).flat_map(|a| (0..a).map(move |b| (a, b, 1 + coin.below(a << 32 | b, 12) as u32)));
+    let tail = (330..340).map(|at| (at - 1, at, 1));
+    // The nodes are small, so the cells start with little room.
+    let (updates, mut network) = (inserts(pairs.chain(tail).collect()), Network::default());
+    let result = Rig::new(support::cramped(4, 4, 1)).run(&updates);
+    network.extend(updates);
+    assert_exact(&result, &network);
+    assert!(result.rounds > 50, "it was gathered after all");
+}
+
+#[test]
+fn a_job_without_a_change_takes_one_exchange() {
+    let mut rig = Rig::new(measure(2, 2, 1));
+    let first = rig.run(&inserts(routes::roads(500, 1)));
+    for updates in
+        [vec![], inserts(routes::roads(500, 1)), vec![Update::insert(1 << 40, 1), Update::delete(1, 1 << 40)]]
+    {
+        let again = rig.run(&updates);
+        assert_eq!((again.rounds, again.summary, &again.top), (2, first.summary, &first.top));
+    }
+}

@@ -1,0 +1,86 @@
+//! P7: no shape makes a cell pass its room. The rig counts every byte at every step, here and in all other tests.
+
+mod support;
+
+use roundhouse_betweenness::Effort;
+use roundhouse_model::{Op, Update};
+use roundhouse_rounds::Measure;
+use roundhouse_workload::reference::Network;
+use roundhouse_workload::routes::{self, Route, Traffic};
+
+use self::support::{Rig, cramped, measure};
+
+/// Loads the graph in two jobs, changes it, and deletes it in two: on the grids where room is tightest.
+fn survive(routes: Vec<Route>) {
+    for measure in [measure(1, 1, 1), cramped(4, 4, 1)] {
+        let (mut rig, mut network) =
+            (Rig::new(measure.with_effort(Effort { visits_per_cell: 1, ..Effort::USUAL })), Network::default());
+        let mut traffic = Traffic::new(routes.clone(), 1);
+        let mut run = |network: &mut Network, updates: Vec<Update>| {
+            let summary = rig.run(&updates).summary;
+            network.extend(updates);
+            assert_eq!((summary.graph_digest, summary.vertices as usize), (network.digest(), network.vertices().len()));
+        };
+        for updates in
+            [traffic.load(routes.len() * 31 / 32), traffic.load(usize::MAX), traffic.stream(routes.len() / 8)]
+        {
+            run(&mut network, updates);
+        }
+        let most = network.inserts().skip(routes.len() / 100).map(|edge| Update::delete(edge.src, edge.dst)).collect();
+        run(&mut network, most);
+        let rest = network.vertices().into_iter().map(|vertex| Update::on_vertex(Op::DeleteVertex, vertex)).collect();
+        run(&mut network, rest);
+    }
+}
+
+const EDGES: u64 = 160_000;
+
+#[test]
+fn an_empty_cell_promises_little() {
+    assert!(measure(1, 3, 1).empty().cell_bytes < 3 << 18);
+}
+
+#[test]
+fn separate_edges() {
+    survive((0..EDGES).map(|at| (2 * at, 2 * at + 1, 1)).collect());
+}
+
+#[test]
+fn one_hub() {
+    survive((1..=EDGES).map(|at| (0, at, 1)).collect());
+}
+
+#[test]
+fn two_hubs_with_the_same_spokes() {
+    survive((0..EDGES).map(|at| (at % 2, 2 + at / 2, 1)).collect());
+}
+
+#[test]
+fn one_long_path() {
+    survive((0..EDGES).map(|at| (at, at + 1, u32::MAX)).collect());
+}
+
+#[test]
+fn a_bushy_tree() {
+    survive((1..=EDGES).map(|at| (at / 14, at, 5)).collect());
+}
+
+#[test]
+fn hubs_and_spokes() {
+    survive(routes::hub_and_spoke(EDGES as usize * 3 / 4, 1));
+}
+
+#[test]
+fn roads() {
+    survive(routes::roads(EDGES as usize / 4, 1));
+}
+
+#[test]
+fn a_small_world() {
+    survive(routes::small_world(EDGES as usize / 6, 3, 1, 1));
+}
+
+#[test]
+fn a_grid_of_equal_weights() {
+    survive(routes::grid(EDGES as usize / 8, 1, 1));
+}

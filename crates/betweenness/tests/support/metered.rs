@@ -1,0 +1,127 @@
+//! A measure whose cells are held to the promise of room, byte by byte, at every step.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use roundhouse_model::{CellId, Lane, Update};
+use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Setup, Step, View};
+
+const MESSAGE_BYTES_MAX: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct Meter {
+    /// What each cell may take now.
+    pub room_bytes: AtomicU64,
+    /// The most that any cell has taken.
+    pub peak_bytes: AtomicU64,
+}
+
+pub struct Metered {
+    pub inner: Arc<dyn Measure>,
+    pub meter: Arc<Meter>,
+}
+
+struct MeteredCell {
+    inner: Option<Box<dyn Cell>>,
+    meter: Arc<Meter>,
+    held_bytes: i64,
+    /// The last outbox, which may still be on its way when the next inbox is complete.
+    outbox_bytes: i64,
+}
+
+impl Metered {
+    fn wrap(&self, make: impl FnOnce() -> Box<dyn Cell>) -> Box<dyn Cell> {
+        let mut cell = MeteredCell { inner: None, meter: self.meter.clone(), held_bytes: 0, outbox_bytes: 0 };
+        cell.run("loading", |inner| *inner = Some(make()));
+        Box::new(cell)
+    }
+}
+
+impl MeteredCell {
+    fn check(&self, what: &str, bytes: i64) {
+        let room_bytes = self.meter.room_bytes.load(Ordering::Relaxed);
+        self.meter.peak_bytes.fetch_max(bytes as u64, Ordering::Relaxed);
+        assert!(bytes as u64 <= room_bytes, "{what} took {bytes} bytes of a room of {room_bytes}");
+    }
+
+    fn run<T>(&mut self, what: &str, work: impl FnOnce(&mut Option<Box<dyn Cell>>) -> T) -> T {
+        let mut result = None;
+        let used = allocation_counter::measure(|| result = Some(work(&mut self.inner)));
+        self.check(what, self.held_bytes + used.bytes_max as i64);
+        self.held_bytes += used.bytes_current;
+        result.unwrap()
+    }
+}
+
+fn copy(messages: &[Bytes]) -> Vec<Bytes> {
+    messages.iter().map(|message| Bytes::copy_from_slice(message)).collect()
+}
+
+impl Cell for MeteredCell {
+    fn apply(&mut self, updates: &[Update]) {
+        self.run("applying", |cell| cell.as_mut().unwrap().apply(updates));
+    }
+
+    fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
+        let (what, inbox_bytes) = (format!("{at:?}"), inbox.iter().map(Bytes::len).sum::<usize>() as i64);
+        self.check(&format!("the exchange before {what}"), self.held_bytes + self.outbox_bytes + inbox_bytes);
+        // Messages are copied across the meter's edge, so that each is charged to the cell that holds it.
+        let mut changes: Vec<Change> = Vec::with_capacity(if inbox.len() > 0 { 20_000 } else { 0 });
+        let step = self.run(&what, |cell| cell.as_mut().unwrap().step(at, copy(&inbox), &mut changes));
+        changes.into_iter().for_each(|change| view.record(change));
+        let copied = match &step {
+            Step::Send(outbox) => {
+                assert!(outbox.iter().all(|message| message.len() <= MESSAGE_BYTES_MAX));
+                Step::Send(copy(outbox))
+            }
+            Step::Done(outcome) => {
+                assert!(self.held_bytes as u64 <= outcome.cell_bytes, "a cell at rest passes its new room");
+                Step::Done(Outcome { summary: Bytes::copy_from_slice(&outcome.summary), ..*outcome })
+            }
+        };
+        let before = self.held_bytes;
+        self.run(&what, |_| drop(step));
+        self.outbox_bytes = before - self.held_bytes;
+        copied
+    }
+
+    fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.inner.as_ref().unwrap().save(out)
+    }
+}
+
+impl Measure for Metered {
+    fn setup(&self) -> Setup {
+        self.inner.setup()
+    }
+
+    fn lane(&self, update: &Update) -> Lane {
+        self.inner.lane(update)
+    }
+
+    fn lanes_of(&self, cell: CellId) -> Vec<Lane> {
+        self.inner.lanes_of(cell)
+    }
+
+    fn peers(&self, cell: CellId) -> Vec<CellId> {
+        self.inner.peers(cell)
+    }
+
+    fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
+        self.inner.reserve(request, cell_bytes);
+    }
+
+    fn empty(&self) -> Outcome {
+        self.inner.empty()
+    }
+
+    fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
+        self.wrap(|| self.inner.new_cell(cell))
+    }
+
+    fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
+        Ok(self.wrap(|| self.inner.load_cell(cell, saved).unwrap()))
+    }
+}
