@@ -29,6 +29,12 @@ impl Graph {
 #[derive(Clone, Debug)]
 pub struct Body(Bytes);
 
+impl AsRef<[u8]> for Body {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 impl Body {
     /// This many updates always fit the 1 MiB that a request may have.
     pub const UPDATES_MAX: usize = (1 << 20) / Self::LINE_BYTES_MAX;

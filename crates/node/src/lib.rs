@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use roundhouse_betweenness::Betweenness;
 use roundhouse_host::Host;
 use roundhouse_matching::Matching;
-use roundhouse_plan::{MATCHING, Plan};
+use roundhouse_plan::{BETWEENNESS, MATCHING, Plan};
 use roundhouse_protocol::LogClient;
 use roundhouse_rounds::Measure;
 use roundhouse_sequencer::Sequencer;
@@ -24,7 +25,8 @@ pub struct Measures {
 impl Measures {
     /// The measures that `plan` calls for.
     pub fn new(plan: &Plan) -> Self {
-        Self { matching: Arc::new(Matching::new(plan.setup(MATCHING))), betweenness: None }
+        let betweenness = Arc::new(Betweenness::new(plan.setup(BETWEENNESS)));
+        Self { matching: Arc::new(Matching::new(plan.setup(MATCHING))), betweenness: Some(betweenness) }
     }
 
     /// All of them, in the order of their ids.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use roundhouse_betweenness::{ENTRIES_PER_RANK, RANKS_MAX};
 use roundhouse_model::{CellId, Lane, Update};
 use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Setup, Step, View};
 
@@ -68,7 +69,7 @@ impl Cell for MeteredCell {
         let (what, inbox_bytes) = (format!("{at:?}"), inbox.iter().map(Bytes::len).sum::<usize>() as i64);
         self.check(&format!("the exchange before {what}"), self.held_bytes + self.outbox_bytes + inbox_bytes);
         // Messages are copied across the meter's edge, so that each is charged to the cell that holds it.
-        let mut changes: Vec<Change> = Vec::with_capacity(if inbox.len() > 0 { 20_000 } else { 0 });
+        let mut changes: Vec<Change> = Vec::with_capacity(RANKS_MAX * ENTRIES_PER_RANK);
         let step = self.run(&what, |cell| cell.as_mut().unwrap().step(at, copy(&inbox), &mut changes));
         changes.into_iter().for_each(|change| view.record(change));
         let copied = match &step {

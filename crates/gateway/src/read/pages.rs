@@ -1,9 +1,9 @@
-//! One table of a view, from all cells, a few pages at a time.
+//! One table of a view, from some cells, a few pages at a time.
 
 use std::collections::VecDeque;
 
 use futures::{StreamExt, stream};
-use roundhouse_model::{Batch, CellId, Grid, MeasureId};
+use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Holding, Scan};
 use roundhouse_rounds::{Change, Key};
 
@@ -24,9 +24,9 @@ pub(crate) struct Pages {
 }
 
 impl Pages {
-    /// The net changes of `table` from the published batch `since` to the published `batch`.
-    pub fn new(measure: MeasureId, grid: Grid, table: u8, since: Batch, batch: Batch) -> Self {
-        let cursors = grid.cells().filter(|_| since < batch).map(|cell| (cell, 0)).collect();
+    /// The net changes of `table` in `cells` from the published batch `since` to the published `batch`.
+    pub fn new(measure: MeasureId, cells: impl Iterator<Item = CellId>, table: u8, since: Batch, batch: Batch) -> Self {
+        let cursors = cells.filter(|_| since < batch).map(|cell| (cell, 0)).collect();
         Self { measure, table, since, batch, cursors }
     }
 

@@ -35,7 +35,7 @@ impl Diff {
         let before = older.map(figures).transpose()?.unwrap_or_default();
         let digest_owed = figures(newer)?.matching_digest.wrapping_sub(before.matching_digest);
         let since = older.map_or(Batch(0), |older| older.batch);
-        let pages = Pages::new(MATCHING, gateway.matching.setup().grid, Side::Left.table(), since, newer.batch);
+        let pages = Pages::new(MATCHING, gateway.matching.setup().grid.cells(), Side::Left.table(), since, newer.batch);
         Ok(Self { gateway, pages, digest_owed })
     }
 

@@ -1,5 +1,6 @@
 //! The routes, each with the description that `/openapi.json` is made from.
 
+mod betweenness;
 mod console;
 mod diff;
 mod extract;
@@ -49,6 +50,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(streams::pairs))
         .routes(routes!(streams::changes))
         .routes(routes!(subscribe::subscribe))
+        .routes(routes!(betweenness::top))
         .routes(routes!(operate::healthz))
         .routes(routes!(console::nodes))
         .routes(routes!(metrics::metrics))

@@ -5,6 +5,7 @@ mod cluster;
 mod http;
 mod model;
 mod reading;
+mod routes;
 mod running;
 mod watching;
 mod writing;

@@ -1,0 +1,99 @@
+//! The `routes` graph and its betweenness.
+
+use roundhouse_client::{Body, Update};
+use roundhouse_workload::reference::Network;
+use roundhouse_workload::routes::{self, Traffic};
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+use crate::http::{Gateway, eventually};
+
+const BETWEENNESS: &str = "/v1/graphs/routes/betweenness";
+
+/// Sends updates in requests of a safe size, and returns the last receipt's batch.
+fn send(gateway: &Gateway, network: &mut Network, updates: Vec<Update>) -> u64 {
+    let post = |piece: &[Update]| {
+        let attempt = || gateway.post("/v1/graphs/routes/updates", "text/csv", Body::new(piece));
+        eventually("a receipt", || Some(attempt()).filter(|answer| ![429, 503].contains(&answer.status)))
+            .number("batch")
+    };
+    let batch = updates.chunks(10_000).map(post).max().unwrap();
+    network.extend(updates);
+    batch
+}
+
+fn read(gateway: &Gateway, query: &str) -> Value {
+    let path = format!("{BETWEENNESS}?{query}&wait_ms=5000");
+    let answer = eventually("a result", || gateway.try_get(&path).ok().filter(|answer| answer.status != 503));
+    assert_eq!(answer.label, Some(answer.number("batch")));
+    answer.json()
+}
+
+fn top(result: &Value) -> Vec<(u64, f64)> {
+    let scored = |entry: &Value| (entry["vertex"].as_u64().unwrap(), entry["score"].as_f64().unwrap());
+    result["top"].as_array().unwrap().iter().map(scored).collect()
+}
+
+fn check_graph(result: &Value, network: &Network) {
+    let expected = json!([network.vertices().len(), network.edge_count(), format!("{:016x}", network.digest())]);
+    assert_eq!(json!([result["vertices"], result["edges"], result["graph_digest"]]), expected);
+}
+
+#[test]
+fn small_graphs_have_exact_scores_and_k_says_how_many() {
+    for node_count in [1, 3] {
+        let cluster = Cluster::new(node_count, "");
+        let empty = read(cluster.gateway(0), "batch=0");
+        check_graph(&empty, &Network::default());
+        assert_eq!(top(&empty), []);
+
+        let (mut traffic, mut network) = (Traffic::new(routes::roads(3_000, 1), 1), Network::default());
+        for (turn, updates) in [traffic.load(usize::MAX), traffic.stream(500)].into_iter().enumerate() {
+            let batch = send(cluster.gateway(turn), &mut network, updates);
+            let result = read(cluster.gateway(turn + 1), &format!("min_batch={batch}&k=10000"));
+            check_graph(&result, &network);
+            let (all, truth) = (top(&result), network.betweenness());
+            assert_eq!(all.len(), truth.values().filter(|&&score| score > 0.0).count());
+            assert!(all.iter().all(|(vertex, score)| (score - truth[vertex]).abs() < 1e-9));
+            assert!(all.is_sorted_by(|a, b| (-a.1, a.0) < (-b.1, b.0)) && result["error_bound"] == 0.0);
+            for (query, count) in [("", 1_000), ("k=1", 1), ("k=1024", 1_024), ("k=1025", 1_025)] {
+                assert_eq!(top(&read(cluster.gateway(turn), query)), all[..count]);
+            }
+        }
+        for k in ["0", "10001", "-1", "many"] {
+            assert_eq!(cluster.gateway(0).get(&format!("{BETWEENNESS}?k={k}")).status, 400);
+        }
+        cluster.check_memory();
+    }
+}
+
+#[test]
+fn sampled_scores_are_the_same_after_crashes_as_without() {
+    let run = |has_faults: bool| {
+        let mut cluster = Cluster::new(3, "--manual-batches --seed 5");
+        let (mut traffic, mut network) = (Traffic::new(routes::roads(12_000, 2), 2), Network::default());
+        let mut results = Vec::new();
+        for (turn, updates) in
+            [traffic.load(usize::MAX), traffic.stream(300), traffic.stream(1)].into_iter().enumerate()
+        {
+            send(cluster.gateway(0), &mut network, updates);
+            let batch = cluster.gateway(0).close_batch();
+            if has_faults {
+                cluster.kill(turn..turn + 1);
+                cluster.restart(turn);
+                cluster.await_health();
+            }
+            results.push(read(cluster.gateway(turn), &format!("min_batch={batch}&k=10000")));
+            check_graph(&results[turn], &network);
+        }
+        cluster.down();
+        cluster.up();
+        assert_eq!(read(cluster.gateway(1), "k=10000"), results[2]);
+        (results, network)
+    };
+    let ((calm, network), (faulty, _)) = (run(false), run(true));
+    assert!(calm == faulty, "the crashes changed a result");
+    let (truth, bound) = (network.betweenness(), calm[2]["error_bound"].as_f64().unwrap());
+    assert!(0.0 < bound && bound < 0.01);
+    assert!(top(&calm[2]).iter().all(|(vertex, score)| (score - truth[vertex]).abs() <= bound));
+}
