@@ -17,12 +17,14 @@ const WAIT_MS: u32 = 700;
 pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
     let request = match ask {
         Ask::Write(index) => {
-            let crate::Request { producer, seq, updates } = &record.requests[index];
-            let url = format!("/v1/graphs/compat/updates?producer=p{producer}&seq={seq}");
+            let crate::Request { producer, seq, is_routes, updates } = &record.requests[index];
+            let graph = if *is_routes { "routes" } else { "compat" };
+            let url = format!("/v1/graphs/{graph}/updates?producer=p{producer}&seq={seq}");
             Request::post(url).header("content-type", "text/csv").body(csv(updates).into())
         }
         Ask::CloseBatch => Request::post("/v1/batches").body(Body::empty()),
-        Ask::Read(what, when) => Request::get(read_url(what, when)).body(Body::empty()),
+        Ask::Read(what, when) => Request::get(read_url(&matching_route(what), when)).body(Body::empty()),
+        Ask::Top(when) => Request::get(read_url("routes/betweenness?", when)).body(Body::empty()),
         Ask::Status => Request::get("/v1/status").body(Body::empty()),
     };
     request.expect("the request is well formed")
@@ -43,14 +45,17 @@ fn csv(updates: &[Update]) -> String {
     text
 }
 
-fn read_url(what: What, when: When) -> String {
-    let route = match what {
+fn matching_route(what: What) -> String {
+    match what {
         What::Summary => "compat/matching?".into(),
         What::Pairs => "compat/matching/pairs?".into(),
         What::Changes(from) => format!("compat/matching/changes?from={from}&"),
         What::Left(id) => format!("compat/matching/left/{id}?"),
         What::Right(id) => format!("compat/matching/right/{id}?"),
-    };
+    }
+}
+
+fn read_url(route: &str, when: When) -> String {
     let query = match when {
         When::Newest => String::new(),
         When::AtLeast(batch) => format!("min_batch={batch}&wait_ms={WAIT_MS}"),
@@ -71,6 +76,7 @@ pub(crate) async fn call(routes: Router, ask: Ask, request: Request<Body>) -> An
     match ask {
         Ask::Write(_) => Answer::Saved(json(body)),
         Ask::CloseBatch => Answer::Closed(json::<Value>(body)["batch"].as_u64().expect("a batch is a number")),
+        Ask::Top(_) => Answer::Top(json(body)),
         Ask::Status => Answer::Health(json(body)),
         Ask::Read(what, _) => {
             let label = head.headers.get("roundhouse-batch").and_then(|label| label.to_str().ok()?.parse().ok());

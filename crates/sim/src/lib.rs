@@ -37,7 +37,9 @@ mod sweep;
 pub use checkers::{Broken, Promise};
 pub use machines::Machines;
 pub use operator::Change;
-pub use record::{Answer, Ask, Content, Exchange, Health, Moment, Receipt, Record, Request, Summary, What, When};
+pub use record::{
+    Answer, Ask, Content, Exchange, Health, Moment, Receipt, Record, Request, Score, Summary, Top, What, When,
+};
 pub use scenario::Scenario;
 pub use simulation::{Report, Simulation};
 pub use sweep::{Failure, sweep};

@@ -23,6 +23,8 @@ pub struct Request {
     pub producer: usize,
     /// Its number.
     pub seq: u64,
+    /// Whether it is for the `routes` graph, and not for `compat`.
+    pub is_routes: bool,
     /// Its body.
     pub updates: Vec<Update>,
 }
@@ -62,6 +64,8 @@ pub enum Ask {
     CloseBatch,
     /// For a result.
     Read(What, When),
+    /// For the most central vertices.
+    Top(When),
     /// How the cluster is doing.
     Status,
 }
@@ -105,6 +109,8 @@ pub enum Answer {
     Closed(u64),
     /// A result, with its label.
     Result(u64, Content),
+    /// The most central vertices.
+    Top(Top),
     /// How the cluster is doing.
     Health(Health),
 }
@@ -142,6 +148,26 @@ pub struct Summary {
     pub graph_digest: String,
     pub matching_digest: String,
     pub rounds: u32,
+}
+
+/// A result of betweenness, as the contract names its parts.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[allow(missing_docs)]
+pub struct Top {
+    pub batch: u64,
+    pub vertices: u64,
+    pub edges: u64,
+    pub graph_digest: String,
+    pub rounds: u32,
+    pub top: Vec<Score>,
+}
+
+/// One vertex of a [`Top`].
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[allow(missing_docs)]
+pub struct Score {
+    pub vertex: u64,
+    pub score: f64,
 }
 
 /// The body of `/v1/status`.

@@ -10,7 +10,7 @@ use roundhouse_model::mix;
 use roundhouse_plan::Cluster;
 use roundhouse_protocol::Roles;
 
-use crate::clients::{Load, Producer, Reader};
+use crate::clients::{Load, Planner, Producer, Reader};
 use crate::faults::{Fault, Mischief, Nemesis};
 use crate::{Broken, Report, Simulation};
 
@@ -33,6 +33,7 @@ impl Scenario {
         let cluster = cluster(rng);
         let load = Load {
             vertices: pick(rng, &[6, 40, 40, 300, 3000]),
+            depots: pick(&mut Rng::with_seed(!seed), &[None, None, Some(8), Some(60)]),
             updates_max: pick(rng, &[10, 100, 100, 100, 1000]),
             rest_ms_max: pick(rng, &[100, 400, 400, 3000]),
         };
@@ -67,6 +68,7 @@ impl Scenario {
         tamper(&mut sim);
         (1..=self.producer_count).for_each(|name| sim.clients.add(Producer::new(name, self.load)));
         (0..2).for_each(|_| sim.clients.add(Reader { load: self.load, seen_batch: 0 }));
+        self.load.depots.into_iter().for_each(|_| sim.clients.add(Planner::default()));
         let mut nemesis = Nemesis::new(sim.clients.shared.rng.fork(), self.mischief.clone());
         while sim.machines.world.now() < self.length {
             nemesis.poll(&mut sim);

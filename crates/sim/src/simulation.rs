@@ -101,7 +101,7 @@ impl Simulation {
         }) {
             self.saved_count += 1;
         }
-        record.requests.push(Request { producer: 0, seq: self.saved_count + 1, updates });
+        record.requests.push(Request { producer: 0, seq: self.saved_count + 1, is_routes: false, updates });
         Ask::Write(record.requests.len() - 1)
     }
 

@@ -23,6 +23,10 @@ fn heal(sim: &mut Simulation) -> Verdict {
     require!(wait(sim, |sim| sim.clients.shared.unsettled_count == 0), "a request is never saved");
     require!(wait(sim, |sim| sim.operation.is_none()), "{:?} never ends", sim.operation.as_ref().map(|it| &it.call));
     sim.try_summary_through(sim.clients.shared.saved_batch).map_err(never("a saved update is never published"))?;
+    let of_routes = sim.record().receipts().filter(|&(_, request, _)| sim.record().requests[request].is_routes);
+    let ask = Ask::Top(When::AtLeast(of_routes.map(|(.., receipt)| receipt.batch).max().unwrap_or(0)));
+    let is_top = |answer: &Answer| matches!(answer, Answer::Top(_)).then_some(());
+    sim.insist(ask, is_top).map_err(never("a saved route is never published"))?;
     sim.try_await_health().map_err(never("the cluster is never healthy"))?;
 
     sim.run_for(QUIET);

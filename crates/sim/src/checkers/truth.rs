@@ -17,6 +17,7 @@ pub(super) struct Truth<'a> {
 pub(super) struct BatchTruth<'a> {
     pub(super) number: u64,
     pub(super) updates: Vec<Update>,
+    pub(super) route_updates: Vec<Update>,
     /// The results that carried its label.
     pub(super) shown: Vec<(&'a Exchange, &'a Content)>,
 }
@@ -28,7 +29,8 @@ impl<'a> Truth<'a> {
         let mut batches: Vec<_> =
             (0..=numbers.max().unwrap_or(0)).map(|number| BatchTruth { number, ..BatchTruth::default() }).collect();
         for (receipt, request) in order {
-            batches[receipt.batch as usize].updates.extend(&record.requests[request].updates);
+            let (batch, request) = (&mut batches[receipt.batch as usize], &record.requests[request]);
+            if request.is_routes { &mut batch.route_updates } else { &mut batch.updates }.extend(&request.updates);
         }
         for (exchange, batch, content) in record.results() {
             batches[batch as usize].shown.push((exchange, content));

@@ -11,7 +11,7 @@ use roundhouse_sim_machine::Task;
 use roundhouse_workload::Edge;
 
 use crate::{Answer, Ask, Content, Exchange, Health, Machines, Moment, Record};
-pub(crate) use readers::{Auditor, Reader, Watcher};
+pub(crate) use readers::{Auditor, Planner, Reader, Watcher};
 pub(crate) use writers::{Closer, Load, Producer};
 
 /// A client gives up after a time in this range. Its request may still be carried out, long after the retry.

@@ -36,6 +36,29 @@ impl Client for Reader {
     }
 }
 
+/// Reads the most central vertices, in any of the three ways.
+#[derive(Default)]
+pub(crate) struct Planner {
+    seen_batch: u64,
+}
+
+impl Client for Planner {
+    fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
+        Some(Ask::Top(match shared.rng.u8(..4) {
+            0 | 1 => When::Newest,
+            2 => When::AtLeast(self.seen_batch + shared.rng.u64(..2)),
+            _ => When::Exactly(self.seen_batch.saturating_sub(shared.rng.u64(..3))),
+        }))
+    }
+
+    fn hear(&mut self, answer: &Answer, shared: &mut Shared) -> u64 {
+        if let Answer::Top(top) = answer {
+            self.seen_batch = self.seen_batch.max(top.batch);
+        }
+        shared.rng.u64(20..600)
+    }
+}
+
 /// Reads every batch's figures in turn, so that an update which is in the wrong batch cannot go unseen.
 pub(crate) struct Auditor;
 

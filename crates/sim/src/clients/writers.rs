@@ -11,6 +11,8 @@ use crate::{Answer, Ask, Request};
 pub(crate) struct Load {
     /// The number of vertices on each side.
     pub(crate) vertices: u64,
+    /// The number of vertices of the routes, if a third of the requests are to change those.
+    pub(crate) depots: Option<u64>,
     pub(crate) updates_max: usize,
     pub(crate) rest_ms_max: u64,
 }
@@ -37,6 +39,21 @@ impl Load {
     }
 }
 
+/// Few weights, so that shortest paths tie.
+fn route_updates(depots: u64, rng: &mut Rng) -> Vec<Update> {
+    let count = rng.usize(1..=20);
+    let update = |_| {
+        let a = rng.u64(..depots);
+        let (a, b) = (mix(a), mix((a + rng.u64(1..depots)) % depots));
+        match rng.u8(..20) {
+            0 => Update::on_vertex(Op::DeleteVertex, a),
+            1..6 => Update::delete(a, b),
+            _ => Update { weight: rng.u32(1..=3), ..Update::insert(a, b) },
+        }
+    };
+    (0..count).map(update).collect()
+}
+
 /// Numbers its requests, and repeats each until it is saved or surely refused. At times it repeats a saved one too.
 pub(crate) struct Producer {
     name: usize,
@@ -59,9 +76,14 @@ impl Client for Producer {
             if let Some(saved) = self.last_saved.filter(|_| shared.rng.u8(..8) == 0) {
                 return Some(Ask::Write(saved));
             }
-            let updates = self.load.updates(shared);
+            let depots = self.load.depots.filter(|_| shared.rng.u8(..3) == 0);
+            let updates = match depots {
+                Some(depots) => route_updates(depots, &mut shared.rng),
+                None => self.load.updates(shared),
+            };
+            let (producer, seq, is_routes) = (self.name, self.saved_count + 1, depots.is_some());
             self.current = Some((shared.record.requests.len(), false));
-            shared.record.requests.push(Request { producer: self.name, seq: self.saved_count + 1, updates });
+            shared.record.requests.push(Request { producer, seq, is_routes, updates });
             shared.unsettled_count += 1;
         }
         self.current.map(|(request, _)| Ask::Write(request))
