@@ -4,11 +4,13 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use humantime::parse_duration;
 use roundhouse_workload::{HubSide, Workload, adversarial, parse_edges};
 use serde::Serialize;
+
+use crate::routes::{RoutesArgs, RoutesShape};
 
 /// The flags of `roundhouse bench`.
 #[derive(Clone, Debug, clap::Args)]
@@ -37,6 +39,9 @@ pub struct Args {
     /// What to send.
     #[command(flatten)]
     pub graph: GraphArgs,
+    /// What to send to the route graph.
+    #[command(flatten)]
+    pub routes: RoutesArgs,
     /// Where to send it.
     #[command(flatten)]
     pub cluster: ClusterArgs,
@@ -92,6 +97,10 @@ pub enum Shape {
     Paths,
     /// Layers that need augmenting paths of 11 edges.
     Layers,
+    /// A road network and its betweenness, with no matching: see --depots and --routes-rate.
+    Roads,
+    /// The same for a hub-and-spoke network.
+    Hubs,
 }
 
 /// Where the hub is.
@@ -228,6 +237,7 @@ impl GraphArgs {
             (None, Shape::Half) => Workload::fixed(adversarial::half(edges, seed), seed),
             (None, Shape::Paths) => Workload::fixed(adversarial::paths(edges, seed), seed),
             (None, Shape::Layers) => Workload::fixed(adversarial::layers(edges, seed), seed),
+            (None, Shape::Roads | Shape::Hubs) => bail!("{} is a route graph, and has no matching", self.name()),
         };
         Ok(match self.hub {
             None => workload,
@@ -236,6 +246,15 @@ impl GraphArgs {
             Some(Hub::Right) => workload.with_hub(Some(HubSide::Right)),
             Some(Hub::Both) => workload.with_hub(Some(HubSide::Both)),
         })
+    }
+
+    /// The route graph that it names in place of a bipartite one.
+    pub(crate) fn routes(&self) -> Option<RoutesShape> {
+        match self.shape {
+            Shape::Roads => Some(RoutesShape::Roads),
+            Shape::Hubs => Some(RoutesShape::Hubs),
+            _ => None,
+        }
     }
 
     /// The time between storms, if there are any.

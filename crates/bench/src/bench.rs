@@ -1,22 +1,32 @@
 //! One run of the benchmark, from start to finish.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use roundhouse_client::ClusterFile;
 use roundhouse_workload::Workload;
+use serde::Serialize;
 
 use crate::drive::{Background, Load, Pace, Session};
 use crate::local::{Processes, Started, Usage, inject_faults};
 use crate::record::{Milestones, Record};
-use crate::report::{Readings, Report, choose_samples};
+use crate::report::{Readings, Report, RoutesAlone, choose_samples};
+use crate::routes::{Planners, Routes, RoutesShape};
 use crate::verify::verify;
 use crate::{Args, ClusterArgs, runtime};
 
 /// Runs the benchmark and prints its report. A run with a wrong answer is an error, and has no report.
 pub fn run(args: Args) -> Result<()> {
-    let report = runtime::until_interrupted(measure_and_check(&args))?.context("interrupted")?;
+    match args.graph.routes() {
+        Some(shape) => print(&args, measure_routes_alone(&args, args.routes.routes.unwrap_or(shape))),
+        None => print(&args, measure_and_check(&args)),
+    }
+}
+
+fn print<R: Display + Serialize>(args: &Args, report: impl Future<Output = Result<R>>) -> Result<()> {
+    let report = runtime::until_interrupted(report)?.context("interrupted")?;
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
@@ -25,21 +35,41 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+async fn measure_routes_alone(args: &Args, shape: RoutesShape) -> Result<RoutesAlone> {
+    let target = Target::find_or_start(&args.cluster, args.seed).await?;
+    let (session, mut background) = target.open().await?;
+    let before_load = target.usage().await?;
+    let routes = Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?;
+
+    eprintln!("streaming for {:?}", args.duration);
+    let (before_stream, planners) = (target.usage().await?, routes.planners.clone());
+    let pace = Pace::steady(args.routes.routes_rate, args.duration);
+    let (writes, faults) = (routes.stream(args.routes.routes_rate, pace), target.inject_faults(args, &session, pace));
+    background.during(async { tokio::try_join!(writes, faults) }).await?;
+    let readings = target.readings(before_load, before_stream).await?;
+    drop((background, target));
+    Ok(RoutesAlone::new(planners.report(pace.start).await?, readings))
+}
+
 async fn measure_and_check(args: &Args) -> Result<Report> {
     eprintln!("generating {}", args.graph.name());
     let (graph, seed) = (args.graph.clone(), args.seed);
     let (load, workloads) = Load::generate(move || graph.workloads(seed)).await?;
 
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let (record, milestones, readings) = measure(args, &target, load, workloads).await?;
+    let (record, milestones, readings, planners) = measure(args, &target, load, workloads).await?;
     drop(target);
 
     eprintln!("checking {} results", record.seen.len());
     let (name, samples) = (args.graph.name(), choose_samples(&record, milestones, args.quality_samples));
     let epsilon = args.cluster.epsilon;
+    let routes = match planners {
+        Some(planners) => Some(planners.report(milestones.stream_start).await?),
+        None => None,
+    };
     let check = move || {
         let verified = verify(&record, &samples, epsilon).context("WRONG ANSWER")?;
-        Ok(Report::new(name, &record, milestones, &verified, readings))
+        Ok(Report::new(name, &record, milestones, &verified, readings).with_routes(routes))
     };
     tokio::task::spawn_blocking(check).await?
 }
@@ -77,6 +107,28 @@ impl Target {
         Ok(Self { gateways, processes: Some(Processes::new(file)?), _started: started })
     }
 
+    /// Opens a session, and starts watching the nodes.
+    async fn open(&self) -> Result<(Session, Background)> {
+        let mut background = Background::default();
+        let session = Session::open(self.gateways.clone(), &mut background).await?;
+        if let Some(processes) = &self.processes {
+            background.spawn(processes.clone().watch());
+        }
+        Ok((session, background))
+    }
+
+    async fn inject_faults(&self, args: &Args, session: &Session, pace: Pace) -> Result<()> {
+        let Some(processes) = &self.processes else { return Ok(()) };
+        inject_faults(&args.faults, session, processes, pace, args.seed).await
+    }
+
+    /// Takes the last of a run's three readings.
+    async fn readings(&self, before_load: Usage, before_stream: Usage) -> Result<Option<Readings>> {
+        let (nodes, after_stream) =
+            (self.processes.as_ref().map(|processes| processes.nodes.len()), self.usage().await?);
+        Ok(nodes.map(|nodes| Readings { nodes, before_load, before_stream, after_stream }))
+    }
+
     async fn usage(&self) -> Result<Usage> {
         let Some(processes) = &self.processes else { return Ok(Usage::default()) };
         processes.measure().await
@@ -88,12 +140,13 @@ async fn measure(
     target: &Target,
     load: Load,
     workloads: Vec<Workload>,
-) -> Result<(Record, Milestones, Option<Readings>)> {
-    let mut background = Background::default();
-    let session = Session::open(target.gateways.clone(), &mut background).await?;
-    if let Some(processes) = &target.processes {
-        background.spawn(processes.clone().watch());
-    }
+) -> Result<(Record, Milestones, Option<Readings>, Option<Planners>)> {
+    let (session, mut background) = target.open().await?;
+    let routes = match args.routes.routes {
+        Some(shape) => Some(Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?),
+        None => None,
+    };
+    let planners = routes.as_ref().map(|routes| routes.planners.clone());
 
     eprintln!("loading");
     let (before_load, load_start) = (target.usage().await?, Instant::now());
@@ -112,16 +165,15 @@ async fn measure(
         markets.followed.wait_for(|&batch| batch >= last).await?;
         Ok(())
     };
-    let faults = async {
-        let Some(processes) = &target.processes else { return Ok(()) };
-        inject_faults(&args.faults, &session, processes, pace, args.seed).await
+    let route_writes = async {
+        let Some(routes) = routes else { return Ok(()) };
+        routes.stream(args.routes.routes_rate, pace).await
     };
+    let faults = target.inject_faults(args, &session, pace);
     let reads = session.read(&args.readers, &markets.loads, pace);
-    background.during(async { tokio::try_join!(writes, faults, reads) }).await?;
-    let after_stream = target.usage().await?;
+    background.during(async { tokio::try_join!(writes, route_writes, faults, reads) }).await?;
 
-    let nodes = target.processes.as_ref().map(|processes| processes.nodes.len());
-    let readings = nodes.map(|nodes| Readings { nodes, before_load, before_stream, after_stream });
+    let readings = target.readings(before_load, before_stream).await?;
     let record = std::mem::take(&mut *session.record.lock());
-    Ok((record, Milestones { load_start, loaded, stream_start: pace.start }, readings))
+    Ok((record, Milestones { load_start, loaded, stream_start: pace.start }, readings, planners))
 }

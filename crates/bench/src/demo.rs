@@ -12,12 +12,16 @@ use crate::drive::{Background, Load, Pace, Session};
 use crate::local::Started;
 use crate::record::Record;
 use crate::report::{Spread, millis};
+use crate::routes::{Planners, Routes, RoutesRecord, RoutesShape};
 use crate::runtime;
 
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
 /// The figures on show are those of this much of the past.
 const WINDOW: Duration = Duration::from_secs(5);
 const PRODUCERS: usize = 8;
+/// Updates a second to the road network.
+const ROUTES_RATE: usize = 50;
+const DEPOTS_SHOWN: usize = 2;
 const SEED: u64 = 1;
 
 /// The flags of `roundhouse demo`. The defaults suit a laptop with two cores.
@@ -32,6 +36,9 @@ pub struct Args {
     /// Updates a second.
     #[arg(long, default_value = "20k", value_parser = parse_count)]
     pub rate: usize,
+    /// How many depots the road network has.
+    #[arg(long, default_value = "3k", value_parser = parse_count)]
+    pub depots: usize,
     /// Stops by itself after streaming for this long.
     #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
     pub duration: Duration,
@@ -44,7 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn show(Args { nodes, edges, rate, duration }: Args) -> Result<()> {
+async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()> {
     println!("Starting {nodes} nodes, each a process of its own.");
     let cluster = Started::up(&[format!("--nodes={nodes}")], None, false).await?;
     let gateways = ClusterFile::read(cluster.dir())?.gateways().map(String::from).collect();
@@ -56,19 +63,23 @@ async fn show(Args { nodes, edges, rate, duration }: Args) -> Result<()> {
     background.during(session.load(load, PRODUCERS)).await?;
     let markets = session.follow(workloads, &mut background).await?;
     session.record.lock().sent.clear();
+    println!("Loading a road network with {} depots.", HumanCount(depots as u64));
+    let routes = Routes::load(RoutesShape::Roads, depots, SEED, &session, &mut background).await?;
 
     let url = format!("http://{}/v1/graphs/compat/matching", session.gateways[0]);
     println!("Loads are being posted and booked, at {} updates a second. Try:\n", HumanCount(rate as u64));
-    println!("    curl {url}\n    curl {url}/left/{}\n", markets.loads.pick());
+    println!("    curl {url}\n    curl {url}/left/{}", markets.loads.pick());
+    println!("    curl 'http://{}/v1/graphs/routes/betweenness?k=5'\n", session.gateways[0]);
     println!("The nodes are listed in {}/cluster.json. Press Ctrl-C to stop.\n", cluster.dir().display());
-    background.spawn(display(session.clone()));
+    background.spawn(display(session.clone(), routes.planners.clone()));
+    background.spawn(routes.stream(ROUTES_RATE, Pace::steady(ROUTES_RATE, duration)));
     background.during(session.stream(markets.generators, Pace::steady(rate, duration), PRODUCERS)).await?;
     ensure!(!session.record.lock().gave_up, "the cluster did not keep up: try a lower --rate");
     Ok(())
 }
 
-/// Keeps one line current on a terminal, and prints line after line anywhere else.
-async fn display(session: Session) -> Result<()> {
+/// Keeps two lines current on a terminal, and prints line after line anywhere else.
+async fn display(session: Session, planners: Planners) -> Result<()> {
     let spinner = ProgressBar::new_spinner();
     loop {
         tokio::time::sleep(REFRESH_EVERY).await;
@@ -84,6 +95,7 @@ async fn display(session: Session) -> Result<()> {
         let result = newest.matching;
         let (batch, pairs, edges) = (result.batch, HumanCount(result.size), HumanCount(result.edges));
         let line = format!("batch {batch} | {pairs} pairs | {edges} edges | freshness p99 {freshness}");
+        let line = format!("{line}\n{}", top_depots(&planners));
         if spinner.is_hidden() {
             println!("{line}");
         } else {
@@ -91,6 +103,16 @@ async fn display(session: Session) -> Result<()> {
             spinner.tick();
         }
     }
+}
+
+/// The best few of the newest result. All else is forgotten.
+fn top_depots(planners: &Planners) -> String {
+    let mut record = planners.record.lock();
+    let newest = record.seen.pop();
+    *record = RoutesRecord { sent: Vec::new(), seen: Vec::from_iter(newest) };
+    let best = record.seen.iter().flat_map(|(_, result)| result.top.iter().take(DEPOTS_SHOWN));
+    let shown: Vec<String> = best.map(|depot| format!("{} ({:.1}%)", depot.vertex, 100.0 * depot.score)).collect();
+    format!("  busiest depots: {}", shown.join(", "))
 }
 
 /// Nothing is checked afterwards, so the record need not grow.

@@ -21,8 +21,10 @@ mod drive;
 mod local;
 mod record;
 mod report;
+mod routes;
 mod runtime;
 mod verify;
 
 pub use args::{Args, ClusterArgs, FaultArgs, GraphArgs, ReaderArgs};
 pub use bench::run;
+pub use routes::RoutesArgs;

@@ -48,6 +48,18 @@ fn a_run_with_a_hub_storms_readers_and_faults_is_checked_and_reported() {
 }
 
 #[test]
+fn routes_are_checked_and_reported_alone_and_beside_the_matching() {
+    let folder = tempfile::tempdir().unwrap();
+    for graph in ["hubs", "dense --edges 20k --rate 1k --routes roads"] {
+        let report = report(&format!("{graph} --depots 2k --routes-rate 100 --nodes 3 --duration 2s"), folder.path());
+        let routes = &report["routes"];
+        assert_eq!((routes["recall"].as_f64(), routes["error_bound"].as_f64()), (Some(1.0), Some(0.0)));
+        assert!(routes["freshness_ms"]["max"].as_f64().unwrap() > 0.0);
+    }
+    assert_nothing_is_left(folder.path());
+}
+
+#[test]
 fn a_running_cluster_is_measured_through_its_gateways_but_only_if_it_is_empty() {
     let folder = tempfile::tempdir().unwrap();
     let run = |words: &str| roundhouse(words, folder.path()).output().unwrap();
@@ -84,6 +96,7 @@ fn the_demo_shows_live_results_and_a_curl_line_that_works_and_cleans_up_on_ctrl_
         lines.by_ref().filter(is_live).map(|line| line.split(' ').nth(1).unwrap().parse::<u64>().unwrap());
     let first = batches.next().unwrap();
     assert!(batches.any(|batch| batch > first));
+    assert!(lines.any(|line| line.contains("busiest depots") && line.ends_with("%)")));
     kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
 
     assert!(lines.last().unwrap().contains("stopped"));

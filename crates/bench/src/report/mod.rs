@@ -12,9 +12,11 @@ use serde::Serialize;
 
 use crate::local::Usage;
 use crate::record::{Milestones, Record};
+use crate::routes::RoutesReport;
 use crate::verify::Verified;
 pub use spread::Spread;
 use stream::Stream;
+pub use text::line;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -30,6 +32,22 @@ pub struct Report {
     load: Load,
     resources: Option<Resources>,
     stream: Option<Stream>,
+    /// Of the route graph, if there was one beside the matching.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    routes: Option<RoutesReport>,
+}
+
+/// The report of a run that has no matching.
+#[derive(Serialize)]
+pub struct RoutesAlone {
+    routes: RoutesReport,
+    resources: Option<Resources>,
+}
+
+impl RoutesAlone {
+    pub fn new(routes: RoutesReport, readings: Option<Readings>) -> Self {
+        Self { routes, resources: readings.map(|readings| Resources::new(readings, None)) }
+    }
 }
 
 #[derive(Serialize)]
@@ -117,7 +135,12 @@ impl Report {
             resources: readings.map(|readings| Resources::new(readings, stream.as_ref())),
             quality,
             stream,
+            routes: None,
         }
+    }
+
+    pub fn with_routes(self, routes: Option<RoutesReport>) -> Self {
+        Self { routes, ..self }
     }
 }
 

@@ -5,12 +5,12 @@ use std::fmt::{Display, Formatter, Result};
 use indicatif::HumanCount;
 
 use super::stream::{Around, Readers, Stream};
-use super::{Load, Quality, Report, Resources, Spread};
+use super::{Load, Quality, Report, Resources, RoutesAlone, Spread};
 
 /// A generator that was later than this has made the cluster look worse than it is.
 const GENERATOR_LAG_OK_MS: f64 = 50.0;
 
-fn line(f: &mut Formatter, label: &str, text: impl Display) -> Result {
+pub fn line(f: &mut Formatter, label: &str, text: impl Display) -> Result {
     writeln!(f, "{label:<12}{text}")
 }
 
@@ -43,8 +43,18 @@ impl Display for Report {
         if let Some(resources) = &self.resources {
             resources.fmt(f)?;
         }
+        if let Some(routes) = &self.routes {
+            routes.fmt(f)?;
+        }
         self.load.fmt(f)?;
         self.stream.as_ref().map_or(Ok(()), |stream| stream.write_headlines(f))
+    }
+}
+
+impl Display for RoutesAlone {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        self.resources.iter().try_for_each(|resources| resources.fmt(f))?;
+        self.routes.fmt(f)
     }
 }
 
