@@ -138,6 +138,9 @@ pub struct ClusterArgs {
     /// Any other argument for `roundhouse up`, as in --up-arg=--log-max=1GiB. May be repeated.
     #[arg(long, allow_hyphen_values = true)]
     pub up_arg: Vec<String>,
+    /// Lowers the nodes' priority, from 1 to 19. Give 19 for a rate at which they take every core.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..20), conflicts_with = "gateways")]
+    pub nice: u8,
     /// The folder in which to make the cluster's own [default: the temporary folder].
     #[arg(long)]
     pub dir: Option<PathBuf>,

@@ -104,7 +104,7 @@ impl Target {
             }
         };
         let gateways = file.gateways().map(String::from).collect();
-        Ok(Self { gateways, processes: Some(Processes::new(file)?), _started: started })
+        Ok(Self { gateways, processes: Some(Processes::new(file, args.nice).await?), _started: started })
     }
 
     /// Opens a session, and starts watching the nodes.

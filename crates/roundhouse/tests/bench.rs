@@ -32,7 +32,7 @@ fn assert_nothing_is_left(folder: &Path) {
 #[test]
 fn a_run_with_a_hub_storms_readers_and_faults_is_checked_and_reported() {
     let folder = tempfile::tempdir().unwrap();
-    let flags = "wide --edges 20k --nodes 4 --rate 2k --duration 6s --storm-every 1s --storm-pairs 300 \
+    let flags = "wide --edges 20k --nodes 4 --nice 1 --rate 2k --duration 6s --storm-every 1s --storm-pairs 300 \
                  --readers 20 --followers 2 --fault kill,pause --victim leader --fault-every 3s --fault-for 1s";
     let report = report(flags, folder.path());
     let stream = &report["stream"];

@@ -110,10 +110,18 @@ async fn fail(fault: Fault, index: usize, duration: Duration, processes: &Proces
         tokio::task::block_in_place(|| std::fs::remove_dir_all(&node.data_dir))?;
         std::fs::create_dir(&node.data_dir)?;
     }
-    let (program, arguments) = node.command.split_first().context("its command is empty")?;
-    let mut command = tokio::process::Command::new(program);
-    command.args(arguments).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
-    let child = command.spawn()?;
-    processes.replace(index, Some(Process::new(child.id().context("it ended at once")? as i32)?));
-    Ok(())
+    restart(index, processes).await
+}
+
+async fn restart(index: usize, processes: &Processes) -> Result<()> {
+    // In a session of its own, as `up` starts it. In ours, it would have to split one share of the CPU with us.
+    let mut command = tokio::process::Command::new("setsid");
+    command.args(&processes.nodes[index].command).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    let pid = command.spawn().context("cannot run setsid")?.id().context("it ended at once")? as i32;
+    let process = Process::new(pid)?;
+    while process.stat()?.session != pid {
+        sleep(Duration::from_millis(1)).await;
+    }
+    processes.replace(index, Some(process));
+    super::priority::lower(pid, processes.niceness).await
 }

@@ -1,6 +1,7 @@
 //! A cluster on this machine: starting it, measuring its processes, and making them fail.
 
 mod faults;
+mod priority;
 mod usage;
 
 use std::os::unix::process::CommandExt;

@@ -36,17 +36,22 @@ struct Watched {
 /// The nodes of a cluster on this machine.
 pub struct Processes {
     pub nodes: Vec<NodeEntry>,
+    pub(super) niceness: u8,
     state: Mutex<(Vec<Watched>, Usage)>,
 }
 
 impl Processes {
-    pub fn new(ClusterFile { nodes }: ClusterFile) -> Result<Arc<Self>> {
+    /// Starts watching the nodes, and makes them this nice.
+    pub async fn new(ClusterFile { nodes }: ClusterFile, niceness: u8) -> Result<Arc<Self>> {
         let watch = |node: &NodeEntry| {
             let process = Process::new(node.pid as i32).with_context(|| format!("node {} is not running", node.id))?;
             Ok(Watched { process: Some(process), cpu_ticks: 0 })
         };
         let watched = nodes.iter().map(watch).collect::<Result<_>>()?;
-        Ok(Arc::new(Self { nodes, state: Mutex::new((watched, Usage::default())) }))
+        for node in &nodes {
+            super::priority::lower(node.pid as i32, niceness).await?;
+        }
+        Ok(Arc::new(Self { nodes, niceness, state: Mutex::new((watched, Usage::default())) }))
     }
 
     /// The process id of the node at `index`, if it is running.

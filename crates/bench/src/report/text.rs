@@ -108,7 +108,11 @@ impl Stream {
         }
         if self.generator_lag_max_ms > GENERATOR_LAG_OK_MS {
             let lag_ms = self.generator_lag_max_ms;
-            line(f, "WARNING", format_args!("the generator itself was up to {lag_ms:.0} ms late: see --markets"))?;
+            line(
+                f,
+                "WARNING",
+                format_args!("the generator itself was up to {lag_ms:.0} ms late: see --markets and --nice"),
+            )?;
         }
         let (rate, updates) = (HumanCount(self.saved_per_s as u64), HumanCount(self.updates as u64));
         line(f, "rate", format_args!("{rate} updates/s saved, {updates} in all"))?;
