@@ -18,6 +18,9 @@ const PIECE_TIMEOUT: Duration = Duration::from_secs(2);
 const PIECE_ATTEMPTS: usize = 3;
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A sound copy that is not synced yet.
+type Fetched = (Claim, Arc<dyn File>);
+
 /// Whom to ask.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Search {
@@ -27,21 +30,20 @@ pub(super) enum Search {
     Wide,
 }
 
-/// Tries each source once. Returns whether the checkpoint is now on the shelf.
-pub(super) async fn fetch(site: &Site, claim: Claim, search: Search) -> bool {
-    let which = claim.which;
+/// Tries each source once. Returns whether the checkpoint is now on the shelf, or on its way there.
+pub(super) async fn fetch(site: &Site, which: Holding, search: Search) -> bool {
     let near = site.with_board(which.measure, |board| {
         [&board.runners[which.cell.index()][..], &board.keepers[which.cell.index()][..]].concat()
     });
     let mut tried = vec![site.host.id()];
-    let mut found = from_any(site, &claim, near, &mut tried).await;
+    let mut found = from_any(site, which, near, &mut tried).await;
     if matches!(found, Ok(None)) && search == Search::Wide {
         let holders = site.log.ask(&Holders(which), HOLDERS_TIMEOUT).await.unwrap_or_default();
-        found = from_any(site, &claim, holders, &mut tried).await;
+        found = from_any(site, which, holders, &mut tried).await;
     }
     let committed = match found {
-        Ok(None) => return false,
-        Ok(Some(file)) => site.host.blocking(move || claim.commit(&*file)).await,
+        Ok(None) => return site.shelf.has(which),
+        Ok(Some((claim, file))) => site.host.blocking(move || claim.commit(&*file)).await,
         Err(error) => Err(error),
     };
     committed.inspect_err(|error| site.note_disk_error("copying a checkpoint", error)).is_ok()
@@ -50,24 +52,26 @@ pub(super) async fn fetch(site: &Site, claim: Claim, search: Search) -> bool {
 /// A sound copy from the first of `sources` that has one. Only this node's own disk gives an error.
 async fn from_any(
     site: &Site,
-    claim: &Claim,
+    which: Holding,
     sources: Vec<NodeId>,
     tried: &mut Vec<NodeId>,
-) -> io::Result<Option<Arc<dyn File>>> {
+) -> io::Result<Option<Fetched>> {
     for source in sources {
         if !tried.contains(&source) {
             tried.push(source);
-            if let Some(file) = download(site, claim, source).await? {
-                return Ok(Some(file));
+            if let Some(fetched) = download(site, which, source).await? {
+                return Ok(Some(fetched));
             }
         }
     }
     Ok(None)
 }
 
-async fn download(site: &Site, claim: &Claim, source: NodeId) -> io::Result<Option<Arc<dyn File>>> {
-    let which = claim.which;
+async fn download(site: &Site, which: Holding, source: NodeId) -> io::Result<Option<Fetched>> {
     let Some(first) = piece(site, source, which, 0, 1).await else { return Ok(None) };
+    // Only now. A claim held while a dead source times out would keep a replay that passes by from writing the file
+    // itself. If nobody else has it, that replay is then started again, and may meet the same claim each time.
+    let Some(claim) = site.shelf.claim(which) else { return Ok(None) };
     let file = claim.create()?;
     let offsets = (Piece::BYTES_MAX..first.file_bytes).step_by(Piece::BYTES_MAX as usize);
     let rest = stream::iter(offsets).map(|offset| piece(site, source, which, offset, PIECE_ATTEMPTS));
@@ -77,7 +81,10 @@ async fn download(site: &Site, claim: &Claim, source: NodeId) -> io::Result<Opti
         site.host.blocking(move || file.append(&piece.bytes)).await?;
     }
     let verified = site.host.blocking(move || checkpoint::verify(&file, which).map(|()| file)).await;
-    Ok(verified.inspect_err(|error| tracing::warn!(%error, %source, "fetched a damaged checkpoint")).ok())
+    Ok(verified
+        .inspect_err(|error| tracing::warn!(%error, %source, "fetched a damaged checkpoint"))
+        .ok()
+        .map(|file| (claim, file)))
 }
 
 async fn piece(site: &Site, source: NodeId, checkpoint: Holding, offset: u64, attempts: usize) -> Option<Piece> {

@@ -42,11 +42,9 @@ pub(crate) async fn obtain(site: &Site, which: Holding) -> Arc<dyn File> {
             return file;
         }
         recheck(site, which).await;
-        let Some(claim) = site.shelf.claim(which) else {
+        if site.shelf.has(which) {
             sleep(KEEP_PAUSE / 10).await;
-            continue;
-        };
-        if !fetch(site, claim, Search::Wide).await {
+        } else if !fetch(site, which, Search::Wide).await {
             sleep(KEEP_PAUSE).await;
         }
     }
@@ -93,13 +91,12 @@ pub(crate) async fn keep(site: &Site) {
         for which in duties(site, &board) {
             let is_stable = stable(&board, which.measure) == Some(which.batch);
             let runner = site.cell_desk(which.measure, which.cell).filter(|_| !is_stable);
-            if runner.as_ref().is_some_and(|desk| will_make(site, desk, which)) {
+            if site.shelf.has(which) || runner.as_ref().is_some_and(|desk| will_make(site, desk, which)) {
                 continue;
             }
-            let Some(claim) = site.shelf.claim(which) else { continue };
             let search = if is_stable || look == 0 { Search::Wide } else { Search::Near };
             // This copy went past the checkpoint and lost the file. If it was the only one, a replay must make it.
-            if !fetch(site, claim, search).await
+            if !fetch(site, which, search).await
                 && let Some(desk) = runner.filter(|desk| desk.reached() >= which.batch)
             {
                 desk.spoil();

@@ -40,6 +40,11 @@ impl Shelf {
         self.entries.lock().iter().filter(|&(_, &entry)| entry == Entry::Held).map(|(&which, _)| which).collect()
     }
 
+    /// Whether a checkpoint is here or on its way.
+    pub(super) fn has(&self, which: Holding) -> bool {
+        self.entries.lock().contains_key(&which)
+    }
+
     /// The right to make a checkpoint, unless it is here already or on its way.
     pub(crate) fn claim(self: &Arc<Self>, which: Holding) -> Option<Claim> {
         let mut entries = self.entries.lock();
