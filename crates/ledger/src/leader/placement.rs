@@ -20,8 +20,6 @@ const MOVES_MAX: usize = 64;
 const SPARE_COPIES_MAX: usize = 2;
 /// Work is moved for the sake of balance only to a node that has been up for this long.
 const STEADY_MS: u64 = 3_000;
-/// A node is given work only if it was heard this lately.
-const CANDIDATE_SILENCE_MS: u64 = 700;
 
 /// How bad a place for a duty is, counting the duty itself.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,7 +114,7 @@ impl<'a> Planner<'a> {
         let survey = self.survey;
         let holders = survey.ledger.seats.holders(duty);
         let copies = survey.ledger.track(duty.measure).policy.copies;
-        let doing = survey.holders_where(duty, |node| survey.is_fit(node) && survey.is_doing(node, duty));
+        let doing = survey.holders_where(duty, |node| survey.is_reliable(node) && survey.is_doing(node, duty));
         let worst = self.worst(duty, holders).expect("a duty always has a holder");
         if survey.holders_where(duty, |node| survey.is_trusted(node, duty.task)).len() < copies {
             let is_drain = holders.iter().any(|node| self.members[node].is_draining);
@@ -133,6 +131,13 @@ impl<'a> Planner<'a> {
 
     /// A node that suits the copy on `holder` better.
     fn better_place(&self, holder: NodeId, duty: Duty) -> Option<NodeId> {
+        let member = &self.members[&holder];
+        let is_guest =
+            |&held: &Duty| (held.measure, held.task) == (duty.measure, Task::Run) && member.is_home_of_another(held);
+        // On a crowded node it is the guest that should leave, or both would have to move in the end.
+        if duty.task == Task::Run && !is_guest(&duty) && member.duties.iter().any(is_guest) {
+            return None;
+        }
         let others = without(self.survey.ledger.seats.holders(duty), holder);
         let rank = Some(self.rank(holder, duty, &others))
             .filter(|&rank| rank > BEST_RANK && !self.unsettled.contains(&holder))?;
@@ -142,7 +147,7 @@ impl<'a> Planner<'a> {
     fn add_copy(&mut self, duty: Duty, need: Need) {
         let survey = self.survey;
         let holders = survey.ledger.seats.holders(duty);
-        let staying = survey.holders_where(duty, |node| survey.is_fit(node) && survey.is_live(node));
+        let staying = survey.holders_where(duty, |node| survey.is_reliable(node));
         let Some(node) = self.best(duty, &staying, need) else { return };
         self.give(node, duty);
         if holders.len() >= survey.ledger.track(duty.measure).policy.copies + SPARE_COPIES_MAX {
@@ -165,7 +170,7 @@ impl<'a> Planner<'a> {
             }
             return;
         }
-        let doing = survey.holders_where(duty, |node| survey.is_fit(node) && survey.is_doing(node, duty));
+        let doing = survey.holders_where(duty, |node| survey.is_reliable(node) && survey.is_doing(node, duty));
         let pending = survey.ledger.pending(duty.measure);
         let has_pending =
             survey.holders_where(duty, |node| pending.is_some_and(|batch| survey.keeps(node, duty, batch)));
@@ -185,7 +190,7 @@ impl<'a> Planner<'a> {
         let holders = survey.ledger.seats.holders(duty);
         nodes.iter().copied().max_by_key(|&node| {
             let rank = self.rank(node, duty, &without(holders, node));
-            (!survey.is_live(node), !survey.is_fit(node), rank, !survey.is_doing(node, duty))
+            (!survey.is_live(node), !survey.is_reliable(node), rank, !survey.is_doing(node, duty))
         })
     }
 
@@ -196,8 +201,7 @@ impl<'a> Planner<'a> {
             |node| survey.roll.heard(node).is_some_and(|heard| heard.steady_since_ms + STEADY_MS <= survey.now_ms);
         let candidates = self.members.iter().filter(|&(&node, member)| {
             !member.duties.contains(&duty)
-                && survey.is_fit(node)
-                && survey.is_live_within(node, CANDIDATE_SILENCE_MS)
+                && survey.is_reliable(node)
                 && (need != Need::Balance || (is_steady(node) && !self.unsettled.contains(&node)))
         });
         // Among equals, a node that has the checkpoint starts sooner.

@@ -9,8 +9,6 @@ use crate::Ledger;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
 pub(super) const SILENT_MS: u64 = 1_200;
-/// The time that nodes get to find a new leader before their silence starts to count.
-const FINDING_MS: u64 = 400;
 
 /// What one leader has heard.
 #[derive(Clone, Debug)]
@@ -61,6 +59,6 @@ impl Roll {
     }
 
     pub(super) fn silence_ms(&self, node: NodeId, now_ms: u64) -> u64 {
-        now_ms.saturating_sub(self.heard(node).map_or(self.since_ms + FINDING_MS, |heard| heard.at_ms))
+        now_ms.saturating_sub(self.heard(node).map_or(self.since_ms, |heard| heard.at_ms))
     }
 }

@@ -9,7 +9,8 @@ use super::Roll;
 use super::roll::{Heard, SILENT_MS};
 use crate::{Command, Duty, Ledger, Limits, Task};
 
-/// A copy has caught up if it has finished what was published this long before its pulse arrived.
+/// A copy has caught up if it has finished what was published this long before its pulse arrived, and all that was
+/// published before its node came back.
 const LAG_MS_MAX: u64 = 1_500;
 /// A keeper that has been silent for this long is replaced. It holds up checkpoints, and is cheap to replace.
 const KEEPER_PATIENCE_MS: u64 = 5_000;
@@ -84,16 +85,21 @@ impl<'a> Survey<'a> {
         self.is_live_within(node, SILENT_MS)
     }
 
-    pub(super) fn is_live_within(&self, node: NodeId, silence_ms: u64) -> bool {
+    fn is_live_within(&self, node: NodeId, silence_ms: u64) -> bool {
         self.roll.heard(node).is_some() && self.roll.silence_ms(node, self.now_ms) < silence_ms
     }
 
     /// Whether `node` is a worker that is meant to stay, and whose disk works.
-    pub(super) fn is_fit(&self, node: NodeId) -> bool {
+    fn is_fit(&self, node: NodeId) -> bool {
         self.ledger.seats.is_worker(node) && !self.is_disk_failing(node)
     }
 
-    pub(super) fn is_disk_failing(&self, node: NodeId) -> bool {
+    /// Whether work can be left to `node`. It must not be near being taken for lost, or its stand-in would be dropped.
+    pub(super) fn is_reliable(&self, node: NodeId) -> bool {
+        self.is_fit(node) && self.is_live_within(node, WAITING_PATIENCE_MS)
+    }
+
+    fn is_disk_failing(&self, node: NodeId) -> bool {
         self.roll.heard(node).is_some_and(|heard| heard.pulse.disk_failing)
     }
 
@@ -120,7 +126,8 @@ impl<'a> Survey<'a> {
             Task::Relay => true,
             Task::Keep => stable == Batch(0) || self.keeps(node, duty, stable),
             Task::Run => {
-                let due = self.ledger.track(duty.measure).results.newest_at(heard.at_ms.saturating_sub(LAG_MS_MAX));
+                let due_ms = heard.at_ms.saturating_sub(LAG_MS_MAX).max(heard.steady_since_ms);
+                let due = self.ledger.track(duty.measure).results.newest_at(due_ms);
                 heard.pulse.running.iter().any(|&cell| cell == holding(duty, cell.batch) && cell.batch >= due)
             }
         }

@@ -54,6 +54,22 @@ fn on_three_nodes_a_small_graph_moves_away_from_a_dead_node_and_back() {
 }
 
 #[test]
+fn a_stand_in_is_started_once_and_only_its_cell_moves_back() {
+    for (victim, phase_ms) in (0..3).flat_map(|victim| (0..500).step_by(100).map(move |phase_ms| (victim, phase_ms))) {
+        let mut crew = Crew::new(Cluster::of_size(3), MIB);
+        crew.run_ms(phase_ms);
+        crew.bench.try_close(false).unwrap();
+        crew.kill(NodeId(victim));
+        crew.run_ms(5_000);
+        crew.down.clear();
+        crew.run_ms(15_000);
+        let is_start =
+            |step: &&Move| matches!(step, Move::Give(_, duty) if (duty.measure.0, duty.task) == (0, Task::Run));
+        assert_eq!(crew.moves.iter().filter(is_start).count(), 2, "{:?}", crew.moves);
+    }
+}
+
+#[test]
 fn a_cell_that_fits_nowhere_waits_for_its_node() {
     let mut crew = Crew::new(Cluster::of_size(3), 20 * MIB);
     let before = runners(&crew).to_vec();
