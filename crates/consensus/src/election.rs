@@ -1,8 +1,8 @@
 //! When to campaign.
 //!
-//! openraft's own timer has one fixed timeout. One that replaces a dead leader in 0.7 s would elect no one on disks that
-//! take half a second to sync, because each campaign is overtaken by the next. This one doubles with every term that
-//! passes without a leader. Every campaign starts with a trial, so a node that cannot win disturbs no one.
+//! openraft's own timer has one fixed timeout. One that replaces a dead leader in 0.7 s would elect no one on disks
+//! that take half a second to sync, because each campaign is overtaken by the next. This one doubles with every term
+//! that passes without a leader. Every campaign starts with a trial, so a node that cannot win disturbs no one.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -129,8 +129,9 @@ impl<M: StateMachine> Log<M> {
 
     /// Has the running node `new`, which has never voted, take the place of `old`. Only the leader can.
     ///
-    /// It is safe to repeat, and must be repeated after a failure. It changes nothing if `old` is not a voter.
-    pub async fn replace_voter(&self, old: NodeId, new: NodeId) -> Result<(), Failure> {
+    /// It is safe to repeat, and must be repeated after a failure. It answers `false`, and replaces no one, if
+    /// both nodes are voters or neither is.
+    pub async fn replace_voter(&self, old: NodeId, new: NodeId) -> Result<bool, Failure> {
         self.confirm().await?;
         let raft = self.raft()?;
         let replaced = timeout(REPLACEMENT_TIMEOUT, crate::replace::replace_voter(&self.0.node, &raft, old, new));

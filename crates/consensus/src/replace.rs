@@ -15,7 +15,7 @@ use crate::types::Raft;
 const POLL_PAUSE: Duration = Duration::from_millis(50);
 
 /// Has `new` copy the log without a vote, and then changes the voters by joint consensus. Each step is safe to repeat.
-pub(crate) async fn replace_voter(node: &Node, raft: &Raft, old: NodeId, new: NodeId) -> Result<(), Failure> {
+pub(crate) async fn replace_voter(node: &Node, raft: &Raft, old: NodeId, new: NodeId) -> Result<bool, Failure> {
     let members = raft.server_metrics().borrow_watched().membership_config.membership().clone();
     let mut voters = members.get_joint_config().last().cloned().unwrap_or_default();
     if !voters.contains(&new.0) && voters.remove(&old.0) {
@@ -35,5 +35,6 @@ pub(crate) async fn replace_voter(node: &Node, raft: &Raft, old: NodeId, new: No
         }
     }
     let _leaving = if voters.contains(&node.host.id().0) { None } else { Some(node.leaving.lock().await) };
-    raft.change_membership(voters, false).await.map(drop).map_err(|_| Failure::Unsure)
+    let is_replaced = voters.contains(&new.0) && !voters.contains(&old.0);
+    raft.change_membership(voters, false).await.map(|_| is_replaced).map_err(|_| Failure::Unsure)
 }

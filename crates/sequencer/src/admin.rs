@@ -82,12 +82,18 @@ async fn replace(office: &Office, old: NodeId, new: NodeEntry) -> Changed<Progre
     if old == new_id || (holds_log(new_id) && log_count == office.plan.log_nodes().len()) {
         return Ok(Err(AdminError::Taken(new_id)));
     }
+    // The board also lists a node whose own joining was given up, and that never voted.
+    if !office.status.borrow().voters.iter().any(|&voter| voter == old || voter == new_id) {
+        return Ok(Err(AdminError::NotLogNode(old)));
+    }
     let address = new.address.clone();
     if let Err(error) = join(office, new).await? {
         return Ok(Err(error));
     }
     office.host.net().learn(new_id, &address);
-    office.log.replace_voter(old, new_id).await.map_err(not_served)?;
+    if !office.log.replace_voter(old, new_id).await.map_err(not_served)? {
+        return Ok(Err(AdminError::Taken(new_id)));
+    }
     match enrol(office, Membership::LeaveLog(old)).await? {
         Ok(()) => progress(office, old),
         Err(error) => Ok(Err(error)),

@@ -15,7 +15,7 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::network::RPCOption;
 use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use roundhouse_host::NoAnswer;
+use roundhouse_host::{FRAME_BYTES_MAX, NoAnswer};
 use roundhouse_model::NodeId;
 use tokio::time::{sleep, timeout};
 
@@ -197,6 +197,9 @@ impl RaftNetworkV2<Types> for Link {
         let saved = self.peers.copy.read_cut().await.map_err(|error| Unreachable::new(&error))?;
         if snapshot.meta.last_log_id != Some(saved.point.id) {
             return Err(Unreachable::new(&std::io::Error::other("the cut has moved")).into());
+        }
+        if saved.state.len() >= FRAME_BYTES_MAX {
+            tracing::error!(bytes = saved.state.len(), "the log's state is too large to send to node {}", self.to);
         }
         // The follower syncs twice before it answers.
         let timeout = transfer_timeout(saved.state.len()) + CALL_TIMEOUT;

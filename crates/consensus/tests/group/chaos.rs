@@ -150,7 +150,7 @@ fn run_replacement(seed: u64) {
     chaos.heal();
     let leader = chaos.group.wait_for_leader();
     let mut last = spawn(&chaos.group, leader);
-    assert_eq!(chaos.group.run_until(10 * SECOND, |_| last.poll()), Some(Some(Ok(()))));
+    assert_eq!(chaos.group.run_until(10 * SECOND, |_| last.poll()), Some(Some(Ok(true))));
     chaos.nodes.iter().for_each(|&node| chaos.group.world.cut_power(node));
     chaos.nodes.retain(|&node| node != old);
     chaos.heal();

@@ -129,7 +129,7 @@ fn every_first_voter_can_be_replaced_dead_or_leading() {
         group.boot(new);
         let leader = group.wait_for_leader();
         let log = group.log(leader);
-        assert_eq!(group.world.run(leader, |_| async move { log.replace_voter(old, new).await }), Ok(()));
+        assert_eq!(group.world.run(leader, |_| async move { log.replace_voter(old, new).await }), Ok(true));
         group.world.cut_power(old);
         group.assert_nothing_lost();
     }
@@ -139,4 +139,16 @@ fn every_first_voter_can_be_replaced_dead_or_leading() {
     (3..6).for_each(|node| group.boot(NodeId(node)));
     group.assert_nothing_lost();
     assert_eq!(group.status(NodeId(4)).voters, [3, 4, 5].map(NodeId));
+}
+
+#[test]
+fn a_replacement_never_changes_the_size_of_the_group() {
+    let mut group = Group::start(7, 3);
+    let leader = group.wait_for_health();
+    for (old, new) in [(NodeId(0), NodeId(1)), (NodeId(7), NodeId(8))] {
+        let log = group.log(leader);
+        assert_eq!(group.world.run(leader, |_| async move { log.replace_voter(old, new).await }), Ok(false));
+    }
+    group.run_for(SECOND);
+    assert_eq!(group.status(leader).voters, group.first_voters);
 }
