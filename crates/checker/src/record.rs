@@ -233,6 +233,8 @@ pub enum Step {
     AwaitHealthy,
     /// Waits only for the first gateway to say so, which is as much as a hasty operator would do.
     AwaitFirstHealthy,
+    /// Waits until new writes are saved and published although a fault is still in force.
+    AwaitProgress,
 }
 
 /// The ways to lose a disk.
@@ -279,6 +281,8 @@ pub enum Goal {
     Healthy,
     /// A write is acknowledged.
     Acknowledged,
+    /// Writes are saved and published while one node is out.
+    Progress,
     /// A manual batch is closed.
     Closed,
     /// A gateway shows this batch or a later one.

@@ -10,14 +10,16 @@ mod settle;
 mod workload;
 mod writers;
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
+use std::time::Duration;
 
 use fastrand::Rng;
 
 pub use crowd::besiege;
 pub use producer::{Producer, Sent};
 pub use session::{Gateway, Session};
-pub use settle::{Witness, await_healthy, await_published, settle};
+pub use settle::{Witness, await_healthy, await_progress, await_published, settle};
 pub use workload::{Shape, vertex};
 
 /// Runs `story` while all kinds of clients load the cluster, and then lets each finish the write that it is in.
@@ -42,5 +44,20 @@ pub fn under_load<T>(session: &Session, shape: Shape, rng: &mut Rng, story: impl
         let outcome = story();
         session.stop_load();
         outcome
+    })
+}
+
+/// Runs `story` while a client closes manual batches, mostly in quick succession and sometimes after a long wait.
+pub fn closing_batches<T>(session: &Session, mut rng: Rng, story: impl FnOnce() -> T) -> T {
+    thread::scope(|scope| {
+        let (_running, ended) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while ended.recv_timeout(Duration::from_secs(5).mul_f64(rng.f64().powi(6)))
+                == Err(RecvTimeoutError::Timeout)
+            {
+                session.close_batch(&session.any_gateway(&mut rng));
+            }
+        });
+        story()
     })
 }

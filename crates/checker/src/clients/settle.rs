@@ -15,6 +15,8 @@ const STATUS_AGE_MAX: Duration = Duration::from_secs(2);
 /// How long a healthy cluster is given to serve a recent batch. With the ages below, that ends before it may expire.
 const READ_PATIENCE: Duration = Duration::from_secs(15);
 const AGES_READ_AGAIN_S: [u64; 3] = [40, 20, 5];
+/// Receipts for this many more batches may have been on their way when a fault struck.
+const BATCHES_IN_FLIGHT: u64 = 2;
 /// Long enough for a cluster without load to come to rest.
 const IDLE: Duration = Duration::from_secs(2);
 
@@ -38,6 +40,13 @@ pub fn await_healthy(session: &Session, witness: Witness, mut meanwhile: impl Fn
             Witness::Any => gateways.any(|gateway| session.is_healthy(&gateway)),
         }
     })
+}
+
+/// Waits until the load has had a write saved in a batch that was not yet open, and has seen that batch published.
+pub fn await_progress(session: &Session) -> bool {
+    let target = session.saved(Graph::Compat).max(session.newest(Graph::Compat)) + BATCHES_IN_FLIGHT;
+    let is_past = |&graph: &Graph| session.saved(graph) > target && session.newest(graph) > target;
+    session.insist(Goal::Progress, session.patience, || session.graphs.iter().all(is_past))
 }
 
 /// Waits until a plain read on every gateway includes every write that has been acknowledged.

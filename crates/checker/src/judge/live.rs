@@ -34,11 +34,13 @@ pub fn check(history: &History, verdict: &mut Verdict) {
 }
 
 fn check_wait(&Waited { goal, met, began_us, done_us }: &Waited, verdict: &mut Verdict) {
-    if goal == Goal::Healthy {
-        verdict.raise("slowest healing ms", (done_us - began_us) / 1000);
+    match goal {
+        Goal::Healthy => verdict.raise("slowest healing ms", (done_us - began_us) / 1000),
+        Goal::Progress => verdict.raise("slowest progress ms", (done_us - began_us) / 1000),
+        _ => {}
     }
     let rule = match goal {
-        Goal::Healthy | Goal::Acknowledged | Goal::Closed | Goal::Published(..) => Rule::P8Live,
+        Goal::Healthy | Goal::Acknowledged | Goal::Progress | Goal::Closed | Goal::Published(..) => Rule::P8Live,
         Goal::Readable(..) => Rule::Retention,
         Goal::RoomAgain | Goal::Capacity => Rule::P7Bounded,
         Goal::Stopped => Rule::Form,

@@ -3,6 +3,7 @@
 mod cluster;
 mod disk;
 mod firewall;
+pub mod frenzy;
 pub mod plan;
 mod process;
 
@@ -13,7 +14,7 @@ use anyhow::{Result, ensure};
 
 pub use cluster::Cluster;
 
-use crate::clients::{Session, Witness, await_healthy};
+use crate::clients::{Session, Witness, await_healthy, await_progress};
 use crate::record::{Event, Fault, Step};
 use firewall::Cut;
 
@@ -42,6 +43,7 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
                 thread::sleep(Duration::from_millis(*ms));
                 continue;
             }
+            Step::AwaitProgress => ensure!(await_progress(session), "one node holds up the cluster"),
             Step::AwaitHealthy => heal(cluster, session, Witness::Every)?,
             Step::AwaitFirstHealthy => heal(cluster, session, Witness::Any)?,
         }

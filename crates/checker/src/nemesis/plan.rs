@@ -70,6 +70,20 @@ pub fn long_absence(layout: &Layout, absence_ms: u64, rng: &mut Rng) -> Vec<Step
     [&[Sleep(3000)], &copy_disk(aged)[..], &absence, &relapse].concat()
 }
 
+/// Each log node in turn, and two other nodes, is killed, paused and cut off, until the rest have carried on without it.
+pub fn one_node_out(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
+    let others = rng.choose_multiple((0..layout.nodes).filter(|node| !layout.log.contains(node)), 2);
+    let mut outages = Vec::new();
+    for &node in layout.log.iter().chain(&others) {
+        let rest = || Vec::from_iter((0..layout.nodes).filter(|&other| other != node));
+        let direction = [Direction::Both, Direction::OneWay, Direction::Calls][rng.usize(..3)];
+        let cut = if rng.bool() { Cut(vec![node], rest(), direction) } else { Cut(rest(), vec![node], direction) };
+        outages.extend([(Kill(vec![node]), Start(vec![node])), (Pause(vec![node]), Resume(vec![node])), (cut, Heal)]);
+    }
+    rng.shuffle(&mut outages);
+    outages.into_iter().flat_map(|(fault, end)| [AwaitHealthy, fault, Step::AwaitProgress, end]).collect()
+}
+
 /// Kills some nodes, and starts them again a little later.
 pub fn crash(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
     let nodes = some_nodes(layout, rng);
@@ -111,7 +125,7 @@ pub fn lose_disk(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
 }
 
 /// A paused node's files are what a crash at that moment would have left.
-fn copy_disk(node: NodeId) -> [Step; 3] {
+pub(super) fn copy_disk(node: NodeId) -> [Step; 3] {
     [Pause(vec![node]), CopyDisk(node), Resume(vec![node])]
 }
 
@@ -138,7 +152,7 @@ fn crash_while_cut(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
         .concat()
 }
 
-fn any_cut(layout: &Layout, rng: &mut Rng) -> Step {
+pub(super) fn any_cut(layout: &Layout, rng: &mut Rng) -> Step {
     let mut one = some_nodes(layout, rng);
     let mut other = Vec::from_iter((0..layout.nodes).filter(|node| !one.contains(node)));
     if other.len() > 1 && rng.u8(..5) == 0 {
@@ -152,7 +166,7 @@ fn any_cut(layout: &Layout, rng: &mut Rng) -> Step {
 }
 
 /// Log nodes are few on a large cluster, and are picked more often than their share.
-fn any_node(layout: &Layout, rng: &mut Rng) -> NodeId {
+pub(super) fn any_node(layout: &Layout, rng: &mut Rng) -> NodeId {
     if rng.bool() { layout.log[rng.usize(..layout.log.len())] } else { rng.usize(..layout.nodes) }
 }
 
@@ -174,11 +188,12 @@ mod tests {
         for (seed, nodes) in (0..200).zip([1, 3, 5, 16].into_iter().cycle()) {
             let layout = Layout { nodes, log: (0..nodes.min(5)).collect(), workers: (0..nodes).collect() };
             let (mut dead, mut may_lose_disk) = (Vec::new(), false);
-            for step in chaos(&layout, 120_000, &mut Rng::with_seed(seed)) {
+            let plan = if seed < 100 { chaos } else { crate::nemesis::frenzy::frenzy };
+            for step in plan(&layout, 120_000, &mut Rng::with_seed(seed)) {
                 match step {
                     Kill(killed) => dead.extend(killed),
                     Start(started) => dead.retain(|node| !started.contains(node)),
-                    AwaitHealthy => may_lose_disk = dead.is_empty() && nodes > 1,
+                    AwaitHealthy | Step::AwaitFirstHealthy => may_lose_disk = dead.is_empty() && nodes > 1,
                     Step::Damage(node, _) => assert!(dead.contains(&node) && std::mem::take(&mut may_lose_disk)),
                     Cut(one, other, _) => assert!(!one.is_empty() && !other.is_empty()),
                     _ => {}

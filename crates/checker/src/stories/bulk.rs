@@ -118,11 +118,31 @@ pub fn hub(stage: &mut Stage) -> Result<()> {
 }
 
 pub fn crowd(stage: &mut Stage) -> Result<()> {
-    let (session, hold) = (stage.session, Duration::from_secs(stage.load.seconds));
+    let session = stage.session;
     send_all(&mut Producer::new(session, &mut stage.rng), Graph::Compat, 0..CROWD_PAIRS, |index| {
         insert(lone_edge(index))
     })?;
     ensure!(await_published(session), "the large matching was not published");
+    besiege_all(stage)
+}
+
+/// Everything that costs memory at once: no room, a worker's share to take over, a crowd, and then the largest storm.
+pub fn cornered(stage: &mut Stage) -> Result<()> {
+    let (session, worker) = (stage.session, Vec::from_iter(stage.cluster.layout().workers.pop()));
+    let [mut filler, mut emptier] = [(); 2].map(|()| Producer::new(session, &mut stage.rng));
+    let edges = send_range(&mut filler, Graph::Compat, 0..FILL_EDGES_MAX, |index| insert(lone_edge(index)))?;
+    ensure!(await_published(session), "the full graph was not published");
+    stage.perform(&[Step::Kill(worker.clone())])?;
+    besiege_all(stage)?;
+    stage.perform(&[Step::Start(worker)])?;
+    besiege_all(stage)?;
+    send_all(&mut emptier, Graph::Compat, 0..edges, |index| Update::DeleteLeft(lone_edge(index).0))?;
+    filler.finish();
+    Ok(())
+}
+
+fn besiege_all(stage: &Stage) -> Result<()> {
+    let (session, hold) = (stage.session, Duration::from_secs(stage.load.seconds));
     let gateways = session.gateways();
     thread::scope(|scope| {
         let sieges = Vec::from_iter(gateways.iter().take(3).map(|it| scope.spawn(move || besiege(session, it, hold))));

@@ -34,6 +34,14 @@ const CAMPAIGN: &[&str] = &[
     "full-of-hub --nodes 3",
     "full-of-block --nodes 1",
     "full --nodes 5 -- --twins on",
+    "frenzy --nodes 3 --seconds 60 -- --checkpoint-every 256KiB",
+    "frenzy --nodes 9 --seconds 60 --side 30000 -- --checkpoint-every 256KiB",
+    "frenzy --nodes 5 --seconds 36 -- --checkpoint-every 256KiB --manual-batches",
+    "one-out --nodes 9",
+    "one-out --nodes 3",
+    "cornered --nodes 3 --seconds 10",
+    "throng --nodes 3 --seconds 30",
+    "full --nodes 3 -- --manual-batches",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one.

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 
 use super::Stage;
-use crate::nemesis::plan;
+use crate::nemesis::{frenzy, plan};
 use crate::record::{Damage, Step};
 
 pub fn calm(stage: &mut Stage) -> Result<()> {
@@ -12,6 +12,16 @@ pub fn calm(stage: &mut Stage) -> Result<()> {
 
 pub fn chaos(stage: &mut Stage) -> Result<()> {
     let steps = plan::chaos(&stage.cluster.layout(), stage.load.seconds * 1000, &mut stage.rng);
+    stage.perform(&steps)
+}
+
+pub fn frenzy(stage: &mut Stage) -> Result<()> {
+    let steps = frenzy::frenzy(&stage.cluster.layout(), stage.load.seconds * 1000, &mut stage.rng);
+    stage.perform(&steps)
+}
+
+pub fn one_out(stage: &mut Stage) -> Result<()> {
+    let steps = plan::one_node_out(&stage.cluster.layout(), &mut stage.rng);
     stage.perform(&steps)
 }
 

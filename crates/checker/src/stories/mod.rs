@@ -5,6 +5,7 @@ mod campaign;
 mod faults;
 mod remote;
 mod repeat;
+mod throng;
 
 use std::fmt;
 use std::fs;
@@ -18,13 +19,14 @@ use fastrand::Rng;
 pub use campaign::{campaign, run_all};
 pub use remote::{Remote, record_remote};
 
-use crate::clients::{Session, Shape, settle, under_load};
+use crate::clients::{Session, Shape, closing_batches, settle, under_load};
 use crate::judge::{Verdict, compare, judge};
 use crate::nemesis::{Cluster, perform};
 use crate::record::{self, Event, Graph, Step};
 
 /// How long a local cluster is given to heal, acknowledge or publish. P8 names no time; this tells slow from stuck.
 const PATIENCE: Duration = Duration::from_secs(90);
+const MANUAL: &str = "--manual-batches";
 const RECORD_FILE: &str = "record.jsonl";
 
 /// What is done to the cluster.
@@ -34,6 +36,10 @@ pub enum Story {
     Calm,
     /// Random kills, pauses, partitions and lost disks.
     Chaos,
+    /// The same faults, overlapping and several to the second.
+    Frenzy,
+    /// One node at a time is killed, paused or cut off, and the others have to carry on.
+    OneOut,
     /// A and B acknowledge, both die, and B returns with an old disk beside a stale C.
     OldDisk,
     /// Every node in turn loses its disk, as soon as the cluster says that it is healthy.
@@ -56,6 +62,10 @@ pub enum Story {
     Hub,
     /// Thousands of slow, half-sent and unread requests.
     Crowd,
+    /// A full cluster loses a worker, meets the crowd, and then has every edge deleted.
+    Cornered,
+    /// Tens of thousands of producers write once each, and the first ones repeat after a restart.
+    Throng,
 }
 
 /// How the graphs are loaded.
@@ -130,6 +140,10 @@ impl Run {
         let story = match self.story {
             Story::Calm => faults::calm,
             Story::Chaos => faults::chaos,
+            Story::Frenzy => faults::frenzy,
+            Story::OneOut => faults::one_out,
+            Story::Cornered => bulk::cornered,
+            Story::Throng => return self.record(binary, "run", report, throng::throng).map(drop),
             Story::OldDisk => faults::old_disk,
             Story::LostForGood => faults::lost_for_good,
             Story::EveryDisk => faults::every_disk,
@@ -142,14 +156,19 @@ impl Run {
             Story::Crowd => bulk::crowd,
             Story::Repeat => {
                 let mut manual = self.clone();
-                manual.flags.push("--manual-batches".to_owned());
+                manual.flags.push(MANUAL.to_owned());
                 let faulty = manual.record(binary, "faulty", report, repeat::with_faults)?;
                 let calm = manual.record(binary, "calm", report, |stage| repeat::again(stage, &faulty))?;
                 report.verdicts.push(compare(&faulty, &calm));
                 return Ok(());
             }
         };
-        self.record(binary, "run", report, |stage| stage.tell_under_load(story)).map(drop)
+        let is_manual = self.flags.iter().any(|flag| flag == MANUAL);
+        let tell = |stage: &mut Stage| match is_manual {
+            true => closing_batches(stage.session, stage.rng.fork(), || stage.tell_under_load(story)),
+            false => stage.tell_under_load(story),
+        };
+        self.record(binary, "run", report, tell).map(drop)
     }
 
     /// Starts a cluster, lets `story` use it, stops it, and judges the record even if the story broke off.
