@@ -42,6 +42,10 @@ const CAMPAIGN: &[&str] = &[
     "cornered --nodes 3 --seconds 10",
     "throng --nodes 3 --seconds 30",
     "full --nodes 3 -- --manual-batches",
+    "chaos --nodes 9 --seconds 50 --depots 7000 -- --checkpoint-every 1MiB",
+    "repeat --nodes 16 --seconds 16 --depots 6000 -- --checkpoint-every 256KiB",
+    "full-of-routes --nodes 3",
+    "frenzy --nodes 3 --seconds 24 --depots 4096",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one.

@@ -81,12 +81,9 @@ pub struct Load {
     #[arg(long, default_value_t = 3000, value_parser = clap::value_parser!(u64).range(1..))]
     pub side: u64,
     /// Vertices of `routes`, or 0 to leave that graph alone.
-    #[arg(long, default_value_t = DEPOTS)]
+    #[arg(long, default_value_t = 200)]
     pub depots: u64,
 }
-
-/// Small enough that exact Brandes can check every batch.
-const DEPOTS: u64 = 0;
 
 impl Load {
     fn shape(&self) -> Shape {
