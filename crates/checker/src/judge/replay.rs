@@ -69,6 +69,7 @@ fn check_routes(history: &History, verdict: &mut Verdict) {
         let is_due = schedule.is_due() && graph.neighbours().len() <= BRANDES_VERTICES_MAX;
         if digests.compare(sightings, (digest, graph.edge_count())) {
             verdict.count("betweenness batches");
+            verdict.raise("most routes", graph.edge_count());
             central::check(sightings, &graph, is_due, verdict);
         }
     }
