@@ -157,6 +157,21 @@ fn the_minority_refuses_writes_and_serves_stale_results_under_their_true_labels(
     sim.finish().unwrap();
 }
 
+/// It has not seen the producer's last two requests, so by its own ledger the repeat skips ahead.
+#[test]
+fn a_leader_that_was_deposed_in_its_sleep_does_not_refuse_a_repeat() {
+    let mut sim = start(Cluster::of_size(3));
+    let [deposed, b, c] = log_nodes(&mut sim);
+    sim.machines.world.set_paused(deposed, true);
+    sim.machines.world.partition(&[deposed], &[b, c]);
+    sim.save(vec![Update::insert(1, 1)]);
+    let latest = sim.draft(vec![Update::insert(2, 2)]);
+    sim.resend(latest);
+    sim.machines.world.set_paused(deposed, false);
+    assert_eq!(status(sim.ask(deposed, latest)), 503);
+    sim.finish().unwrap();
+}
+
 #[test]
 fn the_work_of_a_machine_that_never_returns_is_rebuilt_and_the_next_may_go() {
     let mut sim = start(Cluster { twins: Some(false), checkpoint_every_bytes: Some(2000), ..Cluster::of_size(9) });
