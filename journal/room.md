@@ -1,0 +1,40 @@
+# Room: refusing an insert before it is acknowledged
+
+An acknowledged insert can never be taken back. If it made a cell outgrow its node, it would kill the cell, then its twin, and
+then every replay. So the log decides, in `crates/ledger/src/room.rs`. The options were weighed on paper; the figures at the end are measured.
+
+| option | why not |
+|---|---|
+| Refuse when a worker reports that it is nearly full | The report is a job late, and one job can carry 262,144 updates for each diagonal. |
+| Count edges | A lone edge costs over four times what an edge of a dense graph does (below), so one cap is unsafe or wasteful. |
+| **Reserve each request's worst case, and settle when its job is published** | Chosen. The measure prices a request, and reports what its cells really need with each result. |
+
+A request that is kept out only by reservations in flight gets 429, since most of them are about to be handed back. It gets 507 if
+the settled need leaves no room. Deletes reserve nothing.
+
+## What the first rule missed
+
+"A cell needs its last report plus its reservations" is true of the copy that is furthest on. It misses three cases.
+
+- **A replay is in the past.** Let the matching shrink and betweenness grow into the freed room. A node that restarts from the stable
+  checkpoint then holds the old, large matching cell beside the new, large betweenness cell. So a cell's claim is never less than its peak
+  since the stable checkpoint. A cell may regrow into its own peak at once; an insert that waits for another cell's makes the leader start a checkpoint.
+- **A node that was cut off goes on running a cell that was moved away,** and that cell goes on growing. Its seat counts until the node's pulse shows
+  that it has seen the move.
+- **A stand-in halves the capacity.** With two cells on one of three nodes, a graph that fitted a moment ago does not. For a minute
+  after such a move the answer is 429, because the lost node is probably restarting. After that it is an honest 507.
+
+Reports give one figure for all of a measure's cells, the largest. That wastes little while edges are spread by hash, and keeps an outcome small on a grid of 441 cells.
+
+## How much fits
+
+Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 MiB and commit 1fc39ec. One run each; none met a 429.
+
+| nodes | edges that share no vertex | peak resident, MiB | edges among 200,000 vertices a side | peak resident, MiB |
+|--:|--:|--:|--:|--:|
+| 1 | 360,000 | 34 | | |
+| 3 | 900,000 | 36 | 4,020,000 | 35 |
+| 16 (six cells, twice) | 2,520,000 | 42 | 16,480,000 | 36 |
+
+A full node is over 20 MiB short of its cap. Much of that is meant: it is working memory for a storm, and the shares of a busy gateway and log. We
+have not tried to hand any of it out. One share is too small: the program's own file takes 10 MiB on a gateway, and the budget gives the whole process 8.
