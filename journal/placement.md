@@ -11,7 +11,7 @@ every wait grows by 15 s, since the cluster is starting or the trouble is on the
 ## What went wrong
 
 The first two were found by a property test: pretended workers, random faults, and the demand that the cluster heals and then stops moving.
-It passed its usual 48 cases each time. They showed only when we ran thousands, and their seeds are kept.
+Its usual 48 cases passed. They showed only in longer runs, and their seeds are kept.
 
 - **A local optimum** (case 303). After faults on 33 nodes of 4 machines, one node ran two cells while another ran none, which halves the cluster's
   capacity for good. The free node was on the machine of those cells' twins, so no single move helped. A weak pull towards each cell's first
