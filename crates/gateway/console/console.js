@@ -1,8 +1,8 @@
-// The console. It polls the public routes of the gateway that served it, and keeps two minutes of figures.
+// The console. It polls the public routes of the gateway that served it, and keeps a minute of figures.
 
 const POLL_MS = 500;
 const TIMEOUT_MS = 2500;
-const SAMPLES_MAX = 240;
+const SAMPLES_MAX = 120;
 /** A result is stale once a saved update has waited this long to be in one. */
 const DEADLINE_MS = { compat: 2000, routes: 30000 };
 /** The rate is averaged over this many polls, as requests come in lumps. */
@@ -109,23 +109,25 @@ function showNodes({ error, nodes, grids, memory_bytes_max: capBytes }) {
     return made;
   };
   const cell = (ids) => element("span", "cell", ...ids.map(tile));
+  const block = (title, ...rows) => element("div", "", element("h3", "", title), ...rows);
   const group = (title, members) => members.length === 0
     ? []
-    : [element("h3", "", title), element("div", "row loose", ...members.map((node) => cell([node.id])))];
+    : [block(title, element("div", "row loose", ...members.map((node) => cell([node.id]))))];
   const running = new Set(Object.values(grids).flat(3));
   $("#grids").replaceChildren(
-    ...Object.entries(grids).flatMap(([graph, rows]) => [
-      element("h3", "", `${graph}: ${rows.length} × ${rows[0].length} cells, each with the nodes that run it`),
+    ...Object.entries(grids).map(([graph, rows]) => block(
+      `${graph}: the nodes of ${rows.length} × ${rows[0].length} cells`,
       ...rows.map((row) => element("div", "row", ...row.map(cell))),
-    ]),
+    )),
     ...group("log", nodes.filter((node) => node.roles.includes("log"))),
     ...group("gateways", nodes.filter((node) => node.roles.includes("gateway"))),
     ...group("spare workers", nodes.filter((node) => node.roles.includes("worker") && !running.has(node.id))),
   );
   const live = nodes.filter((node) => node.live);
   const largest = mebibytes(Math.max(0, ...live.map((node) => node.resident_bytes)));
-  $("#cluster .note").textContent =
-    `${live.length} of ${nodes.length} are heard from. Bars show memory: the largest has ${largest} of ${mebibytes(capBytes)}.`;
+  $("#cluster .note").textContent = nodes[0].live === null
+    ? "Their health is unknown while the log's leader is out of reach."
+    : `${live.length} of ${nodes.length} are heard from. Bars show memory: the largest has ${largest} of ${mebibytes(capBytes)}.`;
 }
 
 function showDepots({ error, batch, vertices, error_bound: bound, top }) {
