@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,7 +22,8 @@ fn main() {
         ("waiting for an answer", b"GET /never HTTP/1.1\r\n\r\n", 300),
         ("100 kB of a 1 MiB body", &upload, 1000),
     ];
-    let address = start(is_hyper);
+    let folders = tempfile::tempdir().unwrap();
+    let address = start(is_hyper, folders.path());
     let mut client = TcpStream::connect(address).unwrap();
     let start = Instant::now();
     for _ in 0..20_000 {
@@ -31,7 +33,7 @@ fn main() {
     println!("one request after another: {:.1?} each", start.elapsed() / 20_000);
     let mut held = Vec::new();
     for (name, sent, count) in crowds {
-        let (address, before_kib) = (self::start(is_hyper), resident_kib());
+        let (address, before_kib) = (self::start(is_hyper, folders.path()), resident_kib());
         for _ in 0..count {
             held.push(TcpStream::connect(address).unwrap());
             let _ = held.last().unwrap().write_all(sent);
@@ -42,14 +44,14 @@ fn main() {
     }
 }
 
-fn start(is_hyper: bool) -> SocketAddr {
+fn start(is_hyper: bool, folders: &Path) -> SocketAddr {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
     let address = listener.local_addr().unwrap();
     let router = axum::Router::new()
         .route("/", get("hello").merge(post(|_: axum::body::Bytes| async {})))
         .route("/never", get(std::future::pending::<()>));
-    let path = std::env::temp_dir().join(format!("crowd-{}", address.port()));
+    let path = folders.join(address.port().to_string());
     let folder = Arc::new(Folder::open(&path, Identity { cluster: 1, node: NodeId(0) }).unwrap());
     std::thread::spawn(move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {

@@ -98,7 +98,7 @@ impl Gateway {
             let leader = leader.clone();
             async move { leader.ask(&GetStatus, routes::STATUS_TIMEOUT).await.ok() }
         });
-        let cells = Cells::new(host.clone(), board, limits.pages_max);
+        let cells = Cells::new(host.clone(), board, graphs.len(), limits.pages_max);
         let writer = Writer::new(host, log.clone(), limits.packing_bytes);
         Self {
             plan,

@@ -30,7 +30,8 @@ pub struct Limits {
     pub long_polls_max: usize,
     /// Bodies being packed, and packed requests on their way to the log (3 MiB). More wait their turn, for a while.
     pub packing_bytes: usize,
-    /// Pages of streams being fetched (6 of up to 192 KiB). More wait their turn.
+    /// Pages of the matching being fetched (6 of up to 192 KiB); another measure has a third as many. More wait their
+    /// turn, for a while.
     pub pages_max: usize,
 }
 

@@ -1,8 +1,7 @@
 //! Arrow's IPC stream, for the few flat columns that Roundhouse takes and gives.
 //!
-//! Only the library's verified view of a message's metadata is used. Its reader trusts the lengths in a message, and a
-//! client must not be able to end a node. Its reader and writer would also put code for every Arrow type in the memory
-//! of every node. The tests hold this module against both.
+//! Only the library's types for a message's metadata are used. Its reader and writer would put 3 MB of code, for every
+//! Arrow type, in the memory of every node. The tests hold this module against both.
 
 mod pairs;
 mod updates;

@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roundhouse_host::{Call, Host};
 use roundhouse_model::NodeId;
+use roundhouse_plan::MATCHING;
 use roundhouse_protocol::{Board, Holding, ReadError};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -40,13 +41,16 @@ pub(crate) struct Cells {
     host: Host,
     board: watch::Receiver<Option<Arc<Board>>>,
     shunned_until: Mutex<BTreeMap<NodeId, Instant>>,
-    /// One for each page that may be in memory.
-    pub(super) pages: Semaphore,
+    /// For each measure, a permit for each page that may be in memory. A lost cell of one must not hold up another's.
+    pub(super) pages: Vec<Semaphore>,
 }
 
 impl Cells {
-    pub fn new(host: Host, board: watch::Receiver<Option<Arc<Board>>>, pages_max: usize) -> Self {
-        Self { host, board, shunned_until: Mutex::default(), pages: Semaphore::new(pages_max) }
+    pub fn new(host: Host, board: watch::Receiver<Option<Arc<Board>>>, measure_count: usize, pages_max: usize) -> Self {
+        // The matching has the long streams.
+        let share = |measure| if measure == MATCHING.index() { pages_max } else { pages_max.div_ceil(3) };
+        let pages = (0..measure_count).map(share).map(Semaphore::new).collect();
+        Self { host, board, shunned_until: Mutex::default(), pages }
     }
 
     /// The newest board that this node has.

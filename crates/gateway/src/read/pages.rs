@@ -1,17 +1,21 @@
 //! One table of a view, from some cells, a few pages at a time.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Holding, Scan};
 use roundhouse_rounds::{Change, Key};
+use tokio::time::timeout;
 
 use super::{Cells, Patience};
 use crate::error::Error;
 
 /// The most pages that one stream fetches at once.
 const WAVE_PAGES_MAX: usize = 16;
+/// Streams that wait for a lost cell hold their permits, and must not make the queue behind them wait for ever.
+const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The pages that a stream has yet to fetch. Between two waves it holds nothing else, so a slow client costs little.
 pub(crate) struct Pages {
@@ -41,9 +45,12 @@ impl Pages {
         patience: Patience,
         mut sink: impl FnMut(&[Change]),
     ) -> Result<(), Error> {
-        let mut memory = cells.pages.acquire().await.expect("the semaphore is never closed");
-        let more = (self.cursors.len().clamp(1, WAVE_PAGES_MAX) - 1).min(cells.pages.available_permits());
-        if let Ok(more) = cells.pages.try_acquire_many(more as u32) {
+        let permits = &cells.pages[self.measure.index()];
+        let Ok(Ok(mut memory)) = timeout(TURN_TIMEOUT, permits.acquire()).await else {
+            return Err(Error::unavailable("this gateway has too many streams in hand"));
+        };
+        let more = (self.cursors.len().clamp(1, WAVE_PAGES_MAX) - 1).min(permits.available_permits());
+        if let Ok(more) = permits.try_acquire_many(more as u32) {
             memory.merge(more);
         }
         let width = memory.num_permits().min(self.cursors.len());
