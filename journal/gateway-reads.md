@@ -1,0 +1,50 @@
+# Reads that never go backward, and writes that are never sent twice
+
+## A plain read
+
+It must be at least as new as anything that any gateway has shown before it began.
+
+| option | why, or why not |
+|---|---|
+| A lease from the leader | No round trip, but safety would rest on clocks. |
+| Publish only once every gateway has heard | One paused gateway would stop all results. |
+| Ask the leader for every read | 5,000 proofs of leadership a second, on the thread that also takes the writes. |
+| **Ask once for all who are waiting** (chosen) | A reader joins only a call that *begins after it arrived*. One under way may miss a result that the reader has just seen elsewhere. |
+
+Only the last was built. A gateway rests 2 ms between calls while readers keep arriving, and not at all for a lone one.
+`min_batch` and `batch=N` are answered from the list that the gateway follows anyway, so they work when it is cut off.
+
+On 128 nodes with 2M edges at 100k updates/s (0464094; single runs; the load average was about 70 on 32 cores):
+
+| cores used by | no readers | 10,000 readers, 5,000 lookups/s | 20 following `changes` |
+|---|--:|--:|--:|
+| the leader | 0.12 | 0.22 | 0.10 |
+| six gateways | 0.08 | 0.70 | 0.34 |
+| 119 workers | 4.35 | 4.64 | 4.52 |
+| p50 / p99 | | 10 / 63 ms | 15 / 40 ms behind |
+
+The target for lookups is a p99 of 50 ms, and this run missed it. No process was over a quarter busy, but a plain lookup is six
+messages one after another, each of which waited for a core. It has not been measured on a quiet machine. If it still misses
+there, the lookup can be sent for the batch at hand while the leader is being asked.
+
+We had planned a cache of `changes`, as twenty followers ask 49 cells for the same pages ten times a second. That turned out
+to cost 0.4 cores in all, so there is none.
+
+## Streams
+
+A stream holds a cursor for each cell and nothing else. It fetches up to 16 pages at once, only when the client has taken the
+last ones, so a slow client pins no page. A subscriber is the same thing with one more cursor, the batch.
+
+The gateway adds up the digest of what it sends, and cuts the stream off if that is not the published one. Whatever goes wrong
+in a cell's history, a client cannot be given a wrong matching as whole.
+
+Two million pairs from 48 nodes took 0.32 to 0.52 s as CSV, and 0.27 to 0.35 s as Arrow (three runs each, load average 70).
+
+## Writes
+
+A request without a producer is sent again only after a node has said that it did nothing. One with a producer is retried for
+5 s, which sees it through an election. That has a trap: a refusal promises that nothing was applied, but after an unknown
+outcome the *first* copy may still be on its way. So a refusal of a retry is passed on as 503.
+
+With random 64-bit ids, a gateway spent 0.18 to 0.23 CPU-seconds on a million updates in CSV, and 0.32 to 0.45 in JSON,
+sockets included (three runs each, load average 70).

@@ -1,0 +1,50 @@
+# Slow clients wait outside the process
+
+## The problem
+
+P7 must hold "against many slow or half-sent requests". A gateway that shares its node has 8 MiB, and 10,000 readers may
+keep their connections to just three gateways. `axum::serve` was the obvious start, so we measured it first.
+
+## Options
+
+`cargo run --release -p roundhouse-gateway --example crowd [-- hyper]`: the growth of anonymous memory, lowest to highest of
+three runs, on a machine with a load average of 5 to 8.
+
+| crowd | hyper, as `axum::serve` sets it up | our own, a task a connection (cf36cc7) | **and a lobby** (187602a) |
+|---|--:|--:|--:|
+| 3,000 idle after one request | 40.0–40.1 MiB | 2.9–3.1 MiB | 0.39 MiB |
+| 3,000 with half a head | 48.7 MiB | 3.0 MiB | 0.16–0.18 MiB |
+| 300 waiting for an answer | 3.7 MiB | 0.87–0.88 MiB | 0.83–0.84 MiB |
+| 1,000 with 100 kB of a 1 MiB body | 113 MiB | 2.6 MiB | 2.0 MiB |
+| one small request after another | 69–83 µs | 73–79 µs | 68–76 µs |
+
+The last crowd is over our cap on uploads, so most of it is turned away; hyper keeps it all, and its figure includes the
+bodies that axum collects.
+
+- **hyper with a cap on connections.** At 14 to 17 kB each, the whole 8 MiB is 500 connections. We did not build it.
+- **hyper behind a door** that hands it only whole requests. To know where a request ends, the door has to parse the head
+  and the chunks. That leaves hyper only the writing of a status line, for 13 kB a waiting request, and puts two parsers on
+  one stream, which is how requests get smuggled. We did not build it either.
+- **Our own connections** (chosen), with hyper's parser, `httparse`, and axum for all above. A small request is only peeked at
+  until all of it is there. A large body, and whatever of an answer the client does not take at once, go to a scratch file.
+  The price is about 800 lines, and no HTTP/2. TLS will need state for each connection, which this design has no room for yet.
+
+We guessed that an idle task and its registration would cost 0.7 kB, and it was 1.06 kB. The caps then added up to 11 MiB.
+So waiting sockets moved to a poller of their own, where they cost 60 bytes. The extra system calls did not show.
+
+## At a cap, the one who dawdles goes
+
+A queue with timeouts lets anyone who fills it lock the others out for a timeout, again and again. So idle connections,
+uploads, answers and long polls each have a number of *places*, and a newcomer takes that of whoever has gone longest
+without progress. An upload that loses its place gets 503, never 408 or 429: it may be the repeat of an applied request.
+
+One node with 150,000 edges (load average 33) was sent 8,000 half heads, 2,000 half bodies, 2,000 long polls and 300 requests
+for `pairs` that were never read, all with 7 kB heads. Its anonymous memory went from 10.1 to 13.5 MiB. An honest lookup
+right behind each wave took 1 to 493 ms, and an honest post 16 to 49 ms. Then 64 posts of 1 MiB at once all got 200, the
+last after more than 4 s, and the node's peak was 31 MiB. A small write waits in the same queue as those, which is a miss.
+
+## Arrow without Arrow's reader
+
+We expected the library's reader to panic on damaged input, which would end a node. It did not, on any of 712 streams with one
+byte flipped. But its reader and writer add 2.9 MB of code to a program, and nearly all of our program's code was resident
+(10 MB of 11). So the gateway reads and writes its few flat columns with the library's metadata types alone.
