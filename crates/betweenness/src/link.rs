@@ -4,9 +4,11 @@
 //! is involved. Every cell must make the same calls in the same order.
 //!
 //! Memory is bounded by a *window*: no outbox and no inbox is ever larger, whatever is sent and however it is skewed.
-//! What does not fit waits for a further round, and is produced only then.
+//! What does not fit waits for a further round, and is produced only then. What a cell sends itself skips the
+//! network.
 
 use std::future::poll_fn;
+use std::iter::Peekable;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -80,10 +82,15 @@ impl Outbox {
         message.extend_from_slice(bytes_of(record));
     }
 
-    /// Moves records in until one does not fit. That one stays in `records`.
-    fn fill<T: Pod>(&mut self, records: &mut std::iter::Peekable<impl Iterator<Item = (usize, T)>>) {
-        while let Some((to, record)) = records.next_if(|&(to, _)| self.has_room::<T>(to)) {
-            self.push(to, &record);
+    /// Moves records in until one does not fit. That one stays in `records`. Those for cell `me` go to `keep` instead.
+    fn fill<T: Pod>(
+        &mut self,
+        records: &mut Peekable<impl Iterator<Item = (usize, T)>>,
+        me: Option<usize>,
+        mut keep: impl FnMut(usize, T),
+    ) {
+        while let Some((to, record)) = records.next_if(|&(to, _)| Some(to) == me || self.has_room::<T>(to)) {
+            if Some(to) == me { keep(to, record) } else { self.push(to, &record) }
         }
     }
 }
@@ -157,8 +164,7 @@ impl Link {
         records: impl Iterator<Item = (usize, T)> + Send + 'a,
         receive: impl FnMut(usize, T) + Send + 'a,
     ) -> Rounds<'a, ()> {
-        let mut records = records.peekable();
-        self.pump(move |outbox| outbox.fill(&mut records), receive)
+        self.pump(vec![records.peekable()], receive)
     }
 
     /// Like [`Link::shuffle`], from a separate stream of records for each cell.
@@ -168,8 +174,7 @@ impl Link {
         receive: impl FnMut(usize, T) + Send + 'a,
     ) -> Rounds<'a, ()> {
         let addressed = |to| stream_for(to).map(move |record| (to, record)).peekable();
-        let mut streams: Vec<_> = (0..self.cells).map(addressed).collect();
-        self.pump(move |outbox| streams.iter_mut().for_each(|stream| outbox.fill(stream)), receive)
+        self.pump((0..self.cells).map(addressed).collect(), receive)
     }
 
     /// Sends every record to every cell. The copies share their bytes.
@@ -182,7 +187,7 @@ impl Link {
         Box::pin(async move {
             loop {
                 let mut outbox = self.outbox();
-                outbox.fill(&mut records);
+                outbox.fill(&mut records, None, |_, _| {});
                 let message = self.seal(outbox.messages.swap_remove(0), outbox.more);
                 if !self.swap(vec![message; self.cells]).await.deliver(&mut receive) {
                     return;
@@ -203,15 +208,20 @@ impl Link {
         Box::pin(async move {
             loop {
                 let (mut outbox, mut replies) = (self.outbox(), self.outbox());
-                outbox.fill(&mut unasked);
+                outbox.fill(&mut unasked, Some(self.me), |_, _| {});
                 let inbox = self.exchange(outbox).await;
                 let more = inbox.deliver(|asker, question| replies.push(asker, &answer(question)));
 
                 let inbox = self.exchange(replies).await;
                 let mut replies: Vec<_> = (0..self.cells).map(|sender| inbox.from::<A>(sender)).collect();
                 let waiting = asked.len() - unasked.len();
-                answers
-                    .extend(asked.by_ref().take(waiting).map(|(to, _)| replies[to].next().expect("one answer each")));
+                for (to, question) in asked.by_ref().take(waiting) {
+                    answers.push(if to == self.me {
+                        answer(question)
+                    } else {
+                        replies[to].next().expect("it answers")
+                    });
+                }
                 if !more {
                     return answers;
                 }
@@ -221,13 +231,15 @@ impl Link {
 
     fn pump<'a, T: Record>(
         &'a mut self,
-        mut fill: impl FnMut(&mut Outbox) + Send + 'a,
+        mut streams: Vec<Peekable<impl Iterator<Item = (usize, T)> + Send + 'a>>,
         mut receive: impl FnMut(usize, T) + Send + 'a,
     ) -> Rounds<'a, ()> {
         Box::pin(async move {
             loop {
                 let mut outbox = self.outbox();
-                fill(&mut outbox);
+                for stream in &mut streams {
+                    outbox.fill(stream, Some(self.me), &mut receive);
+                }
                 if !self.exchange(outbox).await.deliver(&mut receive) {
                     return;
                 }

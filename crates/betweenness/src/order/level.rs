@@ -59,7 +59,7 @@ pub(super) struct Level {
 }
 
 const NODE_BYTES: usize = 20;
-/// What clustering takes besides: for each node its label twice and two flags, and then its note and its next node.
+/// What clustering takes besides: for each node its label, and its note as it leaves and as it arrives.
 const CLUSTERING_NODE_BYTES: usize = 8 + 2 * NODE_BYTES + 2;
 
 impl Nodes {
@@ -204,15 +204,20 @@ impl Level {
         let start = |node: usize| if changed[node] { nodes.ids[node] } else { nodes.labels[node] };
         let mut labels: Vec<u64> = (0..nodes.ids.len()).map(start).collect();
         let lower = |label: &mut u64, heard: u64| *label = std::cmp::min_by_key(*label, heard, |&id| coin.toss(id));
+        let mut heaviest = vec![0; labels.len()];
+        self.arcs.iter().for_each(|arc| heaviest[arc.from as usize] = arc.weight.max(heaviest[arc.from as usize]));
+        // Labels do not cross thin arcs, which are where a cluster should end.
+        let is_heavy = |arc: &&Arc| u64::from(arc.weight) * 5 >= u64::from(heaviest[arc.from as usize]) * 3;
         // A node knows the ids of its neighbours, so the first hop is free.
         if hops > 0 {
-            self.arcs.iter().for_each(|arc| lower(&mut labels[arc.from as usize], arc.to));
+            self.arcs.iter().filter(is_heavy).for_each(|arc| lower(&mut labels[arc.from as usize], arc.to));
         }
-        for _ in 0..hops {
+        for _ in 1..hops {
             let told = labels.clone();
             let news = self
                 .arcs
                 .iter()
+                .filter(is_heavy)
                 .filter(|arc| changed[arc.from as usize] && coin.toss(told[arc.from as usize]) < coin.toss(arc.to));
             let records = news.map(|arc| (self.layout.home(arc.to), [arc.to, told[arc.from as usize]]));
             link.shuffle(records, |_, [node, label]: [u64; 2]| lower(&mut labels[nodes.index(node)], label)).await;

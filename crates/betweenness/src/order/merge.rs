@@ -86,9 +86,9 @@ impl Gathered {
 /// Merges along the best ties while no group passes `load_max`, and leaves the ties between the new groups.
 fn merge_up_to(load_max: u64, ties: &mut Vec<Tie>, groups: &mut [Group]) {
     for tie in ties.iter_mut() {
-        // A group's border grows with the root of its size, so this is the share of the two borders that they share.
-        let [a, b] = [tie.a, tie.b].map(|group| (groups[group as usize].load as f32).sqrt());
-        tie.rating = tie.weight as f32 * (1.0 / a + 1.0 / b);
+        // A group's border grows with the root of its size, so small groups with a long common border come first.
+        let [a, b] = [tie.a, tie.b].map(|group| groups[group as usize].load as f32);
+        tie.rating = tie.weight as f32 / (a * b).sqrt();
     }
     ties.sort_unstable_by(|x, y| y.rating.total_cmp(&x.rating).then((x.a, x.b).cmp(&(y.a, y.b))));
     for tie in ties.iter() {

@@ -7,7 +7,7 @@
 //! 4. Each cluster hands out its stretch of the line to its parts, level by level.
 //!
 //! The order is only a hint: any order gives the right scores, and a poor one gives a large core. So at its caps this
-//! module drops arcs, or stops clustering, without harm. Two levels and about 25 rounds do for three million depots.
+//! module drops arcs, or stops clustering, without harm. Three levels and 24 rounds do for three million depots.
 
 mod level;
 mod merge;
@@ -27,8 +27,8 @@ use crate::store::Store;
 
 /// A vertex of a higher degree is a hub. It is never contracted, and no cluster grows through it.
 const DEGREE_MAX: u32 = 16;
-/// How far labels spread on each level. Vertices have fewer neighbours than clusters do, so theirs must go further.
-const HOPS: [usize; 6] = [3, 2, 2, 3, 3, 3];
+/// How far labels spread on each level. Further makes ragged clusters, so that is only for graphs that shrink slowly.
+const HOPS: [usize; 8] = [2, 2, 2, 2, 3, 4, 5, 6];
 /// The one cell that merges gets no more than about a window of records.
 const MERGED_RECORDS_MAX: u64 = 400_000;
 

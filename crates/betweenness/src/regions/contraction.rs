@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use bytemuck::{Pod, Zeroable};
 
-use super::eliminate::Region;
+use super::eliminate::{Region, Standing};
 use crate::count::Count;
 use crate::flow::Flow;
 use crate::saved;
@@ -12,7 +12,7 @@ use crate::saved;
 const UNUSED: u32 = u32::MAX;
 
 /// The shortest paths between two vertices that pass only through eliminated ones. An edge is a shortcut too.
-#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C, packed(4))]
 pub(crate) struct Shortcut {
     pub ends: [u64; 2],
@@ -45,7 +45,7 @@ struct Feed {
 }
 
 /// Each edge that flow can reach has a *slot*. The output's edges have the first ones, in their order.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Contraction {
     pub output: Vec<Shortcut>,
     /// The last elimination comes first.
@@ -56,10 +56,15 @@ pub(super) struct Contraction {
 }
 
 impl Contraction {
-    /// Eliminates what it can of the vertices that are `free`, within `bytes_max`. Also returns the work that it took.
+    /// Eliminates what it can of the vertices that are free, within `bytes_max`. Also returns the work that it took.
     ///
     /// A region that is too large is left as it is. Only a leaf's inputs need no flows of their own.
-    pub fn new(input: Vec<Shortcut>, is_free: impl Fn(u64) -> bool, is_leaf: bool, bytes_max: usize) -> (Self, u64) {
+    pub fn new(
+        input: Vec<Shortcut>,
+        standing: impl Fn(u64) -> Standing,
+        is_leaf: bool,
+        bytes_max: usize,
+    ) -> (Self, u64) {
         let mut ids: Vec<u64> = input.iter().flat_map(|edge| edge.ends).collect();
         ids.sort_unstable();
         ids.dedup();
@@ -73,7 +78,7 @@ impl Contraction {
         let mut region = Region::new(ids.len(), input.len());
         let number = |id: u64| ids.binary_search(&id).expect("every end was listed") as u32;
         let joined: Vec<u32> = input.iter().map(|edge| region.add_input({ edge.ends }.map(number), edge)).collect();
-        region.eliminate((0..ids.len() as u32).filter(|&vertex| is_free(ids[vertex as usize])));
+        region.eliminate(&mut ids.iter().map(|&id| standing(id)).collect::<Vec<_>>());
         let survivors = region.survivors();
         let (mut contraction, slots) = Self::record(&region, &survivors, &ids);
         let feed = |(input, &edge): (&Shortcut, &u32)| match region.edges[edge as usize] {
@@ -117,6 +122,10 @@ impl Contraction {
     /// The least that making one takes, which is when its region is left as it is.
     pub fn bytes_min(input_count: usize) -> usize {
         input_count * (size_of::<Shortcut>() + 2 * size_of::<[u64; 2]>())
+    }
+
+    pub fn into_output(self) -> Vec<Shortcut> {
+        self.output
     }
 
     pub fn bytes(&self) -> usize {

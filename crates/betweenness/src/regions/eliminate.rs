@@ -10,12 +10,22 @@ use std::collections::BinaryHeap;
 use super::contraction::Shortcut;
 use crate::count::Count;
 
-/// A vertex with more neighbours stays, and so does one whose shortcuts would outnumber its edges by more than this.
-const DEGREE_MAX: usize = 16;
-const NET_EDGES_MAX: usize = 2;
+/// A vertex with more neighbours stays, and so does one whose shortcuts would outnumber its edges.
+const DEGREE_MAX: usize = 10;
 /// A search for witnesses gives up after this many vertices, and passes by those with many edges.
 const SETTLED_MAX: usize = 20;
 const SEARCHED_DEGREE_MAX: usize = 48;
+
+/// Whether a region may eliminate a vertex.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Standing {
+    /// No: it is a sample, or has edges elsewhere.
+    Kept,
+    /// Yes.
+    Untried,
+    /// Yes, but that was found not to pay.
+    Tried,
+}
 
 /// An edge or a shortcut between two vertices of the region, by their numbers there.
 #[derive(Clone, Copy)]
@@ -47,6 +57,8 @@ pub(super) struct Region {
     /// How many edges have been looked at.
     pub work: u64,
     hops: Vec<Vec<Hop>>,
+    /// Whether anything has happened near a vertex that might have given one of its edges a witness.
+    is_stirred: Vec<bool>,
     distances: Vec<u64>,
     reached: Vec<u32>,
     queue: BinaryHeap<Reverse<(u64, u32)>>,
@@ -67,6 +79,7 @@ impl Region {
             origins: Vec::with_capacity(Self::origins_max(input_count)),
             work: input_count as u64,
             hops: vec![Vec::new(); vertex_count],
+            is_stirred: vec![false; vertex_count],
             distances: vec![u64::MAX; vertex_count],
             reached: Vec::new(),
             queue: BinaryHeap::new(),
@@ -94,6 +107,7 @@ impl Region {
     }
 
     fn add(&mut self, new: Edge) -> u32 {
+        let new = Edge { ends: [new.ends[0].min(new.ends[1]), new.ends[0].max(new.ends[1])], ..new };
         if let Some(edge) = self.find(new.ends) {
             let old = &mut self.edges[edge as usize];
             if new.length < old.length {
@@ -146,8 +160,8 @@ impl Region {
         }
     }
 
-    /// Finds the shortcuts that would replace `vertex`, and returns how many are new edges, unless too many are.
-    fn plan(&mut self, vertex: u32) -> Option<usize> {
+    /// Finds the shortcuts that would replace `vertex`, and returns whether they are few enough.
+    fn plan(&mut self, vertex: u32) -> bool {
         let (degree, mut new_count) = (self.hops[vertex as usize].len(), 0);
         self.needed.clear();
         self.work += degree as u64;
@@ -164,13 +178,12 @@ impl Region {
                     new_count += usize::from(self.find([from.to, to.to]).is_none());
                 }
             }
-            if new_count > degree + NET_EDGES_MAX {
-                return None;
+            if new_count > degree {
+                return false;
             }
         }
-        let has_room = self.edges.len() + new_count <= Self::edges_max(self.input_count)
-            && self.origins.len() + self.needed.len() <= Self::origins_max(self.input_count);
-        has_room.then_some(new_count)
+        self.edges.len() + new_count <= Self::edges_max(self.input_count)
+            && self.origins.len() + self.needed.len() <= Self::origins_max(self.input_count)
     }
 
     /// Carries out the last [`Region::plan`].
@@ -187,31 +200,41 @@ impl Region {
         }
     }
 
-    /// Eliminates those of the `free` vertices that are cheap to, the cheapest first.
-    pub fn eliminate(&mut self, free: impl Iterator<Item = u32>) {
+    /// Eliminates those of the free vertices that are cheap to, the cheapest first. Each is tried when it becomes free,
+    /// and again when it loses a neighbour.
+    pub fn eliminate(&mut self, standings: &mut [Standing]) {
         // Shortcuts would otherwise keep absorbing their neighbours in one place, and grow dense there.
         let mut depths = vec![0u32; self.hops.len()];
         let cost = |degree: usize, depth: u32| 4 * degree as u32 + depth;
         let mut waiting = BinaryHeap::with_capacity(self.hops.len());
-        waiting.extend(free.map(|vertex| Reverse((cost(self.hops[vertex as usize].len(), 0), vertex))));
+        let free = (0..self.hops.len()).filter(|&vertex| standings[vertex] == Standing::Untried);
+        waiting.extend(free.map(|vertex| Reverse((cost(self.hops[vertex].len(), 0), vertex as u32))));
         while let Some(Reverse((queued_cost, vertex))) = waiting.pop() {
             let (degree, depth) = (self.hops[vertex as usize].len(), depths[vertex as usize]);
             if degree > 2 && cost(degree, depth) > queued_cost {
                 waiting.push(Reverse((cost(degree, depth), vertex)));
-            } else if degree <= DEGREE_MAX && self.plan(vertex).is_some() {
-                for hop in &self.hops[vertex as usize] {
-                    depths[hop.to as usize] = depths[hop.to as usize].max(depth + 1);
-                }
-                self.replace(vertex);
+                continue;
             }
+            (standings[vertex as usize], self.is_stirred[vertex as usize]) = (Standing::Tried, true);
+            if degree > DEGREE_MAX || !self.plan(vertex) {
+                continue;
+            }
+            for &Hop { to, .. } in &self.hops[vertex as usize] {
+                (depths[to as usize], self.is_stirred[to as usize]) = (depths[to as usize].max(depth + 1), true);
+                if standings[to as usize] == Standing::Tried {
+                    standings[to as usize] = Standing::Untried;
+                    waiting.push(Reverse((queued_cost, to)));
+                }
+            }
+            self.replace(vertex);
         }
     }
 
-    /// Drops the edges that have a strictly shorter witness, and returns the others in order.
+    /// Drops the edges that have a strictly shorter witness, and returns the others in the order of their ends.
     pub fn survivors(&mut self) -> Vec<u32> {
         for vertex in 0..self.hops.len() as u32 {
             let hops = &self.hops[vertex as usize];
-            if !(2..=SEARCHED_DEGREE_MAX).contains(&hops.len()) {
+            if !self.is_stirred[vertex as usize] || !(2..=SEARCHED_DEGREE_MAX).contains(&hops.len()) {
                 continue;
             }
             self.search(vertex, hops.iter().map(|&hop| self.length(hop)).max().unwrap_or(0));
@@ -224,6 +247,9 @@ impl Region {
             }
         }
         let lists = std::mem::take(&mut self.hops).into_iter().zip(0..);
-        lists.flat_map(|(hops, from)| hops.into_iter().filter(move |hop| from < hop.to)).map(|hop| hop.edge).collect()
+        let hops = lists.flat_map(|(hops, from)| hops.into_iter().filter(move |hop| from < hop.to));
+        let mut edges: Vec<u32> = hops.map(|hop| hop.edge).collect();
+        edges.sort_unstable_by_key(|&edge| self.edges[edge as usize].ends);
+        edges
     }
 }

@@ -17,6 +17,7 @@ use bytemuck::{Pod, Zeroable};
 
 pub(crate) use contraction::Shortcut;
 
+use self::eliminate::Standing;
 use self::tree::{Tree, common_level};
 use crate::directory::{Directory, Ends};
 use crate::flow::Flow;
@@ -177,7 +178,7 @@ impl Regions {
         let place = Place::of_edge(places, self.layout.edge_key(a, b));
         let (leaf, is_here) = (self.leaf(place), place.cell(cells) == me);
         if is_here {
-            self.tree.touch(leaf);
+            self.tree.touch_edge(leaf);
             match road.weight {
                 0 => drop(self.roads.remove(leaf, road.ends)),
                 _ => *self.roads.entry(leaf, road) = road,
@@ -195,7 +196,7 @@ impl Regions {
         let member = self.members.entry(self.layout.shelf(id), Member { id, place, ..Member::zeroed() });
         if level > member.level {
             member.level = level;
-            self.tree.touch(self.leaf(place));
+            self.tree.touch_vertex(self.leaf(place));
         }
     }
 
@@ -214,7 +215,7 @@ impl Regions {
         for member in self.members.iter_mut() {
             let is_sample = samples[member.place.slice(cells, strata)].id == member.id;
             if member.is_sample != u8::from(is_sample) {
-                self.tree.touch(member.place.slice(cells, leaves));
+                self.tree.touch_vertex(member.place.slice(cells, leaves));
             }
             (member.is_sample, member.is_listed) = (u8::from(is_sample), u16::from(is_sample));
         }
@@ -231,11 +232,14 @@ impl Regions {
         let mut listed = self.draw_samples();
         let Self { layout, members, roads, tree, .. } = self;
         let edge = |&Road { ends: [a, b], weight }: &Road| Shortcut::of_edge(a, b, weight);
-        let is_free =
-            |id, level| members.get(layout.shelf(id), id).is_some_and(|it| it.level <= level && it.is_sample == 0);
+        let standing = |id, level| match members.get(layout.shelf(id), id).filter(|member| member.is_sample == 0) {
+            Some(member) if member.level == level => Standing::Untried,
+            Some(member) if member.level < level => Standing::Tried,
+            _ => Standing::Kept,
+        };
         let tables_bytes = members.bytes() + roads.bytes() + self.cut.strata as usize * size_of::<Listed>();
         let work =
-            tree.contract(|leaf| roads.shelf(leaf).iter().map(edge), is_free, bytes_max.checked_sub(tables_bytes)?)?;
+            tree.contract(|leaf| roads.shelf(leaf).iter().map(edge), standing, bytes_max.checked_sub(tables_bytes)?)?;
 
         let listed_max = (bytes_max - tables_bytes - tree.bytes()) / (2 * size_of::<Listed>());
         let mut list = |member: &mut Member| {

@@ -4,14 +4,21 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use super::contraction::{Contraction, Shortcut};
+use super::eliminate::Standing;
 use crate::flow::Flow;
 
-/// A region has up to 2^3 parts.
-const FAN_BITS: usize = 3;
+/// A region has up to 2^2 parts.
+const FAN_BITS: usize = 2;
 
 pub(super) struct Tree {
-    /// The leaves come first, and the last level is the whole cell. `None` is a region that has to be done again.
-    levels: Vec<Vec<Option<Contraction>>>,
+    /// The leaves come first, and the last level is the whole cell.
+    levels: Vec<Vec<Node>>,
+}
+
+#[derive(Clone, Default)]
+struct Node {
+    contraction: Contraction,
+    is_current: bool,
 }
 
 /// The lowest level on which two leaves are in one region.
@@ -23,28 +30,30 @@ impl Tree {
     pub fn new(leaf_count: usize) -> Self {
         let counts =
             std::iter::successors(Some(leaf_count), |&count| (count > 1).then(|| count.div_ceil(1 << FAN_BITS)));
-        Self { levels: counts.map(|count| vec![None; count]).collect() }
+        Self { levels: counts.map(|count| vec![Node::default(); count]).collect() }
     }
 
-    /// Forgets the contraction of a leaf, and those of the regions around it.
-    pub fn touch(&mut self, leaf: usize) {
-        self.levels.iter_mut().enumerate().for_each(|(level, regions)| regions[leaf >> (FAN_BITS * level)] = None);
+    /// Notes that an edge of `leaf` has changed. The regions around it are done again only if its output changes.
+    pub fn touch_edge(&mut self, leaf: usize) {
+        self.levels[0][leaf].is_current = false;
+    }
+
+    /// Notes that a vertex of `leaf` may have become free, or ceased to be, on any level.
+    pub fn touch_vertex(&mut self, leaf: usize) {
+        self.levels.iter_mut().zip(0..).for_each(|(nodes, level)| nodes[leaf >> (FAN_BITS * level)].is_current = false);
     }
 
     pub fn bytes(&self) -> usize {
-        let bytes = |region: &Option<Contraction>| size_of_val(region) + region.as_ref().map_or(0, Contraction::bytes);
-        self.levels.iter().flatten().map(bytes).sum()
+        self.levels.iter().flatten().map(|node| size_of::<Node>() + node.contraction.bytes()).sum()
     }
 
     /// What [`Tree::expand`] takes.
     pub fn expansion_bytes(&self) -> usize {
-        let most =
-            |regions: &Vec<Option<Contraction>>| regions.iter().flatten().map(Contraction::expansion_bytes).max();
-        self.levels.iter().filter_map(most).sum()
+        self.levels.iter().filter_map(|nodes| nodes.iter().map(|node| node.contraction.expansion_bytes()).max()).sum()
     }
 
     fn region(&self, level: usize, index: usize) -> &Contraction {
-        self.levels[level][index].as_ref().expect("regions are contracted from the leaves up, before any is read")
+        &self.levels[level][index].contraction
     }
 
     fn parts(&self, level: usize, index: usize) -> Range<usize> {
@@ -60,15 +69,18 @@ impl Tree {
     pub fn contract<I: ExactSizeIterator<Item = Shortcut>>(
         &mut self,
         edges_of: impl Fn(usize) -> I,
-        is_free: impl Fn(u64, u8) -> bool,
+        standing: impl Fn(u64, u8) -> Standing,
         bytes_max: usize,
     ) -> Option<u64> {
         let (mut free_bytes, mut work) = (bytes_max.checked_sub(self.bytes())?, 0);
         for level in 0..self.levels.len() {
             for index in 0..self.levels[level].len() {
-                if self.levels[level][index].is_some() {
+                if self.levels[level][index].is_current {
                     continue;
                 }
+                let old = std::mem::take(&mut self.levels[level][index].contraction);
+                free_bytes += old.bytes() - size_of_val(&old.output[..]);
+                let old_output = old.into_output();
                 let fits = |count: usize| (Contraction::bytes_min(count) <= free_bytes).then_some(count);
                 let input = if level == 0 {
                     fits(edges_of(index).len())?;
@@ -78,9 +90,14 @@ impl Tree {
                     fits(parts.clone().map(<[_]>::len).sum())?;
                     parts.collect::<Vec<_>>().concat()
                 };
-                let (region, done) = Contraction::new(input, |id| is_free(id, level as u8), level == 0, free_bytes);
-                (free_bytes, work) = (free_bytes.checked_sub(region.bytes())?, work + done);
-                self.levels[level][index] = Some(region);
+                let (contraction, done) =
+                    Contraction::new(input, |id| standing(id, level as u8), level == 0, free_bytes);
+                free_bytes = free_bytes.checked_sub(contraction.bytes())? + size_of_val(&old_output[..]);
+                work += done;
+                if let Some(above) = self.levels.get_mut(level + 1).filter(|_| contraction.output != old_output) {
+                    above[index >> FAN_BITS].is_current = false;
+                }
+                self.levels[level][index] = Node { contraction, is_current: true };
             }
         }
         Some(work)
@@ -101,14 +118,13 @@ impl Tree {
     }
 
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        let mut regions = self.levels.iter().flatten();
-        regions.try_for_each(|region| region.as_ref().expect("between jobs all regions are contracted").save(out))
+        self.levels.iter().flatten().try_for_each(|node| node.contraction.save(out))
     }
 
     pub fn load(leaf_count: usize, saved: &mut dyn Read) -> io::Result<Self> {
         let mut tree = Self::new(leaf_count);
-        for region in tree.levels.iter_mut().flatten() {
-            *region = Some(Contraction::load(saved)?);
+        for node in tree.levels.iter_mut().flatten() {
+            *node = Node { contraction: Contraction::load(saved)?, is_current: true };
         }
         Ok(tree)
     }
