@@ -16,8 +16,10 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(12);
 /// What should happen soon, and has not in this long, never will.
 const WAIT_MAX: Duration = Duration::from_secs(120);
-/// A client may close batches faster than they can be published. Each that is waiting is allowed the brief's deadline.
+/// A client may close batches faster than they can be published. Each that is waiting adds the brief's deadline, but
+/// only while results keep coming: one in every [`PROGRESS_GAP_MAX`].
 const WAIT_PER_CLOSED_BATCH: Duration = Duration::from_secs(2);
+const PROGRESS_GAP_MAX: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A running cluster, whose every exchange with a client is recorded.
@@ -142,20 +144,22 @@ impl Simulation {
         })
     }
 
-    /// By when anything that is waited for from now on must have happened.
-    pub(crate) fn deadline(&self) -> Duration {
+    /// Says, whenever it is asked, whether there is still time for something that is waited for from now on.
+    pub(crate) fn patience(&self) -> impl Fn(&Self) -> bool + use<> {
         let backlog = self.clients.shared.closed_batch.saturating_sub(self.clients.shared.shown_batch);
-        self.machines.world.now() + WAIT_MAX + WAIT_PER_CLOSED_BATCH * backlog as u32
+        let usual = self.machines.world.now() + WAIT_MAX;
+        let latest = usual + WAIT_PER_CLOSED_BATCH * backlog as u32;
+        move |sim| sim.machines.world.now() < (sim.clients.shared.progress_at + PROGRESS_GAP_MAX).clamp(usual, latest)
     }
 
     /// Asks any gateway, again and again, until `accept` takes the answer. The error is the last one that it did not.
     pub(crate) fn insist<T>(&mut self, ask: Ask, accept: impl Fn(&Answer) -> Option<T>) -> Result<T, Answer> {
-        let deadline = self.deadline();
+        let has_time = self.patience();
         loop {
             let gateway = self.clients.any_gateway(&self.machines);
             let answer = self.ask(gateway, ask);
             match accept(&answer) {
-                None if self.machines.world.now() < deadline => self.run_for(RETRY_PAUSE),
+                None if has_time(self) => self.run_for(RETRY_PAUSE),
                 accepted => return accepted.ok_or(answer),
             }
         }

@@ -40,8 +40,8 @@ fn heal(sim: &mut Simulation) -> Verdict {
 }
 
 fn wait(sim: &mut Simulation, is_done: impl Fn(&Simulation) -> bool) -> bool {
-    let deadline = sim.deadline();
-    while !is_done(sim) && sim.machines.world.now() < deadline {
+    let has_time = sim.patience();
+    while !is_done(sim) && has_time(sim) {
         sim.step();
     }
     is_done(sim)

@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     /// The last batch that a client has closed.
     pub(crate) closed_batch: u64,
     pub(crate) shown_batch: u64,
+    /// When that last grew.
+    pub(crate) progress_at: Duration,
     /// Every batch before this one has been read.
     pub(crate) audited_batch: u64,
     /// Some recently published pairs.
@@ -80,6 +82,7 @@ impl Clients {
             saved_batch: 0,
             closed_batch: 0,
             shown_batch: 0,
+            progress_at: Duration::ZERO,
             audited_batch: 0,
             pairs: Vec::new(),
             health: None,
@@ -137,7 +140,9 @@ impl Clients {
             Answer::Saved(receipt) => shared.saved_batch = shared.saved_batch.max(receipt.batch),
             Answer::Health(health) => shared.health = Some((asked_at, health.clone())),
             Answer::Result(batch, content) => {
-                shared.shown_batch = shared.shown_batch.max(*batch);
+                if *batch > shared.shown_batch {
+                    (shared.shown_batch, shared.progress_at) = (*batch, ended.time);
+                }
                 if let Content::Pairs(pairs) = content {
                     shared.pairs.clone_from(pairs);
                 }
