@@ -63,7 +63,9 @@ pub fn arguments(config: &Path, dir: &Path, id: NodeId) -> Vec<String> {
 impl Run {
     /// Runs until a signal says to stop.
     pub fn run(self) -> Result<()> {
-        system::tune_allocator();
+        if !roundhouse_machine::is_on_trial("plain-malloc") {
+            system::tune_allocator();
+        }
         output::begin(self.output.as_deref())?;
         let plan = Plan::new(&config::read(&self.config)?)?;
         let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -107,7 +109,9 @@ impl Run {
         }
         loop {
             sleep(RELEASE_MEMORY_EVERY).await;
-            system::release_free_memory();
+            if !roundhouse_machine::is_on_trial("plain-malloc") {
+                system::release_free_memory();
+            }
         }
     }
 }
