@@ -65,13 +65,6 @@ fn resident_bytes() -> u64 {
     pages.unwrap_or(0) * rustix::param::page_size() as u64
 }
 
-/// Whether the environment's `ROUNDHOUSE_TRIAL` names an alternative that is being measured.
-pub fn is_on_trial(name: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("ROUNDHOUSE_TRIAL").unwrap_or_default());
-    *TRIAL == name
-}
-
 /// Sixty-four bits from the operating system's randomness. They must never reach a result.
 pub fn random() -> u64 {
     RandomState::new().hash_one(())

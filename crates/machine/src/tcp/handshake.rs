@@ -41,9 +41,7 @@ pub(super) struct Greeted {
 /// Exchanges hellos. The side that dialled names the node that it `expects`.
 pub(super) async fn greet(mut stream: TcpStream, ours: &Hello, expects: Option<NodeId>) -> io::Result<Greeted> {
     stream.set_nodelay(true)?;
-    if !crate::is_on_trial("plain-tcp") {
-        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
-    }
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
     let address = stream.peer_addr()?;
     let exchange = async {
         let body = postcard::to_stdvec(ours).expect("a hello is plain data");

@@ -132,7 +132,7 @@ impl Peers {
         };
         let was_idle = link.queue.is_empty();
         link.queue.push(frame, &self.pools)?;
-        if was_idle && (crate::is_on_trial("deferred-writes") || link.write().is_err()) {
+        if was_idle && link.write().is_err() {
             link.waker.wake_by_ref();
         }
         Ok(())

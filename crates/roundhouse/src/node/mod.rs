@@ -63,9 +63,7 @@ pub fn arguments(config: &Path, dir: &Path, id: NodeId) -> Vec<String> {
 impl Run {
     /// Runs until a signal says to stop.
     pub fn run(self) -> Result<()> {
-        if !roundhouse_machine::is_on_trial("plain-malloc") {
-            system::tune_allocator();
-        }
+        system::tune_allocator();
         output::begin(self.output.as_deref())?;
         let plan = Plan::new(&config::read(&self.config)?)?;
         let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -109,9 +107,7 @@ impl Run {
         }
         loop {
             sleep(RELEASE_MEMORY_EVERY).await;
-            if !roundhouse_machine::is_on_trial("plain-malloc") {
-                system::release_free_memory();
-            }
+            system::release_free_memory();
         }
     }
 }
