@@ -38,7 +38,6 @@ fn main() -> ExitCode {
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let outcomes = sweep(seed..seed + count, threads, |seed| Scenario::new(seed).run());
 
-    outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).for_each(|failure| println!("{failure}"));
     let reports: Vec<&Report> = outcomes.iter().flatten().collect();
     let sum = |part: fn(&Report) -> u64| reports.iter().copied().map(part).sum::<u64>();
     println!(

@@ -15,7 +15,8 @@ pub struct Failure {
     pub why: String,
 }
 
-/// Does `run` for each seed, on up to `thread_count` threads. The outcomes are in the order of the seeds.
+/// Does `run` for each seed, on up to `thread_count` threads. Failures are printed as they come, and all outcomes
+/// are returned in the order of the seeds.
 pub fn sweep(
     seeds: impl Iterator<Item = u64> + Send,
     thread_count: usize,
@@ -29,11 +30,12 @@ pub fn sweep(
                 Ok(outcome) => outcome.map_err(|broken| broken.to_string()),
                 Err(panic) => Err(panic.downcast().map_or("it panicked".to_owned(), |message| *message)),
             };
+            let outcome = outcome.map_err(|why| Failure { seed, why }).inspect_err(|failure| println!("{failure}"));
             outcomes.lock().expect("no one panics with it").push((seed, outcome));
         }
     };
     std::thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(work))));
     let mut outcomes = outcomes.into_inner().expect("no one panics with it");
     outcomes.sort_by_key(|&(seed, _)| seed);
-    outcomes.into_iter().map(|(seed, outcome)| outcome.map_err(|why| Failure { seed, why })).collect()
+    outcomes.into_iter().map(|(_, outcome)| outcome).collect()
 }

@@ -14,8 +14,8 @@ fn assert_caught(switch_on: fn(), tamper: fn(&mut Simulation), signs: &[&str]) {
         switch_on();
         Scenario::new(seed).run_with(tamper)
     };
-    let failures = SEEDS.filter_map(|seed| sweep([seed].into_iter(), 1, run).remove(0).err());
-    let mut failures = failures.inspect(|failure| println!("{failure}"));
+    let mut failures = SEEDS.filter_map(|seed| sweep([seed].into_iter(), 1, run).remove(0).err());
+
     assert!(failures.any(|failure| signs.iter().any(|sign| failure.why.starts_with(sign))), "no seed notices the bug");
 }
 
