@@ -151,14 +151,13 @@ impl Share {
         let growth_bytes = Regions::uncontracted_bytes(most(|cell| cell.tally.added), most(|cell| cell.tally.added));
         let beside_regions = job.allowance.less(most(|cell| cell.held_bytes));
         let window_bytes = job.make_room(beside_regions, copying_bytes + growth_bytes);
-        let is_worth_keeping = |regions: &mut Regions| {
-            regions.cut.drift += drift;
-            total.added <= total.edges / 16 && regions.cut.drift <= regions.cut.edges / 2
-        };
-        let kept = self.regions.take_if(is_worth_keeping);
-        self.regions = None;
+        let is_worth_keeping =
+            |Regions { cut, .. }: &Regions| total.added <= total.edges / 16 && cut.drift + drift <= cut.edges / 2;
+        // Regions that are not kept must be gone before anything else takes their room.
+        let kept = self.regions.take().filter(is_worth_keeping).zip(window_bytes);
 
-        if let Some((mut regions, window_bytes)) = kept.zip(window_bytes) {
+        if let Some((mut regions, window_bytes)) = kept {
+            regions.cut.drift += drift;
             let mut newcomers = Vec::new();
             if drift > 0 {
                 self.directory.count_degrees(job.link, &self.store, Some(&mut newcomers)).await;
@@ -178,14 +177,20 @@ impl Share {
     }
 
     async fn estimate(&mut self, job: &mut Job<'_>) -> Estimate {
-        if self.regions.is_some() {
+        if let Some(Regions { cut, .. }) = self.regions {
             let (censuses, listed) = self.contract(job).await;
-            if self.is_fresh(&censuses)
-                && let Some(estimate) = self.search_core(job, &censuses, &listed).await
-            {
+            // Uneven strata would cost accuracy, so they are put right at once. A grown core costs only time, so this
+            // job makes do with it, and the next one starts anew.
+            let is_even = censuses.max(|cell| cell.mass_max) as u64 <= 2 * cut.mass_max + 4;
+            let has_grown = censuses.sum(|cell| cell.core.edges) > cut.core_edges + cut.core_edges / 3 + 64;
+            let estimate = match is_even && censuses.vertices() > EXACT_VERTICES_MAX {
+                true => self.search_core(job, &censuses, &listed).await,
+                false => None,
+            };
+            self.regions.take_if(|_| has_grown || estimate.is_none());
+            if let Some(estimate) = estimate {
                 return estimate;
             }
-            self.regions = None;
         }
         let (censuses, _) = self.contract(job).await;
         if censuses.vertices() > EXACT_VERTICES_MAX && self.patience == 0 {
@@ -217,15 +222,6 @@ impl Share {
         job.summary.vertices = censuses.vertices();
         job.summary.contraction_work += censuses.sum(|cell| cell.work);
         (censuses, listed)
-    }
-
-    /// Whether the order still serves about as well as when it was made.
-    fn is_fresh(&self, censuses: &Censuses) -> bool {
-        self.regions.as_ref().is_some_and(|Regions { cut, .. }| {
-            censuses.vertices() > EXACT_VERTICES_MAX
-                && censuses.sum(|cell| cell.core.edges) <= cut.core_edges + cut.core_edges / 3 + 64
-                && censuses.max(|cell| cell.mass_max) as u64 <= 2 * cut.mass_max + 4
-        })
     }
 
     /// Searches the core, if all cells have contracted and it fits.

@@ -4,11 +4,11 @@ mod support;
 
 use std::collections::BTreeMap;
 
-use roundhouse_betweenness::Effort;
+use roundhouse_betweenness::{Betweenness, Effort, Summary};
 use roundhouse_workload::reference::{Network, recall};
 use roundhouse_workload::routes::{self, Route, Traffic};
 
-use self::support::{Published, Rig, inserts, measure};
+use self::support::{Published, Rig, cramped, inserts, measure};
 
 fn error(result: &Published, truth: &BTreeMap<u64, f64>) -> f64 {
     result.top.iter().map(|ranked| (ranked.score - truth[&ranked.vertex]).abs()).fold(0.0, f64::max)
@@ -36,15 +36,31 @@ fn roads_stay_within_the_bound_as_they_change() {
 }
 
 /// The claim is 90%. At that rate, more than 6 misses in 24 would have a chance of under 1%.
+fn assert_covered(routes: Vec<Route>, measure: impl Fn(u64) -> Betweenness, bound_max: f64) -> Summary {
+    let (truth, updates) = (network_of(&routes).betweenness(), inserts(routes));
+    let results: Vec<Published> = (0..24).map(|seed| Rig::new(measure(seed)).run(&updates)).collect();
+    let misses = results.iter().filter(|result| error(result, &truth) > result.summary.error_bound).count();
+    assert!(misses <= 6, "{misses} misses");
+    assert!(results.iter().all(|result| (1e-9..bound_max).contains(&result.summary.error_bound)));
+    results[0].summary
+}
+
 #[test]
-fn the_bound_covers_the_error_under_many_seeds() {
-    let measure = |seed| measure(2, 2, seed).with_effort(Effort::of_samples(256));
+fn the_bound_of_a_core_covers_the_error_under_many_seeds() {
     for routes in [routes::roads(5_000, 2), routes::hub_and_spoke(5_000, 2), routes::grid(4_300, 3, 2)] {
-        let (truth, updates) = (network_of(&routes).betweenness(), inserts(routes));
-        let results: Vec<Published> = (0..24).map(|seed| Rig::new(measure(seed)).run(&updates)).collect();
-        let misses = results.iter().filter(|result| error(result, &truth) > result.summary.error_bound).count();
-        assert!(misses <= 6 && results.iter().all(|result| result.summary.error_bound < 0.1), "{misses} misses");
+        let summary = assert_covered(routes, |seed| measure(2, 2, seed).with_effort(Effort::of_samples(256)), 0.1);
+        assert!(summary.core_edges > 0);
     }
+}
+
+#[test]
+fn so_does_it_with_few_sources_and_by_waves() {
+    let effort = Effort { visits_per_cell: 200_000, ..Effort::USUAL };
+    let few = assert_covered(routes::roads(5_000, 3), |seed| measure(2, 2, seed).with_effort(effort), 0.2);
+    assert!(few.core_edges > 0 && few.samples < 200, "{few:?}");
+    let waves =
+        assert_covered(routes::small_world(5_000, 2, 1, 3), |seed| cramped(4, 4, seed).with_effort(effort), 0.6);
+    assert_eq!((waves.core_edges, waves.samples), (0, 16));
 }
 
 #[test]
@@ -63,8 +79,8 @@ fn reloaded_cells_go_on_bit_for_bit() {
         reloaded.reload();
     }
     assert_eq!(steady.reload(), reloaded.reload());
-    assert!(rounds[1] <= 40 && rounds[2..6].iter().all(|&warm| warm <= 12), "{rounds:?}");
-    assert!(rounds[6] > 12, "the order was not renewed: {rounds:?}");
+    assert!(rounds[1] <= 40 && rounds[2..7].iter().all(|&warm| warm <= 12), "{rounds:?}");
+    assert!((13..=40).contains(&rounds[7]), "the order was not renewed: {rounds:?}");
 }
 
 #[test]

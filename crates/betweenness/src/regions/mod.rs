@@ -107,6 +107,7 @@ pub(crate) struct Regions {
     /// A shelf for each leaf.
     roads: Table<Road>,
     tree: Tree,
+    is_new: bool,
     /// Set when news had to be dropped for want of room. The regions are useless from then on.
     has_overflowed: bool,
 }
@@ -116,7 +117,7 @@ impl Regions {
         let leaves = (edges as usize).div_ceil(layout.cells * LEAF_EDGES).max(1);
         let cut = Cut { batch, edges, strata, leaves: leaves as u32, ..Cut::zeroed() };
         let (members, roads) = (Table::new(HASHED_SHELVES), Table::new(leaves));
-        Self { cut, layout, members, roads, tree: Tree::new(leaves), has_overflowed: false }
+        Self { cut, layout, members, roads, tree: Tree::new(leaves), is_new: true, has_overflowed: false }
     }
 
     /// What an even share of a graph takes before it is contracted.
@@ -140,7 +141,7 @@ impl Regions {
     /// Copies the changed edges of all stores to the regions that they are in; all edges, if the regions are new.
     /// The regions grow to `bytes_max` at most.
     pub async fn catch_up(&mut self, link: &mut Link, store: &Store, directory: &Directory, bytes_max: usize) {
-        let (layout, is_new) = (self.layout, self.cut.mass_max == 0);
+        let (layout, is_new) = (self.layout, std::mem::take(&mut self.is_new));
         let edges = || store.table().iter().filter(move |edge| is_new || edge.has_changed());
         let ends: Ends<Place> = directory.look_up(link, edges(), |resident| resident.place).await;
         let of_edges = edges().flat_map(|edge| {
@@ -274,6 +275,14 @@ impl Regions {
     pub fn load(layout: Layout, saved: &mut dyn Read) -> io::Result<Self> {
         let cut: Cut = saved::read(saved)?;
         let (members, roads) = (Table::load(HASHED_SHELVES, saved)?, Table::load(cut.leaves as usize, saved)?);
-        Ok(Self { cut, layout, members, roads, tree: Tree::load(cut.leaves as usize, saved)?, has_overflowed: false })
+        Ok(Self {
+            cut,
+            layout,
+            members,
+            roads,
+            tree: Tree::load(cut.leaves as usize, saved)?,
+            is_new: false,
+            has_overflowed: false,
+        })
     }
 }
