@@ -211,6 +211,8 @@ pub enum Fault {
 pub enum Victim {
     /// A worker, and if possible one that holds no log.
     Worker,
+    /// A worker that runs a cell of betweenness.
+    Routes,
     /// A log node other than the leader.
     Log,
     /// The log's leader.

@@ -1,17 +1,18 @@
 //! The connection to a cluster, and its settings.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, NodeId};
 use serde::Deserialize;
 
 use crate::call::{Call, Repeat};
 use crate::error::with_causes;
 use crate::rotation::Rotation;
-use crate::{Error, Status};
+use crate::{Error, Graph, Status};
 
 /// How long a client waits, and whom it asks.
 #[derive(Clone, Debug)]
@@ -74,6 +75,16 @@ impl Client {
     /// How the cluster is.
     pub async fn status(&self) -> Result<Status, Error> {
         self.json(Call::get("/v1/status".into())).await
+    }
+
+    /// The nodes that run the cells of a graph.
+    pub async fn runners(&self, graph: Graph) -> Result<Vec<NodeId>, Error> {
+        #[derive(Deserialize)]
+        struct Layout {
+            grids: BTreeMap<String, Vec<Vec<Vec<NodeId>>>>,
+        }
+        let mut layout: Layout = self.json(Call::get("/v1/nodes".into())).await?;
+        Ok(layout.grids.remove(graph.name()).into_iter().flatten().flatten().flatten().collect())
     }
 
     /// Closes the open batch of a cluster with manual batches. If the outcome is unknown, it does not try again.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use procfs::process::Process;
-use roundhouse_client::{Client, NodeEntry};
+use roundhouse_client::{Client, Graph, NodeEntry};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
@@ -68,9 +68,11 @@ async fn choose(victim: Victim, client: &Client, processes: &Processes, rng: &mu
         leader = client.status().await?.leader;
         sleep(if leader.is_none() { ASK_EVERY } else { Duration::ZERO }).await;
     }
+    let runners = if victim == Victim::Routes { client.runners(Graph::Routes).await? } else { Vec::new() };
     let has_plain_worker = processes.nodes.iter().any(|node| node.has_role("worker") && !node.has_role("log"));
     let fits = |node: &NodeEntry| match victim {
         Victim::Worker => node.has_role("worker") && !(has_plain_worker && node.has_role("log")),
+        Victim::Routes => runners.contains(&node.id),
         Victim::Log => node.has_role("log") && Some(node.id) != leader,
         Victim::Leader => Some(node.id) == leader,
         Victim::Gateway => node.http.is_some(),
