@@ -27,6 +27,8 @@ use crate::{Summary, saved};
 
 /// With fewer samples than this, contraction is not worth having.
 const SAMPLES_MIN: u64 = 512;
+/// Raising the samples means contracting everything again, so it is done only where the core is much too small.
+const SAMPLES_FACTOR_MIN: u64 = 3;
 
 /// All that one cell keeps between jobs.
 pub(crate) struct Share {
@@ -254,7 +256,7 @@ impl Share {
             let factor = (effort.visits_per_cell * cells / visits.max(1))
                 .isqrt()
                 .min(effort.samples_max.min(bare.vertices() / 64) / samples);
-            if !std::mem::replace(&mut has_adapted, true) && factor > 1 {
+            if !std::mem::replace(&mut has_adapted, true) && factor >= SAMPLES_FACTOR_MIN {
                 cut.strata *= factor as u32;
                 continue;
             }
