@@ -16,13 +16,13 @@ use crate::reference::Update;
 /// One second on the record's clock.
 pub const SECOND_US: u64 = 1_000_000;
 
-/// A node's id in `cluster.json`, or a gateway's place in the list when the cluster runs elsewhere.
+/// A node's place in `cluster.json`, which is its id until members change, or in the list of a remote cluster's gateways.
 pub type NodeId = usize;
 
 /// One line of the record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
-    /// What the judge has to know of a local cluster.
+    /// What the judge has to know of a local cluster, at the start and after each change of its members.
     Layout(Layout),
     /// A request and what came of it.
     Exchange(Exchange),
@@ -215,6 +215,8 @@ pub enum Step {
     Start(Vec<NodeId>),
     /// `roundhouse down`, and then `roundhouse up` on the same folder.
     DownAndUp,
+    /// Runs an operator's command to its end.
+    Change(Change),
     /// SIGSTOP.
     Pause(Vec<NodeId>),
     /// SIGCONT.
@@ -235,6 +237,17 @@ pub enum Step {
     AwaitFirstHealthy,
     /// Waits until new writes are saved and published although a fault is still in force.
     AwaitProgress,
+}
+
+/// The commands that change a cluster's members.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// `roundhouse add`.
+    Add,
+    /// `roundhouse drain`.
+    Drain(NodeId),
+    /// `roundhouse replace`.
+    Replace(NodeId),
 }
 
 /// The ways to lose a disk.

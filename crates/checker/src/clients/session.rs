@@ -89,9 +89,9 @@ impl Session {
         rng.choice(self.gateways()).expect("a cluster has gateways")
     }
 
-    /// Stops asking a node that will never return.
-    pub fn forget_gateway(&self, node: NodeId) {
-        self.gateways.lock().retain(|gateway| gateway.node != node);
+    /// Has clients ask these gateways from now on.
+    pub fn set_gateways(&self, gateways: Vec<Gateway>) {
+        *self.gateways.lock() = gateways;
     }
 
     pub fn stop_load(&self) {

@@ -17,16 +17,16 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     for _ in history.sightings.values().flatten().filter(|sighting| history.is_stale(sighting)) {
         verdict.count("stale reads");
     }
-    let Some(layout) = history.events.iter().find_map(|it| if let Event::Layout(it) = it { Some(it) } else { None })
-    else {
-        return;
-    };
-    for node in 0..layout.nodes {
-        for span in spans(history, |state| state.lacks_quorum(node, layout)) {
-            check_writes(history, node, &span, verdict);
-        }
-        for span in spans(history, |state| state.lacks_quorum(node, layout) || state.lacks_replica(layout)) {
-            check_status(history, node, &span, verdict);
+    // A change of members, which ends each stretch but the last, also ends all its spans.
+    for events in history.events.chunk_by(|_, next| !matches!(next, Event::Layout(_))) {
+        let Some(Event::Layout(layout)) = events.first() else { continue };
+        for node in 0..layout.nodes {
+            for span in spans(events, |state| state.lacks_quorum(node, layout)) {
+                check_writes(history, node, &span, verdict);
+            }
+            for span in spans(events, |state| state.lacks_quorum(node, layout) || state.lacks_replica(layout)) {
+                check_status(history, node, &span, verdict);
+            }
         }
     }
 }
@@ -63,9 +63,9 @@ fn check_status(history: &History, node: NodeId, span: &Range<u64>, verdict: &mu
 }
 
 /// The stretches of time throughout which a condition certainly held.
-fn spans(history: &History, holds: impl Fn(&State) -> bool) -> Vec<Range<u64>> {
+fn spans(events: &[Event], holds: impl Fn(&State) -> bool) -> Vec<Range<u64>> {
     let (mut state, mut since_us, mut spans) = (State::default(), None, Vec::new());
-    for event in history.events {
+    for event in events {
         let Event::Fault(fault) = event else { continue };
         state.follow(&fault.step);
         if holds(&state) {
@@ -98,6 +98,7 @@ impl<'a> State<'a> {
             }
             Step::Damage(node, Damage::Wipe) => self.wiped.extend([node]),
             Step::Cut(one, other, Direction::Both | Direction::OneWay) => self.split = Some([one, other]),
+            Step::Change(_) => *self = State::default(),
             Step::Heal => self.split = None,
             _ => {}
         }

@@ -12,11 +12,11 @@ use serde::Deserialize;
 
 use super::process::Process;
 use crate::clients::{Gateway, Session};
-use crate::record::{Event, Exited, Goal, Layout, NodeId, Peak};
+use crate::record::{Change, Event, Exited, Goal, Layout, NodeId, Peak};
 
 /// A node that ends by itself is a breach, and is started again so that the run can find more. This many end the run.
 const REVIVALS_MAX: usize = 5;
-const UP_PATIENCE: Duration = Duration::from_secs(90);
+const COMMAND_PATIENCE: Duration = Duration::from_secs(90);
 const DOWN_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
@@ -26,7 +26,7 @@ struct Manifest {
 
 #[derive(Deserialize)]
 struct Node {
-    id: NodeId,
+    id: usize,
     pid: i32,
     host: String,
     http: Option<String>,
@@ -36,6 +36,7 @@ struct Node {
 }
 
 pub struct Cluster {
+    binary: PathBuf,
     folder: PathBuf,
     up: Command,
     /// A shell that runs `down` when its input ends, so that even a killed checker leaves no node behind.
@@ -58,8 +59,17 @@ impl Cluster {
         logged(&mut down, &folder.join("down.log"))?.stdin(Stdio::piped()).process_group(0);
         down.args(["-c", r#"read _; exec "$0" down --dir "$1""#]).args([binary, &dir]);
         let (folder, running, restarted) = (folder.to_owned(), Vec::new(), Vec::new());
-        let mut cluster =
-            Cluster { folder, up, down, janitor: None, nodes: Vec::new(), running, restarted, revivals: 0 };
+        let mut cluster = Cluster {
+            binary: binary.to_owned(),
+            folder,
+            up,
+            down,
+            janitor: None,
+            nodes: Vec::new(),
+            running,
+            restarted,
+            revivals: 0,
+        };
         cluster.up()?;
         ensure!(cluster.nodes.iter().map(|node| node.id).eq(0..nodes), "cluster.json lists other nodes");
         ensure!(cluster.gateways().len() >= nodes.min(3), "too few nodes serve clients");
@@ -68,15 +78,36 @@ impl Cluster {
 
     fn up(&mut self) -> Result<()> {
         self.janitor = Some(self.down.spawn()?);
-        let mut up = self.up.spawn().with_context(|| format!("running {:?}", self.up))?;
-        let began = Instant::now();
-        while up.try_wait()?.is_none() && began.elapsed() < UP_PATIENCE {
-            thread::sleep(Duration::from_millis(20));
-        }
-        up.kill()?;
-        ensure!(up.wait()?.success(), "{:?} failed or hung: see up.log", self.up);
-        self.nodes = serde_json::from_slice::<Manifest>(&fs::read(self.folder.join("cluster/cluster.json"))?)?.nodes;
-        self.running = self.nodes.iter().map(|node| Some(Process::find(node.pid))).collect();
+        run_to_end(&mut self.up)?;
+        self.nodes.clear();
+        self.read_manifest()
+    }
+
+    /// Nodes that are already known keep their process, since `cluster.json` need not follow restarts.
+    fn read_manifest(&mut self) -> Result<()> {
+        let nodes = serde_json::from_slice::<Manifest>(&fs::read(self.folder.join("cluster/cluster.json"))?)?.nodes;
+        let process = |node: &Node| match self.nodes.iter().position(|known| known.id == node.id) {
+            Some(place) => self.running[place],
+            None => Some(Process::find(node.pid)),
+        };
+        self.running = nodes.iter().map(process).collect();
+        self.nodes = nodes;
+        Ok(())
+    }
+
+    pub(super) fn change(&mut self, change: Change, session: &Session) -> Result<()> {
+        let (name, leaver) = match change {
+            Change::Add => ("add", None),
+            Change::Drain(node) => ("drain", Some(node)),
+            Change::Replace(node) => ("replace", Some(node)),
+        };
+        self.note_peaks(leaver.as_slice(), session);
+        let mut command = Command::new(&self.binary);
+        command.args([name, "--dir"]).arg(self.folder.join("cluster"));
+        command.args(leaver.map(|node| format!("--id={}", self.nodes[node].id)));
+        run_to_end(logged(&mut command, &self.folder.join("changes.log"))?)?;
+        self.read_manifest()?;
+        session.set_gateways(self.gateways());
         Ok(())
     }
 
@@ -99,13 +130,15 @@ impl Cluster {
 
     pub fn layout(&self) -> Layout {
         let with = |role: &str| {
-            self.nodes.iter().filter(|node| node.roles.iter().any(|it| it == role)).map(|node| node.id).collect()
+            (0..self.nodes.len()).filter(|&node| self.nodes[node].roles.iter().any(|it| it == role)).collect()
         };
         Layout { nodes: self.nodes.len(), log: with("log"), workers: with("worker") }
     }
 
     pub fn gateways(&self) -> Vec<Gateway> {
-        self.nodes.iter().filter_map(|node| Some(Gateway { node: node.id, address: node.http.clone()? })).collect()
+        (0..self.nodes.len())
+            .filter_map(|node| Some(Gateway { node, address: self.nodes[node].http.clone()? }))
+            .collect()
     }
 
     pub(super) fn hosts(&self, nodes: &[NodeId]) -> Vec<&str> {
@@ -135,7 +168,7 @@ impl Cluster {
 
     pub(super) fn start(&mut self, node: NodeId) -> Result<()> {
         let (program, arguments) = self.nodes[node].command.split_first().context("a node has no command")?;
-        let log = self.folder.join(format!("restarts-of-node-{node}.log"));
+        let log = self.folder.join(format!("restarts-of-node-{}.log", self.nodes[node].id));
         let child = logged(Command::new(program).args(arguments), &log)?.spawn()?;
         self.running[node] = Some(Process::find(child.id() as i32));
         self.restarted.push(child);
@@ -175,6 +208,17 @@ impl Drop for Cluster {
             child.wait().ok();
         }
     }
+}
+
+fn run_to_end(command: &mut Command) -> Result<()> {
+    let mut child = command.spawn().with_context(|| format!("running {command:?}"))?;
+    let began = Instant::now();
+    while child.try_wait()?.is_none() && began.elapsed() < COMMAND_PATIENCE {
+        thread::sleep(Duration::from_millis(20));
+    }
+    child.kill()?;
+    ensure!(child.wait()?.success(), "{command:?} failed or hung: see its log");
+    Ok(())
 }
 
 /// Appends all that a command prints to a file.

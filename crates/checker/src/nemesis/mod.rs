@@ -28,6 +28,7 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
             Step::Kill(nodes) => cluster.kill(nodes, session)?,
             Step::Start(nodes) => nodes.iter().try_for_each(|&node| cluster.start(node))?,
             Step::DownAndUp => cluster.down_and_up(session)?,
+            Step::Change(change) => cluster.change(*change, session)?,
             Step::Pause(nodes) => cluster.processes(nodes).try_for_each(|process| process.pause())?,
             Step::Resume(nodes) => cluster.processes(nodes).for_each(|process| process.resume()),
             Step::CopyDisk(node) => disk::copy(cluster.data_dir(*node), &cluster.disk_copy(*node))?,
@@ -48,6 +49,9 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
             Step::AwaitFirstHealthy => heal(cluster, session, Witness::Any)?,
         }
         session.note(&Event::Fault(Fault { began_us, done_us: session.now_us(), step: step.clone() }));
+        if matches!(step, Step::Change(_)) {
+            session.note(&Event::Layout(cluster.layout()));
+        }
     }
     Ok(())
 }

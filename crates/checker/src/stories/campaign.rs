@@ -46,6 +46,7 @@ const CAMPAIGN: &[&str] = &[
     "repeat --nodes 16 --seconds 16 --depots 6000 -- --checkpoint-every 256KiB",
     "full-of-routes --nodes 3",
     "frenzy --nodes 3 --seconds 24 --depots 4096",
+    "members --nodes 5 --seconds 30 -- --checkpoint-every 256KiB",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one.

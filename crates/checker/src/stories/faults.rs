@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 
 use super::Stage;
 use crate::nemesis::{frenzy, plan};
-use crate::record::{Damage, Step};
+use crate::record::{Change, Damage, Step};
 
 pub fn calm(stage: &mut Stage) -> Result<()> {
     stage.perform(&[Step::Sleep(stage.load.seconds * 1000)])
@@ -48,6 +48,24 @@ pub fn absence(stage: &mut Stage) -> Result<()> {
     stage.perform(&steps)
 }
 
+/// Replaces all three first log nodes, two of them dead, adds a worker and drains another, with chaos in between.
+pub fn members(stage: &mut Stage) -> Result<()> {
+    for is_dead in [true, false, true] {
+        // New nodes are listed last, so this is always one of the first.
+        let leaver = stage.cluster.layout().log[0];
+        let death = if is_dead { vec![Step::Kill(vec![leaver]), Step::AwaitProgress] } else { Vec::new() };
+        stage.perform(&[vec![Step::AwaitHealthy], death, vec![Step::Change(Change::Replace(leaver))]].concat())?;
+        let steps = plan::chaos(&stage.cluster.layout(), stage.load.seconds * 250, &mut stage.rng);
+        stage.perform(&steps)?;
+    }
+    stage.perform(&[Step::AwaitHealthy, Step::Change(Change::Add)])?;
+    let layout = stage.cluster.layout();
+    let leaver = layout.workers.iter().find(|node| !layout.log.contains(node)).context("no worker was added")?;
+    stage.perform(&[Step::Change(Change::Drain(*leaver))])?;
+    let steps = plan::chaos(&stage.cluster.layout(), stage.load.seconds * 250, &mut stage.rng);
+    stage.perform(&steps)
+}
+
 /// Once the cluster says that it has healed without the lost worker, it has to survive the loss of another disk.
 pub fn lost_for_good(stage: &mut Stage) -> Result<()> {
     let layout = stage.cluster.layout();
@@ -55,7 +73,7 @@ pub fn lost_for_good(stage: &mut Stage) -> Result<()> {
     stage.rng.shuffle(&mut workers);
     let &[lost, wiped] = workers.first_chunk().context("this story needs two workers that hold no log")?;
     stage.perform(&[Step::Sleep(stage.load.seconds * 500), Step::AwaitHealthy, Step::Kill(vec![lost])])?;
-    stage.session.forget_gateway(lost);
+    stage.session.set_gateways(stage.cluster.gateways().into_iter().filter(|gateway| gateway.node != lost).collect());
     let wipe = [Step::Kill(vec![wiped]), Step::Damage(wiped, Damage::Wipe), Step::Start(vec![wiped])];
     stage.perform(&[Step::Sleep(stage.load.seconds * 500), Step::AwaitHealthy])?;
     stage.perform(&wipe)

@@ -48,6 +48,8 @@ pub enum Story {
     Absence,
     /// A worker that holds no log dies and never returns.
     LostForGood,
+    /// Every log node is replaced, and a worker added and one drained, among faults.
+    Members,
     /// The same manual batches on a cluster with a fault in each and on a calm one.
     Repeat,
     /// Edges that share no vertex until 507, then faults, deletes and inserts again.
@@ -138,6 +140,7 @@ impl Run {
             Story::Calm => faults::calm,
             Story::Chaos => faults::chaos,
             Story::Frenzy => faults::frenzy,
+            Story::Members => faults::members,
             Story::OneOut => faults::one_out,
             Story::Cornered => bulk::cornered,
             Story::Throng => return self.record(binary, "run", report, throng::throng).map(drop),
