@@ -23,7 +23,7 @@
 //!
 //! let (mut world, node) = (World::new(1), NodeId(0));
 //! for expected in [5, 10] {
-//!     let settings = Settings { first_voters: vec![node], force_recovery: false };
+//!     let settings = Settings { first_voters: vec![node], generation: Default::default() };
 //!     let log = world.start(node, |host| Log::start(host, settings, Sum(0)));
 //!     let sum = world.run(node, |_| async move {
 //!         log.status().wait_for(|status| status.is_leading).await.unwrap();

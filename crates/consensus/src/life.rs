@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::contacts::Contacts;
 use crate::copy::LocalCopy;
 use crate::node::{Life, Node};
-use crate::recovery::Recovery;
+use crate::recovery::{Recovery, forced};
 use crate::types::Raft;
 use crate::{Status, election, observe};
 
@@ -38,10 +38,10 @@ impl From<io::Error> for Ending {
 
 /// Runs one life after another.
 pub(crate) async fn run(node: Arc<Node>) {
-    let (mut rest, mut is_forced) = (Duration::ZERO, node.settings.force_recovery);
+    let mut rest = Duration::ZERO;
     loop {
         let began_at = Instant::now();
-        let Err(ending) = live(&node, rest, &mut is_forced).await;
+        let Err(ending) = live(&node, rest).await;
         let life = std::mem::take(&mut *node.life.lock());
         let mut disk_error = None;
         if let Ending::Failed(error) = ending {
@@ -62,8 +62,8 @@ pub(crate) async fn run(node: Arc<Node>) {
     }
 }
 
-async fn live(node: &Arc<Node>, rest: Duration, is_forced: &mut bool) -> Result<Infallible, Ending> {
-    let copy = LocalCopy::open(&node.host, &node.origin).await?;
+async fn live(node: &Arc<Node>, rest: Duration) -> Result<Infallible, Ending> {
+    let copy = forced::open(node).await?;
     // The state goes back first: what it has applied says nothing about this copy's entries.
     node.load(&copy.read_cut().await?).map_err(|error| copy.spoil(error))?;
     // Others may need this node's report in order to start, so it gives one even while it rests.
@@ -73,15 +73,14 @@ async fn live(node: &Arc<Node>, rest: Duration, is_forced: &mut bool) -> Result<
     tokio::select! {
         biased;
         error = copy.spoiled() => Err(error.into()),
-        ending = take_part(node, &copy, is_forced) => ending,
+        ending = take_part(node, &copy) => ending,
     }
 }
 
-async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>, is_forced: &mut bool) -> Result<Infallible, Ending> {
+async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible, Ending> {
     let recovery = Recovery::new(node, copy);
-    let floor = if *is_forced { recovery.force_floor().await? } else { recovery.learn_floor().await? };
+    let floor = recovery.learn_floor().await?;
     copy.settle(floor.term).await?;
-    *is_forced = false;
     let raft = crate::raft::start(node, copy).await?;
     *node.life.lock() = Life { copy: Some(copy.clone()), raft: Some(raft.clone()), floor: Some(floor) };
     let recover_and_campaign = async {

@@ -8,7 +8,7 @@ use openraft::ReadPolicy;
 use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
 use parking_lot::RwLock;
 use roundhouse_host::Host;
-use roundhouse_model::NodeId;
+use roundhouse_model::{Generation, NodeId};
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 
@@ -27,8 +27,8 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Settings {
     /// The voters that the group began with, the same on every node for ever. A node not among them waits to be added.
     pub first_voters: Vec<NodeId>,
-    /// An operator's word that this disk is to be trusted without asking the other voters. It may lose saved data.
-    pub force_recovery: bool,
+    /// The latest forced recovery. A node must hear from no node that has another.
+    pub generation: Generation,
 }
 
 /// One node's handle on the log. Clones share everything.

@@ -43,6 +43,8 @@ pub enum Command {
     Limit(Limits),
     /// Only lets time pass.
     Tick,
+    /// Begins the generation of this number, after a forced recovery.
+    Begin(u16),
 }
 
 /// What goes with the end of a batch.

@@ -90,6 +90,7 @@ impl Ledger {
             Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::Limit(limits) => self.limits = *limits,
+            Command::Begin(generation) => self.begin(*generation),
             Command::Save(_) | Command::Tick => {}
         }
         self.cut_what_is_done();

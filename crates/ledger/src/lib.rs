@@ -24,6 +24,7 @@ mod admission;
 mod batches;
 mod cuts;
 mod entry;
+mod generation;
 pub mod leader;
 mod ledger;
 mod limits;

@@ -170,6 +170,12 @@ impl Track {
         self.results.push(result, index, now_ms);
     }
 
+    /// Every mention of a batch that may be unpublished.
+    pub fn batches_mut(&mut self) -> impl Iterator<Item = &mut Batch> {
+        let jobs = self.in_flight.iter_mut().map(|in_flight| &mut in_flight.job).chain(self.trail.jobs_mut());
+        jobs.map(|job| &mut job.batch).chain([&mut self.wear.since])
+    }
+
     /// Forgets what only a replay from before the checkpoint at `batch` needed. Returns the entry that closed it.
     pub fn stabilize(&mut self, batch: Batch) -> LogIndex {
         self.needs.forget_before_checkpoint();

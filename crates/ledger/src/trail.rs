@@ -66,6 +66,10 @@ impl Trail {
         self.closes.push_back((index, job));
     }
 
+    pub fn jobs_mut(&mut self) -> impl Iterator<Item = &mut Job> {
+        self.closes.iter_mut().map(|(_, job)| job)
+    }
+
     pub fn job_count(&self) -> usize {
         self.closes.len()
     }

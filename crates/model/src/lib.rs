@@ -9,12 +9,14 @@
 //! assert_eq!(records.updates().collect::<Vec<_>>(), [Update::insert(12, 40)]);
 //! ```
 
+mod generation;
 mod grid;
 mod hash;
 mod ids;
 mod records;
 mod update;
 
+pub use generation::Generation;
 pub use grid::Grid;
 pub use hash::{Coin, mix};
 pub use ids::{Batch, CellId, MeasureId, NodeId, Round};

@@ -43,14 +43,12 @@ pub struct Node {
     pub plan: Arc<Plan>,
     /// What it computes.
     pub measures: Measures,
-    /// An operator's word that its copy of the log is to be trusted as it is.
-    pub force_recovery: bool,
 }
 
 impl Node {
     /// Starts the parts that the node's roles call for. A gateway's routes are returned, for the caller to serve.
     pub fn start(self) -> Option<Router> {
-        let Self { host, plan, measures, force_recovery } = self;
+        let Self { host, plan, measures } = self;
         let (cluster, roles) = (plan.cluster(), plan.roles(host.id()));
         cluster.nodes.iter().for_each(|node| host.net().learn(node.id, &node.address));
         let log = LogClient::start(host.clone(), plan.log_contacts());
@@ -58,7 +56,7 @@ impl Node {
 
         let sequencer = roles.log.then(|| {
             let (host, plan, measures) = (host.clone(), plan.clone(), measures.all());
-            Sequencer::start(roundhouse_sequencer::Parts { host, plan, measures, force_recovery })
+            Sequencer::start(roundhouse_sequencer::Parts { host, plan, measures })
         });
 
         let worker = roles.worker.then(|| {

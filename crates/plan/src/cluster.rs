@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use roundhouse_model::{Grid, NodeId};
+use roundhouse_model::{Generation, Grid, NodeId};
 use roundhouse_protocol::Roles;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,9 @@ pub struct Cluster {
     /// The same for betweenness.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub betweenness_grid: Option<Grid>,
+    /// The latest forced recovery, if there was one. Nodes that disagree on it refuse each other.
+    #[serde(skip_serializing_if = "Generation::is_first")]
+    pub generation: Generation,
     /// The nodes.
     pub nodes: Vec<NodeConfig>,
 }
@@ -120,6 +123,7 @@ impl Default for Cluster {
             room_bytes_max: None,
             matching_grid: None,
             betweenness_grid: None,
+            generation: Generation::default(),
             nodes: Vec::new(),
         }
     }

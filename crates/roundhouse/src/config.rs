@@ -9,6 +9,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use roundhouse_machine::Identity;
 use roundhouse_model::{NodeId, mix};
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
 use serde::Deserialize;
@@ -84,6 +85,13 @@ pub fn fingerprint(plan: &Plan) -> u64 {
         .fold(mix(plan.cluster().id), |hash, setting| mix(hash ^ setting))
 }
 
+/// Who `node` says it is to others. It changes with a forced recovery, which so shuts out all that ran before it.
+pub fn identity_on_the_network(plan: &Plan, node: NodeId) -> Identity {
+    let generation = &plan.cluster().generation;
+    let facts = (0..generation.number).map(u64::from).chain(generation.lost.iter().map(|lost| !u64::from(lost.0)));
+    Identity { cluster: facts.fold(fingerprint(plan), |hash, fact| mix(hash ^ fact)), node }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -105,5 +113,17 @@ mod tests {
         assert_ne!(of(usual.clone()), of(Cluster { seed: 2, ..usual.clone() }));
         assert_ne!(of(usual.clone()), of(Cluster { manual_batches: true, ..usual.clone() }));
         assert_ne!(of(usual.clone()), of(Cluster { id: 2, ..usual }));
+    }
+
+    #[test]
+    fn a_forced_recovery_changes_who_may_connect_and_not_whose_the_disks_are() {
+        let plan = |number, lost| {
+            let generation = roundhouse_model::Generation { number, lost: vec![NodeId(lost)] };
+            Plan::new(&Cluster { generation, ..Cluster::of_size(3) }).unwrap()
+        };
+        for other in [plan(2, 0), plan(1, 1)] {
+            assert_eq!(fingerprint(&plan(1, 0)), fingerprint(&other));
+            assert_ne!(identity_on_the_network(&plan(1, 0), NodeId(2)), identity_on_the_network(&other, NodeId(2)));
+        }
     }
 }

@@ -26,6 +26,8 @@ enum Command {
     Drain(members::Drain),
     /// Has a new node take over from a log node, which is usually lost.
     Replace(members::Replace),
+    /// Lets a log that waits for lost nodes go on without them. THIS MAY LOSE SAVED UPDATES.
+    ForceRecovery(members::ForceRecovery),
     /// Shows a small cluster keeping a freight exchange matched, until Ctrl-C.
     Demo(roundhouse_bench::demo::Args),
     /// Loads a graph, streams updates at a fixed rate, checks every result, and reports freshness and quality.
@@ -41,6 +43,7 @@ fn main() -> ExitCode {
         Command::Add(add) => add.run(),
         Command::Drain(drain) => drain.run(),
         Command::Replace(replace) => replace.run(),
+        Command::ForceRecovery(force) => force.run(),
         Command::Demo(args) => roundhouse_bench::demo::run(args),
         Command::Bench(args) => roundhouse_bench::run(*args),
     };

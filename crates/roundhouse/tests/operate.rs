@@ -163,3 +163,28 @@ async fn every_node_can_be_replaced_while_the_graph_stays() {
     let last = write_and_check(dir.up("")).await;
     assert_eq!(last.iter().map(|node| node["id"].as_u64().unwrap()).collect::<Vec<_>>(), [3, 5, 6]);
 }
+
+#[tokio::test]
+async fn a_forced_recovery_shuts_out_a_node_from_before_it_and_uses_no_batch_again() {
+    let dir = Dir::new();
+    let write = async |nodes: &[Value], id| {
+        let client = Client::new(nodes.iter().filter_map(|node| node["http"].as_str())).unwrap();
+        let receipt = client.producer().send(Graph::Compat, &[Update::insert(id, id)]).await.unwrap();
+        (receipt.batch.generation(), client.matching(At::showing(receipt)).await.unwrap().edges)
+    };
+    let nodes = dir.up("--nodes 3");
+    assert_eq!(write(&nodes, 1).await, (0, 1));
+    assert!(!dir.run("force-recovery --lost 0").status.success());
+    assert!(dir.run("force-recovery --lost 0 --accept-data-loss").status.success());
+    // Node 0 runs on in the old generation.
+    nodes[1..].iter().for_each(kill);
+    let mut restarted = [1, 2].map(|id| command(&nodes[id]).spawn().unwrap());
+    let (generation, edges) = write(&nodes[1..], 2).await;
+    assert_eq!((generation, edges), (1, 2));
+    assert!(!Client::new(nodes[0]["http"].as_str()).unwrap().status().await.unwrap().healthy);
+
+    kill(&nodes[0]);
+    assert_eq!(write(&dir.up("")[..1], 3).await, (1, 3));
+    dir.run("down");
+    restarted.iter_mut().for_each(|child| drop(child.wait()));
+}

@@ -37,7 +37,9 @@ async fn follow(office: Arc<Office>, reads: Arc<Semaphore>, call: Follow) -> Res
     let mut through = call.after;
     let job = 'gathering: loop {
         let is_caught_up = office.status.borrow().is_caught_up;
-        let stretch = office.read(|ledger| ledger.stretch(call.measure, through))?;
+        let stretch = office.read(|ledger| {
+            if office.is_current(ledger) { ledger.stretch(call.measure, through) } else { Err(FeedError::Unable) }
+        })?;
         // What a stale node has is committed and so true, but its having nothing more says nothing.
         if !is_caught_up && stretch.through == call.after {
             return Err(FeedError::Unable);

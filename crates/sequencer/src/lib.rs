@@ -7,7 +7,7 @@
 //! # use std::sync::Arc;
 //! # use roundhouse_sequencer::{Parts, Sequencer};
 //! # fn wire(host: roundhouse_host::Host, plan: Arc<roundhouse_plan::Plan>, matching: Arc<dyn roundhouse_rounds::Measure>) {
-//! let sequencer = Sequencer::start(Parts { host, plan, measures: vec![matching], force_recovery: false });
+//! let sequencer = Sequencer::start(Parts { host, plan, measures: vec![matching] });
 //! assert!(!sequencer.is_caught_up());
 //! # }
 //! ```
@@ -39,8 +39,6 @@ pub struct Parts {
     pub plan: Arc<Plan>,
     /// The cluster's measures, in the order of their ids.
     pub measures: Vec<Arc<dyn Measure>>,
-    /// An operator's word that its copy of the log is to be trusted as it is. It may lose saved data.
-    pub force_recovery: bool,
 }
 
 /// A running log node.
@@ -49,12 +47,12 @@ pub struct Sequencer(Arc<Office>);
 
 impl Sequencer {
     /// Starts the log and its services on the current runtime.
-    pub fn start(Parts { host, plan, measures, force_recovery }: Parts) -> Self {
+    pub fn start(Parts { host, plan, measures }: Parts) -> Self {
         let empty: Vec<_> = measures.iter().map(|measure| measure.empty()).collect();
         let ledger = Ledger::new(&plan, &empty);
         #[cfg(feature = "planted-bugs")]
         let ledger = planted::plant(ledger);
-        let settings = Settings { first_voters: plan.log_nodes(), force_recovery };
+        let settings = Settings { first_voters: plan.log_nodes(), generation: plan.cluster().generation.clone() };
         let log = Log::start(host.clone(), settings, Replicated(ledger));
         let office = Arc::new(Office::new(host, plan, log));
         writes::serve(&office);

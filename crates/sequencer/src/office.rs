@@ -95,7 +95,10 @@ impl Office {
             status if status.is_leading => status.term,
             status => return Err(NotServed::NotLeader(status.leader)),
         };
-        Ok(self.read(|ledger| {
+        self.read(|ledger| {
+            if !self.is_current(ledger) {
+                return ask_again();
+            }
             let mut slot = self.tenure.lock();
             let stamped_ms = ledger.stamp().at_ms;
             slot.take_if(|tenure| tenure.term != term);
@@ -103,8 +106,23 @@ impl Office {
             let now = Instant::now();
             let step = (now - std::mem::replace(&mut tenure.looked_at, now)).min(CLOCK_STEP_MAX);
             tenure.clock = (tenure.clock + step).max(Duration::from_millis(stamped_ms));
-            act(ledger, tenure)
-        }))
+            Ok(act(ledger, tenure))
+        })
+    }
+
+    /// Whether `ledger` has reached this node's generation. Until then its newest batches have numbers that may have
+    /// been used before, and nothing is served from it.
+    pub fn is_current(&self, ledger: &Ledger) -> bool {
+        ledger.generation() >= self.plan.cluster().generation.number
+    }
+
+    /// Commits the entry that begins this node's generation, if it leads and there is none yet.
+    pub async fn begin_generation(&self) {
+        if let Some(stamp) = self.read(|ledger| (!self.is_current(ledger)).then(|| ledger.stamp())) {
+            let command = Command::Begin(self.plan.cluster().generation.number);
+            // If it fails it is tried again, by this leader or the next.
+            let _ = self.log.propose(Entry { stamp, command }).await;
+        }
     }
 
     /// Stamps a command and commits it.

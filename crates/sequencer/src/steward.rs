@@ -70,6 +70,7 @@ async fn keep_house(office: Arc<Office>) {
                 ledger.board().nodes.iter().for_each(|node| office.host.net().learn(node.id, &node.address));
             }
         });
+        office.begin_generation().await;
         if let Ok(Some(command)) = office.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
             match &command {
                 Command::Place(moves) => tracing::info!(?moves, "moving work"),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Router;
-use roundhouse_model::NodeId;
+use roundhouse_model::{Generation, NodeId};
 use roundhouse_node::{Measures, Node};
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_sim_machine::{Task, Weather, World};
@@ -69,9 +69,18 @@ impl Machines {
             return;
         }
         let (plan, measures) = (self.plan.clone(), Measures::new(self.replay_plan.as_ref().unwrap_or(&self.plan)));
-        let boot = |host| Node { host, plan, measures, force_recovery: false }.start();
+        let boot = |host| Node { host, plan, measures }.start();
         self.routes.extend(self.world.start(node, boot).map(|routes| (node, routes)));
         self.world.set_slowness(node, self.slowness_ms);
+    }
+
+    /// Does as an operator would who gives up the logs of `lost`: stops all nodes, and starts the others again.
+    pub fn force_recovery(&mut self, lost: &[NodeId]) {
+        let generation = Generation { number: self.plan.cluster().generation.number + 1, lost: lost.to_vec() };
+        let cluster = Cluster { generation, ..self.plan.cluster().clone() };
+        self.plan = Arc::new(Plan::new(&cluster).expect("the configuration is sound"));
+        self.nodes().into_iter().for_each(|node| self.world.kill(node));
+        self.nodes().into_iter().filter(|node| !lost.contains(node)).for_each(|node| self.start(node));
     }
 
     /// Starts every node that is down and not lost.

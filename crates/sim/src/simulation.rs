@@ -28,7 +28,8 @@ pub struct Simulation {
     pub machines: Machines,
     pub(crate) clients: Clients,
     pub(crate) operation: Option<Operation>,
-    /// How many requests the producer that is led by hand has had saved.
+    /// The producer that is led by hand, and how many requests it has had saved.
+    producer: usize,
     saved_count: u64,
 }
 
@@ -56,7 +57,7 @@ impl Simulation {
         if cluster.manual_batches {
             clients.add(Closer);
         }
-        Self { machines: Machines::new(cluster, seed), clients, operation: None, saved_count: 0 }
+        Self { machines: Machines::new(cluster, seed), clients, operation: None, producer: 0, saved_count: 0 }
     }
 
     /// All that clients have sent and got back so far.
@@ -95,15 +96,26 @@ impl Simulation {
         }
     }
 
+    /// Sends one gateway many requests without waiting for any answer.
+    pub fn ask_all_at_once(&mut self, gateway: NodeId, asks: &[Ask]) {
+        asks.iter().for_each(|&ask| drop(self.clients.send(gateway, ask, PATIENCE, &self.machines)));
+    }
+
+    /// Leads another producer by hand from now on, as a client must whose last requests the cluster has lost.
+    pub fn change_producer(&mut self) {
+        let last = self.record().requests.iter().map(|request| request.producer).max();
+        (self.producer, self.saved_count) = (last.unwrap_or(0) + 1, 0);
+    }
+
     /// Makes `updates` the next request of the producer that is led by hand, without sending it.
     pub fn draft(&mut self, updates: Vec<Update>) -> Ask {
         let record = &mut self.clients.shared.record;
         if record.receipts().any(|(_, request, _)| {
-            (record.requests[request].producer, record.requests[request].seq) == (0, self.saved_count + 1)
+            (record.requests[request].producer, record.requests[request].seq) == (self.producer, self.saved_count + 1)
         }) {
             self.saved_count += 1;
         }
-        record.requests.push(Request { producer: 0, seq: self.saved_count + 1, is_routes: false, updates });
+        record.requests.push(Request { producer: self.producer, seq: self.saved_count + 1, is_routes: false, updates });
         Ask::Write(record.requests.len() - 1)
     }
 

@@ -61,3 +61,9 @@ pub(super) fn remove_before(disk: &dyn Disk, prefix: &str, end: u64) -> io::Resu
     };
     disk.list()?.iter().filter(is_old).try_for_each(|name| disk.remove(name))
 }
+
+/// Removes every file of the log, those of its entries too.
+pub(super) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
+    disk.list()?.iter().filter(|name| name.starts_with("log-")).try_for_each(|name| disk.remove(name))?;
+    disk.sync_names()
+}

@@ -238,6 +238,13 @@ impl LocalCopy {
         drop(self.in_use.write().await);
     }
 
+    /// Closes this copy, and removes it from the disk.
+    pub async fn destroy(self: &Arc<Self>) -> io::Result<()> {
+        let removed = self.on_disk(|disk, _| files::remove_all(disk)).await;
+        self.close().await;
+        removed
+    }
+
     fn enqueue(&self, change: Change, done: Done) {
         // With no writer the copy is spoiled, and dropping `done` says so.
         let _ = self.queue.send((change, done));

@@ -2,6 +2,7 @@
 //!
 //! Only answers to this life's own calls are used: the host drops those that were meant for an earlier one.
 
+pub(crate) mod forced;
 mod mend;
 pub mod rule;
 
@@ -68,17 +69,6 @@ impl<'a> Recovery<'a> {
         }
     }
 
-    /// Takes the floor from whoever answers.
-    pub async fn force_floor(&self) -> Result<Floor, Ending> {
-        tracing::warn!(
-            "recovery is forced: what was saved only on log nodes that do not answer now may be lost, \
-             and those nodes must be wiped before they return"
-        );
-        let reports = self.gather().await;
-        self.mend(&reports).await?;
-        Ok(Floor::of_whoever_answered(reports.values()))
-    }
-
     /// Waits until this node's own log has reached its floor.
     pub async fn reach_floor(&self, mut floor: Floor) -> Result<(), Ending> {
         let mut synced = self.copy.synced();
@@ -130,7 +120,7 @@ impl<'a> Recovery<'a> {
         loop {
             let reports = self.gather().await;
             self.mend(&reports).await?;
-            let missing = match Sweep::of(&reports) {
+            let missing = match Sweep::in_generation(&reports, &self.node.settings.generation) {
                 Ok(sweep) => return Ok(sweep),
                 Err(missing) => missing,
             };

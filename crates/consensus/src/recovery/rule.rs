@@ -19,13 +19,20 @@
 //! **Two sweeps** over *all* other members, suspect or not. Every promise was made to one of them, and every committed
 //! entry is on one whose disk is sound. This is how a full restart, and the very first start, come up. One sweep is not
 //! enough: between two of its answers a leader may commit an entry with the node's old acknowledgement, and forget it.
+//!
+//! An operator can end the wait for nodes that are lost: see [`Sweep::in_generation`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::types::{EntryId, ORIGIN, Term};
+
+/// The first term of a generation. The lost history used none as high, so its entries are never mistaken for newer ones.
+pub(crate) fn first_term(generation: &Generation) -> Term {
+    Term { term: u64::from(generation.number) << 32, node_id: 0 }
+}
 
 /// A bound on all that a node may have promised before it started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +68,7 @@ impl Floor {
         first.0.join(second.0)
     }
 
-    /// The most that `reports` show, whoever is missing. It is an operator's last resort, and may lose data.
+    /// The most that `reports` show, whoever is missing.
     pub fn of_whoever_answered<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Self {
         let counted =
             |report: &Report| if report.can_lead { report.holds } else { Self { entry: ORIGIN, ..report.holds } };
@@ -106,6 +113,22 @@ impl Sweep {
         let feared = lost.into_iter().max().filter(|_| !is_minority);
         Ok(Self(feared.map_or(floor, |entry| floor.join(Floor::of_barrier(entry)))))
     }
+
+    /// The same, but until some log has an entry of `generation`, it does without the lost nodes and what damage took.
+    ///
+    /// Every other member must still answer. So whoever leads first has the longest of their logs, which holds all that
+    /// any of them has applied. Once the generation has begun, the operator's word has no more effect.
+    pub fn in_generation(reports: &BTreeMap<NodeId, Report>, generation: &Generation) -> Result<Self, Vec<NodeId>> {
+        let (strict, term) = (Self::of(reports), first_term(generation));
+        let longest = reports.values().max_by_key(|report| report.holds.entry);
+        let Some(longest) = longest.filter(|longest| longest.holds.entry.leader_id < term) else { return strict };
+        let missing = strict.err().unwrap_or_default();
+        // Without a majority nothing could be committed, and a node with an old disk could miss that it has begun.
+        if 2 * missing.len() >= longest.members.len() || !missing.iter().all(|node| generation.lost.contains(node)) {
+            return Err(missing);
+        }
+        Ok(Self(Floor::of_whoever_answered(reports.values()).join(Floor { term, entry: ORIGIN })))
+    }
 }
 
 #[cfg(test)]
@@ -133,6 +156,21 @@ mod tests {
         let (old, new): (&[u32], &[u32]) = (&[0, 1, 2], &[0, 1, 3]);
         assert_eq!(floor(&[(0, 2, None, old), (1, 9, None, new), (2, 5, None, old)]), Err(vec![NodeId(3)]));
         assert_eq!(floor(&[(0, 2, None, old), (1, 9, None, new), (3, 8, None, new)]), Ok(9));
+    }
+
+    #[test]
+    fn a_forced_recovery_excuses_only_the_lost_and_only_until_it_has_begun() {
+        let sweep = |answering: &[u32], lost: &[u32], last: EntryId| {
+            let (holds, members) = (Floor::of_barrier(last), (0..5).map(NodeId).collect());
+            let report = Report { holds, held_before_damage: None, members, can_lead: true };
+            let reports = answering.iter().map(|&id| (NodeId(id), report.clone())).collect();
+            let generation = Generation { number: 1, lost: lost.iter().copied().map(NodeId).collect() };
+            Sweep::in_generation(&reports, &generation).ok().map(|sweep| sweep.0.term.term)
+        };
+        assert_eq!(sweep(&[0, 1, 2], &[3, 4], entry(7)), Some(1 << 32));
+        assert_eq!(sweep(&[0, 1, 2], &[4], entry(7)), None);
+        assert_eq!(sweep(&[0, 1], &[2, 3, 4], entry(7)), None);
+        assert_eq!(sweep(&[0, 1, 2], &[3, 4], EntryId::new(Term { term: (1 << 32) + 1, node_id: 0 }, 8)), None);
     }
 
     #[test]

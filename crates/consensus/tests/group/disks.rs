@@ -1,7 +1,7 @@
 //! Old, empty, damaged, full and failing disks.
 
 use roundhouse_consensus::{Failure, Unreadable};
-use roundhouse_model::NodeId;
+use roundhouse_model::{Generation, NodeId};
 use roundhouse_sim_machine::{DiskCopy, Trouble};
 
 use crate::group::{A, Group, SECOND};
@@ -33,9 +33,10 @@ fn an_old_disk_beside_a_stale_one_waits_for_the_third() {
 #[test]
 fn an_operator_can_end_the_wait() {
     let mut group = Group::start(1, 3);
-    let [_, b, _] = old_disk_beside_a_stale_one(&mut group);
-    group.world.kill(b);
-    group.boot_with(b, true);
+    let [a, b, c] = old_disk_beside_a_stale_one(&mut group);
+    group.generation = Generation { number: 1, lost: vec![a] };
+    [b, c].into_iter().for_each(|node| group.world.kill(node));
+    [b, c].into_iter().for_each(|node| group.boot(node));
     group.wait_for_leader();
 }
 

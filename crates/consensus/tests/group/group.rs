@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roundhouse_consensus::{Failure, Log, Settings, Status};
-use roundhouse_model::NodeId;
+use roundhouse_model::{Generation, NodeId};
 use roundhouse_sim_machine::{DiskCopy, Task, World};
 
 use crate::tally::{Command, Tally};
@@ -15,6 +15,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub struct Group {
     pub world: World,
     pub first_voters: Vec<NodeId>,
+    pub generation: Generation,
     logs: BTreeMap<NodeId, Log<Tally>>,
     /// Every state that was seen, by how many commands it holds.
     history: BTreeMap<u64, Tally>,
@@ -26,18 +27,14 @@ pub struct Group {
 impl Group {
     pub fn start(seed: u64, size: u32) -> Self {
         let (world, first_voters) = (World::new(seed), (0..size).map(NodeId).collect());
-        let (logs, history) = Default::default();
-        let mut group = Self { world, first_voters, logs, history, acknowledged: 0, next_value: 0 };
+        let (generation, logs, history) = Default::default();
+        let mut group = Self { world, first_voters, generation, logs, history, acknowledged: 0, next_value: 0 };
         (0..size).for_each(|node| group.boot(NodeId(node)));
         group
     }
 
     pub fn boot(&mut self, node: NodeId) {
-        self.boot_with(node, false);
-    }
-
-    pub fn boot_with(&mut self, node: NodeId, force_recovery: bool) {
-        let settings = Settings { first_voters: self.first_voters.clone(), force_recovery };
+        let settings = Settings { first_voters: self.first_voters.clone(), generation: self.generation.clone() };
         let log = self.world.start(node, |host| Log::start(host, settings, Tally::default()));
         self.logs.insert(node, log);
     }

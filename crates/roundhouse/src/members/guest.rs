@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use roundhouse_machine::{Folder, Identity, Port};
+use roundhouse_machine::{Folder, Port};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{Admin, LogClient, Progress};
@@ -22,7 +22,7 @@ const ASK_PAUSE: Duration = Duration::from_millis(250);
 pub(super) fn see_through(plan: &Plan, change: &Admin, patience: Duration) -> Result<()> {
     let folder = tempfile::tempdir()?;
     let node = NodeId(u32::MAX - roundhouse_machine::random() as u32 % GUEST_IDS);
-    let identity = Identity { cluster: config::fingerprint(plan), node };
+    let identity = config::identity_on_the_network(plan, node);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let port = Port::bind("0.0.0.0:0").await?;
         let host = roundhouse_machine::start(identity, Folder::open(folder.path(), identity)?, port, NETWORK_BYTES);

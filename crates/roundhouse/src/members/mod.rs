@@ -1,8 +1,9 @@
-//! `roundhouse add`, `drain` and `replace`.
+//! `roundhouse add`, `drain` and `replace`, and `force-recovery` for when those cannot reach a leader.
 //!
 //! Each changes the running cluster through its log, and writes the change into the configuration. Running nodes learn
 //! of it from the log; the file matters to the new node, and to nodes that start while the log's first nodes are gone.
 
+mod force;
 mod guest;
 
 use std::path::PathBuf;
@@ -14,6 +15,7 @@ use roundhouse_plan::{Cluster, NodeConfig, Plan};
 use roundhouse_protocol::{Admin, NodeEntry, Roles};
 
 use crate::{config, local};
+pub use force::ForceRecovery;
 
 /// Which cluster to change.
 #[derive(clap::Args)]

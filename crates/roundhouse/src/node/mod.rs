@@ -44,9 +44,6 @@ pub struct Run {
     /// Starts a node again when it ends.
     #[arg(long, conflicts_with = "id")]
     restart: bool,
-    /// Trusts this node's copy of the log without hearing from the other log nodes. THIS MAY LOSE SAVED UPDATES.
-    #[arg(long, requires = "id")]
-    force_recovery: bool,
 }
 
 /// The data folder of node `id`.
@@ -99,9 +96,10 @@ impl Run {
         let folder = Folder::open(&path, identity).with_context(|| format!("cannot use {}", path.display()))?;
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
+        let identity = config::identity_on_the_network(&plan, id);
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize);
         let (measures, limits, disk) = (Measures::new(&plan), Limits::of(&plan, id), host.disk().clone());
-        let routes = Node { host, plan: Arc::new(plan), measures, force_recovery: self.force_recovery }.start();
+        let routes = Node { host, plan: Arc::new(plan), measures }.start();
         if let Some((routes, http)) = routes.zip(http) {
             tokio::spawn(roundhouse_gateway::serve(http.into_listener(), routes, limits, disk));
         }

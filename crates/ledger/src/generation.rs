@@ -1,0 +1,34 @@
+//! Carrying on after a forced recovery, without using a batch's number twice.
+
+use roundhouse_model::Batch;
+
+use crate::Ledger;
+
+impl Ledger {
+    /// The number of the generation that this ledger has reached.
+    pub fn generation(&self) -> u16 {
+        self.open_batch.generation()
+    }
+
+    /// Gives new numbers to the open batch, and to every closed one that the lost history may have closed otherwise.
+    ///
+    /// The log that survived may end in a deposed leader's entries, which were never committed. A close among them
+    /// names a batch that the others have filled differently, and published. Only a result proves a close: it is
+    /// reported by cells, and they are fed nothing uncommitted.
+    pub(crate) fn begin(&mut self, generation: u16) {
+        if generation <= self.generation() {
+            return;
+        }
+        let proved = self.measures().map(|measure| self.newest(measure)).max().unwrap_or_default();
+        let renumber = |batch: &mut Batch| {
+            if *batch > proved {
+                *batch = batch.in_generation(generation);
+            }
+        };
+        renumber(&mut self.open_batch);
+        for measure in self.measures() {
+            self.tracks[measure.index()].batches_mut().for_each(renumber);
+            self.seats.edit(measure).pending.iter_mut().for_each(renumber);
+        }
+    }
+}

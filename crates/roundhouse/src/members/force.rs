@@ -1,0 +1,40 @@
+//! `roundhouse force-recovery`. It only writes the next generation into the configuration.
+
+use anyhow::{Context, Result, ensure};
+use roundhouse_model::{Generation, NodeId};
+
+use super::{Roster, Target};
+
+/// The flags of `roundhouse force-recovery`.
+#[derive(clap::Args)]
+pub struct ForceRecovery {
+    #[command(flatten)]
+    target: Target,
+    /// The log nodes whose logs are given up, as in 0,2. Name any that has not returned since an earlier recovery too.
+    #[arg(long, value_delimiter = ',')]
+    lost: Vec<u32>,
+    /// Confirms that updates which were acknowledged may be lost.
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
+}
+
+impl ForceRecovery {
+    /// It takes effect when the nodes next start.
+    pub fn run(self) -> Result<()> {
+        let (mut roster, lost) = (Roster::open(self.target)?, Vec::from_iter(self.lost.into_iter().map(NodeId)));
+        for &node in &lost {
+            ensure!(roster.roles(node)?.log, "node {node} does not hold the log");
+        }
+        let cluster = roster.plan.cluster();
+        let has_survivor = cluster.present().any(|node| roster.plan.roles(node.id).log && !lost.contains(&node.id));
+        ensure!(has_survivor, "at least one log must be kept");
+        let number = cluster.generation.number.checked_add(1).context("the cluster has had its last generation")?;
+        roster.edit(|cluster| cluster.generation = Generation { number, lost })?;
+        println!(
+            "generation {number} is in {}: stop every node, copy it to all, and start them",
+            roster.path.display()
+        );
+        eprintln!("warning: what only the lost nodes had saved will be gone for good");
+        Ok(())
+    }
+}

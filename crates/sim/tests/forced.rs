@@ -1,0 +1,103 @@
+//! A forced recovery may lose updates. It must never lead to a wrong result, nor to one batch with two.
+
+use std::time::Duration;
+
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::Cluster;
+use roundhouse_sim::{Answer, Ask, Content, Simulation, Summary, What, When};
+
+/// Edges that share no vertex, so that a right matching is all of them.
+fn edges(ids: std::ops::Range<u64>) -> Vec<Update> {
+    ids.map(|id| Update::insert(id, id)).collect()
+}
+
+/// A healthy cluster that has saved the edges 0 to 9, and its log's leader and followers.
+fn start(settings: Cluster) -> (Simulation, [NodeId; 3]) {
+    let mut sim = Simulation::start(&settings, 1);
+    publish(&mut sim, edges(0..10));
+    sim.run_for(Duration::from_secs(2));
+    let leader = sim.await_health().leader.unwrap();
+    (sim, [0, 1, 2].map(|step| NodeId((leader.0 + step) % 3)))
+}
+
+fn publish(sim: &mut Simulation, updates: Vec<Update>) -> Summary {
+    let receipt = sim.save(updates);
+    sim.summary_through(receipt.batch)
+}
+
+fn isolate(sim: &mut Simulation, node: NodeId) {
+    let others: Vec<_> = sim.machines.nodes().into_iter().filter(|&other| other != node).collect();
+    sim.machines.world.partition(&[node], &others);
+}
+
+/// Saves the edges 100 to 104, and checks that every gateway then shows those and the first ten, and that none has a
+/// second result for a batch that was `lost`.
+fn carry_on(sim: &mut Simulation, lost: &[Summary]) {
+    sim.change_producer();
+    let newest = publish(sim, edges(100..105));
+    assert_eq!((newest.edges, newest.size), (15, 15));
+    assert!(lost.iter().all(|lost| lost.batch < newest.batch), "batch {} was used before", newest.batch);
+    for gateway in sim.machines.gateways() {
+        if !sim.machines.world.is_up(gateway) {
+            continue;
+        }
+        let pairs = sim.ask(gateway, Ask::Read(What::Pairs, When::AtLeast(newest.batch)));
+        let expected: Vec<_> = (0..10).chain(100..105).map(|id| (id, id)).collect();
+        assert!(matches!(&pairs, Answer::Result(_, Content::Pairs(pairs)) if *pairs == expected), "{pairs:?}");
+        for lost in lost {
+            match sim.ask(gateway, Ask::Read(What::Summary, When::Exactly(lost.batch))) {
+                Answer::Result(_, Content::Summary(now)) => assert_eq!(now.graph_digest, lost.graph_digest),
+                other => assert!(matches!(other, Answer::Error(404, _)), "{other:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn what_the_survivors_never_heard_of_is_gone_from_every_result() {
+    let (mut sim, [a, b, c]) = start(Cluster::of_size(9));
+    let old_disk = sim.machines.world.disk(b).copy();
+    isolate(&mut sim, c);
+    let lost = [10..20, 20..30, 30..40].map(|ids| publish(&mut sim, edges(ids)));
+    [a, b].into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    sim.machines.world.disk(b).restore(&old_disk);
+    sim.machines.world.heal();
+    sim.machines.force_recovery(&[a]);
+    carry_on(&mut sim, &lost);
+}
+
+/// The deposed leader's last entry closes a batch. It was never committed, and the others gave that batch more updates.
+#[test]
+fn a_survivors_uncommitted_close_does_not_give_a_batch_a_second_result() {
+    let (mut sim, [deposed, b, c]) = start(Cluster { manual_batches: true, ..Cluster::of_size(9) });
+    let old_disk = sim.machines.world.disk(b).copy();
+    isolate(&mut sim, deposed);
+    sim.ask_all_at_once(deposed, &[Ask::CloseBatch; 30]);
+    let lost = [publish(&mut sim, edges(10..20))];
+    [b, c].into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    sim.machines.world.disk(b).restore(&old_disk);
+    sim.machines.world.heal();
+    sim.machines.force_recovery(&[c]);
+    carry_on(&mut sim, &lost);
+}
+
+/// On three nodes the survivors hold the checkpoints that their logs name, however far the lost node has cut its own.
+#[test]
+fn the_lost_node_may_return_with_the_lost_history_on_its_disk() {
+    let (mut sim, [a, b, c]) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) });
+    let old_disks = [b, c].map(|node| (node, sim.machines.world.disk(node).copy()));
+    let mut lost = Vec::new();
+    for first in (1000..1400).step_by(50) {
+        lost.push(publish(&mut sim, edges(first..first + 50)));
+        sim.run_for(Duration::from_secs(2));
+    }
+    [a, b, c].into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    old_disks.iter().for_each(|(node, disk)| sim.machines.world.disk(*node).restore(disk));
+    sim.machines.force_recovery(&[a]);
+    carry_on(&mut sim, &lost);
+
+    sim.machines.start(a);
+    sim.await_health();
+    sim.machines.world.cut_power(b);
+    carry_on(&mut sim, &lost);
+}
