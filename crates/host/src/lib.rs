@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::NodeId;
+use tokio::runtime::Handle;
 
 pub use disk::{Disk, File, FileReader, FileWriter};
 pub use net::{FRAME_BYTES_MAX, Net};
@@ -34,7 +35,10 @@ pub struct Machine {
 /// A machine's spare threads.
 pub enum Threads {
     /// Tokio's own.
-    Real,
+    Real {
+        /// The runtime whose spare threads are kept for the log.
+        for_log: Handle,
+    },
     /// None. Work is done in an instant, between two waits that this draws, in which the node may crash.
     Simulated(Box<dyn Fn() -> [Duration; 2] + Send + Sync>),
 }
@@ -82,8 +86,18 @@ impl Host {
 
     /// Runs a long computation or a sync without holding up the node's messages. It goes on if the caller gives up.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.on_spare_thread(false, work).await
+    }
+
+    /// The same on threads of the log's own. Every write waits for its syncs, so they must not queue behind a cell's steps.
+    pub async fn blocking_for_log<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.on_spare_thread(true, work).await
+    }
+
+    async fn on_spare_thread<T: Send + 'static>(&self, is_log: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
         let task = match &self.0.machine.threads {
-            Threads::Real => tokio::task::spawn_blocking(work),
+            Threads::Real { for_log } if is_log => for_log.spawn_blocking(work),
+            Threads::Real { .. } => tokio::task::spawn_blocking(work),
             Threads::Simulated(draw_waits) => {
                 let [before, after] = draw_waits();
                 tokio::spawn(async move {

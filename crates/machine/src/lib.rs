@@ -19,14 +19,24 @@ mod folder;
 mod tcp;
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use roundhouse_host::{Host, Machine, Threads};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Runtime};
 
 pub use folder::{Folder, FolderError};
 pub use tcp::Port;
+
+/// The log's one writer, its two readers and the saving of a cut. A thread exists only while it has had work lately.
+const LOG_THREADS_MAX: usize = 4;
+
+/// It runs no task, and is there only for its spare threads.
+static LOG_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_current_thread().max_blocking_threads(LOG_THREADS_MAX).build();
+    runtime.expect("a runtime without I/O needs nothing from the system")
+});
 
 /// Which node of which cluster a folder or a connection belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +59,7 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
     let machine = Machine {
         net: Arc::new(net.clone()),
         disk: Arc::new(folder),
-        threads: Threads::Real,
+        threads: Threads::Real { for_log: LOG_THREADS.handle().clone() },
         incarnation: random(),
         resident_bytes,
     };

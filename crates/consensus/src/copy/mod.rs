@@ -66,7 +66,7 @@ impl LocalCopy {
     /// Opens and checks what the disk holds, and writes nothing. `origin` is the state before any entry.
     pub async fn open(host: &Host, origin: &Saved) -> io::Result<Arc<Self>> {
         let (disk, seed, start) = (host.disk().clone(), host.incarnation(), origin.point.clone());
-        let (store, memory) = host.blocking(move || load(disk, seed, start)).await?;
+        let (store, memory) = host.blocking_for_log(move || load(disk, seed, start)).await?;
         let (queue, queued) = mpsc::unbounded_channel();
         let copy = Arc::new(Self {
             host: host.clone(),
@@ -264,7 +264,7 @@ impl LocalCopy {
     ) -> io::Result<T> {
         let (copy, in_use) = (self.clone(), self.in_use.clone().read_owned().await);
         self.host
-            .blocking(move || {
+            .blocking_for_log(move || {
                 let _in_use = in_use;
                 copy.check().and_then(|()| work(&**copy.host.disk(), &copy.store))
             })

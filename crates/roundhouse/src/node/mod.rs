@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{config, system};
 
-/// Syncs and computations share these. A thousand nodes must fit one machine's process table.
+/// All syncs and computations but the log's share these. A thousand nodes must fit one machine's process table.
 const BLOCKING_THREADS_MAX: usize = 4;
 const RELEASE_MEMORY_EVERY: Duration = Duration::from_secs(2);
 /// How long a node waits for its previous process, which may have been killed just now, to let go of a port.
