@@ -77,8 +77,8 @@ campaign, and all voters waited for it. Only the logs of nodes that can lead cou
 ## What it costs
 
 With three voters and one of them down, a restart of another stops the log until the first returns, even if no disk was
-lost. That is the price of not trusting a disk. `--force-recovery` overrides it, takes the floor from whoever answers, and
-may lose what only the absent node held; that node must be wiped before it returns.
+lost. That is the price of not trusting a disk. An operator can override it, and may lose what only the absent
+node held: see [forced-recovery.md](forced-recovery.md).
 
 One gap is known. A removed voter may still win an election before its removal is committed, and a sweep need not ask
 it. To do harm, a voter would have to lose its disk within that same short term. We have not seen it, and the model
