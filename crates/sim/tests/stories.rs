@@ -112,6 +112,29 @@ fn a_worker_is_killed_or_paused_in_every_batch() {
     }
 }
 
+/// Both twins are then far behind a checkpoint that no one has. They once kept each other from ever making it.
+#[test]
+fn all_power_goes_just_before_a_checkpoint_is_written() {
+    for slowness_ms in [3, 6, 12, 24] {
+        let settings = Cluster { round_delay_ms: 150, twins: Some(true), ..Cluster::of_size(3) };
+        let mut sim = start(Cluster { checkpoint_every_bytes: Some(20_000), ..settings });
+        for load in 0..20 {
+            let receipt = sim.save(vec![Update::insert(load, load)]);
+            sim.summary_through(receipt.batch);
+        }
+        sim.save(exchange(1000));
+        sim.run_for(Duration::from_millis(120));
+        for node in sim.machines.nodes() {
+            sim.machines.world.cut_power(node);
+            sim.machines.start(node);
+            sim.machines.world.set_slowness(node, slowness_ms);
+        }
+        sim.run_for(30 * SECOND);
+        assert!(sim.await_health().log_bytes < Some(20_000), "the log is never cut");
+        sim.finish().unwrap();
+    }
+}
+
 #[test]
 fn an_old_disk_beside_a_stale_one_waits_for_the_node_that_remembers() {
     let mut sim = start(Cluster::of_size(3));
