@@ -1,4 +1,19 @@
 //! One node, wired from its parts: the same on a real machine and in the simulation.
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use roundhouse_model::NodeId;
+//! use roundhouse_node::{Measures, Node};
+//! use roundhouse_plan::{Cluster, Plan};
+//! use roundhouse_sim_machine::World;
+//!
+//! let plan = Arc::new(Plan::new(&Cluster::of_size(1))?);
+//! let measures = Measures::new(&plan);
+//! let routes = World::new(1).start(NodeId(0), |host| Node { host, plan, measures }.start());
+//! assert!(routes.is_some(), "a cluster's only node serves clients");
+//! # Ok::<(), roundhouse_plan::PlanError>(())
+//! ```
 
 use std::sync::Arc;
 use std::time::Duration;
