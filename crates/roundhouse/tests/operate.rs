@@ -79,6 +79,16 @@ fn up_starts_only_what_is_not_running_and_keeps_its_settings() {
 }
 
 #[test]
+fn up_straight_after_a_kill_does_not_take_the_dying_for_running() {
+    let dir = Dir::new();
+    let mut nodes = dir.up("--nodes 3");
+    for _ in 0..5 {
+        nodes.iter().for_each(|node| signal(pid(node), Signal::KILL));
+        nodes = dir.up("");
+    }
+}
+
+#[test]
 fn down_finds_a_paused_node_that_someone_else_restarted_and_spares_other_clusters() {
     let (dir, other_dir) = (Dir::new(), Dir::new());
     let (nodes, other) = (dir.up("--nodes 3"), other_dir.up("--nodes 1"));

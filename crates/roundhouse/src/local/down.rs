@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 
 use super::processes;
+
+const PASSES_MAX: usize = 10;
 
 /// The flags of `roundhouse down`.
 #[derive(clap::Args)]
@@ -20,8 +22,8 @@ impl Down {
         let dir = self.dir.canonicalize().or_else(|_| std::path::absolute(&self.dir))?;
         let _lock = super::lock(&dir);
         let mut stopped_count = 0;
-        loop {
-            // Someone may have restarted a node while the others were stopping.
+        // Someone may have restarted a node while the others were stopping.
+        for _ in 0..PASSES_MAX {
             let running = processes::find(&super::config_path(&dir))?;
             if running.is_empty() {
                 return Ok(stopped_count);
@@ -29,5 +31,6 @@ impl Down {
             stopped_count += running.len();
             processes::stop(running)?;
         }
+        bail!("something keeps starting the nodes again")
     }
 }

@@ -66,6 +66,15 @@ pub fn stop(mut processes: Vec<Process>) -> Result<()> {
 }
 
 impl Process {
+    /// Whether it has been killed, even if it has yet to end.
+    pub fn is_doomed(&self) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap_or_default();
+        let pending =
+            status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+        pending.is_some_and(|signals| signals >> (Signal::KILL.as_raw() - 1) & 1 == 1) || self.ends_by(Instant::now())
+    }
+
+    /// Waits for its end, and says whether that came in time.
     fn ends_by(&self, deadline: Instant) -> bool {
         let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).unwrap_or_default();
         poll(&mut [PollFd::new(&self.handle, PollFlags::IN)], Some(&timeout)) == Ok(1)

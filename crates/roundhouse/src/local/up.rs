@@ -41,7 +41,7 @@ impl Up {
         let (mut manifest, mut children) = (Manifest { nodes: Vec::new() }, Vec::new());
         for node in plan.cluster().present() {
             let mut member = Member::new(&dir, &plan, node)?;
-            member.pid = match running.iter().find(|process| process.id == node.id) {
+            member.pid = match running.iter().find(|process| process.id == node.id && !process.is_doomed()) {
                 Some(process) => process.pid,
                 None => {
                     children.push((node.id, start(&dir, &member)?));

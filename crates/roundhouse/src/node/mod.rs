@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roundhouse_gateway::Limits;
-use roundhouse_machine::{Folder, Identity, Port};
+use roundhouse_machine::{Folder, FolderError, Identity, Port};
 use roundhouse_model::NodeId;
 use roundhouse_node::{Measures, Node};
 use roundhouse_plan::Plan;
@@ -23,8 +23,10 @@ use crate::{config, system};
 /// All syncs and computations but the log's share these. A thousand nodes must fit one machine's process table.
 const BLOCKING_THREADS_MAX: usize = 4;
 const RELEASE_MEMORY_EVERY: Duration = Duration::from_secs(2);
-/// How long a node waits for its previous process, which may have been killed just now, to let go of a port.
-const PORT_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a node waits for its previous process, which may have been killed just now, to let go of its ports and its
+/// folder. One that is in the middle of a sync ends only after that.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(10);
+const HANDOVER_PAUSE: Duration = Duration::from_millis(20);
 
 /// The flags of `roundhouse node`.
 #[derive(clap::Args)]
@@ -93,7 +95,8 @@ impl Run {
         let port = bind(&config.address).await?;
         let http = if roles.gateway { Some(bind(&config::http_address(config)?).await?) } else { None };
         let (identity, path) = (Identity { cluster: config::fingerprint(&plan), node: id }, data_dir(&self.dir, id));
-        let folder = Folder::open(&path, identity).with_context(|| format!("cannot use {}", path.display()))?;
+        let folder = insist(async || Folder::open(&path, identity), |error| matches!(error, FolderError::Locked)).await;
+        let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
         let identity = config::identity_on_the_network(&plan, id);
@@ -111,11 +114,17 @@ impl Run {
 }
 
 async fn bind(address: &str) -> Result<Port> {
-    let deadline = Instant::now() + PORT_PATIENCE;
+    // A name may also be unknown for a moment while its machine boots.
+    insist(async || Port::bind(address).await, |_| true).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Repeats `attempt` for a while, as long as it fails in a way that `may_pass`.
+async fn insist<T, E>(attempt: impl AsyncFn() -> Result<T, E>, may_pass: fn(&E) -> bool) -> Result<T, E> {
+    let deadline = Instant::now() + HANDOVER_PATIENCE;
     loop {
-        match Port::bind(address).await {
-            Err(_) if Instant::now() < deadline => sleep(PORT_PATIENCE / 100).await,
-            bound => return bound.with_context(|| format!("cannot listen on {address}")),
+        match attempt().await {
+            Err(error) if may_pass(&error) && Instant::now() < deadline => sleep(HANDOVER_PAUSE).await,
+            outcome => return outcome,
         }
     }
 }
