@@ -79,11 +79,11 @@ fn equal_scores_go_by_id() {
 #[test]
 fn a_dense_graph_that_no_cell_can_gather_is_exact_by_waves() {
     let coin = Coin::new(1);
-    let pairs = (0..330).flat_map(|a| (0..a).map(move |b| (a, b, 1 + coin.below(a << 32 | b, 12) as u32)));
-    let tail = (330..340).map(|at| (at - 1, at, 1));
+    let pairs = (0..400).flat_map(|a| (0..a).map(move |b| (a, b, 1 + coin.below(a << 32 | b, 12) as u32)));
+    let tail = (400..410).map(|at| (at - 1, at, 1));
     // The nodes are small, so the cells start with little room.
     let (updates, mut network) = (inserts(pairs.chain(tail).collect()), Network::default());
-    let result = Rig::new(support::cramped(4, 4, 1)).run(&updates);
+    let result = Rig::new(support::cramped(4, 5, 1)).run(&updates);
     network.extend(updates);
     assert_exact(&result, &network);
     assert!(result.rounds > 50, "it was gathered after all");

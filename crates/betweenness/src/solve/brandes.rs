@@ -4,29 +4,13 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use super::graph::{Graph, Hop};
 use crate::count::Count;
 use crate::flow::Flow;
 
 const UNREACHED: u64 = u64::MAX;
 /// In place of a parent: there are several, which are found by looking at the neighbours again.
 const TIED: Hop = Hop { to: u32::MAX, edge: 0 };
-
-#[derive(Clone, Copy, PartialEq)]
-struct Hop {
-    to: u32,
-    edge: u32,
-}
-
-pub(super) struct Graph {
-    /// Where each vertex's hops begin.
-    starts: Vec<u32>,
-    hops: Vec<Hop>,
-    lengths: Vec<u64>,
-    /// Empty if every edge is one path.
-    counts: Vec<Count>,
-    /// How many targets each vertex stands for.
-    pub masses: Vec<u32>,
-}
 
 /// What all searches have added up. `edges` is empty if no edge hides a vertex.
 pub(super) struct Flows {
@@ -47,38 +31,16 @@ pub(super) struct Search<'a> {
     queue: BinaryHeap<Reverse<u128>>,
 }
 
-impl Graph {
-    /// What it takes with a [`Search`] and [`Flows`].
-    pub fn bytes(vertices: usize, edges: usize, has_shortcuts: bool) -> usize {
-        let shortcut_bytes = if has_shortcuts { size_of::<Count>() + size_of::<Flow>() } else { 0 };
-        vertices * (8 + 40 + 20 + size_of::<Flow>()) + edges * (24 + shortcut_bytes)
-    }
-
-    pub fn new(ends: Vec<[u32; 2]>, lengths: Vec<u64>, counts: Vec<Count>, masses: Vec<u32>) -> Self {
-        let mut starts = vec![0; masses.len() + 1];
-        ends.iter().flatten().for_each(|&end| starts[end as usize] += 1);
-        (1..starts.len()).for_each(|vertex| starts[vertex] += starts[vertex - 1]);
-        let mut hops = vec![TIED; 2 * ends.len()];
-        for ([a, b], edge) in ends.into_iter().zip(0..) {
-            for (from, to) in [(a, b), (b, a)] {
-                starts[from as usize] -= 1;
-                hops[starts[from as usize] as usize] = Hop { to, edge };
-            }
-        }
-        Self { starts, hops, lengths, counts, masses }
-    }
-
-    pub fn no_flows(&self) -> Flows {
-        Flows { vertices: vec![Flow::default(); self.masses.len()], edges: vec![Flow::default(); self.counts.len()] }
-    }
-
-    #[inline]
-    fn hops(&self, vertex: usize) -> &[Hop] {
-        &self.hops[self.starts[vertex] as usize..self.starts[vertex + 1] as usize]
+impl Flows {
+    pub fn new(graph: &Graph) -> Self {
+        Self { vertices: vec![Flow::default(); graph.masses.len()], edges: vec![Flow::default(); graph.counts.len()] }
     }
 }
 
 impl<'a> Search<'a> {
+    /// What its lists take.
+    pub const VERTEX_BYTES: usize = 60;
+
     pub fn new(graph: &'a Graph) -> Self {
         let count = graph.masses.len();
         Self {
@@ -135,8 +97,8 @@ impl<'a> Search<'a> {
                 parent => paths_over(graph, &self.paths, parent),
             };
             self.settled.push(vertex);
-            for &Hop { to, edge } in graph.hops(vertex as usize) {
-                let (offered, known) = (distance + graph.lengths[edge as usize], self.distances[to as usize]);
+            for &hop @ Hop { to, edge } in graph.hops(vertex as usize) {
+                let (offered, known) = (distance + graph.length(hop), self.distances[to as usize]);
                 if offered < known {
                     self.parents[to as usize] = Hop { to: vertex, edge };
                     self.reach(to, offered);
@@ -160,9 +122,8 @@ impl<'a> Search<'a> {
 /// The hops from a settled vertex to those before it on its shortest paths.
 #[inline]
 fn tied_parents(graph: &Graph, distances: &[u64], vertex: usize) -> impl Iterator<Item = Hop> {
-    let leads_here = move |hop: &Hop| {
-        distances[hop.to as usize].saturating_add(graph.lengths[hop.edge as usize]) == distances[vertex]
-    };
+    let leads_here =
+        move |hop: &Hop| distances[hop.to as usize].saturating_add(graph.length(*hop)) == distances[vertex];
     graph.hops(vertex).iter().copied().filter(leads_here)
 }
 

@@ -7,9 +7,9 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Coin;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::brandes::{Flows, Graph, Search};
+use super::brandes::{Flows, Search};
+use super::graph::{Graph, Hop};
 use super::{Estimate, pair_count, source_count};
-use crate::count::Count;
 use crate::flow::{Flow, Peaks};
 use crate::layout::{Layout, Purpose};
 use crate::link::Link;
@@ -61,13 +61,12 @@ impl Gathering<'_> {
 
     /// The most that it takes on any cell.
     pub fn bytes(&self) -> usize {
-        let (Part { vertices, edges }, has_shortcuts) = (self.total(), self.regions.is_some());
-        let (vertices, edges) = (vertices as usize, edges as usize);
-        let searching = Graph::bytes(vertices, edges, has_shortcuts) + vertices * 8;
-        let building = vertices * 56 + edges * (32 + if has_shortcuts { size_of::<Count>() } else { 0 });
+        let (vertices, flows) = (self.total().vertices as usize, self.flow_count(&self.total()));
+        let graph_bytes = Graph::bytes(vertices, self.total().edges as usize, flows - vertices);
+        // The search's lists are larger than those that the gathering had before.
+        let searching = graph_bytes + vertices * (Search::VERTEX_BYTES + 4);
         let own_flows = self.parts.iter().map(|part| self.flow_count(part)).max().unwrap_or(0);
-        let returning = (self.flow_count(&self.total()) + own_flows) * size_of::<Flow>() + vertices * 4;
-        searching.max(building).max(returning)
+        flows * size_of::<Flow>() + vertices * 4 + searching.max(own_flows * size_of::<Flow>())
     }
 
     fn flow_count(&self, part: &Part) -> usize {
@@ -121,9 +120,8 @@ impl Gathering<'_> {
     /// Returns the graph, and the number in it of each listed vertex, cell after cell.
     async fn gather(&self, link: &mut Link, listed: &[Listed], edges: Edges<'_>) -> (Graph, Vec<u32>) {
         let (vertex_count, edge_count) = (self.total().vertices as usize, self.total().edges as usize);
-        let (mut numbers, mut masses) = (vec![0; vertex_count], vec![0; vertex_count]);
-        let (mut ends, mut lengths) = (vec![[0; 2]; edge_count], vec![0; edge_count]);
-        let mut counts = vec![Count::ZERO; if self.regions.is_some() { edge_count } else { 0 }];
+        let mut graph = Graph::new(vertex_count, edge_count, self.flow_count(&self.total()) - vertex_count);
+        let mut numbers = vec![0; vertex_count];
         let mut known = FxHashMap::with_capacity_and_hasher(vertex_count, FxBuildHasher);
         let mut next = self.starts();
 
@@ -136,17 +134,20 @@ impl Gathering<'_> {
             });
             let Part { vertices: vertex, edges: edge } = &mut next[sender];
             if a == b {
-                (numbers[*vertex as usize], masses[a as usize]) = (a, record.length as u32);
+                (numbers[*vertex as usize], graph.masses[a as usize]) = (a, record.length as u32);
                 *vertex += 1;
-            } else {
-                (ends[*edge as usize], lengths[*edge as usize]) = ([a, b], record.length);
-                counts.get_mut(*edge as usize).into_iter().for_each(|count| *count = record.count);
+            } else if self.regions.is_some() {
+                (graph.lengths[*edge as usize], graph.counts[*edge as usize]) = (record.length, record.count);
+                graph.push(a, Hop { to: b, edge: *edge as u32 });
                 *edge += 1;
+            } else {
+                graph.push(a, Hop { to: b, edge: record.length as u32 });
             }
         })
         .await;
         drop(known);
-        (Graph::new(ends, lengths, counts, masses), numbers)
+        graph.index();
+        (graph, numbers)
     }
 
     /// Follows this cell's share of the sources.
@@ -171,7 +172,7 @@ impl Gathering<'_> {
             Source { vertex, unit: self.unit(at, mass(at), other_mass) }
         };
 
-        let (mut flows, mut search) = (graph.no_flows(), Search::new(&graph));
+        let (mut flows, mut search) = (Flows::new(&graph), Search::new(&graph));
         for Source { vertex, unit } in (me..count).step_by(cells).map(draw) {
             search.run(vertex, &unit, &mut flows);
         }

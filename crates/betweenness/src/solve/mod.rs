@@ -2,6 +2,7 @@
 
 mod brandes;
 pub(crate) mod gathered;
+mod graph;
 pub(crate) mod waves;
 
 use crate::ranking::Ranked;
