@@ -1,8 +1,9 @@
 //! Checks Roundhouse's promises from outside, knowing nothing but its contract.
 //!
-//! Many clients load a real cluster and [`record`] all that they send and get back, while a seeded nemesis kills, pauses
-//! and cuts off nodes and harms their disks. The [`judge`] then holds the record against each promise, with the plain
-//! algorithms of [`reference`](mod@reference). The [`stories`] put these together. This crate shares no code with the engine.
+//! Many clients load a real cluster and [`record`] all that they send and get back, while a seeded nemesis kills,
+//! pauses and cuts off nodes and harms their disks. The [`judge`] then holds the record against each promise, with the
+//! plain algorithms of [`reference`](mod@reference). The [`stories`] put these together. This crate shares no code with
+//! the engine.
 //!
 //! ```
 //! use roundhouse_checker::judge::{Rule, judge};

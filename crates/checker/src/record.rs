@@ -16,7 +16,8 @@ use crate::reference::Update;
 /// One second on the record's clock.
 pub const SECOND_US: u64 = 1_000_000;
 
-/// A node's place in `cluster.json`, which is its id until members change, or in the list of a remote cluster's gateways.
+/// A node's place in `cluster.json`, which is its id until members change, or in the list of a remote cluster's
+/// gateways.
 pub type NodeId = usize;
 
 /// One line of the record.

@@ -34,7 +34,8 @@ fn scripts() -> Vec<String> {
     ]
 }
 
-/// Holds over a thousand bad connections to a gateway, drops them, and then sends it many of the largest bodies at once.
+/// Holds over a thousand bad connections to a gateway, drops them, and then sends it many of the largest bodies at
+/// once.
 pub fn besiege(session: &Session, gateway: &Gateway, hold: Duration) -> Result<()> {
     let files_max = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: files_max, maximum: files_max })?;

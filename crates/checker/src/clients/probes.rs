@@ -1,4 +1,5 @@
-//! The client that breaks the rules. Each bad write also holds good inserts, so the digest shows if any of it is applied.
+//! The client that breaks the rules. Each bad write also holds good inserts, so the digest shows if any of it is
+//! applied.
 
 use std::time::Duration;
 

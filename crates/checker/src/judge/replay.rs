@@ -1,4 +1,5 @@
-//! Replays the acknowledged writes in the order of their receipts, and holds each result against the graph of its label.
+//! Replays the acknowledged writes in the order of their receipts, and holds each result against the graph of its
+//! label.
 //!
 //! A wrong digest is blamed on P2 if it is the right one for another batch (on P5 if the read was stale as well), and
 //! on P1 if no batch ever had it: then a write was lost, doubled, torn, or applied although it was refused.

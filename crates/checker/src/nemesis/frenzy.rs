@@ -1,4 +1,5 @@
-//! A plan in which faults overlap freely and come several to the second, so that most strike in the middle of a recovery.
+//! A plan in which faults overlap freely and come several to the second, so that most strike in the middle of a
+//! recovery.
 
 use std::collections::BTreeSet;
 
@@ -49,7 +50,8 @@ fn bout(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
 }
 
 impl Walk {
-    /// One move. The more nodes are out, the likelier it is that one comes back, so the cluster is often just able to work.
+    /// One move. The more nodes are out, the likelier it is that one comes back, so the cluster is often just able to
+    /// work.
     fn stray(&mut self, layout: &Layout, rng: &mut Rng) {
         let out = Vec::from_iter(self.dead.union(&self.paused).copied());
         let node = any_node(layout, rng);

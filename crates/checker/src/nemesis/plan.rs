@@ -70,7 +70,8 @@ pub fn long_absence(layout: &Layout, absence_ms: u64, rng: &mut Rng) -> Vec<Step
     [&[Sleep(3000)], &copy_disk(aged)[..], &absence, &relapse].concat()
 }
 
-/// Each log node in turn, and two other nodes, is killed, paused and cut off, until the rest have carried on without it.
+/// Each log node in turn, and two other nodes, is killed, paused and cut off, until the rest have carried on without
+/// it.
 pub fn one_node_out(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
     let others = rng.choose_multiple((0..layout.nodes).filter(|node| !layout.log.contains(node)), 2);
     let mut outages = Vec::new();
@@ -110,7 +111,8 @@ pub fn trip_worker(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
     }
 }
 
-/// Harms the disk of one node of a healthy cluster. Sometimes all the others die with it, or it dies again as it recovers.
+/// Harms the disk of one node of a healthy cluster. Sometimes all the others die with it, or it dies again as it
+/// recovers.
 pub fn lose_disk(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
     let node = any_node(layout, rng);
     let losses = [Damage::Wipe, Damage::OlderCopy, Damage::FlipBytes(rng.u64(..)), Damage::Truncate(rng.u64(..))];
