@@ -35,3 +35,14 @@ receipts name.
 A checker that is killed must not leave a firewall rule or a cluster on the machine, and release builds abort on a panic
 without running destructors. So each cut is a table with `flags owner`, held by an `nft -i` that ends with its input, and
 `down` is run by a shell that waits for the end of its input in the same way.
+
+## What it found, and a wrong guess
+
+The first campaign (`f882179`, before the matching's cell kept to a budget) passed 14 of 16 runs. Both runs of `full` broke
+P7: three nodes peaked at 90 to 100 MiB with 1.1M edges, and one node at 72 MiB with 366k. On `a88f6ba` the same runs with
+the same seeds peaked at 46 and 43 MiB.
+
+The first `throng` assumed that a 429 always passes, and never ended: the engine remembers 40,000 producers, and refuses
+every new name after that. No promise forbids it, since an hour's producers cannot be both unlimited and within the
+cap. The story now accepts that refusal and checks what must hold at the limit: memory, old receipts, and progress for
+the producers that are known.
