@@ -17,9 +17,9 @@ use crate::store::SLOTS_MAX;
 
 /// Partly filled pages, the peers' tallies and the buffers of a checkpoint.
 const FIXED_BYTES: u64 = 96 << 10;
-/// Two links of 4 bytes, and their share of a leaf's 112 bytes of header and slack when the leaf is at its shortest.
+/// Two links of 4 bytes, and their share of a leaf's 80 bytes of header and slack when the leaf is at its shortest.
 pub const EDGE_BYTES: u64 = 11;
-/// An id (8), a state (4), index buckets at their emptiest (6.7), five marks (0.6) and a share of a block (2.4).
+/// An id (8), a state (4), index buckets at their emptiest (6.7), seven marks (0.9) and a share of a block and its first leaf (2).
 const VERTEX_BYTES: u64 = 22;
 
 const WORKING_LINES: u64 = 8;
@@ -28,10 +28,12 @@ const WORKING_BYTES_FIRST: u64 = 768 << 10;
 /// Past this, larger messages only make a round slower.
 const WORKING_BYTES_MAX: u64 = 16 << 20;
 /// What each edge of the whole graph adds to the working memory of later jobs, until that is at its cap.
-const WORKING_BYTES_PER_EDGE: u64 = 160;
+const WORKING_BYTES_PER_EDGE: u64 = 320;
 /// What each insert of the busiest cell adds to the working memory of its own job, so that a first batch of any size
 /// needs few passes.
 const WORKING_BYTES_PER_INSERT: u64 = 24;
+/// With less, a solver could not hold one tree of the search.
+const LINE_BYTES_MIN: u64 = 4096;
 /// What a cell may always send to one peer. A solver's share of the news is 1.5 / 32 of this, and must hold a pair.
 const CHANNEL_BYTES_MIN: u64 = 512;
 
@@ -44,7 +46,7 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(setup: Setup) -> Self {
-        let line_bytes_min = CHANNEL_BYTES_MIN * u64::from(setup.grid.rows.max(setup.grid.columns));
+        let line_bytes_min = LINE_BYTES_MIN.max(CHANNEL_BYTES_MIN * u64::from(setup.grid.rows.max(setup.grid.columns)));
         Self {
             // A cell of gigabytes must be full before its slots run out.
             vertex_bytes: VERTEX_BYTES.max(setup.cell_bytes_max.div_ceil(SLOTS_MAX.into())),

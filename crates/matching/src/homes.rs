@@ -33,6 +33,8 @@ impl Lookups {
                 vertices.table.set_state(slot, state);
                 if state.is_matched() {
                     vertices.queues.dirty.clear(slot);
+                } else {
+                    vertices.queues.young.set(slot);
                 }
                 if side == store.source && state.colour().is_some() {
                     vertices.queues.frontier.set(slot);
@@ -80,6 +82,7 @@ impl Lookups {
                 vertices.queues.unasked.clear(slot);
                 vertices.table.set_state(slot, State::default().with_status(Status::Asked));
             }
+            asked.iter_mut().for_each(Vec::shrink_to_fit);
         }
     }
 }

@@ -72,6 +72,10 @@ impl Outbox {
         Self { lines: Side::BOTH.map(line) }
     }
 
+    pub fn line_bytes(&self) -> usize {
+        self.lines[0].channel_bytes * self.lines[0].addressed.len()
+    }
+
     /// How many more records of type `T` the channel to `to` takes.
     #[inline]
     pub fn room<T: Record>(&self, side: Side, to: Position) -> usize {
@@ -157,6 +161,13 @@ impl Inbox {
     /// The records of one kind from one line, in the senders' order.
     pub fn records<T: Record>(&self, side: Side) -> impl Iterator<Item = T> {
         self.with_senders(side).map(|(_, record)| record)
+    }
+
+    /// The same as a list that takes no more room than it needs.
+    pub fn collect<T: Record>(&self, side: Side) -> Vec<T> {
+        let mut records = Vec::with_capacity(self.count::<T>(side));
+        records.extend(self.records::<T>(side));
+        records
     }
 
     pub fn count<T: Record>(&self, side: Side) -> usize {

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read};
 
-use roundhouse_model::{CellId, Lane, Op, Update};
+use roundhouse_model::{Batch, CellId, Coin, Lane, Op, Update};
 use roundhouse_rounds::{Cell, Measure, Outcome, Setup};
 use rustc_hash::FxHashMap;
 
@@ -10,6 +10,10 @@ use crate::budget::{Budget, EDGE_BYTES};
 use crate::cell::MatchingCell;
 use crate::layout::Layout;
 use crate::{Side, Summary};
+
+/// Keys of the seed's coin. The layout has 0 and 1.
+const JOBS: u64 = 2;
+const PARTIES: u64 = 3;
 
 /// The measure of the `compat` graph.
 #[derive(Clone, Debug)]
@@ -28,6 +32,16 @@ impl Matching {
     /// The cell whose view has the mate of `vertex`, in the table [`Side::table`].
     pub fn home(&self, side: Side, vertex: u64) -> CellId {
         self.layout.home(side, vertex)
+    }
+
+    /// The shared randomness of the job that publishes `batch`.
+    pub(crate) fn job_coin(&self, batch: Batch) -> Coin {
+        Coin::new(self.setup.seed).with(JOBS).with(batch.0)
+    }
+
+    /// The shared randomness of one party, which lasts for several jobs.
+    pub(crate) fn party_coin(&self, number: u64) -> Coin {
+        Coin::new(self.setup.seed).with(PARTIES).with(number)
     }
 
     fn row_lane(&self, cell: CellId) -> Lane {

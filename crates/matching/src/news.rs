@@ -5,10 +5,10 @@
 
 use roundhouse_rounds::{Change, Key, View};
 
-use crate::layout::Side;
+use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Paired, ToPair, ToUnpair, Unpaired};
-use crate::store::{Status, Store};
+use crate::store::{Slot, Status, Store, Vertices};
 
 /// Announces as many broken pairs as there is room for.
 pub fn announce_broken(store: &mut Store, outbox: &mut Outbox) {
@@ -37,32 +37,55 @@ pub fn scatter(inbox: &Inbox, outbox: &mut Outbox) {
 /// Takes in one exchange's news.
 pub fn hear(store: &mut Store, inbox: &Inbox, view: &mut dyn View) {
     for side in Side::BOTH {
-        inbox.records(side).for_each(|Unpaired { vertex, mate }| hear_one(store, side, vertex, mate, false, view));
-        inbox.records(side).for_each(|Paired { vertex, mate }| hear_one(store, side, vertex, mate, true, view));
+        let (layout, here) = (store.layout, store.here);
+        store.sides[side].for_each_sure(
+            news(inbox, side),
+            |&(vertex, ..)| vertex,
+            |vertices, slot, (vertex, mate, paired)| {
+                let state = vertices.table.state(slot);
+                assert_ne!(state.is_matched(), paired, "the news about {side:?} {vertex} contradicts what is known");
+                if paired {
+                    pair(vertices, slot, layout.line(side.other(), mate));
+                } else {
+                    free(vertices, slot);
+                }
+                if state.is_home() {
+                    let (old, new) = ((!paired).then_some(mate), paired.then_some(mate));
+                    view.record(Change { key: Key { table: side.table(), id: vertex }, old, new });
+                }
+            },
+        );
+        if side == Side::Left {
+            let owned = news(inbox, side).filter(|&(_, right, _)| layout.line(Side::Right, right) == here[side]);
+            owned.for_each(|(left, right, paired)| flag_edge(store, [left, right], paired));
+        }
     }
 }
 
-#[inline]
-fn hear_one(store: &mut Store, side: Side, vertex: u64, mate: u64, paired: bool, view: &mut dyn View) {
-    // A cell that is not sure of the vertex will get its state from the home, which hears this too.
-    let Some((slot, state)) = store.sides[side].table.find_sure(vertex) else { return };
-    assert_ne!(state.is_matched(), paired, "the news about {side:?} {vertex} contradicts what is known");
-    let owner = store.layout.line(side.other(), mate);
-    let vertices = &mut store.sides[side];
-    if paired {
-        vertices.table.set_state(slot, state.matched_at(owner));
-        vertices.queues.dirty.clear(slot);
+/// One line's news as (vertex, mate, whether they are now a pair).
+fn news(inbox: &Inbox, side: Side) -> impl Iterator<Item = (u64, u64, bool)> {
+    let unpaired = inbox.records(side).map(|Unpaired { vertex, mate }| (vertex, mate, false));
+    unpaired.chain(inbox.records(side).map(|Paired { vertex, mate }| (vertex, mate, true)))
+}
+
+fn pair(vertices: &mut Vertices, slot: Slot, owner: Position) {
+    vertices.table.set_state(slot, vertices.table.state(slot).matched_at(owner));
+    vertices.queues.dirty.clear(slot);
+    vertices.queues.young.clear(slot);
+}
+
+fn free(vertices: &mut Vertices, slot: Slot) {
+    vertices.table.set_state(slot, vertices.table.state(slot).with_status(Status::Free));
+    if vertices.adjacency.is_bare(slot) {
+        vertices.queues.idle.set(slot);
     } else {
-        vertices.table.set_state(slot, state.with_status(Status::Free));
-        if vertices.adjacency.is_bare(slot) { &mut vertices.queues.idle } else { &mut vertices.queues.dirty }.set(slot);
+        vertices.queues.dirty.set(slot);
+        vertices.queues.young.set(slot);
     }
-    if state.is_home() {
-        let (old, new) = ((!paired).then_some(mate), paired.then_some(mate));
-        view.record(Change { key: Key { table: side.table(), id: vertex }, old, new });
-    }
-    if side == Side::Left && owner == store.here[side] {
-        let right = store.sides[Side::Right].table.find(mate);
-        let is_edge = right.is_some_and(|right| store.set_paired([slot, right], paired));
-        assert!(is_edge || !paired, "a solver paired {vertex} and {mate}, which have no edge");
-    }
+}
+
+fn flag_edge(store: &mut Store, ids: [u64; 2], paired: bool) {
+    let slots = Side::BOTH.map(|side| store.sides[side].table.find(ids[side]));
+    let is_edge = slots[0].zip(slots[1]).is_some_and(|slots| store.set_paired(slots.into(), paired));
+    assert!(is_edge || !paired, "a solver paired {ids:?}, which is no edge");
 }

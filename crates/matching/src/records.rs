@@ -51,6 +51,11 @@ records! {
     14 => Claim { vertex: u64, colour: Colour, decider: Position }
     /// A tree of the search has this vertex.
     15 => Reached { vertex: u64, colour: Colour }
+
+    /// To the owner of a pair: a young neighbour of this end would like it gathered.
+    16 => Invite { vertex: u64, tag: u8, weight: u8 }
+    /// This vertex's pair has accepted.
+    17 => Joined { vertex: u64, tag: u8 }
 }
 
 /// Why an edge is gathered.
@@ -79,6 +84,9 @@ pub enum End {
 impl Sampled {
     /// The `seat` of an edge whose solver the relay will pick by hash.
     pub const UNSEATED: Position = Position::MAX;
+
+    /// Degrees are told apart up to here.
+    pub const DEGREE_MAX: usize = 182;
 
     pub fn pack_notes(role: Role, [chooser, chosen]: [End; 2]) -> u8 {
         role as u8 | ((chooser as u8) << 2) | ((chosen as u8) << 4)

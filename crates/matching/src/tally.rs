@@ -36,7 +36,7 @@ tally! {
     /// A vertex cover: all right vertices.
     cover_by_rights by wrapping_add,
     /// A vertex cover: König's, from what the search has reached.
-    cover_by_search by wrapping_add,
+    cover_by_forest by wrapping_add,
     /// The most edges of which one solver has just found a maximum matching.
     solved_edges by max,
 
@@ -52,6 +52,8 @@ tally! {
     dirty by wrapping_add,
     /// Edges that this step sent towards solvers.
     sampled by wrapping_add,
+    /// The most tables that it sent them to.
+    tables by max,
     /// Asks and farewells that are waiting or on their way, and tables that want compacting.
     chores by wrapping_add,
     /// The most that a cell needs for its records and edges.
@@ -64,7 +66,9 @@ tally! {
     /// Free vertices that it has reached: the far ends of augmenting paths.
     hits by wrapping_add,
     /// Links that it has looked at.
-    search_links by wrapping_add,
+    forest_links by wrapping_add,
+    /// Pairs that have accepted an invitation in this job.
+    guests by wrapping_add,
     /// Augmenting paths through at least one pair that this job has flipped.
     flipped by wrapping_add,
 }

@@ -35,7 +35,7 @@ macro_rules! packed {
     ($(#[$doc:meta])* $name:ident { $($(#[$field_doc:meta])* $field:ident: $word:ty),* $(,)? }) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-        pub(crate) struct $name {
+        pub struct $name {
             $($(#[$field_doc])* pub $field: $word),*
         }
 

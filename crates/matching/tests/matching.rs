@@ -33,7 +33,7 @@ fn chaos(coin: Coin, vertices: u64, count: u64, pairs: &[Edge]) -> Vec<Update> {
 #[test]
 fn p4_holds_after_every_batch_of_any_updates() {
     let seeds = std::env::var("MATCHING_SEEDS").map_or(72, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    for seed in (0..seeds).chain([1356]) {
         let room = [TINY, 600 << 10, TINY, ROOMY][seed as usize / SHAPES.len() % 4];
         let epsilon_thousandths = if seed % 5 == 0 { 0 } else { 100 };
         let mut grid = Checked::new(Setup { epsilon_thousandths, ..setup(seed, SHAPES[seed as usize % 6], room) });
@@ -157,6 +157,18 @@ fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
             let departure = grid.run(&[Update::on_vertex(deletion, 0)]);
             assert!([arrival, freeing, departure].iter().all(|job| job.exchanges <= 5));
         }
+    }
+}
+
+#[test]
+fn quality_holds_while_clients_book_the_published_pairs() {
+    let (mut grid, mut workload) = (Checked::new(setup(7, (3, 3), 12 << 20)), Workload::dense(100_000, 7));
+    let load = workload.load(usize::MAX);
+    grid.run_for(&mut workload, &load);
+    for job in 0..60 {
+        let updates = workload.stream(200);
+        grid.run_for(&mut workload, &updates);
+        assert!(job < 20 || grid.quality() >= 0.98, "job {job}: {}", grid.quality());
     }
 }
 

@@ -1,12 +1,18 @@
 //! A grid like `Lockstep`'s, but on several threads and with a stopwatch, for graphs of fifty million edges.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
 use roundhouse_matching::{Matching, Side};
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Step};
+use rustix::time::{ClockId, clock_gettime};
+
+/// The CPU time of this thread, which other programs on the machine disturb less than they do the wall clock.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's CPU time is not negative")
+}
 
 struct Seat {
     cell: Box<dyn Cell>,
@@ -19,9 +25,9 @@ struct Seat {
 
 impl Seat {
     fn timed<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
-        let start = Instant::now();
+        let start = cpu_time();
         let result = work(self);
-        self.busy += start.elapsed();
+        self.busy += cpu_time() - start;
         result
     }
 
@@ -34,7 +40,7 @@ pub struct Job {
     pub outcome: Outcome,
     pub exchanges: u32,
     pub sent_bytes: usize,
-    /// The time that all cells together spent on applying updates, and on their steps.
+    /// The CPU time that all cells together spent on applying updates, and on their steps.
     pub busy: [Duration; 2],
     /// The changes to the mates of left vertices.
     pub changes: Vec<Change>,

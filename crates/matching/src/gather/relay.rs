@@ -4,6 +4,7 @@ use super::Seating;
 use crate::layout::Position;
 use crate::mail::{Inbox, Outbox};
 use crate::records::{End, Load, Role, Sampled, VetoAll, VetoChooser, VetoChosen};
+use crate::word::Word;
 
 /// A solver's channel is filled rank by rank, so every chooser gets its first edge there before any gets its second.
 const RANKS: u8 = 4;
@@ -16,17 +17,19 @@ struct Waiting {
     rank: u8,
 }
 
-/// Forwards the edges in `inbox`. `line_bytes` must be the same in all cells.
-pub fn relay(seating: &Seating, line_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) {
+/// Forwards the edges in `inbox`. The graph's number of `edges` and `line_bytes` must be the same in all cells.
+pub fn relay(seating: &Seating, edges: u64, line_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) {
     let (from, onward) = (seating.chooser, seating.chooser.other());
     // The relays of a table all hear the same line's loads, which are a fair sample of the grid's.
     let load_bytes = inbox.records(onward).map(|Load { bytes }| bytes as usize).sum::<usize>();
-    let seats = (load_bytes * seating.tables_max as usize).div_ceil(line_bytes * 7 / 8) as u32;
-    let seats = seats.clamp(1, seating.seats_max);
+    // A hub can make it an unfair one, but no table gets more than the whole graph and a veto for each edge.
+    let whole_bytes = edges as usize * (Sampled::BYTES + VetoChosen::BYTES);
+    let seats = whole_bytes.min(load_bytes * seating.tables_max as usize).div_ceil(line_bytes * 7 / 8) as u32;
+    let seats = seats.clamp(seating.seats_min(), seating.seats_max);
 
     let mut trusted = inbox.count::<VetoAll>(from) == 0;
     for veto in inbox.records::<VetoChosen>(from) {
-        trusted = trusted && outbox.offer(onward, seating.repair_seat(veto.vertex, seats), veto);
+        trusted = trusted && outbox.offer(onward, seating.hashed_seat(veto.vertex, seats), veto);
     }
     if !trusted {
         // Other relays may be forwarding edges of the vertices whose vetoes were lost.
@@ -45,7 +48,7 @@ pub fn relay(seating: &Seating, line_bytes: usize, inbox: &Inbox, outbox: &mut O
             edge.notes = Sampled::pack_notes(edge.role(), [End::Taken, chosen]);
         }
         if edge.seat == Sampled::UNSEATED {
-            edge.seat = seating.repair_seat(edge.chosen, seats);
+            edge.seat = seating.hashed_seat(edge.chosen, seats);
         }
         waiting.push(Waiting { order: seating.coin.toss(edge.chooser), edge, rank: DROPPED });
     }

@@ -1,4 +1,12 @@
-//! One cell's part in growing the alternating forest.
+//! The thorough search: an alternating tree from every free vertex of one side, the *source*.
+//!
+//! A level takes two exchanges. A cell *claims* a neighbour of a reached source vertex, at the neighbour's owner or, if
+//! it is free, at its home. That cell grants one claim, and announces the tree's colour for the neighbour and its mate.
+//! Trees share no vertex, so a tree's colour can name its solver: the partition follows the paths instead of cutting them.
+//!
+//! This is the multi-source search of Azad and Buluç (2016), with two departures. Nothing is traced back, since whole
+//! trees are gathered. And trees grow slowly, about doubling with each level: in a breadth-first flood, the first tree
+//! through a bottleneck takes everything behind it, and a tree is good for one path only.
 
 use roundhouse_model::Coin;
 use serde::{Deserialize, Serialize};
@@ -8,12 +16,39 @@ use crate::mail::{Inbox, Outbox};
 use crate::records::{Claim, Reached};
 use crate::store::{COLOURS, Colour, Flag, Slot, Status, Store};
 
-/// What this cell has done for the present search.
+/// In how many cells of its line a frontier vertex has a turn in one step.
+const TURNS_PER_STEP: u64 = 3;
+/// After this many steps only thin tails are left, and it has a turn in all of them.
+const SLOW_STEPS_MAX: u32 = 40;
+/// How many steps a lone cell, whose exchanges are free, adds to a job.
+const LONE_STEPS: u32 = 64;
+
+/// What this cell has done for the present forest.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Forest {
+    /// Pairs that it has announced.
     pub reached: u64,
+    /// Free vertices that it has announced.
     pub hits: u64,
+    /// Links that it has looked at.
     pub links: u64,
+    steps: u32,
+}
+
+/// One step's claims.
+struct Claims<'a> {
+    outbox: &'a mut Outbox,
+    by_broadcast: bool,
+    coin: Coin,
+    /// The neighbours of the vertex in hand that no tree has.
+    open: Vec<Slot>,
+    open_max: usize,
+}
+
+enum Turn {
+    Finished,
+    Paused,
+    OutOfRoom,
 }
 
 impl Forest {
@@ -21,6 +56,7 @@ impl Forest {
     ///
     /// All cells do so at the start of the same job, when nothing is on its way, so they still agree on every vertex.
     pub fn plant(store: &mut Store, source: Side, coin: Coin) -> Self {
+        store.sides[store.source].adjacency.clear_everywhere(Flag::Branch);
         store.source = source;
         for side in Side::BOTH {
             let vertices = &mut store.sides[side];
@@ -35,35 +71,6 @@ impl Forest {
             }
         }
         Self::default()
-    }
-
-    /// Takes in the colours that were announced, and the claims that this cell decides.
-    pub fn hear(store: &mut Store, inbox: &Inbox, coin: Coin) {
-        for side in Side::BOTH {
-            let vertices = &mut store.sides[side];
-            for Reached { vertex, colour } in inbox.records(side) {
-                let Some((slot, state)) = vertices.table.find_sure(vertex) else { continue };
-                if state.colour().is_none() {
-                    vertices.table.set_state(slot, state.reached_by(colour));
-                    if side == store.source {
-                        vertices.queues.frontier.set(slot);
-                    } else {
-                        vertices.queues.frontier.clear(slot);
-                    }
-                }
-            }
-        }
-        let (side, here) = (store.source.other(), store.here[store.source.other()]);
-        let vertices = &mut store.sides[side];
-        for Claim { vertex, colour, .. } in inbox.records::<Claim>(side).filter(|claim| claim.decider == here) {
-            let (slot, state) = vertices.table.find_sure(vertex).expect("an owner or a home has a record");
-            let luck = |colour: Colour| coin.toss(vertex ^ u64::from(colour));
-            let beats_rivals = !vertices.queues.frontier.has(slot) || luck(colour) > luck(state.promised_colour());
-            if state.colour().is_none() && beats_rivals {
-                vertices.table.set_state(slot, state.promised_to(colour));
-                vertices.queues.frontier.set(slot);
-            }
-        }
     }
 
     /// Announces the claims that this cell has granted. A matched vertex takes its mate along.
@@ -84,71 +91,125 @@ impl Forest {
         }
     }
 
-    /// Claims the neighbours of frontier vertices, until about `links_max` links are seen or a channel is full.
-    pub fn grow(&mut self, store: &mut Store, links_max: u64, by_broadcast: bool, outbox: &mut Outbox) {
-        let (source, links_end) = (store.source, self.links + links_max);
-        let mut lap = store.sides[source].queues.frontier.lap();
+    /// Claims neighbours of the frontier, until a channel is full or it has looked at a link for each byte of a line.
+    pub fn grow(&mut self, store: &mut Store, by_broadcast: bool, coin: Coin, outbox: &mut Outbox) {
+        self.steps += 1;
+        let (source, period, line_bytes) = (store.source, self.period(store), outbox.line_bytes());
+        let mut claims = Claims { outbox, by_broadcast, coin, open: Vec::new(), open_max: line_bytes / 8 };
+        let (mut lap, links_end) = (store.sides[source].queues.frontier.lap(), self.links + line_bytes as u64);
         while self.links < links_end
             && let Some(slot) = store.sides[source].queues.frontier.next(&mut lap)
         {
-            match self.grow_from(store, slot, by_broadcast, outbox) {
-                Growth::Finished => store.sides[source].queues.frontier.clear(slot),
-                Growth::Paused => {}
-                Growth::OutOfRoom => return,
+            if (slot + self.steps).is_multiple_of(period) {
+                match self.take_turn(store, slot, &mut claims) {
+                    Turn::Finished => store.sides[source].queues.frontier.clear(slot),
+                    Turn::Paused => {}
+                    Turn::OutOfRoom => return,
+                }
             }
         }
     }
 
-    fn grow_from(&mut self, store: &mut Store, slot: Slot, by_broadcast: bool, outbox: &mut Outbox) -> Growth {
+    /// Grows by many levels at once, in a grid of one cell.
+    pub fn grow_alone(&mut self, store: &mut Store, line_bytes: usize, coin: Coin) {
+        let links_end = self.links + 4 * line_bytes as u64;
+        for _ in 0..LONE_STEPS {
+            let mut outbox = Outbox::new(&store.layout, line_bytes);
+            self.announce(store, &mut outbox);
+            if self.links < links_end {
+                self.grow(store, false, coin, &mut outbox);
+            }
+            hear(store, &Inbox::new(&store.layout, store.here, outbox.finish(store.here)), coin);
+        }
+    }
+
+    /// Every how many steps a frontier vertex has a turn in this cell.
+    fn period(&self, store: &Store) -> u32 {
+        // The share of a line's cells that have edges of a typical vertex, roughly. In a sparse graph it is next to none.
+        let slots = u64::from(store.sides[store.source].table.slots()).max(1);
+        let percent = (100 * store.edges.count / slots).saturating_sub(100).min(100);
+        let period = store.layout.line_len(store.source) as u64 * percent / (100 * TURNS_PER_STEP);
+        if self.steps > SLOW_STEPS_MAX { 1 } else { period.max(1) as u32 }
+    }
+
+    /// Claims as many of a vertex's open neighbours as it has claimed so far, so that even a hub only doubles.
+    fn take_turn(&mut self, store: &mut Store, slot: Slot, claims: &mut Claims) -> Turn {
         let side = store.source.other();
         let (near, far) = store.source.split(&mut store.sides);
-        let colour = near.table.state(slot).colour().expect("the frontier has been reached");
-        let (mut growth, mut seen, mut claims) = (Growth::Finished, 0, 0);
-        for link in near.adjacency.links_mut(slot) {
-            self.links += 1;
+        let (mut links, mut is_all, mut branches) = (0, true, 0);
+        claims.open.clear();
+        for link in near.adjacency.links(slot) {
             let state = far.table.state(link.neighbour());
-            if state.is_spoken_for() {
-                seen += 1;
-                continue;
+            (links, is_all) = (links + 1, is_all & state.is_sure());
+            branches += usize::from(link.is(Flag::Branch));
+            if state.is_sure() & !state.is_spoken_for() {
+                claims.open.push(link.neighbour());
+                if claims.open.len() == claims.open_max {
+                    is_all = false;
+                    break;
+                }
             }
-            if !state.is_sure() {
-                growth = Growth::Paused;
-                continue;
-            }
-            if claims >= 4.max(3 * seen) {
-                return Growth::Paused;
-            }
-            let vertex = far.table.id(link.neighbour());
+        }
+        self.links += links;
+        let (open, quota) = (&claims.open, claims.open.len().min(branches.max(1)));
+        let colour = near.table.state(slot).colour().expect("the frontier has been reached");
+        let first = claims.coin.below(slot.into(), open.len() as u64) as usize;
+        for &neighbour in open[first..].iter().chain(open).take(quota) {
+            let (vertex, state) = (far.table.id(neighbour), far.table.state(neighbour));
             let decider = state.owner().unwrap_or_else(|| store.layout.home_position(side, vertex));
             let claim = Claim { vertex, colour, decider };
-            if by_broadcast && outbox.can_broadcast::<Claim>(side) {
-                outbox.broadcast(side, claim);
-            } else if by_broadcast || !outbox.offer(side, decider, claim) {
-                return Growth::OutOfRoom;
+            if claims.by_broadcast && claims.outbox.can_broadcast::<Claim>(side) {
+                claims.outbox.broadcast(side, claim);
+            } else if claims.by_broadcast || !claims.outbox.offer(side, decider, claim) {
+                return Turn::OutOfRoom;
             }
-            far.table.set_state(link.neighbour(), state.claimed());
-            link.set(Flag::Branch, true);
-            claims += 1;
+            far.table.set_state(neighbour, state.claimed());
+            near.adjacency.link_mut(slot, neighbour).expect("it was just seen").set(Flag::Branch, true);
         }
-        growth
+        if is_all && quota == open.len() { Turn::Finished } else { Turn::Paused }
     }
 }
 
-enum Growth {
-    Finished,
-    Paused,
-    OutOfRoom,
+/// Takes in the colours that were announced, and the claims that this cell decides.
+pub fn hear(store: &mut Store, inbox: &Inbox, coin: Coin) {
+    for side in Side::BOTH {
+        let (vertices, is_source) = (&mut store.sides[side], side == store.source);
+        vertices.for_each_sure(
+            inbox.records::<Reached>(side),
+            |reached| reached.vertex,
+            |vertices, slot, reached| {
+                let state = vertices.table.state(slot);
+                if state.colour().is_none() {
+                    vertices.table.set_state(slot, state.reached_by(reached.colour));
+                    if is_source { vertices.queues.frontier.set(slot) } else { vertices.queues.frontier.clear(slot) }
+                }
+            },
+        );
+    }
+    let (side, here) = (store.source.other(), store.here[store.source.other()]);
+    let claims = inbox.records::<Claim>(side).filter(|claim| claim.decider == here);
+    store.sides[side].for_each_sure(
+        claims,
+        |claim| claim.vertex,
+        |vertices, slot, Claim { vertex, colour, .. }| {
+            let (state, luck) = (vertices.table.state(slot), |colour: Colour| coin.toss(vertex ^ u64::from(colour)));
+            let beats_rivals = !vertices.queues.frontier.has(slot) || luck(colour) > luck(state.promised_colour());
+            if state.colour().is_none() && beats_rivals {
+                vertices.table.set_state(slot, state.promised_to(colour));
+                vertices.queues.frontier.set(slot);
+            }
+        },
+    );
 }
 
 /// This cell's share of a vertex cover, at a moment when no claim or colour is on its way.
 ///
-/// An edge whose source end is reached and off the frontier has a far end that is reached, or on its decider's frontier.
-/// So every edge touches an unreached source vertex, a reached far one, or a frontier. Homes count the first two.
+/// An edge whose source end is reached and off the frontier has a far end that is reached, or on its decider's frontier;
+/// an insert that would break this puts its source end back on the frontier. So every edge touches an unreached source
+/// vertex, a reached far one, or a frontier, however old the forest is. Homes count the first two. For a full-grown
+/// forest with no hits this is König's cover, which is as small as the matching.
 pub fn cover(store: &Store) -> u64 {
     let [near, far] = [store.source, store.source.other()].map(|side| store.sides[side].table.census());
-    near.at_home - near.reached_at_home + near.unsure + far.reached_at_home + frontier(store)
-}
-
-pub fn frontier(store: &Store) -> u64 {
-    store.sides.iter().map(|side| side.queues.frontier.count()).sum()
+    let frontier = store.sides.iter().map(|side| side.queues.frontier.count()).sum::<u64>();
+    near.at_home - near.reached_at_home + near.unsure + far.reached_at_home + frontier
 }

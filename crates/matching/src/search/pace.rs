@@ -1,4 +1,8 @@
-//! When to search, when to harvest and when to rest. Every cell works this out alike from the grid's tally.
+//! When to plant a forest, when to harvest it and when to rest.
+//!
+//! A forest costs about as much as reading the graph twice, so it must be earned. Each update adds at most one
+//! augmenting path, and most add none. So we count updates as *debt*, and learn from each harvest how much debt the
+//! next forest can wait for. Under any load the work then follows the updates and not the graph.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,110 +12,166 @@ use crate::records::Sampled;
 use crate::tally::Tally;
 use crate::word::Word;
 
+/// Under load we let the matching be short by one pair in this many. Halving that would more than double the work.
+const PAIRS_PER_TOLERATED: u64 = 60;
+/// At rest we stop searching at one in this many.
+const PAIRS_PER_NEGLIGIBLE: u64 = 500;
+/// A harvest finds at least about one in this many of the pairs that are missing.
+const MISSING_PER_GAIN: u64 = 10;
+/// The work that each job may spend on forests whether they are needed or not. It keeps small graphs near perfect.
+const FREE_WORK_PER_JOB: u64 = 1 << 16;
+/// The most work that a pair is worth, once the matching is good.
+const WORK_PER_PAIR_MAX: u64 = 1 << 19;
+/// The work of announcing and gathering one pair.
+const WORK_PER_REACHED: u64 = 64;
+/// After this many jobs with no updates, the load is taken to have stopped.
+const QUIET_JOBS: u64 = 8;
+/// After this many forests in a row that gain next to nothing, we rest.
+const LEAN_FORESTS_MAX: u64 = 4;
+/// Enough for paths through 64 pairs, the longest that a solver flips.
+const GROWING_JOBS_MAX: u64 = 32;
+
+/// How far a forest has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Phase {
+struct Growth {
+    jobs: u64,
+    reached: u64,
+    hits: u64,
+}
+
+/// What the next job does about the forest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
     #[default]
     Resting,
-    /// The next job plants a forest.
-    Planting,
-    Growing {
-        jobs: u64,
-        reached: u64,
-        hits: u64,
-    },
+    Growing(Growth),
     Harvesting(Harvest),
+}
+
+/// What became of one forest.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Yield {
+    /// In units of about one link looked at.
+    work: u64,
+    /// The pairs that it gained.
+    gain: u64,
+    /// Whether it was harvested before it was full grown.
+    is_early: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Pace {
-    pub phase: Phase,
-    /// The side that the present or next forest is rooted in.
-    pub source: Side,
-    /// Inserts and broken pairs since the last forest was planted. Each makes at most one augmenting path.
+    phase: Phase,
+    /// The side that the present or last forest is rooted in. The sides take turns.
+    source: Side,
+    last: Yield,
+    /// Inserts and broken pairs since that forest was planted.
     debt: u64,
-    /// Links that the updates since then have paid for.
-    credit: u64,
-    /// The links that the last search looked at.
-    cost: u64,
-    /// The pairs that it gained.
-    gain: u64,
-    /// The least that the upper bound has exceeded the size by since then.
-    gap: u64,
-    /// How many searches in a row have gained little.
+    /// The debt at which the next forest is due.
+    debt_due: u64,
+    /// The jobs since it was harvested.
+    rested: u64,
+    /// How many jobs in a row have had no updates that matter.
+    quiet: u64,
+    /// How many forests in a row have gained next to nothing.
     lean: u64,
-    cut_short: bool,
+    /// The fewest free vertices that the smaller side has had since the harvest.
+    free_min: u64,
 }
 
 impl Pace {
-    pub fn is_growing(&self) -> bool {
-        matches!(self.phase, Phase::Planting | Phase::Growing { .. })
+    pub fn is_resting(&self) -> bool {
+        self.phase == Phase::Resting
     }
 
-    /// Moves on at the end of a job, and says whether there is work for another.
-    pub fn advance(&mut self, layout: &Layout, grid: &Tally, upper_bound: u64, line_bytes: usize) -> bool {
-        let (size, gap, changes) = (grid.pairs, upper_bound - grid.pairs, grid.inserted + grid.broken);
-        self.debt += changes;
-        self.credit += if changes == 0 { self.cost / 8 + 1 } else { (1 << 17) + 16 * changes };
-        self.phase = match self.phase {
-            Phase::Planting => self.after_growth(layout, grid, (0, 0, 0), line_bytes),
-            Phase::Growing { jobs, reached, hits } => {
-                self.after_growth(layout, grid, (jobs, reached, hits), line_bytes)
-            }
-            Phase::Harvesting(harvest) => {
-                self.gain += grid.flipped;
-                let slice = harvest.slice + 1;
-                if slice < harvest.slices {
-                    Phase::Harvesting(Harvest { slice, ..harvest })
-                } else {
-                    self.conclude(size, gap)
-                }
-            }
-            Phase::Resting => Phase::Resting,
-        };
+    pub fn is_growing(&self) -> bool {
+        matches!(self.phase, Phase::Growing(_))
+    }
+
+    /// The side to root a new forest in, if the job is to plant one.
+    pub fn planting(&self) -> Option<Side> {
+        (self.phase == Phase::Growing(Growth::default())).then_some(self.source)
+    }
+
+    pub fn harvest(&self) -> Option<Harvest> {
+        if let Phase::Harvesting(harvest) = self.phase { Some(harvest) } else { None }
+    }
+
+    /// Moves on at the end of a job whose bound is `gap` above its size, and says whether there is work for another.
+    pub fn advance(&mut self, layout: &Layout, grid: &Tally, gap: u64, line_bytes: usize) -> bool {
         if gap == 0 {
-            *self = Self { source: self.source, cost: self.cost, ..Self::default() };
-        }
-        if self.phase != Phase::Resting {
-            return true;
-        }
-        self.gap = self.gap.min(gap);
-        let is_stale = self.debt > size / 500 && gap > size / 500;
-        let is_fruitful = self.gain > 0 && self.lean < 4 && self.gain << 18 >= self.cost;
-        if !(is_stale || is_fruitful || self.cut_short) {
+            *self = Self { source: self.source, ..Self::default() };
             return false;
         }
-        let is_urgent = self.gain > size / 300 || gap - self.gap > size / 100;
-        if is_urgent || self.credit >= self.cost {
-            *self = Self { phase: Phase::Planting, source: self.source.other(), lean: self.lean, ..Self::default() };
+        let changes = grid.inserted + grid.broken;
+        self.debt += changes;
+        self.quiet = if changes == 0 { self.quiet + 1 } else { 0 };
+        self.phase = match self.phase {
+            Phase::Resting => Phase::Resting,
+            Phase::Growing(before) => self.after_growing(before, layout, grid, gap, line_bytes),
+            Phase::Harvesting(harvest) => {
+                self.last.gain += grid.flipped;
+                harvest.next_slice().map_or_else(|| self.conclude(grid, gap), Phase::Harvesting)
+            }
+        };
+        !self.is_resting() || self.consider_planting(grid, gap)
+    }
+
+    /// Plants a forest if one is due, and says whether one is wanted, now or later.
+    ///
+    /// Without updates, only a gain or an early harvest leads to another forest, and only a gain to an early harvest.
+    /// So the search comes to rest.
+    fn consider_planting(&mut self, grid: &Tally, gap: u64) -> bool {
+        let (size, Yield { work, gain, is_early }) = (grid.pairs, self.last);
+        let free = grid.cover_by_lefts.min(grid.cover_by_rights) - size;
+        (self.rested, self.free_min) = (self.rested + 1, self.free_min.min(free));
+        let is_stale = self.debt.min(gap) > size / PAIRS_PER_NEGLIGIBLE;
+        let is_fruitful = self.lean < LEAN_FORESTS_MAX && gain > work / WORK_PER_PAIR_MAX;
+        if !(is_stale || is_fruitful || is_early) {
+            return false;
+        }
+        let is_free = self.rested * FREE_WORK_PER_JOB >= work;
+        let is_shaken = free - self.free_min > size / 100;
+        let is_due = (self.debt >= self.debt_due || is_shaken) && gap > size / PAIRS_PER_TOLERATED;
+        if is_free || is_due || self.quiet >= QUIET_JOBS {
+            (self.phase, self.source) = (Phase::Growing(Growth::default()), self.source.other());
+            (self.debt_due, self.debt, self.last) = (self.debt, 0, Yield::default());
         }
         true
     }
 
-    fn after_growth(
-        &mut self,
-        layout: &Layout,
-        grid: &Tally,
-        (jobs, reached, hits): (u64, u64, u64),
-        line_bytes: usize,
-    ) -> Phase {
-        self.cost = grid.search_links;
-        let (size, jobs) = (grid.pairs, jobs + 1);
-        let trickle = (grid.inserted / 4).min(size / 200);
-        let is_grown = grid.frontier == 0 || (grid.reached - reached < trickle && jobs > 1) || jobs >= 32;
-        self.cut_short = !is_grown && self.lean == 0 && grid.hits > size / 100 && grid.hits - hits < grid.hits / 8;
-        if !is_grown && !self.cut_short {
-            return Phase::Growing { jobs, reached: grid.reached, hits: grid.hits };
+    fn after_growing(&mut self, before: Growth, layout: &Layout, grid: &Tally, gap: u64, line_bytes: usize) -> Phase {
+        let now = Growth { jobs: before.jobs + 1, reached: grid.reached, hits: grid.hits };
+        let (more_reached, more_hits) = (now.reached - before.reached, now.hits - before.hits);
+        // Under load the frontier is never empty, since inserts keep adding to it.
+        let is_trickling = now.jobs > 1 && more_reached < (grid.inserted / 4).min(grid.pairs / 200);
+        let is_grown = grid.frontier == 0 || is_trickling || now.jobs >= GROWING_JOBS_MAX;
+        // While much is missing, another forest gains more than this one's last few levels would.
+        let is_slowing = now.hits > grid.pairs / 200 && (8 * more_hits < now.hits || 8 * more_reached < now.reached);
+        self.last.is_early = !is_grown && is_slowing && self.lean == 0;
+        let vertices = grid.cover_by_lefts + grid.cover_by_rights;
+        self.last.work = grid.forest_links + WORK_PER_REACHED * now.reached + vertices;
+        if !is_grown && !self.last.is_early {
+            return Phase::Growing(now);
         }
-        if grid.hits == 0 {
-            return self.conclude(size, u64::MAX);
+        if now.hits == 0 {
+            return self.conclude(grid, gap);
         }
-        let forest_bytes = (2 * grid.reached + grid.hits) * Sampled::BYTES as u64;
-        Phase::Harvesting(Harvest::over(layout, (forest_bytes * 100).div_ceil(line_bytes as u64 * 50) as u32))
+        // Trees fill half of each solver. The rest is for their unevenness, and for the edges between them.
+        let forest_bytes = (2 * now.reached + now.hits) * Sampled::BYTES as u64;
+        Phase::Harvesting(Harvest::over(layout, (2 * forest_bytes).div_ceil(line_bytes as u64) as u32))
     }
 
-    fn conclude(&mut self, size: u64, gap: u64) -> Phase {
-        self.lean = if self.gain > size / 1000 { 0 } else { self.lean + 1 };
-        self.gap = gap;
+    fn conclude(&mut self, grid: &Tally, gap: u64) -> Phase {
+        self.lean = if self.last.gain > grid.pairs / (2 * PAIRS_PER_NEGLIGIBLE) { 0 } else { self.lean + 1 };
+        let (missing, tolerated) = (gap.min(MISSING_PER_GAIN * self.last.gain), grid.pairs / PAIRS_PER_TOLERATED);
+        self.debt_due = match missing {
+            _ if missing > 2 * tolerated => 0,
+            _ if missing > tolerated => self.debt_due / 2,
+            // However harmless the updates have been, the next ones may not be.
+            _ => (self.debt_due.max(self.debt) * 3 / 2).min(grid.edges / 16),
+        };
+        (self.rested, self.free_min) = (0, u64::MAX);
         Phase::Resting
     }
 }

@@ -9,6 +9,7 @@ mod subgraph;
 use augment::{PATH_PAIRS_MAX, augment};
 use subgraph::{NONE, Subgraph};
 
+use crate::budget::news_bytes;
 use crate::gather::Seating;
 use crate::layout::{Layout, Side};
 use crate::mail::{Inbox, Outbox};
@@ -28,10 +29,19 @@ pub struct Solved {
 }
 
 /// Solves the subgraph in `inbox`. A path is left out whole if any of its lines has no room for more news.
-pub fn solve(layout: &Layout, seating: &Seating, line_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Solved {
+pub fn solve(
+    layout: &Layout,
+    seating: &Seating,
+    tables: u64,
+    line_bytes: usize,
+    inbox: &Inbox,
+    outbox: &mut Outbox,
+) -> Solved {
     let graph = Subgraph::gathered(inbox, seating.chooser.other(), seating.coin);
     let augmented = augment(&graph);
-    let quota = |side: Side| seating.news_bytes_per_line(line_bytes).min(line_bytes / layout.line_len(side.other()));
+    // All solvers together must keep each line's news within its cap.
+    let share_bytes = news_bytes(line_bytes) / (seating.seats_max as usize * tables as usize);
+    let quota = |side: Side| share_bytes.min(line_bytes / layout.line_len(side.other()));
     let mut room = Side::BOTH.map(|side| [(quota(side) / ToPair::BYTES) as isize; 32]);
     let mut charge = |path: &[[u64; 2]], records: isize| {
         let ends = path.iter().flat_map(|ids| Side::BOTH.map(|side| (side, layout.line(side, ids[side]))));

@@ -4,18 +4,20 @@
 //! degree one shares a leaf with 63 others and a hub has thousands to itself, so both are found, changed and walked
 //! the same way. No leaf is ever much larger than its contents, which gives an edge a worst-case cost near its usual one.
 
+use std::hint::black_box;
 use std::io;
 
-use super::Slot;
+use super::{BUNCH, Slot};
 use crate::checkpoint::{Loader, Saver, ensure};
 use crate::word::packed;
 
 const BLOCK_SLOTS: u32 = 64;
-const LEAF_LEN_MAX: usize = 256;
+const LEAF_LEN_MAX: usize = 160;
 /// The shortest leaf, unless it is its block's only one.
-const LEAF_LEN_MIN: usize = 96;
+const LEAF_LEN_MIN: usize = 60;
 /// A leaf grows by this many links, and shrinks when twice as many are spare.
-const LEAF_STEP: usize = 8;
+const LEAF_STEP: usize = 4;
+const LINKS_PER_CACHE_LINE: usize = 16;
 
 packed! {
     /// One end's entry for an edge: its slot within the block (6 bits), the neighbour's slot (24), and two flags.
@@ -141,6 +143,27 @@ impl Block {
     }
 }
 
+/// The links of one slot.
+pub struct Links<'a> {
+    run: std::slice::Iter<'a, Link>,
+    leaves: std::slice::Iter<'a, Leaf>,
+    highest: u32,
+}
+
+impl Iterator for Links<'_> {
+    type Item = Link;
+
+    #[inline]
+    fn next(&mut self) -> Option<Link> {
+        loop {
+            if let Some(&link) = self.run.next() {
+                return (link.bits <= self.highest).then_some(link);
+            }
+            self.run = self.leaves.next().filter(|leaf| leaf.floor <= self.highest)?.links.iter();
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Adjacency {
     blocks: Vec<Block>,
@@ -173,14 +196,18 @@ impl Adjacency {
         true
     }
 
+    /// Removes a link, and says whether it was the slot's last.
     #[inline]
-    pub fn remove(&mut self, slot: Slot, neighbour: Slot) -> Option<Link> {
+    pub fn remove(&mut self, slot: Slot, neighbour: Slot) -> Option<(Link, bool)> {
         let (block, key) = (&mut self.blocks[(slot / BLOCK_SLOTS) as usize], Link::new(slot, neighbour).key());
         let leaf_at = block.leaf_for(key);
         let leaf = block.0.get_mut(leaf_at)?;
-        let link = leaf.links.remove(leaf.find(key).ok()?);
+        let at = leaf.find(key).ok()?;
+        let is_own = |at: usize| leaf.links.get(at).is_some_and(|link| link.slot_in_block() == slot % BLOCK_SLOTS);
+        let has_more = is_own(at.wrapping_sub(1)) | is_own(at + 1);
+        let link = leaf.links.remove(at);
         block.mend(leaf_at);
-        Some(link)
+        Some((link, !has_more && self.is_bare(slot)))
     }
 
     pub fn link_mut(&mut self, slot: Slot, neighbour: Slot) -> Option<&mut Link> {
@@ -193,25 +220,60 @@ impl Adjacency {
 
     /// The links of `slot`, in the order of the neighbours' slots.
     #[inline]
-    pub fn links(&self, slot: Slot) -> impl Iterator<Item = Link> {
-        let (block, key) = (&self.blocks[(slot / BLOCK_SLOTS) as usize], Link::new(slot, 0).key());
-        let mut leaves = block.0[block.leaf_for(key)..].iter();
-        let first = leaves.next().map_or(&[][..], |leaf| &leaf.links[leaf.seek(key)..]);
-        let onward = first.iter().chain(leaves.flat_map(|leaf| &leaf.links));
-        onward.copied().take_while(move |link| link.slot_in_block() == slot % BLOCK_SLOTS)
+    pub fn links(&self, slot: Slot) -> Links<'_> {
+        let (block, lowest) = (self.block(slot), Link::new(slot, 0).bits);
+        let mut leaves = block.0[block.leaf_for(lowest)..].iter();
+        let run = leaves.next().map_or(&[][..], |leaf| &leaf.links[leaf.seek(lowest)..]);
+        Links { run: run.iter(), leaves, highest: lowest | ((1 << 26) - 1) }
     }
 
+    /// How many links `slot` has, or `most` if that is fewer.
     #[inline]
-    pub fn links_mut(&mut self, slot: Slot) -> impl Iterator<Item = &mut Link> {
-        let (block, key) = (&mut self.blocks[(slot / BLOCK_SLOTS) as usize], Link::new(slot, 0).key());
-        let leaf_at = block.leaf_for(key);
-        let skipped = block.0.get(leaf_at).map_or(0, |leaf| leaf.seek(key));
-        let onward = block.0[leaf_at..].iter_mut().flat_map(|leaf| &mut leaf.links).skip(skipped);
-        onward.take_while(move |link| link.slot_in_block() == slot % BLOCK_SLOTS)
+    pub fn degree(&self, slot: Slot, most: usize) -> usize {
+        let Links { run, leaves, highest } = self.links(slot);
+        let mut degree = 0;
+        for run in [run.as_slice()].into_iter().chain(leaves.map(|leaf| &leaf.links[..])) {
+            let own = run.partition_point(|link| link.bits <= highest);
+            degree += own;
+            if own < run.len() || degree >= most {
+                break;
+            }
+        }
+        degree.min(most)
     }
 
     pub fn is_bare(&self, slot: Slot) -> bool {
         self.links(slot).next().is_none()
+    }
+
+    pub fn clear_everywhere(&mut self, flag: Flag) {
+        for leaf in self.blocks.iter_mut().flat_map(|block| &mut block.0) {
+            leaf.links.iter_mut().for_each(|link| link.set(flag, false));
+        }
+    }
+
+    /// Brings into the cache the leaves that have, or would get, these `[slot, neighbour]` links.
+    ///
+    /// Nearly all of a cell's time is cache misses. Here none depends on another, so the processor overlaps them.
+    #[inline]
+    pub fn warm(&self, links: impl Iterator<Item = [Slot; 2]>) {
+        let mut leaves: [&[Link]; BUNCH] = [&[]; BUNCH];
+        for (found, [slot, neighbour]) in leaves.iter_mut().zip(links) {
+            let block = self.block(slot);
+            *found = block.0.get(block.leaf_for(Link::new(slot, neighbour).key())).map_or(&[], |leaf| &leaf.links);
+        }
+        let mut sum = 0;
+        for leaf in leaves.into_iter().filter(|leaf| !leaf.is_empty()) {
+            for line in 0..=LEAF_LEN_MAX / LINKS_PER_CACHE_LINE {
+                sum ^= leaf[(line * LINKS_PER_CACHE_LINE).min(leaf.len() - 1)].bits;
+            }
+        }
+        black_box(sum);
+    }
+
+    #[inline]
+    fn block(&self, slot: Slot) -> &Block {
+        &self.blocks[(slot / BLOCK_SLOTS) as usize]
     }
 
     /// Gives every slot and neighbour a lower number, in the same order. Old leaves are freed as new ones are made.

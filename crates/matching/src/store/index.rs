@@ -40,6 +40,13 @@ impl Index {
         }
     }
 
+    /// The slot that a search for `hash` would try first, or else 0, found with no branch that depends on memory.
+    #[inline]
+    pub fn guess(&self, hash: u32) -> Slot {
+        let bucket = self.buckets[self.first_bucket(hash)];
+        (bucket >> 8).saturating_sub(1) * u32::from(bucket as u8 == hash as u8)
+    }
+
     /// Adds a slot that is not there yet.
     #[inline]
     pub fn insert(&mut self, hash: u32, slot: Slot) {

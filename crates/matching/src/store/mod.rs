@@ -9,6 +9,7 @@ mod paged;
 mod state;
 mod vertices;
 
+use std::hint::black_box;
 use std::io;
 
 use roundhouse_model::{CellId, Op, Update};
@@ -18,8 +19,8 @@ pub use adjacency::{Adjacency, Flag};
 pub use index::Index;
 use paged::Paged;
 pub(crate) use state::State;
-pub use state::{COLOURS, Colour, Status};
-pub use vertices::Vertices;
+pub use state::{COLOURS, Colour, Status, Tag};
+pub use vertices::{Table, Vertices};
 
 use crate::checkpoint::{Loader, Saver};
 use crate::layout::{Layout, Position, Side};
@@ -30,6 +31,15 @@ use crate::word::packed;
 pub type Slot = u32;
 /// A slot has 24 bits in a link and in the index, which keeps one value for "empty".
 pub const SLOTS_MAX: Slot = (1 << 24) - 1;
+/// How many lookups are begun together. A core has about this many cache misses under way at most.
+pub const BUNCH: usize = 16;
+
+/// Moves the next [`BUNCH`] of `items` into the empty `bunch`, and says whether there were any.
+#[inline]
+pub fn refill<T>(bunch: &mut Vec<T>, items: &mut impl Iterator<Item = T>) -> bool {
+    bunch.extend(items.take(BUNCH));
+    !bunch.is_empty()
+}
 
 packed! {
     /// A pair whose edge was deleted. It takes the place of the edge's two links, so it needs no room of its own.
@@ -73,9 +83,27 @@ impl Store {
         Self { layout, here: layout.positions(cell), sides, edges, pairs, source, broken }
     }
 
-    /// Applies one update, and says whether it added an edge.
+    /// Applies updates in order, and returns how many edges they added.
+    pub fn apply(&mut self, updates: &[Update]) -> u64 {
+        let mut inserted = 0;
+        for bunch in updates.chunks(BUNCH) {
+            self.warm(bunch);
+            inserted += bunch.iter().map(|update| u64::from(self.apply_one(update))).sum::<u64>();
+        }
+        inserted
+    }
+
+    fn warm(&self, bunch: &[Update]) {
+        let found =
+            Side::BOTH.map(|side| self.sides[side].table.find_bunch(bunch, |update| [update.src, update.dst][side]));
+        for side in Side::BOTH {
+            let ends = found[side].iter().zip(&found[side.other()]);
+            self.sides[side].adjacency.warm(ends.filter_map(|(&own, other)| Some([own?, other.unwrap_or(0)])));
+        }
+    }
+
     #[inline]
-    pub fn apply(&mut self, update: &Update) -> bool {
+    fn apply_one(&mut self, update: &Update) -> bool {
         match update.op {
             Op::Insert => return self.insert([update.src, update.dst]),
             Op::Delete => {
@@ -185,7 +213,9 @@ impl Store {
 
     fn admit(&mut self, side: Side, id: u64) -> Slot {
         if self.layout.home_position(side, id) == self.here[side] {
-            return self.sides[side].add(id, State::new_at_home());
+            let slot = self.sides[side].add(id, State::new_at_home());
+            self.sides[side].queues.young.set(slot);
+            return slot;
         }
         let slot = self.sides[side].add(id, State::default());
         self.sides[side].queues.unasked.set(slot);
@@ -194,11 +224,11 @@ impl Store {
 
     fn delete(&mut self, slots: [Slot; 2]) {
         let [left, right] = &mut self.sides;
-        let Some(link) = left.adjacency.remove(slots[0], slots[1]) else { return };
-        right.adjacency.remove(slots[1], slots[0]);
-        for (side, slot) in self.sides.iter_mut().zip(slots) {
-            if side.adjacency.is_bare(slot) {
-                side.queues.idle.set(slot);
+        let Some((link, left_is_bare)) = left.adjacency.remove(slots[0], slots[1]) else { return };
+        let (_, right_is_bare) = right.adjacency.remove(slots[1], slots[0]).expect("an edge has a link at both ends");
+        for (side, is_bare) in Side::BOTH.into_iter().zip([left_is_bare, right_is_bare]) {
+            if is_bare {
+                self.sides[side].queues.idle.set(slots[side]);
             }
         }
         let ids = self.ids(slots);
@@ -211,9 +241,12 @@ impl Store {
 
     fn delete_all(&mut self, side: Side, id: u64) {
         let Some(slot) = self.sides[side].table.find(id) else { return };
-        loop {
-            let Some(link) = self.sides[side].adjacency.links(slot).next() else { return };
-            self.delete(side.arrange(slot, link.neighbour()));
+        let mut bunch = Vec::with_capacity(BUNCH);
+        while refill(&mut bunch, &mut self.sides[side].adjacency.links(slot).map(|link| link.neighbour())) {
+            let far = &self.sides[side.other()];
+            far.adjacency.warm(bunch.iter().map(|&neighbour| [neighbour, slot]));
+            black_box(bunch.iter().fold(0, |sum, &neighbour| sum ^ far.table.id(neighbour)));
+            bunch.drain(..).for_each(|neighbour| self.delete(side.arrange(slot, neighbour)));
         }
     }
 

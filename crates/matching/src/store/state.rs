@@ -3,12 +3,43 @@
 //! The *shared* part (status, owner, colour) is the same in every cell of the line that is sure of the vertex. It changes
 //! only when a broadcast is heard, in the sender as in the others. Solvers get disjoint vertices because of that.
 
-use crate::layout::Position;
+use crate::layout::{Position, Side};
 use crate::word::packed;
 
 /// The number that the search gives to a tree. Trees of one colour go to one solver.
 pub type Colour = u16;
-pub const COLOURS: u32 = 1 << 12;
+pub const COLOURS: u32 = 1 << 11;
+
+/// Says of a matched vertex which young vertex has invited its pair: its side, and which 31st of all hashes it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tag(u8);
+
+impl Tag {
+    const CLASSES: u32 = 31;
+
+    pub fn new(side: Side, hash: u64) -> Self {
+        let class = ((hash >> 32) * u64::from(Self::CLASSES)) >> 32;
+        Self(((class as u8 + 1) << 1) | side as u8)
+    }
+
+    pub fn from_bits(bits: u8) -> Option<Self> {
+        (bits > 1).then_some(Self(bits))
+    }
+
+    pub fn bits(self) -> u8 {
+        self.0
+    }
+
+    pub fn side(self) -> Side {
+        Side::BOTH[usize::from(self.0 & 1)]
+    }
+
+    /// Which of so many equal `parts` of all hashes has most of the class.
+    #[inline]
+    pub fn part(self, parts: u32) -> u32 {
+        (u32::from(self.0 & !1) - 1) * parts / (2 * Self::CLASSES)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
@@ -35,10 +66,11 @@ struct Field {
 const STATUS: Field = Field { shift: 0, width: 2 };
 const OWNER: Field = Field { shift: 2, width: 5 };
 const REACHED: Field = Field { shift: 7, width: 1 };
-const COLOUR: Field = Field { shift: 8, width: 12 };
-const SHARED: Field = Field { shift: 0, width: 20 };
-const CLAIMED: Field = Field { shift: 20, width: 1 };
-const HOLDERS: Field = Field { shift: 21, width: 6 };
+const COLOUR: Field = Field { shift: 8, width: 11 };
+const SHARED: Field = Field { shift: 0, width: 19 };
+const CLAIMED: Field = Field { shift: 19, width: 1 };
+const HOLDERS: Field = Field { shift: 20, width: 6 };
+const TAG: Field = Field { shift: 26, width: 6 };
 
 impl State {
     /// A vertex that is new to its own home, and so to the graph.
@@ -62,7 +94,7 @@ impl State {
     }
 
     pub fn with_status(self, status: Status) -> Self {
-        self.with(STATUS, status as u32).with(OWNER, 0)
+        self.with(STATUS, status as u32).with(OWNER, 0).with(TAG, 0)
     }
 
     /// The position of the cell that holds the vertex's matched edge.
@@ -106,6 +138,15 @@ impl State {
 
     pub fn claimed(self) -> Self {
         self.with(CLAIMED, 1)
+    }
+
+    #[inline]
+    pub fn tag(self) -> Option<Tag> {
+        Tag::from_bits(self.get(TAG) as u8)
+    }
+
+    pub fn with_tag(self, tag: Option<Tag>) -> Self {
+        self.with(TAG, tag.map_or(0, Tag::bits).into())
     }
 
     pub fn shared(self) -> Self {

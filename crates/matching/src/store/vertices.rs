@@ -1,5 +1,6 @@
 //! The vertices of one side that a cell has a record of: the ends of its edges, and those whose home it is.
 
+use std::hint::black_box;
 use std::io;
 
 use roundhouse_model::Coin;
@@ -7,7 +8,7 @@ use roundhouse_model::Coin;
 use super::index::Index;
 use super::marks::Marks;
 use super::paged::{PAGE_LEN, Paged};
-use super::{Adjacency, SLOTS_MAX, Slot, State};
+use super::{Adjacency, BUNCH, SLOTS_MAX, Slot, State, refill};
 use crate::checkpoint::{Loader, Saver, ensure};
 
 /// The work that is waiting on one side's vertices.
@@ -21,11 +22,15 @@ pub struct Queues {
     pub frontier: Marks,
     /// These may have lost the last reason to keep their records.
     pub idle: Marks,
+    /// These have become free, or new to this cell, since the last invitations went out.
+    pub young: Marks,
+    /// These have sent or accepted an invitation.
+    pub nearby: Marks,
 }
 
 impl Queues {
-    fn all(&mut self) -> [&mut Marks; 4] {
-        [&mut self.dirty, &mut self.unasked, &mut self.frontier, &mut self.idle]
+    fn all(&mut self) -> [&mut Marks; 6] {
+        [&mut self.dirty, &mut self.unasked, &mut self.frontier, &mut self.idle, &mut self.young, &mut self.nearby]
     }
 }
 
@@ -70,6 +75,20 @@ impl Table {
         self.index.find(self.coin.toss(id) as u32, |slot| self.ids[slot] == id)
     }
 
+    /// Like [`Table::find`] for the ids of up to [`BUNCH`] items, with their cache misses overlapped.
+    #[inline]
+    pub fn find_bunch<T>(&self, items: &[T], id: impl Fn(&T) -> u64) -> [Option<Slot>; BUNCH] {
+        let mut found = [None; BUNCH];
+        if self.slots() == 0 {
+            return found;
+        }
+        let guesses = items.iter().map(|item| self.index.guess(self.coin.toss(id(item)) as u32));
+        black_box(guesses.fold(0, |sum, slot| sum ^ self.ids[slot]));
+        found.iter_mut().zip(items).for_each(|(found, item)| *found = self.find(id(item)));
+        black_box(found.iter().flatten().fold(0, |sum, &slot| sum ^ self.states[slot].bits));
+        found
+    }
+
     /// The slot and state of `id`, if the cell has it and is sure of it.
     #[inline]
     pub fn find_sure(&self, id: u64) -> Option<(Slot, State)> {
@@ -110,6 +129,26 @@ impl Vertices {
         let (ids, states) = Default::default();
         let table = Table { coin, ids, states, index: Index::default(), census: Census::default() };
         Self { table, adjacency: Adjacency::default(), queues: Queues::default(), vacant: Marks::default() }
+    }
+
+    /// Visits, in order, the items whose vertices this cell has and is sure of. `visit` must keep all records.
+    ///
+    /// Broadcasts go through here. A cell that is not sure of a vertex will get its state from the home.
+    #[inline]
+    pub fn for_each_sure<T>(
+        &mut self,
+        mut items: impl Iterator<Item = T>,
+        id: impl Fn(&T) -> u64,
+        mut visit: impl FnMut(&mut Self, Slot, T),
+    ) {
+        let mut bunch = Vec::new();
+        while refill(&mut bunch, &mut items) {
+            for (slot, item) in self.table.find_bunch(&bunch, &id).into_iter().zip(bunch.drain(..)) {
+                if let Some(slot) = slot.filter(|&slot| self.table.state(slot).is_sure()) {
+                    visit(self, slot, item);
+                }
+            }
+        }
     }
 
     /// Makes a record for an id that has none.
@@ -188,8 +227,10 @@ impl Vertices {
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         self.table.ids.save(saver)?;
         self.table.states.save(saver)?;
-        let Queues { dirty, unasked, frontier, idle } = &self.queues;
-        [dirty, unasked, frontier, idle, &self.vacant].into_iter().try_for_each(|marks| marks.save(saver))?;
+        let Queues { dirty, unasked, frontier, idle, young, nearby } = &self.queues;
+        [dirty, unasked, frontier, idle, young, nearby, &self.vacant]
+            .into_iter()
+            .try_for_each(|marks| marks.save(saver))?;
         self.adjacency.save(saver)
     }
 

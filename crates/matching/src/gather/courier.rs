@@ -1,0 +1,119 @@
+//! The first hop: sending the edges that a cell has picked to their relays.
+//!
+//! Only the quality of the matching depends on which edges are picked. A solver is told what is known of each end, and
+//! is safe with any subset of the edges.
+
+use super::{Extra, Seating};
+use crate::layout::{Position, Side};
+use crate::mail::{Inbox, Outbox};
+use crate::records::{Ask, End, Load, Role, Sampled, VetoAll, VetoChooser, VetoChosen};
+use crate::store::{Slot, State, Status, Store, Table};
+use crate::word::Word;
+
+/// What one cell sent in one pass.
+#[derive(Clone, Copy, Default)]
+pub struct Sent {
+    pub edges: u64,
+    /// How many tables it used.
+    pub tables: u64,
+}
+
+pub struct Courier<'a> {
+    outbox: &'a mut Outbox,
+    pub seating: Seating,
+    /// How many tables this cell's row and column spread their free vertices over.
+    spread: [u32; 2],
+    /// Whether edges may go out while their ends are being asked about.
+    speculates: [bool; 2],
+    edges: u64,
+    /// The bytes for which the relays must find seats.
+    load_bytes: usize,
+}
+
+impl<'a> Courier<'a> {
+    /// Begins with this cell's vetoes, as a home, on the asks in `inbox`.
+    ///
+    /// A new edge does not wait for the answers about its ends, which would cost every job a round. It goes out at once,
+    /// and the home of an end that is not free sends a veto the same way. Vetoes go to the first table only, so a line
+    /// that uses several does wait.
+    pub fn new(store: &Store, seating: Seating, spread: [u32; 2], inbox: &Inbox, outbox: &'a mut Outbox) -> Self {
+        let (chooser, table) = (seating.chooser, seating.table(0));
+        let vetoes_max = outbox.room::<VetoChosen>(chooser, table) / 2;
+        let vetoed = |side: Side| -> Vec<u64> {
+            let is_spoken_for = |(_, state): (Slot, State)| state.is_matched() || seating.harvested(state).is_some();
+            let asked = inbox.records(side).map(|Ask { vertex }| vertex).filter(|_| spread[side] == 1);
+            let vetoed = asked.filter(|&vertex| store.sides[side].table.find_sure(vertex).is_some_and(is_spoken_for));
+            vetoed.take(vetoes_max + 1).collect()
+        };
+        let (choosers, chosen) = (vetoed(chooser), vetoed(chooser.other()));
+        let vetoes_fit = choosers.len() + chosen.len() <= vetoes_max;
+        let load_bytes = if vetoes_fit { chosen.len() * VetoChosen::BYTES } else { 0 };
+        if vetoes_fit {
+            choosers.into_iter().for_each(|vertex| outbox.send(chooser, table, VetoChooser { vertex }));
+            chosen.into_iter().for_each(|vertex| outbox.send(chooser, table, VetoChosen { vertex }));
+        } else {
+            outbox.send(chooser, table, VetoAll::default());
+        }
+        let speculates = spread.map(|tables| vetoes_fit && tables == 1);
+        Self { outbox, seating, spread, speculates, edges: 0, load_bytes }
+    }
+
+    /// How many more edges one table takes.
+    pub fn room(&self, table: Position) -> usize {
+        self.outbox.room::<Sampled>(self.seating.chooser, table)
+    }
+
+    /// How many more edges the tables of free vertices take.
+    pub fn residual_room(&self) -> usize {
+        (0..self.spread[0].min(self.spread[1])).map(|number| self.room(self.seating.table(number))).sum()
+    }
+
+    /// The table of a vertex, unless too little is known of it for this pass.
+    #[inline]
+    pub fn table_of(&self, side: Side, vertices: &Table, slot: Slot) -> Option<Position> {
+        let state = vertices.state(slot);
+        let is_known = state.is_sure() || (self.speculates[side] && state.status() == Status::Asked);
+        is_known.then(|| match self.seating.harvested(state) {
+            Some((table, _)) => table,
+            None if self.spread[side] == 1 || state.is_matched() => self.seating.table(0),
+            None => self.seating.hashed_table(vertices.id(slot), self.spread[side]),
+        })
+    }
+
+    /// Sends an edge if its ends have the same table and there is room, and says whether it did.
+    pub fn offer(&mut self, store: &Store, slots: [Slot; 2], role: Role) -> bool {
+        let tables = Side::BOTH.map(|side| self.table_of(side, &store.sides[side].table, slots[side]));
+        let Some(table) = tables[0].filter(|&table| tables[1] == Some(table) && self.room(table) > 0) else {
+            return false;
+        };
+        let (ids, states) = (store.ids(slots), store.states(slots));
+        let sides @ [chooser, chosen] = [self.seating.chooser, self.seating.chooser.other()];
+        let end = |side: Side| match states[side].status() {
+            Status::Free => End::Free,
+            Status::Asked => End::Asked,
+            Status::Matched | Status::Unasked => End::Taken,
+        };
+        // Only a free vertex can be left out, so only its scarcity matters.
+        let degree = |side: Side| match states[side].is_matched() {
+            true => Sampled::DEGREE_MAX,
+            false => store.sides[side].adjacency.degree(slots[side], Sampled::DEGREE_MAX),
+        };
+        let seat = self.seating.harvested(states[chosen]).map(|(_, seat)| seat);
+        let seat = seat.or(self.seating.guest_seat(states[chosen])).unwrap_or(Sampled::UNSEATED);
+        let (notes, degrees) = (Sampled::pack_notes(role, sides.map(end)), Sampled::pack_degrees(sides.map(degree)));
+        self.outbox.send(chooser, table, Sampled { chooser: ids[chooser], chosen: ids[chosen], notes, seat, degrees });
+        self.edges += 1;
+        if seat == Sampled::UNSEATED && (role == Role::Residual || matches!(self.seating.extra, Extra::Everything)) {
+            self.load_bytes += Sampled::BYTES;
+        }
+        true
+    }
+
+    /// Tells the relays how much is coming to a table.
+    pub fn finish(self) -> Sent {
+        let bytes = self.load_bytes as u32 / self.spread[0].min(self.spread[1]);
+        self.outbox.broadcast(self.seating.chooser.other(), Load { bytes });
+        let harvest_tables = if let Extra::Forest(harvest) = self.seating.extra { harvest.tables } else { 1 };
+        Sent { edges: self.edges, tables: harvest_tables.max(self.spread[0]).max(self.spread[1]).into() }
+    }
+}

@@ -1,0 +1,72 @@
+//! When a job may end, and what the next one will do. Every cell decides this alike, from the grid's tally.
+
+use roundhouse_model::Coin;
+use roundhouse_rounds::Outcome;
+use serde::{Deserialize, Serialize};
+
+use crate::gather::{Density, Extra, Seating};
+use crate::search::{Pace, Party};
+use crate::tally::Tally;
+use crate::{Matching, Summary};
+
+/// A graph this small is one sample: gathering it costs less than a round does, and gives the exact maximum at once.
+const SMALL_EDGES_MAX: u64 = 1 << 14;
+
+/// What all cells know alike between two jobs.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Agreed {
+    pub edges: u64,
+    pairs: u64,
+    upper_bound: u64,
+    pub pace: Pace,
+    pub party: Party,
+}
+
+impl Agreed {
+    pub fn is_small(&self) -> bool {
+        self.edges <= SMALL_EDGES_MAX
+    }
+
+    pub fn density(&self, measure: &Matching) -> Density {
+        Density { edges: self.edges, pairs: self.pairs, line_bytes: measure.budget.line_bytes(self.edges, 0) }
+    }
+
+    /// The seating of one pass of the job with this `coin`. Passes after the first are only there to prove the bound.
+    pub fn seating(&self, measure: &Matching, coin: Coin, pass: u32) -> Seating {
+        let seating = |extra| Seating::new(&measure.layout, coin.with(pass.into()), extra);
+        match (self.pace.harvest(), self.party.seats()) {
+            _ if pass > 0 => seating(Extra::Nothing),
+            (Some(harvest), _) => seating(Extra::Forest(harvest)),
+            _ if self.is_small() => seating(Extra::Everything),
+            (_, Some(seats)) => seating(Extra::Party(seats)).with_coin(self.party.coin(measure)),
+            (None, None) => seating(Extra::Nothing),
+        }
+    }
+
+    /// Whether the tally of a sampling step shows that the rest of the pass would carry nothing.
+    pub fn has_nothing_under_way(&self, grid: &Tally) -> bool {
+        grid.sampled + grid.chores + grid.broken == 0 && self.pace.is_resting()
+    }
+
+    /// Ends the job if `grid` shows that its result is whole and provably good. Late is allowed; wrong is not.
+    pub fn verdict(&mut self, measure: &Matching, grid: &Tally) -> Option<Outcome> {
+        let Tally { edges, graph_digest, pairs: size, matching_digest, .. } = *grid;
+        let covers = [grid.cover_by_pairs, grid.cover_by_lefts, grid.cover_by_rights, grid.cover_by_forest];
+        // Deletions never raise the maximum, and an insert raises it by one at most.
+        let carried = if grid.solved_edges == edges { size } else { self.upper_bound + grid.inserted };
+        let upper_bound = covers.into_iter().fold(carried, u64::min);
+        let is_proved = upper_bound * 1000 <= size * (2000 + u64::from(measure.setup.epsilon_thousandths));
+        if !is_proved || grid.unannounced > 0 {
+            return None;
+        }
+        (self.edges, self.pairs, self.upper_bound) = (edges, size, upper_bound);
+        let (gap, line_bytes) = (upper_bound - size, measure.budget.line_bytes(edges, 0));
+        let wants_forest = self.pace.advance(&measure.layout, grid, gap, line_bytes);
+        let wants_party = self.party.advance(grid, self.pace.harvest().is_some(), line_bytes);
+        Some(Outcome {
+            summary: Summary { size, upper_bound, edges, graph_digest, matching_digest }.encode(),
+            cell_bytes: grid.stored_bytes + measure.budget.working_bytes(edges, 0),
+            unfinished: grid.chores > 0 || (gap > 0 && (grid.dirty > 0 || wants_forest || wants_party)),
+        })
+    }
+}
