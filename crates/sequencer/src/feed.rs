@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_consensus::Unreadable;
 use roundhouse_ledger::{Command, Mark};
 use roundhouse_model::{LaneSet, RecordsBuilder};
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::entries::Entries;
 use crate::office::Office;
 
 /// A feed ends with the entry that takes it past this size.
@@ -20,15 +19,13 @@ const GATHER: Duration = Duration::from_millis(25);
 const MOVING_WAIT: Duration = Duration::from_millis(200);
 /// How long it waits while the log is still.
 const STILL_WAIT: Duration = Duration::from_secs(1);
-/// The most entries that are being read at once, each of which may be 2 MiB.
-const READS_MAX: usize = 2;
 
 pub(crate) fn serve(office: &Arc<Office>) {
-    let (server, reads) = (office.clone(), Arc::new(Semaphore::new(READS_MAX)));
-    office.serve(|| Err(FeedError::Unable), move |call| follow(server.clone(), reads.clone(), call));
+    let (server, entries) = (office.clone(), Arc::new(Entries::new(office)));
+    office.serve(|| Err(FeedError::Unable), move |call| follow(server.clone(), entries.clone(), call));
 }
 
-async fn follow(office: Arc<Office>, reads: Arc<Semaphore>, call: Follow) -> Result<Feed, FeedError> {
+async fn follow(office: Arc<Office>, entries: Arc<Entries>, call: Follow) -> Result<Feed, FeedError> {
     if !office.has_measure(call.measure) {
         return Err(FeedError::Unable);
     }
@@ -48,7 +45,7 @@ async fn follow(office: Arc<Office>, reads: Arc<Semaphore>, call: Follow) -> Res
             through = index;
             match mark {
                 Mark::Closed(job) => break 'gathering Some(job),
-                Mark::Saved { skipped } => pick(&office, &reads, index, skipped, &call.lanes, &mut picked).await?,
+                Mark::Saved { skipped } => pick(&office, &entries, index, skipped, &call.lanes, &mut picked).await?,
             }
             if picked.len_bytes() >= FEED_BYTES || began.elapsed() >= STILL_WAIT {
                 break 'gathering None;
@@ -71,17 +68,13 @@ async fn follow(office: Arc<Office>, reads: Arc<Semaphore>, call: Follow) -> Res
 /// Adds to `picked` the records on `lanes` of the applied requests of one entry.
 async fn pick(
     office: &Office,
-    reads: &Semaphore,
+    entries: &Entries,
     LogIndex(index): LogIndex,
     skipped: u64,
     lanes: &LaneSet,
     picked: &mut RecordsBuilder,
 ) -> Result<(), FeedError> {
-    let _turn = reads.acquire().await;
-    let entry = office.log.command(index).await.map_err(|why| match why {
-        Unreadable::Cut => FeedError::Cut,
-        Unreadable::Unable => FeedError::Unable,
-    })?;
+    let entry = entries.get(office, index).await?;
     let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else {
         unreachable!("the trail has requests at entry {index}, and the log has none");
     };

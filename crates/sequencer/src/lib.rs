@@ -13,6 +13,7 @@
 //! ```
 
 mod admin;
+mod entries;
 mod feed;
 mod office;
 #[cfg(feature = "planted-bugs")]

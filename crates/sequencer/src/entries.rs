@@ -1,0 +1,66 @@
+//! Committed entries, decoded once for all the relays that follow this node.
+//!
+//! Otherwise each relay costs a decoding of every entry, and a read from the disk once it is a little behind. That makes
+//! the feed slowest just when the relays most need it to be fast.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roundhouse_consensus::Unreadable;
+use roundhouse_ledger::Entry;
+use roundhouse_protocol::FeedError;
+use tokio::sync::Semaphore;
+
+use crate::office::Office;
+
+/// The most entries that are being read at once, each of which may be 2 MiB.
+const READS_MAX: usize = 2;
+/// The most entries that are kept, however small, so that a search is short.
+const KEPT_MAX: usize = 256;
+
+pub(crate) struct Entries {
+    reads: Semaphore,
+    /// In the order in which they were read. At the caps, the first go.
+    kept: Mutex<VecDeque<(u64, Arc<Entry>)>>,
+    kept_bytes_max: u64,
+}
+
+impl Entries {
+    pub fn new(office: &Office) -> Self {
+        let kept_bytes_max = office.plan.budget(office.plan.roles(office.host.id())).log_bytes / 6;
+        Self { reads: Semaphore::new(READS_MAX), kept: Mutex::default(), kept_bytes_max }
+    }
+
+    /// The committed entry at `index`, unless it is one of Raft's own.
+    pub async fn get(&self, office: &Office, index: u64) -> Result<Option<Arc<Entry>>, FeedError> {
+        if let Some(entry) = self.find(index) {
+            return Ok(Some(entry));
+        }
+        let _turn = self.reads.acquire().await;
+        if let Some(entry) = self.find(index) {
+            return Ok(Some(entry));
+        }
+        let entry = office.log.command(index).await.map_err(|why| match why {
+            Unreadable::Cut => FeedError::Cut,
+            Unreadable::Unable => FeedError::Unable,
+        })?;
+        Ok(entry.inspect(|entry| self.keep(index, entry.clone())))
+    }
+
+    fn find(&self, index: u64) -> Option<Arc<Entry>> {
+        self.kept.lock().iter().rev().find(|(kept, _)| *kept == index).map(|(_, entry)| entry.clone())
+    }
+
+    fn keep(&self, index: u64, entry: Arc<Entry>) {
+        let mut kept = self.kept.lock();
+        kept.push_back((index, entry));
+        let mut total_bytes = 0;
+        let fits = |(_, entry): &&(u64, Arc<Entry>)| {
+            total_bytes += entry.command.weight_bytes();
+            total_bytes <= self.kept_bytes_max
+        };
+        let dropped_count = kept.len() - kept.iter().rev().take(KEPT_MAX).take_while(fits).count();
+        kept.drain(..dropped_count);
+    }
+}
