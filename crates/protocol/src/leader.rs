@@ -56,6 +56,11 @@ impl LogClient {
         self.0.log_nodes.borrow().clone()
     }
 
+    /// The node that was last heard to lead, which may no longer.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.0.leader.borrow().map(|leadership| leadership.node)
+    }
+
     /// Follows the replacement of a log node.
     pub fn set_log_nodes(&self, log_nodes: Vec<NodeId>) {
         self.0.log_nodes.send_replace(log_nodes);
