@@ -10,9 +10,8 @@ use roundhouse_model::{Batch, NodeId};
 use serde::Deserialize;
 
 use crate::call::{Call, Repeat};
-use crate::error::with_causes;
 use crate::rotation::Rotation;
-use crate::{Error, Graph, Status};
+use crate::{Access, Error, Graph, Status};
 
 /// How long a client waits, and whom it asks.
 #[derive(Clone, Debug)]
@@ -55,13 +54,20 @@ pub(crate) struct Shared {
 
 impl Client {
     /// A client of these gateways, each a `host:port` or a URL. It connects when it first needs to.
+    ///
+    /// Its token, if it needs one, comes [from the environment](Access::from_environment).
     pub fn new(gateways: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        Self::with_access(gateways, &Access::from_environment())
+    }
+
+    /// The same, with a token and issuers of the caller's choice.
+    pub fn with_access(gateways: impl IntoIterator<Item = impl AsRef<str>>, access: &Access) -> Result<Self, Error> {
         let base_urls =
-            gateways.into_iter().map(|address| base_url(address.as_ref())).collect::<Result<Vec<_>, _>>()?;
+            gateways.into_iter().map(|address| base_url(address.as_ref(), access)).collect::<Result<Vec<_>, _>>()?;
         if base_urls.is_empty() {
             return Err(Error::BadInput("a client needs the address of at least one gateway".into()));
         }
-        let http = reqwest::Client::builder().no_proxy().build().map_err(|e| Error::BadInput(with_causes(&e)))?;
+        let http = access.http_client()?;
         let rotation = Mutex::new(Rotation::new(base_urls.len(), fastrand::usize(..base_urls.len())));
         let shared = Shared { http, base_urls, rotation, newest_seen: Default::default() };
         Ok(Self { shared: Arc::new(shared), options: Options::default() })
@@ -98,8 +104,8 @@ impl Client {
     }
 }
 
-fn base_url(address: &str) -> Result<String, Error> {
-    let scheme = if address.contains("://") { "" } else { "http://" };
+fn base_url(address: &str, access: &Access) -> Result<String, Error> {
+    let scheme = if address.contains("://") { "" } else { access.scheme() };
     let url = format!("{scheme}{}", address.trim_end_matches('/'));
     match reqwest::Url::parse(&url) {
         Ok(_) => Ok(url),

@@ -13,6 +13,7 @@
 //! # }
 //! ```
 
+mod access;
 mod answers;
 mod call;
 mod client;
@@ -23,6 +24,7 @@ mod reads;
 mod rotation;
 mod rows;
 
+pub use access::Access;
 pub use answers::{Betweenness, Change, Lookup, Matching, Pair, Receipt, Score, Status};
 pub use client::{Client, Options};
 pub use cluster_file::{ClusterFile, NodeEntry};

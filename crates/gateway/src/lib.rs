@@ -21,6 +21,7 @@
 mod arrow;
 mod coalesce;
 mod error;
+mod guard;
 mod limits;
 mod places;
 mod read;
@@ -42,8 +43,9 @@ use crate::places::Places;
 use crate::read::{Cells, Results};
 use crate::write::{Graph, Writer};
 
+pub use guard::guarded;
 pub use limits::{BODY_BYTES_MAX, Limits};
-pub use server::serve;
+pub use server::{serve, serve_tls};
 pub use write::{Format, Shape, parse_updates};
 
 /// What a gateway needs from the rest of its node.

@@ -33,6 +33,9 @@ pub struct Limits {
     /// Pages of the matching being fetched (6 of up to 192 KiB); another measure has a third as many. More wait their
     /// turn, for a while.
     pub pages_max: usize,
+    /// Connections with TLS, whose buffers cannot be left to the kernel (64 of up to 90 KiB, in the room that the caps
+    /// above then leave unused). At the cap the one that has been idle longest is closed.
+    pub tls_max: usize,
 }
 
 impl Limits {
@@ -54,6 +57,7 @@ impl Limits {
             long_polls_max: scaled(384),
             packing_bytes: scaled(3 * MIB),
             pages_max: scaled(6),
+            tls_max: (64 * share_bytes / (8 * MIB)).max(1) as usize,
         }
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roundhouse_host::{Call, FRAME_BYTES_MAX, Host, NoAnswer};
+use roundhouse_keys::{Keys, NodeTls};
 use roundhouse_machine::{Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
@@ -22,9 +23,19 @@ impl Call for Echo {
 }
 
 async fn node(cluster: u64, id: u32, address: &str) -> (Host, String) {
+    node_with(None, cluster, id, address).await
+}
+
+fn new_key() -> NodeTls {
+    let folder = tempfile::tempdir().unwrap();
+    Keys::at(folder.path()).make_missing(&[]).unwrap();
+    Keys::at(folder.path()).node_tls().unwrap()
+}
+
+async fn node_with(tls: Option<NodeTls>, cluster: u64, id: u32, address: &str) -> (Host, String) {
     let identity = Identity { cluster, node: NodeId(id) };
     let folder = Folder::open(tempfile::tempdir().unwrap().path(), identity).unwrap();
-    let port = Port::bind(address).await.unwrap();
+    let port = Port::bind(address).await.unwrap().secured(tls);
     let address = port.address().to_owned();
     let host = start(identity, folder, port, 6 << 20);
     host.serve(|_, Echo(bytes)| async { bytes });
@@ -39,12 +50,31 @@ async fn echo(from: &Host, to: u32, length: usize) -> Result<(), NoAnswer> {
 
 #[tokio::test]
 async fn frames_of_every_size_pass_both_ways_between_nodes_that_dial_at_once() {
-    let ((a, a_address), (b, b_address)) = (node(1, 0, "localhost:0").await, node(1, 1, "127.0.0.2:0").await);
-    a.net().learn(b.id(), &b_address);
-    b.net().learn(a.id(), &a_address);
-    tokio::try_join!(echo(&a, 1, 0), echo(&b, 0, 100_000)).unwrap();
-    for length in [1, 8170, 8192, 16_384, 1 << 20, FRAME_BYTES_MAX - 32] {
-        echo(&a, 1, length).await.and(echo(&b, 0, length).await).unwrap();
+    for tls in [None, Some(new_key())] {
+        let (a, a_address) = node_with(tls.clone(), 1, 0, "localhost:0").await;
+        let (b, b_address) = node_with(tls, 1, 1, "127.0.0.2:0").await;
+        a.net().learn(b.id(), &b_address);
+        b.net().learn(a.id(), &a_address);
+        tokio::try_join!(echo(&a, 1, 0), echo(&b, 0, 100_000)).unwrap();
+        for length in [1, 8170, 8192, 16_384, 1 << 20, FRAME_BYTES_MAX - 32] {
+            echo(&a, 1, length).await.and(echo(&b, 0, length).await).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_with_a_key_speaks_to_none_without_it() {
+    let (ours, theirs) = (new_key(), new_key());
+    // This one does not check whom it reaches, as an intruder would not, so only the other side can refuse.
+    let mut trusting = (*ours.dialling).clone();
+    trusting.client_auth_cert_resolver = theirs.dialling.client_auth_cert_resolver.clone();
+    let intruder = NodeTls { dialling: trusting.into(), ..theirs.clone() };
+    for other in [None, Some(theirs), Some(intruder)] {
+        let (a, a_address) = node_with(Some(ours.clone()), 1, 0, "127.0.0.1:0").await;
+        let (b, b_address) = node_with(other, 1, 1, "127.0.0.1:0").await;
+        a.net().learn(b.id(), &b_address);
+        b.net().learn(a.id(), &a_address);
+        assert!(echo(&a, 1, 1).await.is_err() && echo(&b, 0, 1).await.is_err());
     }
 }
 

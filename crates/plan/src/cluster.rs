@@ -47,6 +47,12 @@ pub struct Cluster {
     /// The same for betweenness.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub betweenness_grid: Option<Grid>,
+    /// The folder of the cluster's keys, counted from that of this file. With it, all connections are authenticated.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keys: Option<String>,
+    /// Lets nodes with no keys listen beyond loopback. Whoever can reach them can then read, change and destroy all data.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub insecure: bool,
     /// The latest forced recovery, if there was one. Nodes that disagree on it refuse each other.
     #[serde(skip_serializing_if = "Generation::is_first")]
     pub generation: Generation,
@@ -105,6 +111,9 @@ pub enum PlanError {
     /// A grid has a side of zero, or too long.
     #[error("a grid has 1 to {} rows and columns", Grid::SIDE_MAX)]
     Grid,
+    /// It asks for security and turns it off.
+    #[error("the configuration has both `keys` and `insecure`")]
+    Security,
 }
 
 impl Default for Cluster {
@@ -123,6 +132,8 @@ impl Default for Cluster {
             room_bytes_max: None,
             matching_grid: None,
             betweenness_grid: None,
+            keys: None,
+            insecure: false,
             generation: Generation::default(),
             nodes: Vec::new(),
         }
@@ -159,6 +170,9 @@ impl Cluster {
         }
         if self.memory_bytes < MEMORY_BYTES_MIN {
             return Err(PlanError::Memory);
+        }
+        if self.insecure && self.keys.is_some() {
+            return Err(PlanError::Security);
         }
         let grids = [self.matching_grid, self.betweenness_grid].into_iter().flatten();
         if !grids.flat_map(|grid| [grid.rows, grid.columns]).all(|side| (1..=Grid::SIDE_MAX).contains(&side)) {

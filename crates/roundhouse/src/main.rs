@@ -4,6 +4,7 @@ mod config;
 mod local;
 mod members;
 mod node;
+mod security;
 mod system;
 
 use std::process::ExitCode;
@@ -20,6 +21,8 @@ enum Command {
     Down(local::Down),
     /// Runs one node in the foreground, or all the nodes that a configuration places on this machine.
     Node(node::Run),
+    /// Makes the certificates and tokens of a cluster on several machines.
+    Keys(security::MakeKeys),
     /// Adds a worker to a running cluster. Work moves to it from nodes that have more than their share.
     Add(members::Add),
     /// Moves all work off a worker, which can then be switched off.
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
         Command::Up(up) => up.run().map(|manifest| println!("{manifest}")),
         Command::Down(down) => down.run().map(|count| println!("stopped {count} nodes")),
         Command::Node(node) => node.run(),
+        Command::Keys(keys) => keys.run(),
         Command::Add(add) => add.run(),
         Command::Drain(drain) => drain.run(),
         Command::Replace(replace) => replace.run(),

@@ -12,6 +12,7 @@ mod receive;
 mod send;
 mod socket;
 mod spool;
+mod tls;
 
 use std::io;
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use self::lobby::{Arrival, Lobby};
 use self::receive::Failure;
 use self::socket::Client;
 use self::spool::Spooler;
+pub use self::tls::serve_tls;
 use crate::Limits;
 use crate::places::Places;
 

@@ -1,16 +1,18 @@
 //! Turns a TCP stream into a connection with a known node of this cluster.
 //!
-//! All else sees only a [`Reader`] and a [`Writer`], so this is the one place where TLS would wrap the stream.
+//! All else sees only a [`Reader`] and a [`Writer`], and cannot tell whether TLS is under them.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use roundhouse_keys::NodeTls;
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::frame::{HEAD_BYTES, Head, invalid};
+use super::tls;
 use crate::Identity;
 
 /// Opens every connection. The last byte is the version of all that nodes say to each other.
@@ -39,38 +41,70 @@ pub(super) struct Greeted {
 }
 
 /// Exchanges hellos. The side that dialled names the node that it `expects`.
-pub(super) async fn greet(mut stream: TcpStream, ours: &Hello, expects: Option<NodeId>) -> io::Result<Greeted> {
+pub(super) async fn greet(
+    stream: TcpStream,
+    keys: Option<&NodeTls>,
+    ours: &Hello,
+    expects: Option<NodeId>,
+) -> io::Result<Greeted> {
     stream.set_nodelay(true)?;
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
     let address = stream.peer_addr()?;
     let exchange = async {
+        let (mut reader, mut writer): (Reader, Writer) = match keys {
+            // Boxed, so that a plain handshake does not need the memory of this one.
+            Some(keys) => Box::pin(tls::secure(stream, keys, expects.is_some())).await?,
+            None => {
+                let (reader, writer) = stream.into_split();
+                (Box::new(reader), Box::new(writer))
+            }
+        };
         let body = postcard::to_stdvec(ours).expect("a hello is plain data");
-        stream.write_all(&[&MAGIC[..], &Head::of(&body).0, &body].concat()).await?;
-        let hello = read_hello(&mut stream).await?;
+        writer.write_all(&[&MAGIC[..], &Head::of(&body).0, &body].concat()).await?;
+        writer.flush().await?;
+        let hello = read_hello(&mut reader).await?;
         let Identity { cluster, node } = hello.identity;
         if cluster != ours.identity.cluster || node == ours.identity.node || expects.is_some_and(|id| id != node) {
             return Err(invalid(format!("it is {}, and this is {}", hello.identity, ours.identity)));
         }
-        Ok(hello)
+        Ok(Greeted { hello, reader, writer })
     };
-    let hello = tokio::time::timeout(HELLO_TIMEOUT, exchange).await?.inspect_err(|error| {
+    tokio::time::timeout(HELLO_TIMEOUT, exchange).await?.inspect_err(|error| {
         if error.kind() == ErrorKind::InvalidData {
             tracing::warn!(%address, %error, "turned a connection away");
         }
-    })?;
-    let (reader, writer) = stream.into_split();
-    Ok(Greeted { hello, reader: Box::new(reader), writer: Box::new(writer) })
+    })
 }
 
-async fn read_hello(stream: &mut TcpStream) -> io::Result<Hello> {
+async fn read_hello(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Hello> {
     let (mut magic, mut head) = ([0; MAGIC.len()], Head([0; HEAD_BYTES]));
     stream.read_exact(&mut magic).await?;
     if magic != MAGIC {
-        return Err(invalid("it is not a Roundhouse node of this version"));
+        return Err(invalid("it is not a Roundhouse node of this version, or only one of the two has keys"));
     }
     stream.read_exact(&mut head.0).await?;
     let mut body = vec![0; head.body_bytes()?.min(HELLO_BYTES_MAX)];
     stream.read_exact(&mut body).await?;
     head.check(&body)?;
     postcard::from_bytes(&body).map_err(|_| invalid("its hello does not decode"))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn read(wire: &[u8]) -> io::Result<Hello> {
+        tokio::runtime::Builder::new_current_thread().build()?.block_on(read_hello(&mut &wire[..]))
+    }
+
+    proptest! {
+        #[test]
+        fn any_bytes_are_a_hello_or_an_error(head: [u8; HEAD_BYTES], body: Vec<u8>) {
+            prop_assert!(read(&[&MAGIC[..], &head, &body].concat()).is_err());
+            let hello = read(&[&MAGIC[..], &Head::of(&body).0, &body].concat());
+            prop_assert!(hello.map_or(0, |hello| hello.address.len()) <= body.len());
+        }
+    }
 }

@@ -11,6 +11,7 @@ mod incoming;
 mod outgoing;
 mod peers;
 mod port;
+mod tls;
 
 use std::future::poll_fn;
 use std::io;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_host::{FRAME_BYTES_MAX, Host, Net};
+use roundhouse_keys::NodeTls;
 use roundhouse_model::NodeId;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -42,6 +44,7 @@ pub(crate) struct Tcp(Arc<Shared>);
 
 struct Shared {
     hello: Hello,
+    tls: Option<NodeTls>,
     dialler: Dialler,
     peers: Mutex<Peers>,
     intake: Intake,
@@ -67,6 +70,7 @@ impl Tcp {
     pub(crate) fn new(identity: Identity, port: &Port, network_bytes: usize) -> Self {
         Self(Arc::new(Shared {
             hello: Hello { identity, address: port.address().to_owned() },
+            tls: port.tls.clone(),
             dialler: port.dialler(),
             peers: Mutex::new(Peers::new(identity.node, network_bytes)),
             intake: Intake::new(network_bytes / 2),
@@ -97,7 +101,7 @@ impl Tcp {
     }
 
     async fn admit(self, stream: TcpStream, _place: OwnedSemaphorePermit) {
-        let Ok(greeted) = handshake::greet(stream, &self.0.hello, None).await else { return };
+        let Ok(greeted) = handshake::greet(stream, self.0.tls.as_ref(), &self.0.hello, None).await else { return };
         let node = greeted.hello.identity.node;
         self.learn(node, &greeted.hello.address);
         let carry = |link| tokio::spawn(self.clone().carry(link, greeted)).abort_handle();
@@ -111,7 +115,7 @@ impl Tcp {
         sleep_until(when).await;
         let connecting = async {
             let stream = self.0.dialler.connect(&address).await?;
-            handshake::greet(stream, &self.0.hello, Some(link.node)).await
+            handshake::greet(stream, self.0.tls.as_ref(), &self.0.hello, Some(link.node)).await
         };
         // Boxed, so that a connection does not keep the memory that it needed to begin.
         match Box::pin(connecting).await {

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use roundhouse_keys::NodeTls;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 
@@ -17,6 +18,7 @@ pub struct Port {
     listener: TcpListener,
     address: String,
     own_ip: IpAddr,
+    pub(super) tls: Option<NodeTls>,
 }
 
 impl Port {
@@ -32,7 +34,22 @@ impl Port {
         socket.set_reuseaddr(true)?;
         socket.bind(local)?;
         let listener = socket.listen(BACKLOG)?;
-        Ok(Self { address: format!("{host}:{}", listener.local_addr()?.port()), listener, own_ip: local.ip() })
+        Ok(Self {
+            address: format!("{host}:{}", listener.local_addr()?.port()),
+            listener,
+            own_ip: local.ip(),
+            tls: None,
+        })
+    }
+
+    /// Has the node on this port speak only to those that hold the same key, if there is one.
+    pub fn secured(self, tls: Option<NodeTls>) -> Self {
+        Self { tls, ..self }
+    }
+
+    /// Whether only this machine can reach it.
+    pub fn is_loopback(&self) -> bool {
+        self.own_ip.is_loopback()
     }
 
     /// The `host:port` by which others reach it.

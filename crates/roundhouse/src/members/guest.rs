@@ -11,6 +11,7 @@ use roundhouse_plan::Plan;
 use roundhouse_protocol::{Admin, LogClient, Progress};
 
 use crate::config;
+use crate::security::Security;
 
 /// No member has an id this high. There are several, so that two operators rarely take the same one.
 const GUEST_IDS: u32 = 64;
@@ -19,12 +20,13 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_PAUSE: Duration = Duration::from_millis(250);
 
 /// Repeats `change` until it is done, or has made no progress for `patience`.
-pub(super) fn see_through(plan: &Plan, change: &Admin, patience: Duration) -> Result<()> {
+pub(super) fn see_through(plan: &Plan, security: &Security, change: &Admin, patience: Duration) -> Result<()> {
     let folder = tempfile::tempdir()?;
     let node = NodeId(u32::MAX - roundhouse_machine::random() as u32 % GUEST_IDS);
     let identity = config::identity_on_the_network(plan, node);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let port = Port::bind("0.0.0.0:0").await?;
+        let port = Port::bind(if security.is_local() { "127.0.0.1:0" } else { "0.0.0.0:0" }).await?;
+        let port = security.for_nodes(port)?;
         let host = roundhouse_machine::start(identity, Folder::open(folder.path(), identity)?, port, NETWORK_BYTES);
         plan.cluster().present().for_each(|node| host.net().learn(node.id, &node.address));
         let log = LogClient::start(host, plan.log_contacts());

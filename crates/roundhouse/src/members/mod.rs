@@ -14,6 +14,7 @@ use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
 use roundhouse_protocol::{Admin, NodeEntry, Roles};
 
+use crate::security::Security;
 use crate::{config, local};
 pub use force::ForceRecovery;
 
@@ -173,6 +174,6 @@ impl Roster {
     }
 
     fn change(&self, change: &Admin) -> Result<()> {
-        guest::see_through(&self.plan, change, self.patience)
+        guest::see_through(&self.plan, &Security::of(self.plan.cluster(), &self.path), change, self.patience)
     }
 }

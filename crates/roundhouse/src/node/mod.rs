@@ -2,6 +2,7 @@
 //!
 //! A node has no orderly way to stop. It must survive being killed at any moment, so that is also how it ends.
 
+mod door;
 pub mod output;
 mod siblings;
 
@@ -10,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use roundhouse_gateway::Limits;
 use roundhouse_machine::{Folder, FolderError, Identity, Port};
 use roundhouse_model::NodeId;
 use roundhouse_node::{Measures, Node};
@@ -18,6 +18,8 @@ use roundhouse_plan::Plan;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
+use self::door::Door;
+use crate::security::Security;
 use crate::{config, system};
 
 /// All syncs and computations but the log's share these. A thousand nodes must fit one machine's process table.
@@ -92,8 +94,10 @@ impl Run {
     async fn serve(&self, plan: Plan, id: NodeId) -> Result<()> {
         let config = plan.cluster().node(id).with_context(|| format!("the configuration has no node {id}"))?;
         let roles = plan.roles(id);
-        let port = bind(&config.address).await?;
+        let security = Security::of(plan.cluster(), &self.config);
+        let port = security.for_nodes(bind(&config.address).await?)?;
         let http = if roles.gateway { Some(bind(&config::http_address(config)?).await?) } else { None };
+        let door = http.map(|http| Door::new(http, &security, &plan, id)).transpose()?;
         let (identity, path) = (Identity { cluster: config::fingerprint(&plan), node: id }, data_dir(&self.dir, id));
         let folder = insist(async || Folder::open(&path, identity), |error| matches!(error, FolderError::Locked)).await;
         let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
@@ -101,10 +105,10 @@ impl Run {
 
         let identity = config::identity_on_the_network(&plan, id);
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize);
-        let (measures, limits, disk) = (Measures::new(&plan), Limits::of(&plan, id), host.disk().clone());
+        let (measures, disk) = (Measures::new(&plan), host.disk().clone());
         let routes = Node { host, plan: Arc::new(plan), measures }.start();
-        if let Some((routes, http)) = routes.zip(http) {
-            tokio::spawn(roundhouse_gateway::serve(http.into_listener(), routes, limits, disk));
+        if let Some((routes, door)) = routes.zip(door) {
+            tokio::spawn(door.serve(routes, disk));
         }
         loop {
             sleep(RELEASE_MEMORY_EVERY).await;

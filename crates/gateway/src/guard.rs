@@ -1,0 +1,56 @@
+//! Which token a request needs.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{Method, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use roundhouse_keys::{Right, Tokens};
+
+use crate::error::Error;
+
+/// The same routes, for those who show a token that allows them.
+pub fn guarded(router: Router, tokens: Tokens) -> Router {
+    router.layer(from_fn_with_state(Arc::new(tokens), check))
+}
+
+async fn check(State(tokens): State<Arc<Tokens>>, request: Request, next: Next) -> Response {
+    let Some(needed) = needed(request.method(), request.uri().path()) else { return next.run(request).await };
+    let header = request.headers().get(AUTHORIZATION).and_then(|header| header.to_str().ok());
+    let message =
+        || format!("this needs a token with the right to {}, as `Authorization: Bearer TOKEN`", needed.name());
+    match header.and_then(|header| granted(&tokens, header)) {
+        Some(right) if right >= needed => next.run(request).await,
+        Some(_) => Error::new(StatusCode::FORBIDDEN, "forbidden", message()).into_response(),
+        None => {
+            let error = Error::new(StatusCode::UNAUTHORIZED, "unauthorized", message());
+            ([(WWW_AUTHENTICATE, "Basic realm=\"Roundhouse\"")], error).into_response()
+        }
+    }
+}
+
+/// A new route that changes anything is for administrators until it is listed here.
+fn needed(method: &Method, path: &str) -> Option<Right> {
+    match *method {
+        // Load balancers ask for it, and it tells nothing of the data.
+        Method::GET | Method::HEAD if path == "/healthz" => None,
+        Method::GET | Method::HEAD => Some(Right::Read),
+        Method::POST if path.starts_with("/v1/graphs/") && path.ends_with("/updates") => Some(Right::Write),
+        _ => Some(Right::Admin),
+    }
+}
+
+fn granted(tokens: &Tokens, header: &str) -> Option<Right> {
+    let (scheme, credentials) = header.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        return tokens.right_of(credentials.trim().as_bytes());
+    }
+    // For the console: a browser asks for a password. It then sends it unasked, for any site, so it may only read.
+    let login = BASE64_STANDARD.decode(credentials).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
+    tokens.right_of(login.splitn(2, |&byte| byte == b':').nth(1)?).map(|_| Right::Read)
+}

@@ -1,0 +1,91 @@
+//! TLS 1.3, between nodes and towards clients.
+//!
+//! All nodes share one certificate, and trust it alone. They trust each other with all data in any case, so one for each
+//! would protect nothing, and adding a node would need an issuer's key to be kept.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::{Resumption, WantsClientCert};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
+
+use crate::{Cause, GATEWAY_FILE, KeyError, Keys, NODE_FILE};
+
+/// The name in the nodes' certificate, whatever their hosts are called.
+pub(crate) const NODE_NAME: &str = "node.roundhouse.invalid";
+
+/// Both ends of a connection between nodes. Each demands the nodes' key of the other.
+#[derive(Clone)]
+pub struct NodeTls {
+    /// For the node that dials.
+    pub dialling: Arc<ClientConfig>,
+    /// The name that it must ask for.
+    pub name: ServerName<'static>,
+    /// For the node that listens.
+    pub listening: Arc<ServerConfig>,
+}
+
+impl Keys {
+    /// How nodes secure their connections.
+    pub fn node_tls(&self) -> Result<NodeTls, KeyError> {
+        self.with_file(NODE_FILE, |path| {
+            let ((chain, key), mut trusted) = (read_pem(path)?, RootCertStore::empty());
+            chain.iter().try_for_each(|certificate| trusted.add(certificate.clone()))?;
+            let verifier =
+                WebPkiClientVerifier::builder_with_provider(Arc::new(trusted.clone()), cryptography()).build()?;
+            let listening = server().with_client_cert_verifier(verifier);
+            let mut listening = listening.with_single_cert(chain.clone(), key.clone_key())?;
+            let dialling = client(trusted);
+            let mut dialling = dialling.with_client_auth_cert(chain, key)?;
+            // Connections last, and all have one name, so a ticket would only cost memory.
+            (listening.send_tls13_tickets, dialling.resumption) = (0, Resumption::disabled());
+            Ok(NodeTls { dialling: dialling.into(), name: NODE_NAME.try_into()?, listening: listening.into() })
+        })
+    }
+
+    /// How a gateway secures its clients' connections, or `None` if the folder has no certificate for that.
+    pub fn gateway_tls(&self) -> Result<Option<Arc<ServerConfig>>, KeyError> {
+        self.with_file(GATEWAY_FILE, |path| {
+            if !path.try_exists()? {
+                return Ok(None);
+            }
+            let (chain, key) = read_pem(path)?;
+            Ok(Some(server().with_no_client_auth().with_single_cert(chain, key)?.into()))
+        })
+    }
+}
+
+/// How a client knows a gateway: by the issuers in `ca_file`. Without one it trusts none.
+pub fn client_tls(ca_file: Option<&Path>) -> Result<ClientConfig, KeyError> {
+    let mut issuers = RootCertStore::empty();
+    if let Some(path) = ca_file {
+        let found = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        issuers.add_parsable_certificates(found.map_err(|cause| KeyError { path: path.into(), cause: cause.into() })?);
+    }
+    Ok(client(issuers).with_no_client_auth())
+}
+
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but the alternative is a large C library to build"
+)]
+pub(crate) fn cryptography() -> Arc<CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
+fn server() -> ConfigBuilder<ServerConfig, WantsVerifier> {
+    ServerConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions().expect("ring has TLS 1.3")
+}
+
+fn client(trusted: RootCertStore) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let builder = ClientConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions();
+    builder.expect("ring has TLS 1.3").with_root_certificates(trusted)
+}
+
+fn read_pem(path: &Path) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), Cause> {
+    Ok((CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?, PrivateKeyDer::from_pem_file(path)?))
+}

@@ -1,0 +1,46 @@
+//! A gateway's port, with whatever guards it.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::Result;
+use axum::Router;
+use roundhouse_gateway::{Limits, guarded, serve, serve_tls};
+use roundhouse_host::Disk;
+use roundhouse_keys::{Keys, Tokens};
+use roundhouse_machine::Port;
+use roundhouse_model::NodeId;
+use roundhouse_plan::Plan;
+use rustls::ServerConfig;
+
+use crate::security::Security;
+
+pub(super) struct Door {
+    port: Port,
+    limits: Limits,
+    tokens: Option<Tokens>,
+    /// Tokens may come without it on loopback, from a proxy that has ended TLS.
+    tls: Option<Arc<ServerConfig>>,
+}
+
+impl Door {
+    /// Reads the keys, so that a node which cannot guard its port never starts.
+    pub(super) fn new(port: Port, security: &Security, plan: &Plan, node: NodeId) -> Result<Self> {
+        let tokens = security.keys.as_ref().map(Keys::tokens).transpose()?;
+        let tls = security.keys.as_ref().map_or(Ok(None), Keys::gateway_tls)?;
+        if tls.is_none() {
+            security.allow_plain(&port)?;
+        }
+        Ok(Self { port, limits: Limits::of(plan, node), tokens, tls })
+    }
+
+    pub(super) async fn serve(self, mut routes: Router, disk: Arc<dyn Disk>) -> io::Result<()> {
+        if let Some(tokens) = self.tokens {
+            routes = guarded(routes, tokens);
+        }
+        match self.tls {
+            Some(tls) => serve_tls(self.port.into_listener(), tls, routes, self.limits, disk).await,
+            None => serve(self.port.into_listener(), routes, self.limits, disk).await,
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Who may connect to a node, and `roundhouse keys`.
+//!
+//! | the configuration has | nodes | clients | a port may be |
+//! |---|---|---|---|
+//! | neither | trusted | trusted | on loopback only |
+//! | `"keys": "FOLDER"` | TLS, with the nodes' key | a token, over TLS | anywhere |
+//! | `"insecure": true` | trusted | trusted | anywhere |
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use roundhouse_keys::Keys;
+use roundhouse_machine::Port;
+use roundhouse_plan::Cluster;
+
+use crate::config;
+
+/// What the configuration says.
+pub struct Security {
+    /// The keys, if the cluster has any.
+    pub keys: Option<Keys>,
+    is_waived: bool,
+}
+
+impl Security {
+    /// That of `cluster`, which was read from `config_path`.
+    pub fn of(cluster: &Cluster, config_path: &Path) -> Self {
+        let keys = cluster.keys.as_ref().map(|folder| Keys::at(&config_path.with_file_name("").join(folder)));
+        Self { keys, is_waived: cluster.insecure }
+    }
+
+    /// Whether the nodes are bound to be on this machine.
+    pub fn is_local(&self) -> bool {
+        self.keys.is_none() && !self.is_waived
+    }
+
+    /// Makes `port` fit to take other nodes.
+    pub fn for_nodes(&self, port: Port) -> Result<Port> {
+        match &self.keys {
+            Some(keys) => Ok(port.secured(Some(keys.node_tls()?))),
+            None => self.allow_plain(&port).map(|()| port),
+        }
+    }
+
+    /// Fails unless `port` may do without TLS.
+    pub fn allow_plain(&self, port: &Port) -> Result<()> {
+        let remedy = match self.keys {
+            Some(_) => "make gateway.pem with `roundhouse keys`",
+            None => r#"put "keys": "FOLDER" in the configuration and run `roundhouse keys`, or put "insecure": true"#,
+        };
+        ensure!(
+            port.is_loopback() || self.is_waived,
+            "{} is not on loopback, and has no TLS: {remedy}",
+            port.address()
+        );
+        Ok(())
+    }
+}
+
+/// The flags of `roundhouse keys`.
+#[derive(clap::Args)]
+pub struct MakeKeys {
+    /// The cluster's configuration, whose `keys` names the folder.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Another name or address by which clients reach a gateway, such as a load balancer's. May be repeated.
+    #[arg(long)]
+    host: Vec<String>,
+}
+
+impl MakeKeys {
+    /// Keeps every file that is there, so that deleting one and running it again renews that one.
+    pub fn run(self) -> Result<()> {
+        let cluster = config::read(&self.config)?;
+        let keys = Security::of(&cluster, &self.config).keys;
+        let keys = keys.context(r#"name a folder in the configuration first, as in "keys": "keys""#)?;
+        let mut hosts = BTreeSet::from_iter(self.host);
+        for node in cluster.present() {
+            for address in [&node.address, &config::http_address(node)?] {
+                hosts.extend(address.rsplit_once(':').map(|(host, _port)| host.trim_matches(['[', ']']).to_owned()));
+            }
+        }
+        keys.make_missing(&Vec::from_iter(hosts))?.iter().for_each(|name| println!("made {name}"));
+        Ok(())
+    }
+}
