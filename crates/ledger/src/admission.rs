@@ -77,8 +77,9 @@ impl Ledger {
     /// Judges the requests of the entry `index`, and applies those that pass.
     pub(crate) fn save(&mut self, requests: &[Request], index: u64) -> Vec<Result<Receipt, Refusal>> {
         assert!(requests.len() <= REQUESTS_PER_ENTRY_MAX, "the leader packed too many requests");
-        let mut applied = vec![0_u64; self.tracks.len()];
+        let (mut named, mut applied) = ([0_u64; 1 << u8::BITS], 0_u64);
         let save = |(slot, request): (usize, &Request)| {
+            named[request.measure.index()] |= 1 << slot;
             let verdict = self.judge(request, self.now_ms);
             if let Some(producer) = &request.producer {
                 self.producers.refresh(producer, self.now_ms);
@@ -87,14 +88,17 @@ impl Ledger {
                 Verdict::Repeat(receipt) => Ok(receipt),
                 Verdict::Refuse(obstacle) => Err(obstacle.into()),
                 Verdict::Accept => {
-                    applied[request.measure.index()] |= 1 << slot;
+                    applied |= 1 << slot;
                     Ok(self.accept(request))
                 }
             }
         };
         let fates = requests.iter().enumerate().map(save).collect();
-        for (track, applied) in self.tracks.iter_mut().zip(applied).filter(|&(_, applied)| applied != 0) {
-            track.trail.save(index, !applied & (u64::MAX >> (REQUESTS_PER_ENTRY_MAX - requests.len())));
+        for (track, named) in self.tracks.iter_mut().zip(named).filter(|&(_, named)| named != 0) {
+            match named & applied {
+                0 => track.trail.end_run(),
+                _ => track.trail.save(index, named & !applied),
+            }
         }
         fates
     }

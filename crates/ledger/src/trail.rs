@@ -11,13 +11,16 @@ use serde::{Deserialize, Serialize};
 
 /// The most marks in a [`Stretch`].
 const STRETCH_MARKS_MAX: usize = 128;
+/// A run goes on over this many entries that have nothing for the measure. Otherwise requests that alternate between
+/// the graphs would each start a run, and fill the trail before a manual batch had taken the 200,000 that it must.
+const GAP_MAX: u64 = 8;
 
 /// What one entry means to a measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mark {
-    /// It holds requests that were applied to the measure.
+    /// Its requests to the measure, if it has any, were applied.
     Saved {
-        /// A bit for each of its other requests, counted from the lowest.
+        /// Except these, with a bit for each of the entry's requests, counted from the lowest.
         skipped: u64,
     },
     /// It ended a job's updates.
@@ -38,6 +41,8 @@ pub(crate) struct Trail {
     /// Marks up to here have been dropped.
     start: u64,
     runs: VecDeque<Run>,
+    /// Whether the last run may grow.
+    is_running: bool,
     closes: VecDeque<(u64, Job)>,
 }
 
@@ -50,12 +55,20 @@ struct Run {
 }
 
 impl Trail {
-    /// Notes that all requests of entry `index` but the `skipped` were applied.
+    /// Notes that the measure's requests in entry `index` but the `skipped` were applied.
     pub fn save(&mut self, index: u64, skipped: u64) {
         match self.runs.back_mut() {
-            Some(run) if (run.last + 1, run.skipped) == (index, skipped) => run.last = index,
+            Some(run) if self.is_running && run.skipped == skipped && index - run.last <= GAP_MAX + 1 => {
+                run.last = index
+            }
             _ => self.runs.push_back(Run { first: index, last: index, skipped }),
         }
+        self.is_running = true;
+    }
+
+    /// Keeps the entry that is being applied out of every run, as when all its requests to the measure were refused.
+    pub fn end_run(&mut self) {
+        self.is_running = false;
     }
 
     pub fn run_count(&self) -> usize {
@@ -63,6 +76,7 @@ impl Trail {
     }
 
     pub fn close(&mut self, index: u64, job: Job) {
+        self.end_run();
         self.closes.push_back((index, job));
     }
 

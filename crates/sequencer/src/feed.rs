@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_ledger::{Command, Mark};
-use roundhouse_model::{LaneSet, RecordsBuilder};
+use roundhouse_model::RecordsBuilder;
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex};
 use tokio::time::Instant;
 
@@ -45,7 +45,7 @@ async fn follow(office: Arc<Office>, entries: Arc<Entries>, call: Follow) -> Res
             through = index;
             match mark {
                 Mark::Closed(job) => break 'gathering Some(job),
-                Mark::Saved { skipped } => pick(&office, &entries, index, skipped, &call.lanes, &mut picked).await?,
+                Mark::Saved { skipped } => pick(&office, &entries, index, skipped, &call, &mut picked).await?,
             }
             if picked.len_bytes() >= FEED_BYTES || began.elapsed() >= STILL_WAIT {
                 break 'gathering None;
@@ -65,22 +65,27 @@ async fn follow(office: Arc<Office>, entries: Arc<Entries>, call: Follow) -> Res
     Ok(Feed { items: updates.into_iter().chain(job.map(FeedItem::Close)).collect(), through })
 }
 
-/// Adds to `picked` the records on `lanes` of the applied requests of one entry.
+/// Adds to `picked` the records that `call` wants from the applied requests of one entry.
 async fn pick(
     office: &Office,
     entries: &Entries,
     LogIndex(index): LogIndex,
     skipped: u64,
-    lanes: &LaneSet,
+    call: &Follow,
     picked: &mut RecordsBuilder,
 ) -> Result<(), FeedError> {
     let entry = entries.get(office, index).await?;
-    let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else {
-        unreachable!("the trail has requests at entry {index}, and the log has none");
-    };
-    let applied = requests.iter().enumerate().filter(|(slot, _)| skipped >> slot & 1 == 0);
+    let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else { return Ok(()) };
+    let applied = requests
+        .iter()
+        .enumerate()
+        .filter(|(slot, request)| request.measure == call.measure && skipped >> slot & 1 == 0);
     for (_, request) in applied {
-        request.records.iter().filter(|record| lanes.contains(record.lane())).for_each(|record| picked.copy(record));
+        request
+            .records
+            .iter()
+            .filter(|record| call.lanes.contains(record.lane()))
+            .for_each(|record| picked.copy(record));
     }
     Ok(())
 }

@@ -78,7 +78,7 @@ proptest! {
         log_bytes_max in prop_oneof![100..20_000_u64, Just(1 << 30)],
     ) {
         let mut bench = Bench::new(Cluster { log_bytes_max: Some(log_bytes_max), ..Cluster::of_size(3) });
-        let (mut applied, mut request_counts, mut position) = (Vec::new(), BTreeMap::new(), 0);
+        let (mut applied, mut named, mut position) = (Vec::new(), BTreeMap::new(), 0);
         for event in events {
             let (cut, cut_point) = (bench.ledger.cut(), bench.ledger.cut_point());
             match event {
@@ -88,7 +88,7 @@ proptest! {
                         Some(from("p", *seq, 0, delete(MeasureId(measure))))
                     });
                     let Answer::Saved(fates) = bench.commit(Command::Save(numbered.collect())) else { panic!() };
-                    request_counts.insert(bench.ledger.stamp().committed, fates.len());
+                    named.insert(bench.ledger.stamp().committed, requests.iter().map(|request| MeasureId(request.0)).collect());
                     for (slot, receipt) in fates.into_iter().enumerate().filter_map(|(slot, fate)| Some((slot, fate.ok()?))) {
                         if receipt.position > std::mem::replace(&mut position, receipt.position) {
                             applied.push((MeasureId(requests[slot].0), bench.ledger.stamp().committed, slot, receipt.batch));
@@ -103,7 +103,7 @@ proptest! {
             prop_assert!(bench.ledger.cut() >= cut);
             prop_assert!([cut_point, bench.ledger.stamp().committed].contains(&bench.ledger.cut_point()));
             for measure in [MATCHING, BETWEENNESS] {
-                check_feed(&bench, measure, &applied, &request_counts);
+                check_feed(&bench, measure, &applied, &named);
             }
         }
         settle(&mut bench);
@@ -117,7 +117,7 @@ fn check_feed(
     bench: &Bench,
     measure: MeasureId,
     applied: &[(MeasureId, u64, usize, Batch)],
-    request_counts: &BTreeMap<u64, usize>,
+    named: &BTreeMap<u64, Vec<MeasureId>>,
 ) {
     let stable = bench.ledger.board().measures[measure.index()].stable;
     assert!(stable.batch <= bench.ledger.newest(measure));
@@ -128,7 +128,8 @@ fn check_feed(
             Mark::Closed(job) => assert!(fed_batch <= job.batch && owed.peek().is_none_or(|next| next.3 > job.batch)),
             Mark::Saved { skipped } => {
                 assert!(index > bench.ledger.cut());
-                for slot in (0..request_counts[&index]).filter(|slot| skipped >> slot & 1 == 0) {
+                let slots = named.get(&index).into_iter().flatten().enumerate();
+                for (slot, _) in slots.filter(|&(slot, &of)| of == measure && skipped >> slot & 1 == 0) {
                     let &(_, owed_index, owed_slot, batch) = owed.next().unwrap();
                     assert_eq!((index, slot), (owed_index, owed_slot));
                     fed_batch = batch;
@@ -156,6 +157,12 @@ fn a_manual_batch_takes_its_updates_even_one_at_a_time() {
     let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
     assert!((0..200_000).all(|_| bench.status(delete(MATCHING)) == 200));
     assert!(postcard::to_stdvec(&bench.ledger).unwrap().len() < 1_000);
+}
+
+#[test]
+fn a_manual_batch_takes_its_updates_even_one_at_a_time_from_graphs_in_turn() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    assert!([MATCHING, BETWEENNESS].into_iter().cycle().take(200_000).all(|graph| bench.status(delete(graph)) == 200));
 }
 
 #[test]
