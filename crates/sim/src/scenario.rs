@@ -7,12 +7,16 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use roundhouse_model::mix;
-use roundhouse_plan::Cluster;
+use roundhouse_node::Measures;
+use roundhouse_plan::{Cluster, Plan};
 use roundhouse_protocol::Roles;
 
 use crate::clients::{Load, Planner, Producer, Reader};
 use crate::faults::{Fault, Mischief, Nemesis};
 use crate::{Broken, Report, Simulation};
+
+/// What a cramped node has beyond its empty cells: enough for any one request.
+const SPARE_ROOM_BYTES: u64 = 80_000;
 
 /// Everything about one seeded run that is settled before it starts.
 #[derive(Debug)]
@@ -29,12 +33,28 @@ pub struct Scenario {
 impl Scenario {
     /// The scenario of `seed`.
     pub fn new(seed: u64) -> Self {
+        let roomy = Self::roomy(seed);
+        if seed % 10 == 9 { roomy.cramped() } else { roomy }
+    }
+
+    /// Leaves so little room that the load fills it. No node leaves, as the others could not take its work.
+    fn cramped(mut self) -> Self {
+        let with_room = |bytes| Cluster { room_bytes_max: Some(bytes), ..self.cluster.clone() };
+        let least_bytes = (1..).map(|steps| steps << 14).find(|&bytes| holds_empty_cells(&with_room(bytes)));
+        self.cluster = with_room(least_bytes.expect("the cells fit some room") + SPARE_ROOM_BYTES);
+        self.load = Load { vertices: 3000, depots: None, updates_max: (120, 120), rest_ms_max: 100 };
+        self.mischief.has_operator = false;
+        self.mischief.faults.retain(|&fault| fault != Fault::LoseForGood);
+        self
+    }
+
+    fn roomy(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(mix(seed));
         let cluster = cluster(rng);
         let load = Load {
             vertices: pick(rng, &[6, 40, 40, 300, 3000]),
             depots: pick(&mut Rng::with_seed(!seed), &[None, None, Some(8), Some(60)]),
-            updates_max: pick(rng, &[10, 100, 100, 100, 1000]),
+            updates_max: (8, pick(rng, &[10, 100, 100, 100, 1000])),
             rest_ms_max: pick(rng, &[100, 400, 400, 3000]),
         };
         let mischief = Mischief {
@@ -69,6 +89,9 @@ impl Scenario {
         (1..=self.producer_count).for_each(|name| sim.clients.add(Producer::new(name, self.load)));
         (0..2).for_each(|_| sim.clients.add(Reader { load: self.load, seen_batch: 0 }));
         self.load.depots.into_iter().for_each(|_| sim.clients.add(Planner::default()));
+        if self.cluster.room_bytes_max.is_some() {
+            sim.clients.add(Producer::janitor(self.producer_count + 1, self.load));
+        }
         let mut nemesis = Nemesis::new(sim.clients.shared.rng.fork(), self.mischief.clone());
         while sim.machines.world.now() < self.length {
             nemesis.poll(&mut sim);
@@ -94,6 +117,16 @@ fn cluster(rng: &mut Rng) -> Cluster {
         cluster.nodes[..5].iter_mut().for_each(|node| node.roles = Some(everything));
     }
     cluster
+}
+
+fn holds_empty_cells(cluster: &Cluster) -> bool {
+    let plan = Plan::new(cluster).expect("the configuration is sound");
+    let measures = Measures::new(&plan).all();
+    let mut needed_bytes = vec![0; cluster.nodes.len()];
+    for (measure, part) in measures.iter().zip(plan.first_board(measures.len()).measures) {
+        part.runners.concat().into_iter().for_each(|node| needed_bytes[node.index()] += measure.empty().cell_bytes);
+    }
+    needed_bytes.into_iter().max() <= cluster.room_bytes_max
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {

@@ -36,6 +36,8 @@ fn heal(sim: &mut Simulation) -> Verdict {
     let is_result = |answer: &Answer| matches!(answer, Answer::Result(..)).then_some(());
     sim.insist(Ask::Read(What::Pairs, When::Newest), is_result).map_err(never("the pairs can never be read"))?;
     require!(wait(sim, |sim| sim.clients.shared.is_audited()), "a batch can never be read");
+    // Making room for the lone update may have taken another request.
+    require!(wait(sim, |sim| sim.clients.shared.unsettled_count == 0), "a deletion is never saved");
     Ok(())
 }
 

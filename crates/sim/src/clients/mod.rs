@@ -33,6 +33,8 @@ pub(crate) struct Shared {
     pub(crate) is_loading: bool,
     /// How many requests are neither saved nor surely refused.
     pub(crate) unsettled_count: usize,
+    /// How often the cluster has said that it is full, since it was last emptied.
+    pub(crate) refusal_count: usize,
     pub(crate) saved_batch: u64,
     /// The last batch that a client has closed.
     pub(crate) closed_batch: u64,
@@ -79,6 +81,7 @@ impl Clients {
             rng,
             is_loading: true,
             unsettled_count: 0,
+            refusal_count: 0,
             saved_batch: 0,
             closed_batch: 0,
             shown_batch: 0,
@@ -138,6 +141,7 @@ impl Clients {
         let (ended, shared) = (self.moment(machines), &mut self.shared);
         match &answer {
             Answer::Saved(receipt) => shared.saved_batch = shared.saved_batch.max(receipt.batch),
+            Answer::Error(507, _) => shared.refusal_count += 1,
             Answer::Health(health) => shared.health = Some((asked_at, health.clone())),
             Answer::Result(batch, content) => {
                 if *batch > shared.shown_batch {

@@ -13,7 +13,8 @@ pub(crate) struct Load {
     pub(crate) vertices: u64,
     /// The number of vertices of the routes, if a third of the requests are to change those.
     pub(crate) depots: Option<u64>,
-    pub(crate) updates_max: usize,
+    /// The most updates in a request: in seven of eight, and in the eighth.
+    pub(crate) updates_max: (usize, usize),
     pub(crate) rest_ms_max: u64,
 }
 
@@ -26,7 +27,8 @@ impl Load {
 
     fn updates(self, shared: &mut Shared) -> Vec<Update> {
         let Shared { rng, pairs, .. } = shared;
-        let count = if rng.u8(..8) == 0 { rng.usize(1..=self.updates_max) } else { rng.usize(1..=8) };
+        let count =
+            if rng.u8(..8) == 0 { rng.usize(1..=self.updates_max.1) } else { rng.usize(1..=self.updates_max.0) };
         let is_storm = rng.u8(..8) == 0;
         let update = |_| match (rng.u8(..100), rng.choice(pairs.iter())) {
             (roll, Some(&(left, right))) if roll < 15 || is_storm => Update::delete(left, right),
@@ -58,6 +60,7 @@ fn route_updates(depots: u64, rng: &mut Rng) -> Vec<Update> {
 pub(crate) struct Producer {
     name: usize,
     load: Load,
+    is_janitor: bool,
     saved_count: u64,
     last_saved: Option<usize>,
     /// The request that is not settled, and whether an attempt at it may have been applied.
@@ -66,19 +69,32 @@ pub(crate) struct Producer {
 
 impl Producer {
     pub(crate) fn new(name: usize, load: Load) -> Self {
-        Self { name, load, saved_count: 0, last_saved: None, current: None }
+        Self { name, load, is_janitor: false, saved_count: 0, last_saved: None, current: None }
+    }
+
+    /// One that only empties the graph when it is full: now and then under load, and at once afterwards.
+    pub(crate) fn janitor(name: usize, load: Load) -> Self {
+        Self { is_janitor: true, ..Self::new(name, load) }
     }
 }
 
 impl Client for Producer {
     fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
-        if self.current.is_none() && shared.is_loading {
+        let has_work = match self.is_janitor {
+            true => shared.refusal_count >= if shared.is_loading { 50 } else { 1 },
+            false => shared.is_loading,
+        };
+        if self.current.is_none() && has_work {
             if let Some(saved) = self.last_saved.filter(|_| shared.rng.u8(..8) == 0) {
                 return Some(Ask::Write(saved));
             }
             let depots = self.load.depots.filter(|_| shared.rng.u8(..3) == 0);
             let updates = match depots {
                 Some(depots) => route_updates(depots, &mut shared.rng),
+                None if self.is_janitor => {
+                    shared.refusal_count = 0;
+                    (0..self.load.vertices).map(|left| Update::on_vertex(Op::DeleteLeft, mix(left))).collect()
+                }
                 None => self.load.updates(shared),
             };
             let (producer, seq, is_routes) = (self.name, self.saved_count + 1, depots.is_some());
