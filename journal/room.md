@@ -26,6 +26,10 @@ the settled need leaves no room. Deletes reserve nothing.
 
 Reports give one figure for all of a measure's cells, the largest. That wastes little while edges are spread by hash, and keeps an outcome small on a grid of 441 cells.
 
+That figure also broke the rule, as the simulation found once it filled clusters. One cell's report counts for all, and could land on top of
+another cell's reservations, giving a node claims of 1.0007 times its room. No cell really grew that much, but the ledger could no longer prove
+it. A job is now charged to every cell at its largest cell's price.
+
 ## How much fits
 
 Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 MiB and commit 1fc39ec. One run each; none met a 429.

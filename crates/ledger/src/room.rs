@@ -4,6 +4,10 @@
 //! less than any copy of it can take, and the claims of a node's cells always fit its room. A copy may be anywhere
 //! between the stable checkpoint and the newest update, so the claim is the larger of the cell's past since that
 //! checkpoint and its worst future.
+//!
+//! A result reports only the largest cell's need, which then counts for all. So a job is charged to every cell at its
+//! largest cell's price: were each charged its own, one cell's report and another's reservations could add up to more
+//! than either was allowed.
 
 use std::collections::VecDeque;
 
@@ -12,7 +16,7 @@ use roundhouse_protocol::Request;
 use serde::{Deserialize, Serialize};
 
 use crate::seats::Member;
-use crate::{Duty, Ledger, Obstacle, Task};
+use crate::{Ledger, Obstacle, Task};
 
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
@@ -28,10 +32,8 @@ pub(crate) struct Needs {
     recent_peak_bytes: u64,
     /// Each cell's reservations in the open batch.
     open_bytes: Vec<u64>,
-    /// Each cell's reservations in each job in flight.
-    jobs_bytes: VecDeque<Vec<u64>>,
-    /// Their sums.
-    closed_bytes: Vec<u64>,
+    /// The largest of those in each job in flight.
+    jobs_bytes: VecDeque<u64>,
 }
 
 /// Which parts of a cell's claim are counted. Each includes those before it.
@@ -51,7 +53,6 @@ impl Needs {
             recent_peak_bytes: empty_bytes,
             open_bytes: vec![0; cell_count],
             jobs_bytes: VecDeque::new(),
-            closed_bytes: vec![0; cell_count],
         }
     }
 
@@ -60,16 +61,15 @@ impl Needs {
     }
 
     pub fn close(&mut self) {
-        self.closed_bytes.iter_mut().zip(&self.open_bytes).for_each(|(closed, open)| *closed += open);
-        self.jobs_bytes.push_back(self.open_bytes.clone());
+        self.jobs_bytes.push_back(self.open_bytes_max(&[]));
         self.open_bytes.fill(0);
     }
 
     /// Hands back the oldest job's reservations, now that the cells have said what they really need.
     pub fn settle(&mut self, cell_bytes: u64, is_checkpoint: bool) {
         let job_bytes = self.jobs_bytes.pop_front().expect("a published job was closed");
-        self.closed_bytes.iter_mut().zip(&job_bytes).for_each(|(closed, job)| *closed -= job);
-        let during_bytes = cell_bytes.max(self.settled_bytes + job_bytes.iter().max().unwrap_or(&0));
+
+        let during_bytes = cell_bytes.max(self.settled_bytes + job_bytes);
         self.peak_bytes = self.peak_bytes.max(during_bytes);
         self.recent_peak_bytes = if is_checkpoint { cell_bytes } else { self.recent_peak_bytes.max(during_bytes) };
         self.settled_bytes = cell_bytes;
@@ -84,11 +84,22 @@ impl Needs {
         self.peak_bytes > self.settled_bytes
     }
 
-    fn claim_bytes(&self, cell: usize, more_bytes: u64, depth: Depth) -> u64 {
-        let counted = |part, bytes| if depth >= part { bytes } else { 0 };
-        let reserved_bytes =
-            counted(Depth::OpenBatch, self.open_bytes[cell]) + counted(Depth::InFlight, self.closed_bytes[cell]);
-        (self.settled_bytes + reserved_bytes).saturating_add(more_bytes).max(counted(Depth::Past, self.peak_bytes))
+    /// The most that any cell has reserved in the open batch, with `more_bytes` added.
+    fn open_bytes_max(&self, more_bytes: &[(CellId, u64)]) -> u64 {
+        let mut open_bytes = self.open_bytes.clone();
+        add_sparse(&mut open_bytes, more_bytes);
+        open_bytes.into_iter().max().unwrap_or(0)
+    }
+
+    /// The claim of each cell, with `more_bytes` reserved as well.
+    fn claim_bytes(&self, more_bytes: &[(CellId, u64)], depth: Depth) -> u64 {
+        let open_bytes = match depth {
+            Depth::Settled => more_bytes.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0),
+            _ => self.open_bytes_max(more_bytes),
+        };
+        let closed_bytes = if depth >= Depth::InFlight { self.jobs_bytes.iter().sum() } else { 0 };
+        let past_bytes = if depth >= Depth::Past { self.peak_bytes } else { 0 };
+        (self.settled_bytes + closed_bytes).saturating_add(open_bytes).max(past_bytes)
     }
 }
 
@@ -98,12 +109,11 @@ impl Ledger {
         if request.reserve_bytes.is_empty() {
             return None;
         }
-        let mut cell_bytes = vec![0; self.track(request.measure).policy.grid.cell_count()];
-        add_sparse(&mut cell_bytes, &request.reserve_bytes);
-        let more_bytes = |duty: Duty| if duty.measure == request.measure { cell_bytes[duty.index()] } else { 0 };
-        let overflows = |member: &Member, depth| {
-            let after_bytes = self.claims_bytes(member, depth, more_bytes);
-            after_bytes > member.room_bytes() && after_bytes > self.claims_bytes(member, depth, |_| 0)
+        let depths = [Depth::Settled, Depth::OpenBatch, Depth::InFlight, Depth::Past];
+        let claims = depths.map(|depth| [Some(request), None].map(|request| self.claims_bytes(depth, request)));
+        let overflows = |member: &Member, depth: Depth| {
+            let [after_bytes, before_bytes] = claims[depth as usize].each_ref().map(|claims| sum_on(member, claims));
+            after_bytes > member.room_bytes() && after_bytes > before_bytes
         };
         // Nothing but a client settles a manual batch, or starts the checkpoint that ends the past.
         let lasting = if self.is_manual { Depth::OpenBatch } else { Depth::Settled };
@@ -119,19 +129,26 @@ impl Ledger {
 
     /// The sum of the claims on `member`.
     pub(crate) fn claimed_bytes(&self, member: &Member) -> u64 {
-        self.claims_bytes(member, Depth::Past, |_| 0)
+        sum_on(member, &self.claims_bytes(Depth::Past, None))
     }
 
     /// The share of its room that the fullest node has given out.
     pub fn fullness(&self) -> f64 {
-        let share = |member| self.claimed_bytes(member) as f64 / member.room_bytes().max(1) as f64;
+        let claims = self.claims_bytes(Depth::Past, None);
+        let share = |member| sum_on(member, &claims) as f64 / member.room_bytes().max(1) as f64;
         self.seats.members.values().map(share).fold(0.0, f64::max)
     }
 
-    fn claims_bytes(&self, member: &Member, depth: Depth, more_bytes: impl Fn(Duty) -> u64) -> u64 {
-        let claim = |duty: Duty| self.track(duty.measure).needs.claim_bytes(duty.index(), more_bytes(duty), depth);
-        member.tenants(Task::Run).map(claim).fold(0, u64::saturating_add)
+    /// For each measure, the claim of one of its cells once `request` is in.
+    fn claims_bytes(&self, depth: Depth, request: Option<&Request>) -> Vec<u64> {
+        let more_bytes = |measure| request.filter(|request| request.measure == measure).map(|it| &it.reserve_bytes[..]);
+        let claim = |measure| self.track(measure).needs.claim_bytes(more_bytes(measure).unwrap_or_default(), depth);
+        self.measures().map(claim).collect()
     }
+}
+
+fn sum_on(member: &Member, claims_bytes: &[u64]) -> u64 {
+    member.tenants(Task::Run).map(|duty| claims_bytes[duty.measure.index()]).fold(0, u64::saturating_add)
 }
 
 fn add_sparse(cell_bytes: &mut [u64], more_bytes: &[(CellId, u64)]) {

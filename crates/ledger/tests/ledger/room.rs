@@ -27,6 +27,16 @@ fn reservations_in_flight_mean_wait_and_settled_need_means_full() {
     assert_eq!(bench.status(insert(MATCHING, 600)), 200);
 }
 
+/// The first cell's report counts for the second too, which would then have claimed 1,200.
+#[test]
+fn one_cells_job_and_anothers_reservations_must_fit_together() {
+    let mut bench = bench(3, false);
+    let only = |cell| Request { reserve_bytes: vec![(CellId(cell), 600)], ..delete(MATCHING) };
+    bench.save(only(0)).unwrap();
+    bench.try_close(false).unwrap();
+    assert_eq!(bench.status(only(1)), 429);
+}
+
 #[test]
 fn an_open_manual_batch_never_settles_by_itself_so_it_means_full() {
     let mut bench = bench(1, true);
