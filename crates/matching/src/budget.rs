@@ -23,7 +23,7 @@ pub const EDGE_BYTES: u64 = 11;
 const VERTEX_BYTES: u64 = 22;
 
 const WORKING_LINES: u64 = 8;
-/// The working memory of an empty graph.
+/// The working memory of an empty graph on a grid of one row, where a node may have to take on all the cells.
 const WORKING_BYTES_FIRST: u64 = 768 << 10;
 /// Past this, larger messages only make a round slower.
 const WORKING_BYTES_MAX: u64 = 16 << 20;
@@ -41,16 +41,21 @@ const CHANNEL_BYTES_MIN: u64 = 512;
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     pub vertex_bytes: u64,
+    working_bytes_min: u64,
     working_bytes_max: u64,
 }
 
 impl Budget {
     pub fn new(setup: Setup) -> Self {
         let line_bytes_min = LINE_BYTES_MIN.max(CHANNEL_BYTES_MIN * u64::from(setup.grid.rows.max(setup.grid.columns)));
+        let working_bytes_max = (setup.cell_bytes_max / 6).clamp(WORKING_LINES * line_bytes_min, WORKING_BYTES_MAX);
+        // On a wider grid one cell's inserts say less about the job, so a first batch cannot pay for its own passes.
+        let width = u64::from(setup.grid.rows.min(setup.grid.columns));
         Self {
             // A cell of gigabytes must be full before its slots run out.
             vertex_bytes: VERTEX_BYTES.max(setup.cell_bytes_max.div_ceil(SLOTS_MAX.into())),
-            working_bytes_max: (setup.cell_bytes_max / 6).clamp(WORKING_LINES * line_bytes_min, WORKING_BYTES_MAX),
+            working_bytes_min: working_bytes_max.min(WORKING_BYTES_FIRST * width * width),
+            working_bytes_max,
         }
     }
 
@@ -61,12 +66,12 @@ impl Budget {
 
     /// The working memory of a job that starts from `edges` in all, and adds up to `inserted` to some one cell.
     pub fn working_bytes(&self, edges: u64, inserted: u64) -> u64 {
-        self.working_bytes_max.min(WORKING_BYTES_FIRST + edges * WORKING_BYTES_PER_EDGE + self.ramp_bytes(inserted))
+        self.working_bytes_max.min(self.working_bytes_min + edges * WORKING_BYTES_PER_EDGE + self.ramp_bytes(inserted))
     }
 
     /// The most that `inserted` edges in one cell add to the working memory of every cell.
     pub fn ramp_bytes(&self, inserted: u64) -> u64 {
-        (inserted * WORKING_BYTES_PER_INSERT).min(self.working_bytes_max.saturating_sub(WORKING_BYTES_FIRST))
+        (inserted * WORKING_BYTES_PER_INSERT).min(self.working_bytes_max - self.working_bytes_min)
     }
 
     /// The size of a line, for the same arguments as [`Budget::working_bytes`].

@@ -50,11 +50,12 @@ pub fn sample(store: &mut Store, seating: Seating, density: Density, inbox: &Inb
 
 /// How many tables to spread a line's free vertices over, when its news suggests that `freed` pairs broke in all.
 ///
-/// Several tables are a random partition, which keeps one edge in as many. So they are only for a storm that is too
-/// large for one table, in a graph that is dense enough to spare the rest. Lines need not agree on the number.
+/// Several tables are a random partition: t of them take t times the edges, but only one edge in t has both its ends at
+/// one. So they are for a storm that leaves more residual edges than even they can take. Lines need not agree on t.
 fn tables_for(freed: u64, seating: &Seating, Density { edges, pairs, line_bytes }: Density) -> u32 {
     let table_edges = u64::from(seating.seats_max) * (line_bytes / Sampled::BYTES) as u64;
-    let residual_degree = edges / pairs.max(1) * freed.min(pairs) / pairs.max(1);
-    let tables = (freed * EDGES_PER_CHOOSER).div_ceil(table_edges).min(residual_degree / EDGES_PER_CHOOSER);
+    let share = freed.min(pairs) as f64 / pairs.max(1) as f64;
+    let residual_edges = (edges as f64 * share * share) as u64;
+    let tables = (freed * EDGES_PER_CHOOSER).div_ceil(table_edges).min((residual_edges / table_edges).isqrt());
     tables.clamp(1, seating.tables_max.into()) as u32
 }
