@@ -27,8 +27,6 @@ use crate::{Summary, saved};
 
 /// With fewer samples than this, contraction is not worth having.
 const SAMPLES_MIN: u64 = 512;
-/// Raising the samples means contracting everything again, so it is done only where the core is much too small.
-const SAMPLES_FACTOR_MIN: u64 = 3;
 
 /// All that one cell keeps between jobs.
 pub(crate) struct Share {
@@ -184,7 +182,7 @@ impl Share {
             // Uneven strata would cost accuracy, so they are put right at once. A grown core costs only time, so this
             // job makes do with it, and the next one starts anew.
             let is_even = censuses.max(|cell| cell.mass_max) as u64 <= 2 * cut.mass_max + 4;
-            let has_grown = censuses.sum(|cell| cell.core.edges) > cut.core_edges + cut.core_edges / 3 + 64;
+            let has_grown = censuses.sum(|cell| cell.core.edges) > cut.core_edges + cut.core_edges / 5 + 64;
             let estimate = match is_even && censuses.vertices() > EXACT_VERTICES_MAX {
                 true => self.search_core(job, &censuses, &listed).await,
                 false => None,
@@ -235,11 +233,12 @@ impl Share {
             vertices: censuses.vertices(),
             parts: censuses.0.iter().map(|cell| cell.core).collect(),
             regions: Some(regions),
+            expansion_bytes: censuses.max(|cell| cell.expansion_bytes),
         };
-        let expanding_bytes = censuses.max(|cell| cell.expansion_bytes);
-        job.make_room(job.allowance_after(censuses), gathering.bytes().max(expanding_bytes))?;
+        let edges = Box::new(regions.core_edges().iter().copied());
+        let estimate = gathering.run(job.link, job.allowance_after(censuses), listed, edges).await?;
         job.summary.core_edges = gathering.total().edges;
-        Some(gathering.run(job.link, listed, Box::new(regions.core_edges().iter().copied())).await)
+        Some(estimate)
     }
 
     /// Makes a new order and new regions, and searches their core with as many samples as there is room and time for.
@@ -251,12 +250,9 @@ impl Share {
             let cut = &mut self.regions.as_mut()?.cut;
             let (samples, core_edges) = (u64::from(cut.strata) * cells, censuses.sum(|cell| cell.core.edges));
             (cut.core_edges, cut.mass_max) = (core_edges, censuses.max(|cell| cell.mass_max) as u64);
-            // The core grows no faster than the samples, so the cost of searching it no faster than their square.
-            let visits = samples * (core_edges + censuses.sum(|cell| cell.core.vertices));
-            let factor = (effort.visits_per_cell * cells / visits.max(1))
-                .isqrt()
-                .min(effort.samples_max.min(bare.vertices() / 64) / samples);
-            if !std::mem::replace(&mut has_adapted, true) && factor >= SAMPLES_FACTOR_MIN {
+            let core_size = core_edges + censuses.sum(|cell| cell.core.vertices);
+            let factor = effort.samples_factor(samples, core_size, bare.vertices(), cells);
+            if !std::mem::replace(&mut has_adapted, true) && factor > 1 {
                 cut.strata *= factor as u32;
                 continue;
             }
@@ -283,7 +279,7 @@ impl Share {
         order::renew(job.link, self.layout, (&self.store, &mut self.directory), edges, allowance, coin).await;
 
         job.link.set_window(copying_window_bytes);
-        let strata = self.layout.effort.samples.div_ceil(self.layout.cells as u64) as u32;
+        let strata = self.layout.effort.first_samples(bare.vertices()).div_ceil(self.layout.cells as u64) as u32;
         let mut regions = Regions::new(self.layout, job.batch, job.total.edges, strata);
         let bytes_max = allowance.less(lookup_bytes + 2 * copying_window_bytes).free_bytes();
         regions.catch_up(job.link, &self.store, &self.directory, bytes_max).await;
@@ -296,19 +292,26 @@ impl Share {
         if job.total.edges == 0 {
             return Estimate { ranking: Vec::new(), samples: 0, error_bound: 0.0 };
         }
-        let parts: Vec<Part> = bare.0.iter().map(|cell| cell.stored).collect();
-        let gathering =
-            Gathering { layout: self.layout, batch: job.batch, vertices: bare.vertices(), parts, regions: None };
-        let allowance = job.allowance_after(bare);
-        let listed_bytes = bare.max(|cell| cell.stored.vertices) * size_of::<Listed>();
-        if job.make_room(allowance, listed_bytes + gathering.bytes()).is_none() {
-            let waves = Waves::new(self.layout, &self.store, &self.directory);
-            return waves.run(job.link, &gathering.parts, allowance, job.batch).await;
-        }
+        let gathering = Gathering {
+            layout: self.layout,
+            batch: job.batch,
+            vertices: bare.vertices(),
+            parts: bare.0.iter().map(|cell| cell.stored).collect(),
+            regions: None,
+            expansion_bytes: 0,
+        };
         let mut listed = Vec::with_capacity(self.directory.table().len());
         listed.extend(self.directory.table().iter().map(|resident| Listed { id: resident.id, mass: 1 }));
         let edges = self.store.table().iter().map(|edge| Shortcut::of_edge(edge.a, edge.b, edge.weight));
-        gathering.run(job.link, &listed, Box::new(edges)).await
+        let (allowance, listed_bytes) =
+            (job.allowance_after(bare), bare.max(|cell| cell.stored.vertices) * size_of::<Listed>());
+        if let Some(estimate) = gathering.run(job.link, allowance.less(listed_bytes), &listed, Box::new(edges)).await {
+            return estimate;
+        }
+        drop(listed);
+        Waves::new(self.layout, &self.store, &self.directory)
+            .run(job.link, &gathering.parts, allowance, job.batch)
+            .await
     }
 
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {

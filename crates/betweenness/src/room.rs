@@ -30,6 +30,9 @@ const EMPTY_BYTES: u64 = 704 << 10;
 /// Every cell gathers the whole core, however many cells there are. So where there are more, each starts with more.
 const START_BYTES_PER_CELL: u64 = 300 << 10;
 
+/// No inbox or outbox is larger, however much room there is.
+const WINDOW_BYTES_MAX: usize = 7 << 20;
+
 /// The room of one cell, as a function of the graph's edges.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Room {
@@ -101,7 +104,12 @@ impl Allowance {
 
     /// The widest window that leaves `bytes` for other uses, if any does.
     pub fn window_beside(self, bytes: usize) -> Option<usize> {
-        (bytes < self.spare_bytes()).then(|| ((self.free_bytes - bytes) / 2).min(self.room_bytes / 6))
+        (bytes < self.spare_bytes()).then(|| ((self.free_bytes - bytes) / 2).min(WINDOW_BYTES_MAX))
+    }
+
+    /// The same where each of `cells` sends one message, to all or to one. Then the inbox can have nearly all the room.
+    pub fn inbox_beside(self, bytes: usize, cells: usize) -> Option<usize> {
+        (bytes < self.spare_bytes()).then(|| ((self.free_bytes - bytes) / (cells + 1) * cells).min(WINDOW_BYTES_MAX))
     }
 
     /// The same for work that cannot be skipped, and that the table above has provided for.

@@ -15,6 +15,10 @@ use crate::layout::{Layout, Purpose};
 use crate::link::Link;
 use crate::ranking::Best;
 use crate::regions::{Listed, Regions, Shortcut};
+use crate::room::Allowance;
+
+/// What the table from ids to numbers takes for a vertex, just after it has doubled.
+const NUMBERING_BYTES: usize = 40;
 
 /// The edges that one cell gives.
 pub(crate) type Edges<'a> = Box<dyn Iterator<Item = Shortcut> + Send + 'a>;
@@ -36,6 +40,8 @@ pub(crate) struct Gathering<'a> {
     pub parts: Vec<Part>,
     /// The regions that the graph is the core of, if it is one.
     pub regions: Option<&'a Regions>,
+    /// The most that any cell takes to pass the flows down through its regions.
+    pub expansion_bytes: usize,
 }
 
 /// A source, with the flow that it sends to a target of mass 1.
@@ -59,14 +65,18 @@ impl Gathering<'_> {
         self.parts.iter().fold(Part::default(), add)
     }
 
-    /// The most that it takes on any cell.
-    pub fn bytes(&self) -> usize {
+    /// The windows for the graph, the flows and the best vertices, if `allowance` is enough for all of it on any cell.
+    ///
+    /// The search takes the most, but exchanges nothing, so the windows may be wider than it would leave room for.
+    fn windows(&self, allowance: Allowance) -> Option<[usize; 3]> {
         let (vertices, flows) = (self.total().vertices as usize, self.flow_count(&self.total()));
         let graph_bytes = Graph::bytes(vertices, self.total().edges as usize, flows - vertices);
-        // The search's lists are larger than those that the gathering had before.
-        let searching = graph_bytes + vertices * (Search::VERTEX_BYTES + 4);
         let own_flows = self.parts.iter().map(|part| self.flow_count(part)).max().unwrap_or(0);
-        flows * size_of::<Flow>() + vertices * 4 + searching.max(own_flows * size_of::<Flow>())
+        let allowance = allowance.less(vertices * size_of::<u32>());
+        allowance.window_beside(graph_bytes + vertices * (Search::VERTEX_BYTES + 4) + flows * size_of::<Flow>())?;
+        let back = allowance.window_beside(((flows + own_flows) * size_of::<Flow>()).max(self.expansion_bytes))?;
+        let out = allowance.inbox_beside(graph_bytes + vertices * NUMBERING_BYTES, self.layout.cells)?;
+        Some([out, back, allowance.inbox_beside(0, self.layout.cells)?])
     }
 
     fn flow_count(&self, part: &Part) -> usize {
@@ -82,10 +92,20 @@ impl Gathering<'_> {
         self.parts.iter().scan(Part::default(), next).collect()
     }
 
-    /// Searches the graph that this cell gives `listed` and `edges` to. Each vertex must be listed by one cell.
-    pub async fn run(&self, link: &mut Link, listed: &[Listed], edges: Edges<'_>) -> Estimate {
+    /// Searches the graph that this cell gives `listed` and `edges` to, unless that needs more than `allowance`.
+    /// Each vertex must be listed by one cell.
+    pub async fn run(
+        &self,
+        link: &mut Link,
+        allowance: Allowance,
+        listed: &[Listed],
+        edges: Edges<'_>,
+    ) -> Option<Estimate> {
+        let [out_bytes, back_bytes, best_bytes] = self.windows(allowance)?;
+        link.set_window(out_bytes);
         let (graph, numbers) = self.gather(link, listed, edges).await;
         let (flows, spread) = self.search(graph, &numbers);
+        link.set_window(back_bytes);
         let own_flows = self.return_flows(link, flows, numbers).await;
 
         let (mut best, mut peaks) = (Best::new(self.vertices), Peaks::default());
@@ -97,10 +117,11 @@ impl Gathering<'_> {
         listed.iter().zip(vertex_flows).for_each(|(vertex, flow)| credit(vertex.id, flow));
         self.regions.into_iter().for_each(|regions| regions.expand(edge_flows, &mut credit));
         drop(own_flows);
+        link.set_window(best_bytes);
         link.post(peaks);
         let ranking = best.merge(link).await;
         let error_bound = self.error_bound(&spread, Peaks::ceiling(&link.notices()));
-        Estimate { ranking, samples: spread.sources, error_bound }
+        Some(Estimate { ranking, samples: spread.sources, error_bound })
     }
 
     fn error_bound(&self, spread: &Spread, noise: f64) -> f64 {

@@ -202,8 +202,8 @@ impl<'a> Waves<'a> {
         let (residents_max, stored_max) = (most(|part| part.vertices), most(|part| part.edges));
         let lane_bytes = residents_max * (size_of::<Visit>() + size_of::<u32>());
         let allowance = allowance.less(stored_max * 16 + residents_max * size_of::<Sums>());
-        // Four windows are open at once: the firings, the cache, and the waves out and in.
-        let window_bytes = allowance.window_beside_vital(lane_bytes) / 2;
+        // Four windows are open at once: the firings, the cache, and the waves out and in. Lanes save more rounds.
+        let window_bytes = (allowance.window_beside_vital(lane_bytes) / 2).min(2 * allowance.narrowest_window_bytes());
         let lanes = (allowance.less(4 * window_bytes).free_bytes() / (lane_bytes + 16)).max(1) as u64;
         link.set_window(window_bytes);
         self.cache_slots_max = window_bytes / size_of::<Option<Wave>>();
