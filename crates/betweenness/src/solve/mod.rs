@@ -11,7 +11,7 @@ use crate::ranking::Ranked;
 pub(crate) const CONFIDENCE: f64 = 0.9;
 /// Up to this many vertices every one is a source, whatever it costs.
 pub(crate) const EXACT_VERTICES_MAX: u64 = 4_096;
-/// However large the graph, there are this many sources.
+/// However large the graph, this many sources are wanted.
 const SOURCES_MIN: u64 = 16;
 
 /// What a search came to. All cells have the same figures, and one has the ranking.

@@ -25,7 +25,7 @@ use crate::table::HASHED_SHELVES;
 /// An edge costs each source ten or so records in messages, all of which are written to disk. That is like this many
 /// visits to an edge of a gathered graph.
 const VISITS_PER_EDGE: u64 = 100;
-/// No further sources are begun after this many exchanges, once there are enough.
+/// No further sources are begun after this many exchanges, or after ten times as many while there are very few.
 const EXCHANGES_MAX: u32 = 2_000;
 /// How many standard errors the bound allows for. The largest variance is used for all vertices, which adds slack.
 const DEVIATIONS: f64 = 3.5;
@@ -221,7 +221,8 @@ impl<'a> Waves<'a> {
             own.contains(&number).then(|| number - own.start)
         };
         let mut samples = 0;
-        while samples < wanted && (is_exact || samples < SOURCES_MIN || link.exchanges() < EXCHANGES_MAX) {
+        let exchanges_max = |samples| EXCHANGES_MAX * if samples < SOURCES_MIN { 10 } else { 1 };
+        while samples < wanted && (is_exact || link.exchanges() < exchanges_max(samples)) {
             let sources: Vec<_> = (samples..wanted.min(samples + lanes)).map(source).collect();
             self.pass(link, &sources).await;
             samples += sources.len() as u64;
@@ -315,7 +316,7 @@ impl<'a> Waves<'a> {
         let ranking = best.merge(link).await;
         let variance_max = link.notices().into_iter().fold(0.0, f64::max);
         // The second term is for what no source saw: a share of 3 / count is missed one time in twenty.
-        let error_bound = DEVIATIONS * (variance_max / (count - 1.0)).sqrt() + 3.0 / count;
+        let error_bound = DEVIATIONS * (variance_max / (count - 1.0).max(1.0)).sqrt() + 3.0 / count;
         Estimate { ranking, samples, error_bound: if is_exact { 0.0 } else { error_bound.min(1.0) } }
     }
 }
