@@ -1,10 +1,17 @@
 //! Writing: each request is applied exactly once, however often it has to be sent.
 
+use std::hash::{BuildHasher, RandomState};
+use std::time::{Duration, SystemTime};
+
 use bytes::Bytes;
 use roundhouse_model::{Op, Update};
 
 use crate::call::{Call, Repeat};
 use crate::{Client, Error, Receipt};
+
+/// A cluster may forget a producer after an hour, and then refuses its next `seq`. So one that is idle for this long,
+/// and whose name does not matter, starts afresh.
+const IDLE_MAX: Duration = Duration::from_secs(30 * 60);
 
 /// One of a cluster's graphs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,15 +77,17 @@ pub struct Producer {
     next_seq: u64,
     /// The request that has `next_seq`, from when it is first sent until its outcome is known.
     unsettled: Option<(Graph, Body)>,
+    /// When it was made or last began a request that was saved, unless its name is the user's. This is the wall clock,
+    /// which goes on while a machine sleeps.
+    last_used: Option<SystemTime>,
 }
 
 impl Client {
     /// A new producer with a random name.
     pub fn producer(&self) -> Producer {
         // The standard hasher's keys come from the operating system, so two processes never pick the same name.
-        use std::hash::{BuildHasher, RandomState};
         let name = format!("rust-{:016x}", RandomState::new().hash_one(()));
-        Producer { client: self.clone(), name, next_seq: 1, unsettled: None }
+        Producer { client: self.clone(), name, next_seq: 1, unsettled: None, last_used: Some(SystemTime::now()) }
     }
 
     /// The producer called `name`, whose next request is number `next_seq`: for a program that saves its place.
@@ -88,7 +97,7 @@ impl Client {
                 "a producer's name is 1 to 64 of A-Za-z0-9._-, which `{name}` is not"
             )));
         }
-        Ok(Producer { client: self.clone(), name: name.to_owned(), next_seq, unsettled: None })
+        Ok(Producer { client: self.clone(), name: name.to_owned(), next_seq, unsettled: None, last_used: None })
     }
 }
 
@@ -118,8 +127,14 @@ impl Producer {
                 "the outcome of this producer's last request is unknown; settle it first".into(),
             ));
         }
+        let now = SystemTime::now();
+        if self.last_used.is_some_and(|then| then + IDLE_MAX < now) {
+            *self = self.client.producer();
+        }
         self.unsettled = Some((graph, body.clone()));
-        self.post(graph, body, Repeat::Safe).await
+        let receipt = self.post(graph, body, Repeat::Safe).await?;
+        self.last_used = self.last_used.and(Some(now));
+        Ok(receipt)
     }
 
     /// Repeats the request whose outcome is unknown, if there is one, and returns its receipt.
@@ -136,5 +151,23 @@ impl Producer {
             self.next_seq += u64::from(outcome.is_ok());
         }
         outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_that_may_have_been_forgotten_starts_afresh() {
+        let client = Client::new(["127.0.0.1:1"]).unwrap();
+        for (idle, next_seq) in [(IDLE_MAX / 2, 7), (IDLE_MAX * 2, 1)] {
+            let mut producer = Producer { next_seq: 7, last_used: Some(SystemTime::now() - idle), ..client.producer() };
+            let name = producer.name.clone();
+            producer.send(Graph::Compat, &[Update::insert(1, 2)]).now_or_never();
+            assert_eq!((producer.next_seq, producer.name == name), (next_seq, next_seq == 7));
+        }
     }
 }
