@@ -46,7 +46,7 @@ use crate::write::{Graph, Writer};
 pub use guard::guarded;
 pub use limits::{BODY_BYTES_MAX, Limits};
 pub use server::{serve, serve_tls};
-pub use write::{Format, Shape, parse_updates};
+pub use write::{Format, Shape, op_named, parse_updates};
 
 /// What a gateway needs from the rest of its node.
 pub struct Parts {

@@ -19,6 +19,8 @@ enum Command {
     Up(local::Up),
     /// Stops a cluster that `up` started. Its data stays.
     Down(local::Down),
+    #[command(flatten)]
+    Client(roundhouse_cli::Command),
     /// Runs one node in the foreground, or all the nodes that a configuration places on this machine.
     Node(node::Run),
     /// Makes the certificates and tokens of a cluster on several machines.
@@ -42,6 +44,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Up(up) => up.run().map(|manifest| println!("{manifest}")),
         Command::Down(down) => down.run().map(|count| println!("stopped {count} nodes")),
+        Command::Client(command) => command.run(),
         Command::Node(node) => node.run(),
         Command::Keys(keys) => keys.run(),
         Command::Add(add) => add.run(),

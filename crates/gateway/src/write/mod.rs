@@ -18,8 +18,8 @@ use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 
 pub(crate) use pack::Graph;
-pub(crate) use parse::{Fault, decimal, op_named};
-pub use parse::{Format, Shape, parse_updates};
+pub(crate) use parse::{Fault, decimal};
+pub use parse::{Format, Shape, op_named, parse_updates};
 
 /// How long a request waits for memory before it is sent away.
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);

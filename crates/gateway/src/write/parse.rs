@@ -56,7 +56,7 @@ pub(super) const BAD_NUMBER: Fault = "ids and weights are whole decimal numbers 
 
 /// The operation called `name`.
 #[inline]
-pub(crate) fn op_named(name: &[u8]) -> Result<Op, Fault> {
+pub fn op_named(name: &[u8]) -> Result<Op, Fault> {
     match name {
         b"insert" => Ok(Op::Insert),
         b"delete" => Ok(Op::Delete),
@@ -87,7 +87,7 @@ pub(super) fn leading_decimal(text: &[u8]) -> Option<(u64, &[u8])> {
 impl Shape {
     /// The update with these fields, if this kind of graph takes it.
     #[inline]
-    pub(crate) fn update(self, op: Op, src: u64, dst: Option<u64>, weight: Option<u64>) -> Result<Update, Fault> {
+    pub fn update(self, op: Op, src: u64, dst: Option<u64>, weight: Option<u64>) -> Result<Update, Fault> {
         let weight = weight.unwrap_or(1);
         match (self, op, dst) {
             (Self::Bipartite, Op::DeleteVertex, _) => Err("this graph takes delete_left and delete_right instead"),

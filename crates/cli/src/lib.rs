@@ -1,0 +1,60 @@
+//! The commands that are clients of a running cluster. Each prints for people, or with `--json` for programs.
+//!
+//! ```no_run
+//! use clap::Parser;
+//! use roundhouse_cli::Command;
+//!
+//! Command::parse_from(["roundhouse", "load", "edges.csv.gz", "--dir", "/tmp/freight"]).run()?;
+//! # anyhow::Ok(())
+//! ```
+
+mod connect;
+mod load;
+mod results;
+mod status;
+mod watch;
+
+use std::io::{self, BufWriter, Write};
+
+use anyhow::Result;
+
+/// A command, with its flags.
+#[derive(clap::Parser)]
+pub enum Command {
+    /// Saves the edges in a CSV or Parquet file.
+    Load(load::Load),
+    /// Says how a cluster is, and fails if it is not healthy.
+    Status(status::ShowStatus),
+    /// Prints the matching's summary, one vertex's partner, or all the pairs.
+    Matching(results::ShowMatching),
+    /// Prints the most central vertices of `routes`.
+    Top(results::ShowTop),
+    /// Follows the matching as it changes.
+    Watch(watch::Watch),
+}
+
+impl Command {
+    /// Runs it, with its answer on standard output.
+    pub fn run(self) -> Result<()> {
+        let out = &mut BufWriter::new(io::stdout().lock());
+        let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            match self {
+                Self::Load(load) => load.run(out).await,
+                Self::Status(status) => status.run(out).await,
+                Self::Matching(matching) => matching.run(out).await,
+                Self::Top(top) => top.run(out).await,
+                Self::Watch(watch) => watch.run(out).await,
+            }
+        });
+        match outcome.and_then(|()| Ok(out.flush()?)) {
+            // A reader such as `head` has seen enough.
+            Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => Ok(()),
+            outcome => outcome,
+        }
+    }
+}
+
+fn write_json(out: &mut impl Write, value: &impl serde::Serialize) -> io::Result<()> {
+    serde_json::to_writer(&mut *out, value)?;
+    writeln!(out)
+}

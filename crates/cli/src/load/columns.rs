@@ -1,0 +1,139 @@
+//! Which columns make an update.
+//!
+//! Columns are chosen for the user only where one reading is possible. A table's index, loaded as `src`, would be a
+//! valid graph, and an acknowledged insert cannot be taken back.
+
+use std::fmt;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use roundhouse_client::{Graph, Op, Update};
+use roundhouse_gateway::{Shape, op_named};
+
+use super::input::{Field, Heading, Table};
+
+/// From here on, a double may be a different integer from the one that it was made of.
+const REAL_EXACT_BELOW: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+/// How much of a bad field an error shows.
+const QUOTE_BYTES_MAX: usize = 40;
+
+/// The user's choice. A column is given by its name, or by its position from 1.
+#[derive(Clone, clap::Args)]
+pub struct Choice {
+    /// The column of left vertices, or of a route's one end: a name, or a position from 1.
+    #[arg(long, value_name = "COLUMN", requires = "dst")]
+    src: Option<String>,
+    /// The column of right vertices, or of a route's other end.
+    #[arg(long, value_name = "COLUMN", requires = "src")]
+    dst: Option<String>,
+    /// The column of a route's weight. [default: one named weight, if any]
+    #[arg(long, value_name = "COLUMN")]
+    weight: Option<String>,
+    /// The column that says insert, delete, delete_left and so on. [default: one named op, if any]
+    #[arg(long, value_name = "COLUMN")]
+    op: Option<String>,
+    /// Deletes the file's edges, instead of inserting them.
+    #[arg(long, conflicts_with_all = ["op", "weight"])]
+    delete: bool,
+}
+
+/// The positions of the chosen columns, from 0.
+pub struct Layout {
+    shape: Shape,
+    /// What a row does if there is no column to say so.
+    usual_op: Op,
+    op: Option<usize>,
+    src: usize,
+    dst: usize,
+    weight: Option<usize>,
+}
+
+impl Choice {
+    pub fn layout(&self, heading: &Heading, graph: Graph) -> Result<Layout> {
+        let is_weighted = graph == Graph::Routes;
+        let chosen = |column: &Option<String>| column.as_deref().map(|column| find(heading, column)).transpose();
+        let named = |name| find(heading, name).ok();
+        let ends = chosen(&self.src)?.zip(chosen(&self.dst)?);
+        let ((src, dst), op, weight) = match (heading, ends.or(named("src").zip(named("dst")))) {
+            (Heading::Updates, ends) => (ends.unwrap_or((1, 2)), Some(0), ends.is_none().then_some(3)),
+            (_, Some(ends)) => (ends, named("op"), named("weight").filter(|_| is_weighted)),
+            (Heading::Bare(3), None) if is_weighted => ((0, 1), None, Some(2)),
+            _ if heading.width() == 2 => ((0, 1), None, None),
+            _ => bail!("choose columns with --src and --dst: {}", offer(heading)),
+        };
+        ensure!(!self.delete || op.is_none(), "its rows name their own ops, so --delete does not apply");
+        ensure!(src != dst, "--src and --dst are the same column");
+        Ok(Layout {
+            shape: if is_weighted { Shape::Undirected } else { Shape::Bipartite },
+            usual_op: if self.delete { Op::Delete } else { Op::Insert },
+            op: chosen(&self.op)?.or(op),
+            src,
+            dst,
+            weight: chosen(&self.weight)?.or(weight.filter(|_| !self.delete)),
+        })
+    }
+}
+
+fn find(heading: &Heading, column: &str) -> Result<usize> {
+    let names = if let Heading::Names(names) = heading { &names[..] } else { &[] };
+    let by_position = || column.parse::<usize>().ok()?.checked_sub(1).filter(|&index| index < heading.width());
+    let found = names.iter().position(|name| name == column).or_else(by_position);
+    found.with_context(|| format!("there is no column `{column}`: {}", offer(heading)))
+}
+
+fn offer(heading: &Heading) -> String {
+    match heading {
+        Heading::Names(names) => format!("it has `{}`", names.join("`, `")),
+        _ => format!("it has no header, and the columns 1 to {}", heading.width()),
+    }
+}
+
+impl Layout {
+    pub fn columns(&self) -> impl Iterator<Item = usize> {
+        [self.op, Some(self.src), Some(self.dst), self.weight].into_iter().flatten()
+    }
+
+    /// Whether a row may end early, as the deletion of a vertex does.
+    pub fn has_short_rows(&self) -> bool {
+        self.op.is_some()
+    }
+
+    /// The update in the table's current row, if the cluster would take it.
+    pub fn update(&self, table: &dyn Table) -> Result<Update> {
+        table.check_width()?;
+        let op = match self.op.map(|column| table.field(column)) {
+            None => self.usual_op,
+            Some(Field::Text(name)) => op_named(name).map_err(|fault| anyhow!(fault))?,
+            Some(other) => bail!("the op is {other}"),
+        };
+        let number = |role, column: Option<usize>| match column.map(|column| table.field(column)) {
+            None | Some(Field::Missing) => Ok(None),
+            Some(field) => whole(field).map(Some).with_context(|| {
+                let limit = if matches!(field, Field::Real(_)) { REAL_EXACT_BELOW as u64 - 1 } else { u64::MAX };
+                format!("{role} is {field}, which is not a whole number from 0 to {limit}")
+            }),
+        };
+        let src = number("src", Some(self.src))?.context("src is missing")?;
+        let (dst, weight) = (number("dst", Some(self.dst))?, number("weight", self.weight)?);
+        self.shape.update(op, src, dst, weight).map_err(|fault| anyhow!(fault))
+    }
+}
+
+fn whole(field: Field) -> Option<u64> {
+    match field {
+        Field::Missing => None,
+        Field::Text(text) => str::from_utf8(text).ok()?.parse().ok(),
+        Field::Integer(integer) => integer.try_into().ok(),
+        Field::Real(real) => (real.fract() == 0. && (0. ..REAL_EXACT_BELOW).contains(&real)).then_some(real as u64),
+    }
+}
+
+impl fmt::Display for Field<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Missing => write!(f, "missing"),
+            Self::Text(text) => write!(f, "`{}`", text[..text.len().min(QUOTE_BYTES_MAX)].escape_ascii()),
+            Self::Integer(integer) => write!(f, "{integer}"),
+            Self::Real(real) => write!(f, "{real:?}"),
+        }
+    }
+}

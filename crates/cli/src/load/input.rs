@@ -1,0 +1,90 @@
+//! What a file of any format looks like to a load.
+
+use std::fs::File;
+use std::io::{self, Cursor, Read};
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use anyhow::Result;
+use flate2::read::MultiGzDecoder;
+use indicatif::{ProgressBar, ProgressStyle};
+
+use super::columns::Layout;
+use super::csv::{CsvTable, Dialect};
+use super::parquet::ParquetTable;
+
+const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
+const PARQUET_MAGIC: &[u8] = b"PAR1";
+
+/// Rows, read one at a time.
+pub trait Table {
+    fn heading(&self) -> &Heading;
+    /// Says which columns will be asked for. It is called once, before the first row.
+    fn select(&mut self, layout: &Layout) -> Result<()>;
+    /// Moves to the next row, if there is one.
+    fn advance(&mut self) -> Result<bool>;
+    /// Fails if the row has too many or too few fields.
+    fn check_width(&self) -> Result<()>;
+    fn field(&self, column: usize) -> Field<'_>;
+    /// Where a person finds the row.
+    fn place(&self) -> String;
+}
+
+/// What a file says about its columns.
+pub enum Heading {
+    Names(Vec<String>),
+    /// There are this many, without names.
+    Bare(usize),
+    /// The lines are those of the HTTP API: `op,src[,dst[,weight]]`.
+    Updates,
+}
+
+impl Heading {
+    pub fn width(&self) -> usize {
+        match self {
+            Self::Names(names) => names.len(),
+            Self::Bare(width) => *width,
+            Self::Updates => 4,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.width() == 0
+    }
+}
+
+/// One value in a row.
+#[derive(Clone, Copy)]
+pub enum Field<'a> {
+    Missing,
+    Text(&'a [u8]),
+    Integer(i128),
+    Real(f64),
+}
+
+/// Opens a file, or standard input for `-`. `progress` follows the reading, if the file's length is known.
+pub fn open(path: &Path, dialect: &Dialect, progress: &ProgressBar) -> Result<Box<dyn Table>> {
+    let mut file =
+        if path == Path::new("-") { io::stdin().as_fd().try_clone_to_owned()?.into() } else { File::open(path)? };
+    let metadata = file.metadata()?;
+    if metadata.is_file() {
+        progress.set_length(metadata.len());
+        progress.set_style(ProgressStyle::with_template("{wide_bar} {percent:>3}%  {msg}, {eta} to go")?);
+    }
+    let mut magic = Vec::new();
+    file.by_ref().take(PARQUET_MAGIC.len() as u64).read_to_end(&mut magic)?;
+    if magic == PARQUET_MAGIC && metadata.is_file() {
+        return Ok(Box::new(ParquetTable::open(file, progress.clone())?));
+    }
+    let mut bytes = progress.wrap_read(Cursor::new(magic.clone()).chain(file));
+    Ok(if magic == PARQUET_MAGIC {
+        // Its index is at its end, and a pipe cannot go back.
+        let mut copy = tempfile::tempfile()?;
+        io::copy(&mut bytes, &mut copy)?;
+        Box::new(ParquetTable::open(copy, progress.clone())?)
+    } else if magic.starts_with(GZIP_MAGIC) {
+        Box::new(CsvTable::open(MultiGzDecoder::new(bytes), dialect)?)
+    } else {
+        Box::new(CsvTable::open(bytes, dialect)?)
+    })
+}

@@ -1,0 +1,165 @@
+//! Reading Parquet, a slice of the chosen columns at a time. It does without Arrow, to keep the binary small.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::data_type::{ByteArray, DataType};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::schema::types::ColumnDescriptor;
+
+use super::columns::Layout;
+use super::input::{Field, Heading, Table};
+
+const SLICE_ROWS: usize = 8192;
+
+pub struct ParquetTable {
+    file: SerializedFileReader<File>,
+    heading: Heading,
+    /// The chosen columns, by position.
+    columns: BTreeMap<usize, Column>,
+    next_group: usize,
+    group_rows_unread: usize,
+    slice_rows: usize,
+    /// The current row's place in the slice, from 1.
+    slice_row: usize,
+    /// Its place in the file, from 1.
+    row: u64,
+    progress: ProgressBar,
+}
+
+struct Column {
+    /// Parquet keeps unsigned integers in the bits of signed ones.
+    is_unsigned: bool,
+    reader: Option<ColumnReader>,
+    slice: Vec<Value>,
+}
+
+enum Value {
+    Text(ByteArray),
+    Other(Field<'static>),
+}
+
+impl ParquetTable {
+    pub fn open(file: File, progress: ProgressBar) -> Result<Self> {
+        let file = SerializedFileReader::new(file)?;
+        let metadata = file.metadata().file_metadata();
+        let names = metadata.schema_descr().columns().iter().map(|column| column.path().string()).collect();
+        progress.set_length(metadata.num_rows().try_into()?);
+        let (heading, columns) = (Heading::Names(names), BTreeMap::new());
+        let (next_group, group_rows_unread, slice_rows, slice_row, row) = Default::default();
+        Ok(Self { file, heading, columns, next_group, group_rows_unread, slice_rows, slice_row, row, progress })
+    }
+
+    /// Reads the next slice, if any rows are left.
+    fn read_slice(&mut self) -> Result<bool> {
+        while self.group_rows_unread == 0 {
+            if self.next_group == self.file.num_row_groups() {
+                return Ok(false);
+            }
+            let group = self.file.get_row_group(self.next_group)?;
+            for (&position, column) in &mut self.columns {
+                column.reader = Some(group.get_column_reader(position)?);
+            }
+            self.group_rows_unread = group.metadata().num_rows().try_into()?;
+            self.next_group += 1;
+        }
+        (self.slice_row, self.slice_rows) = (0, self.group_rows_unread.min(SLICE_ROWS));
+        self.group_rows_unread -= self.slice_rows;
+        self.columns.values_mut().try_for_each(|column| column.read(self.slice_rows))?;
+        self.progress.set_position(self.row);
+        Ok(true)
+    }
+}
+
+impl Column {
+    /// Refuses the kinds of column whose stored numbers are not the ones that they mean, such as decimals.
+    fn of(descriptor: &ColumnDescriptor) -> Option<Self> {
+        use ConvertedType::{INT_8, INT_16, INT_32, INT_64, NONE, UINT_8, UINT_16, UINT_32, UINT_64, UTF8};
+        let is_unsigned = match (descriptor.logical_type_ref(), descriptor.converted_type()) {
+            (Some(LogicalType::Integer(integer)), _) => !integer.is_signed,
+            (None, UINT_8 | UINT_16 | UINT_32 | UINT_64) => true,
+            (None, NONE | INT_8 | INT_16 | INT_32 | INT_64 | UTF8) => false,
+            (Some(LogicalType::String | LogicalType::Enum | LogicalType::Unknown), _) => false,
+            _ => return None,
+        };
+        let is_known = [Physical::INT32, Physical::INT64, Physical::DOUBLE, Physical::BYTE_ARRAY]
+            .contains(&descriptor.physical_type());
+        let is_flat = descriptor.max_rep_level() == 0 && descriptor.max_def_level() <= 1;
+        (is_known && is_flat).then_some(Self { is_unsigned, reader: None, slice: Vec::new() })
+    }
+
+    fn read(&mut self, rows: usize) -> Result<()> {
+        let integer = |signed: i64, unsigned: u64| {
+            Value::Other(Field::Integer(if self.is_unsigned { unsigned.into() } else { signed.into() }))
+        };
+        self.slice = match &mut self.reader {
+            Some(ColumnReader::Int32ColumnReader(reader)) => {
+                read_values(reader, rows, |bits| integer(bits.into(), bits.cast_unsigned().into()))
+            }
+            Some(ColumnReader::Int64ColumnReader(reader)) => {
+                read_values(reader, rows, |bits| integer(bits, bits.cast_unsigned()))
+            }
+            Some(ColumnReader::DoubleColumnReader(reader)) => {
+                read_values(reader, rows, |real| Value::Other(Field::Real(real)))
+            }
+            Some(ColumnReader::ByteArrayColumnReader(reader)) => read_values(reader, rows, Value::Text),
+            _ => unreachable!("a row group is open, and other types were refused"),
+        }?;
+        Ok(())
+    }
+}
+
+fn read_values<T: DataType>(
+    reader: &mut ColumnReaderImpl<T>,
+    rows: usize,
+    wrap: impl Fn(T::T) -> Value,
+) -> Result<Vec<Value>> {
+    let (mut levels, mut values) = (Vec::new(), Vec::new());
+    let (found, ..) = reader.read_records(rows, Some(&mut levels), None, &mut values)?;
+    ensure!(found == rows, "a column ends early");
+    // A null has the level 0 and no value. A column that cannot hold one has no levels.
+    let mut values = values.into_iter().map(wrap);
+    let value = |row| (levels.get(row) != Some(&0)).then(|| values.next()).flatten();
+    Ok((0..rows).map(value).map(|value| value.unwrap_or(Value::Other(Field::Missing))).collect())
+}
+
+impl Table for ParquetTable {
+    fn heading(&self) -> &Heading {
+        &self.heading
+    }
+
+    fn select(&mut self, layout: &Layout) -> Result<()> {
+        for position in layout.columns() {
+            let descriptor = self.file.metadata().file_metadata().schema_descr().column(position);
+            let refusal = || format!("the column {} does not hold plain integers, doubles or text", descriptor.path());
+            self.columns.insert(position, Column::of(&descriptor).with_context(refusal)?);
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self) -> Result<bool> {
+        self.row += 1;
+        let has_row = self.slice_row < self.slice_rows || self.read_slice().with_context(|| self.place())?;
+        self.slice_row += 1;
+        Ok(has_row)
+    }
+
+    fn check_width(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn field(&self, column: usize) -> Field<'_> {
+        match &self.columns[&column].slice[self.slice_row - 1] {
+            Value::Text(text) => Field::Text(text.data()),
+            Value::Other(field) => *field,
+        }
+    }
+
+    fn place(&self) -> String {
+        format!("row {}", self.row)
+    }
+}

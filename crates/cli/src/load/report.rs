@@ -1,0 +1,84 @@
+//! What a load saved, and how to go on from there.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Result, bail, ensure};
+use indicatif::HumanCount;
+use roundhouse_client::{Batch, Body, Graph};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct Report {
+    graph: &'static str,
+    skipped_rows: u64,
+    /// These follow the skipped ones, without a gap.
+    pub saved_rows: u64,
+    pub first_batch: Option<Batch>,
+    pub last_batch: Option<Batch>,
+    /// The request for the rows after the saved ones, if its outcome is unknown.
+    pub in_doubt: Option<Doubt>,
+    pub error: Option<String>,
+}
+
+/// All that it takes to make the same request again from the same file.
+#[derive(Clone, Serialize)]
+pub struct Doubt {
+    pub producer: String,
+    pub seq: u64,
+    pub rows: usize,
+}
+
+impl Report {
+    pub fn new(graph: Graph, skipped_rows: u64, in_doubt: Option<Doubt>) -> Self {
+        let graph = graph.name();
+        Self { graph, skipped_rows, saved_rows: 0, first_batch: None, last_batch: None, in_doubt, error: None }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let done = self.skipped_rows + self.saved_rows;
+        if let Some((first, last)) = self.first_batch.zip(self.last_batch) {
+            write!(f, "Saved {} to {}, in ", rows(self.skipped_rows, self.saved_rows), self.graph)?;
+            if first == last { write!(f, "batch {last}.") } else { write!(f, "batches {first} to {last}.") }?;
+        } else {
+            write!(f, "No row is {}saved.", if self.in_doubt.is_some() { "known to be " } else { "" })?;
+        }
+        match &self.in_doubt {
+            Some(doubt) => write!(
+                f,
+                "\nOne request, for {}, may be saved or not. No later row is.\n\
+                 To go on, run this again within an hour with --skip {done} --settle {doubt}",
+                rows(done, doubt.rows as u64)
+            ),
+            None if self.error.is_some() && self.saved_rows > 0 => {
+                write!(f, " No later row is saved.\nTo go on, run this again with --skip {done}")
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// Names the `count` rows that follow the first `before`.
+fn rows(before: u64, count: u64) -> String {
+    let [first, last] = [before + 1, before + count].map(HumanCount);
+    if count == 1 { format!("row {first}") } else { format!("rows {first} to {last}") }
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}:{}", self.producer, self.seq, self.rows)
+    }
+}
+
+impl FromStr for Doubt {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let [producer, seq, rows] = text.split(':').collect::<Vec<_>>()[..] else { bail!("it is PRODUCER:SEQ:ROWS") };
+        let doubt = Self { producer: producer.into(), seq: seq.parse()?, rows: rows.parse()? };
+        ensure!((1..=Body::UPDATES_MAX).contains(&doubt.rows), "no request has {rows} rows");
+        Ok(doubt)
+    }
+}

@@ -1,0 +1,102 @@
+//! Sending rows in order, and keeping count of what is saved.
+
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use indicatif::{HumanCount, ProgressBar};
+use roundhouse_client::{Body, Client, Error, Graph, Producer, Update};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc::Receiver;
+use tokio::time::timeout;
+
+use super::report::{Doubt, Report};
+
+/// After a signal, the request in flight has this long to get its receipt.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// The signals that end a load, which then still says what it saved.
+pub struct Stop([Signal; 2]);
+
+impl Stop {
+    /// The outcome of `work`, unless a signal comes first.
+    pub async fn unless<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+            outcome = work => Ok(outcome),
+        }
+    }
+}
+
+pub struct Sender {
+    producer: Producer,
+    graph: Graph,
+    progress: ProgressBar,
+    started: Instant,
+    pub stop: Stop,
+    pub report: Report,
+}
+
+impl Sender {
+    pub fn new(client: &Client, graph: Graph, report: Report, progress: ProgressBar) -> Result<Self> {
+        let producer = match &report.in_doubt {
+            Some(doubt) => client.resume_producer(&doubt.producer, doubt.seq)?,
+            None => client.producer(),
+        };
+        let stop = Stop([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]);
+        Ok(Self { producer, graph, progress, started: Instant::now(), stop, report })
+    }
+
+    /// Sends every update up to the first error. A request takes whatever has been read, so a slow pipe is not held up.
+    pub async fn send_all(&mut self, mut rows: Receiver<Result<Update>>) -> Result<()> {
+        if let Some(doubt) = self.report.in_doubt.clone() {
+            let mut updates = Vec::new();
+            while updates.len() < doubt.rows {
+                updates.push(self.stop.unless(rows.recv()).await?.context("the file ends within the rows to settle")??);
+            }
+            self.send(&updates).await?;
+        }
+        let mut taken = Vec::new();
+        while self.stop.unless(rows.recv_many(&mut taken, Body::UPDATES_MAX)).await? > 0 {
+            let mut updates = Vec::with_capacity(taken.len());
+            let reading = taken.drain(..).try_for_each(|row| row.map(|update| updates.push(update)));
+            if !updates.is_empty() {
+                self.send(&updates).await?;
+            }
+            reading?;
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, updates: &[Update]) -> Result<()> {
+        let (outcome, signalled) = {
+            let mut request = pin!(self.producer.send(self.graph, updates));
+            match self.stop.unless(&mut request).await {
+                Ok(outcome) => (Some(outcome), Ok(())),
+                Err(signal) => (timeout(GRACE, request).await.ok(), Err(signal)),
+            }
+        };
+        match &outcome {
+            Some(Ok(receipt)) => {
+                self.report.in_doubt = None;
+                self.report.saved_rows += updates.len() as u64;
+                self.report.first_batch.get_or_insert(receipt.batch);
+                self.report.last_batch = Some(receipt.batch);
+                let [saved, rate] = [1., self.started.elapsed().as_secs_f64()]
+                    .map(|seconds| HumanCount((self.report.saved_rows as f64 / seconds) as u64));
+                self.progress.set_message(format!("{saved} rows saved, {rate} a second"));
+            }
+            // A doubt from an earlier load stays: a refusal speaks only of this attempt.
+            Some(Err(Error::Refused { .. })) => {}
+            _ => {
+                let (producer, seq) = (self.producer.name().into(), self.producer.next_seq());
+                self.report.in_doubt = Some(Doubt { producer, seq, rows: updates.len() });
+            }
+        }
+        outcome.transpose()?;
+        signalled
+    }
+}

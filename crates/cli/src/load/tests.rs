@@ -1,0 +1,100 @@
+//! Files in, updates out. Parquet from real writers is loaded by the tests in `python/`.
+
+use std::io::Write;
+
+use clap::Parser;
+use flate2::write::GzEncoder;
+use proptest::prelude::*;
+
+use super::*;
+
+/// The updates as the API's lines with spaces between them, and then the error, if any.
+fn read(flags: &str, bytes: &[u8]) -> String {
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        source: Source,
+    }
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(bytes).unwrap();
+    let words = ["load", file.path().to_str().unwrap()].into_iter().chain(flags.split_whitespace());
+    let mut updates = Vec::new();
+    let outcome = Flags::parse_from(words).source.read(&ProgressBar::hidden(), |update| {
+        updates.push(update);
+        true
+    });
+    let lines = str::from_utf8(Body::new(&updates).as_ref()).unwrap().replace('\n', " ");
+    (lines + &outcome.err().map(|error| format!("! {error:#}")).unwrap_or_default()).trim().into()
+}
+
+fn check(cases: &[(&str, &str, &str)]) {
+    for (flags, text, expected) in cases {
+        assert_eq!(read(flags, text.as_bytes()), *expected, "{flags} {text:?}");
+    }
+}
+
+#[test]
+fn columns_are_found_where_there_is_one_reading() {
+    check(&[
+        ("", "", ""),
+        ("", "load,carrier\n", ""),
+        ("", "1,2\n3,18446744073709551615", "insert,1,2 insert,3,18446744073709551615"),
+        ("", "\u{feff}dst,note,src\r\n1,\"a,b\",\"2\"\r\n", "insert,2,1"),
+        ("", "# From a survey.\n#\n1\t2\n\n3\t4\n", "insert,1,2 insert,3,4"),
+        ("", "src;dst;weight\n1;2;9\n", "insert,1,2"),
+        ("", "insert,1,2\ndelete_left,1\n", "insert,1,2 delete_left,1"),
+        ("", "op,src,dst\ndelete_right,2,\ndelete,1,2\n", "delete_right,2 delete,1,2"),
+        ("--graph routes", "1 2 30\n", "insert,1,2,30"),
+        ("--graph routes --delete", "1,2,30\n", "delete,1,2"),
+        ("--graph routes --src b --dst 3 --weight km", "km,b,c\n7,1,2\n", "insert,1,2,7"),
+        ("--header true --delimiter |", "0|1\n5|6\n", "insert,5,6"),
+        ("--skip 2", "a,b\n1,2\nbad\n5,6\n", "insert,5,6"),
+    ]);
+}
+
+#[test]
+fn other_files_are_refused_before_any_row() {
+    check(&[
+        ("", ",load,carrier\n0,1,2\n", "! choose columns with --src and --dst: it has ``, `load`, `carrier`"),
+        ("", "0,1,2\n", "! choose columns with --src and --dst: it has no header, and the columns 1 to 3"),
+        ("--src a --dst 3", "a,b\n1,2\n", "! there is no column `3`: it has `a`, `b`"),
+        ("--delete", "insert,1,2\n", "! its rows name their own ops, so --delete does not apply"),
+        ("--skip 2", "1,2\n", "! it has only 1 rows to skip"),
+    ]);
+}
+
+#[test]
+fn a_bad_row_is_reported_with_its_line() {
+    let not_whole = "which is not a whole number from 0 to 18446744073709551615";
+    check(&[
+        ("", "-1,2\n", &format!("! line 1: src is `-1`, {not_whole}")),
+        ("", "# x\na,b\r\n1,2\r\n\r\n\n#N/A,4\r\n5,6", &format!("insert,1,2 ! line 6: src is `#N/A`, {not_whole}")),
+        ("", "1,2\n3,", "insert,1,2 ! line 2: dst is missing"),
+        ("", "1,2\n3,4,5\n", "insert,1,2 ! line 2: it should have 2 fields, not 3"),
+        ("", "src,dst,note\n1,2,\"a\nb\"\n,4,\"c\nd\"\n", "insert,1,2 ! line 4: src is missing"),
+        ("", "src,dst,note\n1,2,x\n3,4,\"y\n5,6,z\n", "insert,1,2 ! line 3: a quote is never closed"),
+        ("", "insert,1,2,5\n", "! line 1: this graph has no weights other than 1"),
+        ("--graph routes", "1,2\n3,3\n", "insert,1,2 ! line 2: the graph has no self-loops"),
+    ]);
+}
+
+#[test]
+fn a_truncated_gzip_never_yields_half_a_row() {
+    let text: String = (1000..1200).map(|id| format!("{id},{id}\n")).collect();
+    let mut encoder = GzEncoder::new(Vec::new(), Default::default());
+    encoder.write_all(text.as_bytes()).unwrap();
+    let (zipped, whole) = (encoder.finish().unwrap(), read("", text.as_bytes()));
+    assert_eq!(read("", &zipped), whole);
+    for length in 2..zipped.len() {
+        let outcome = read("", &zipped[..length]);
+        let (updates, _) = outcome.split_once('!').expect("it fails");
+        assert!(format!("{whole} ").starts_with(updates), "{outcome}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_text_makes_it_panic(text in "(insert|delete_left|src|dst|PAR1|[-0-9,;\"# \t\r\n\u{feff}]){0,30}") {
+        read("", text.as_bytes());
+    }
+}

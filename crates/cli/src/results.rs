@@ -1,0 +1,135 @@
+//! `roundhouse matching` and `top`.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use indicatif::HumanCount;
+use roundhouse_client::{At, Batch, Betweenness, Lookup, Matching, Pair, Rows};
+
+use crate::connect::Connect;
+use crate::write_json;
+
+/// Which batch answers. Without either flag, the latest does.
+#[derive(clap::Args)]
+#[group(multiple = false)]
+struct Which {
+    /// Reads exactly this batch.
+    #[arg(long)]
+    batch: Option<u64>,
+    /// Waits for this batch or a later one, and takes a stale result if the gateway is cut off.
+    #[arg(long, value_name = "BATCH")]
+    min_batch: Option<u64>,
+}
+
+impl Which {
+    fn at(&self) -> At {
+        match (self.batch, self.min_batch) {
+            (Some(batch), _) => At::Exactly(Batch(batch)),
+            (_, Some(batch)) => At::AtLeast(Batch(batch)),
+            _ => At::Latest,
+        }
+    }
+}
+
+/// The flags of `roundhouse matching`.
+#[derive(clap::Args)]
+pub struct ShowMatching {
+    /// Prints the partner of this left vertex.
+    #[arg(long, value_name = "ID", group = "part")]
+    left: Option<u64>,
+    /// Prints the partner of this right vertex.
+    #[arg(long, value_name = "ID", group = "part")]
+    right: Option<u64>,
+    /// Prints all the pairs, as CSV or as lines of JSON.
+    #[arg(long, group = "part")]
+    pairs: bool,
+    #[command(flatten)]
+    which: Which,
+    /// Prints JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl ShowMatching {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        let (client, at) = (self.connect.client()?, self.which.at());
+        let lookup = match (self.left, self.right) {
+            (Some(left), _) => client.left(left, at).await?,
+            (_, Some(right)) => client.right(right, at).await?,
+            _ if self.pairs => return self.list(out, client.pairs(at).await?).await,
+            _ => return Ok(write_summary(out, &client.matching(at).await?, self.json)?),
+        };
+        Ok(if self.json { write_json(out, &lookup) } else { describe_lookup(out, lookup) }?)
+    }
+
+    async fn list(&self, out: &mut impl Write, mut rows: Rows<Pair>) -> Result<()> {
+        let batch = rows.batch();
+        if !self.json {
+            eprintln!("Batch {batch}:");
+            writeln!(out, "left,right")?;
+        }
+        while let Some(pairs) = rows.next().await? {
+            for (left, right) in pairs {
+                if self.json {
+                    write_json(out, &Lookup { batch, left: Some(left), right: Some(right) })?;
+                } else {
+                    writeln!(out, "{left},{right}")?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn write_summary(out: &mut impl Write, matching: &Matching, json: bool) -> io::Result<()> {
+    if json {
+        return write_json(out, matching);
+    }
+    let [size, edges, bound] = [matching.size, matching.edges, matching.upper_bound].map(HumanCount);
+    writeln!(out, "Batch {}: {size} pairs among {edges} edges. No matching has more than {bound}.", matching.batch)
+}
+
+fn describe_lookup(out: &mut impl Write, Lookup { batch, left, right }: Lookup) -> io::Result<()> {
+    match (left, right) {
+        (Some(left), Some(right)) => writeln!(out, "Batch {batch}: left {left} is matched with right {right}."),
+        (Some(left), None) => writeln!(out, "Batch {batch}: left {left} is unmatched."),
+        (None, right) => writeln!(out, "Batch {batch}: right {} is unmatched.", right.unwrap_or_default()),
+    }
+}
+
+/// The flags of `roundhouse top`.
+#[derive(clap::Args)]
+pub struct ShowTop {
+    /// How many vertices to list, up to 10,000.
+    #[arg(short, default_value_t = 10)]
+    k: usize,
+    #[command(flatten)]
+    which: Which,
+    /// Prints JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl ShowTop {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        let result = self.connect.client()?.betweenness(self.k, self.which.at()).await?;
+        Ok(if self.json { write_json(out, &result) } else { describe_top(out, &result) }?)
+    }
+}
+
+fn describe_top(out: &mut impl Write, result: &Betweenness) -> io::Result<()> {
+    let Betweenness { batch, vertices, edges, error_bound, confidence, top, .. } = result;
+    write!(out, "Batch {batch}: {} vertices and {} edges. ", HumanCount(*vertices), HumanCount(*edges))?;
+    if *error_bound == 0. {
+        writeln!(out, "The scores are exact.")?;
+    } else {
+        writeln!(out, "With {:.0}% confidence, no score is off by more than {error_bound:.6}.", 100. * confidence)?;
+    }
+    let width = top.iter().map(|each| each.vertex.to_string().len()).fold("vertex".len(), usize::max);
+    writeln!(out, "\n rank  {:>width$}  betweenness", "vertex")?;
+    (1..).zip(top).try_for_each(|(rank, each)| writeln!(out, "{rank:5}  {:width$}  {:11.6}", each.vertex, each.score))
+}

@@ -1,0 +1,123 @@
+//! `roundhouse watch`.
+//!
+//! It asks for the latest result again and again, instead of subscribing. A person wants fewer lines than there are
+//! batches, and a plain read fails where a subscription to a gateway that is cut off would only fall quiet.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::Result;
+use roundhouse_client::{At, Batch, Change, Client, Error, Matching, Pair};
+use serde::Serialize;
+
+use crate::connect::Connect;
+use crate::results::write_summary;
+use crate::write_json;
+
+/// The status of a read at a batch that has expired.
+const GONE: u16 = 410;
+
+/// The flags of `roundhouse watch`.
+#[derive(clap::Args)]
+pub struct Watch {
+    /// Prints the pairs too: all of them at first, and then those that have left and joined.
+    #[arg(long)]
+    changes: bool,
+    /// How often to look for a newer result.
+    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    every: Duration,
+    /// Stops after this many results.
+    #[arg(long)]
+    count: Option<u64>,
+    /// Prints a line of JSON for each result.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+/// A result that is newer than the last one printed.
+#[derive(Serialize)]
+struct News {
+    #[serde(flatten)]
+    summary: Matching,
+    #[serde(flatten)]
+    difference: Option<Difference>,
+}
+
+#[derive(Default, Serialize)]
+struct Difference {
+    /// Whether it starts from no pairs, and not from the last result printed.
+    snapshot: bool,
+    removed: Vec<Pair>,
+    added: Vec<Pair>,
+}
+
+impl Watch {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        let (client, mut shown, mut count) = (self.connect.client()?, None, 0);
+        while self.count != Some(count) {
+            if shown.is_some() {
+                tokio::time::sleep(self.every).await;
+            }
+            match self.look(&client, shown).await {
+                Ok(Some(news)) => {
+                    self.print(out, &news)?;
+                    (shown, count) = (Some(news.summary.batch), count + 1);
+                }
+                Ok(None) => {}
+                Err(error @ (Error::Unavailable(_) | Error::CutOff(_))) if shown.is_some() => {
+                    eprintln!("The last result may be stale: {error}");
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    async fn look(&self, client: &Client, shown: Option<Batch>) -> Result<Option<News>, Error> {
+        let summary = client.matching(At::Latest).await?;
+        if Some(summary.batch) == shown {
+            return Ok(None);
+        }
+        let difference = if self.changes { Some(difference(client, shown, summary.batch).await?) } else { None };
+        Ok(Some(News { summary, difference }))
+    }
+
+    fn print(&self, out: &mut impl Write, news: &News) -> std::io::Result<()> {
+        if self.json {
+            write_json(out, news)?;
+            return out.flush();
+        }
+        write_summary(out, &news.summary, false)?;
+        if let Some(Difference { snapshot, removed, added }) = &news.difference {
+            if *snapshot {
+                writeln!(out, "  All its pairs:")?;
+            }
+            for (sign, pairs) in [('-', removed), ('+', added)] {
+                pairs.iter().try_for_each(|(left, right)| writeln!(out, "  {sign} {left},{right}"))?;
+            }
+        }
+        out.flush()
+    }
+}
+
+/// The change from one batch to another, or a snapshot if the first is no longer readable.
+async fn difference(client: &Client, from: Option<Batch>, to: Batch) -> Result<Difference, Error> {
+    if let Some(from) = from {
+        match client.all_changes(from, At::Exactly(to)).await {
+            Err(Error::Refused { status: GONE, .. }) => {}
+            outcome => {
+                let mut difference = Difference::default();
+                for change in outcome?.1 {
+                    match change {
+                        Change::Removed(pair) => difference.removed.push(pair),
+                        Change::Added(pair) => difference.added.push(pair),
+                    }
+                }
+                return Ok(difference);
+            }
+        }
+    }
+    Ok(Difference { snapshot: true, removed: Vec::new(), added: client.all_pairs(At::Exactly(to)).await?.1 })
+}
