@@ -1,0 +1,214 @@
+"""The client: writes, reads and subscriptions."""
+
+from __future__ import annotations
+
+import json
+import os
+import threading
+import time
+from collections.abc import Generator, Iterable
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
+from urllib.parse import urlencode
+
+import pyarrow as pa
+from urllib3 import BaseHTTPResponse
+from urllib3.exceptions import HTTPError
+
+from ._errors import Refused
+from ._events import changes_of, whole_batches
+from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways
+from ._producer import Producer
+from ._results import Betweenness, Changes, Matching, Pairs, Partner, Receipt, Status
+from ._tables import ArrowStream, Edges, Graph, edge_updates, mixed_updates, vertex_updates
+
+if TYPE_CHECKING:
+    import pandas
+
+_WAIT_MS = int(FIRST_TIMEOUT_S * 1000 / 2)
+"""A healthy gateway then says "not yet" before it is taken for a paused one."""
+
+_SILENCE_MAX_S = 15.0
+"""A gateway sends a subscriber something every 10 s."""
+
+_RESUBSCRIBE_PAUSE_S = 0.1
+_SCORES = pa.schema({"vertex": pa.uint64(), "score": pa.float64()})
+
+
+class At(TypedDict, total=False):
+    """Which batch answers a read. Give at most one; with none, it is at least as new as any that anyone has seen."""
+
+    after: Receipt
+    """Waits until this write shows."""
+    min_batch: int
+    """The newest that a gateway has, stale or not, once that is this batch or a later one."""
+    batch: int
+    """This very batch. Only this can go back before one that the client has seen."""
+
+
+class Client:
+    """A handle on a cluster. Threads may share it, but their writes take turns: to write in parallel, use several.
+
+    Args:
+        gateways: Each is a `host:port` or a URL. With several, the client carries on when one fails.
+        token: What the cluster's operator gave you. By default, `ROUNDHOUSE_TOKEN`.
+        ca_file: The certificate that signed the gateways', which implies https. By default, `ROUNDHOUSE_CA_FILE`.
+        patience_s: How long a request is repeated before it raises `Unavailable`.
+        producer: The name to write under, for a program that saves its place. By default, a random one.
+        next_seq: The number of that producer's next request.
+    """
+
+    def __init__(
+        self,
+        gateways: str | Iterable[str],
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        patience_s: float = 60,
+        producer: str | None = None,
+        next_seq: int = 1,
+    ) -> None:
+        addresses = gateways.split(",") if isinstance(gateways, str) else gateways
+        token, ca_file = token or os.getenv("ROUNDHOUSE_TOKEN"), ca_file or os.getenv("ROUNDHOUSE_CA_FILE")
+        self._gateways = Gateways(addresses, token, ca_file, patience_s)
+        self._producer = Producer(self._gateways, producer, next_seq)
+        self._newest_seen: dict[Graph, int] = {"compat": 0, "routes": 0}
+        self._seen_lock = threading.Lock()
+
+    @classmethod
+    def from_dir(cls, folder: str | os.PathLike[str], **options: Any) -> Self:
+        """A client of the cluster that `roundhouse up` started in this folder."""
+        nodes = json.loads((Path(folder) / "cluster.json").read_bytes())["nodes"]
+        return cls([node["http"] for node in nodes if node["http"]], **options)
+
+    def close(self) -> None:
+        """Closes its connections."""
+        self._gateways.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def insert(
+        self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None, weight: str | None = None
+    ) -> Receipt:
+        """Adds edges, or sets their weights, and returns once they are saved.
+
+        Up to 20,000 rows are one atomic request. More are sent in order, and the receipt is the last request's.
+
+        Args:
+            graph: Which graph to change.
+            edges: On `compat`, a NetworkX graph's nodes have `bipartite` 0 (left) or 1 (right), or else its edges point
+                from left to right.
+            src: The column of left vertices, or of a route's one end. By default `src`, or the first of just two.
+            dst: The column of the other ends.
+            weight: The column or edge attribute of a route's weight. By default `weight`, if there is one.
+        """
+        return self._producer.send(graph, edge_updates("insert", graph, edges, src, dst, weight))
+
+    def delete(self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None) -> Receipt:
+        """Removes edges, which are given as for `insert`."""
+        return self._producer.send(graph, edge_updates("delete", graph, edges, src, dst))
+
+    def delete_vertices(self, kind: Literal["left", "right", "routes"], vertices: Iterable[int]) -> Receipt:
+        """Removes every edge of these vertices, of one side of `compat` or of `routes`."""
+        graph, op = ("routes", "delete_vertex") if kind == "routes" else ("compat", f"delete_{kind}")
+        return self._producer.send(graph, vertex_updates(op, vertices))
+
+    def apply(self, graph: Graph, updates: ArrowStream | pandas.DataFrame) -> Receipt:
+        """Saves a mix of updates: a table with the columns `op`, `src` and, where needed, `dst` and `weight`."""
+        return self._producer.send(graph, mixed_updates(updates))
+
+    def resume(self) -> Receipt | None:
+        """Finishes the write that `Unavailable` or Ctrl-C broke off, if any, so that each row is applied once.
+
+        Call it within an hour. After that the cluster may have forgotten whether the last request was applied.
+        """
+        return self._producer.resume()
+
+    @property
+    def next_seq(self) -> int:
+        """The number of the first request that is not known to be saved."""
+        return self._producer.place.next_seq
+
+    def close_batch(self) -> int:
+        """Closes the open batch of a cluster with manual batches. If the outcome is unknown, it does not try again."""
+        return int(self._gateways.call("/v1/batches", BaseHTTPResponse.json, body=b"", is_repeatable=False)["batch"])
+
+    def status(self) -> Status:
+        """How the cluster is."""
+        details = self._gateways.call("/v1/status", BaseHTTPResponse.json)
+        return Status(details["healthy"], details["problems"], details)
+
+    def matching(self, **at: Unpack[At]) -> Matching:
+        """The matching's summary."""
+        return Matching._of(json.loads(self._read("compat", "matching", at)[1]))
+
+    def partner(self, side: Literal["left", "right"], vertex: int, **at: Unpack[At]) -> Partner:
+        """Whom one vertex is matched with."""
+        return Partner._of(json.loads(self._read("compat", f"matching/{side}/{vertex:d}", at)[1]))
+
+    def pairs(self, **at: Unpack[At]) -> Pairs:
+        """The whole matching. A stream that is cut off is fetched again."""
+        batch, body = self._read("compat", "matching/pairs", at, accept=ARROW)
+        return Pairs(batch, pa.ipc.open_stream(body).read_all())
+
+    def changes(self, since: int, **at: Unpack[At]) -> Changes:
+        """The net change from the published batch `since`, which stays readable for a minute after a newer one."""
+        return changes_of(*self._read("compat", "matching/changes", at, {"from": since}))
+
+    def betweenness(self, k: int = 1000, **at: Unpack[At]) -> Betweenness:
+        """The `k` most central vertices of `routes`, except for any with a score of zero."""
+        answer = json.loads(self._read("routes", "betweenness", at, {"k": k})[1])
+        return Betweenness._of({**answer, "table": pa.Table.from_pylist(answer["top"], _SCORES)})
+
+    def subscribe(self, since: int | None = None) -> Generator[Changes, None, None]:
+        """Follows the matching for ever: a snapshot, unless you have batch `since`, and then each batch's changes.
+
+        It resumes on another gateway when one fails. A reader that falls a minute behind gets a new snapshot.
+        """
+        while True:
+            query = "" if since is None else f"?from={since:d}"
+            try:
+                stream = self._gateways.call(
+                    f"/v1/graphs/compat/matching/subscribe{query}", lambda response: response, timeout_s=_SILENCE_MAX_S
+                )
+            except Refused as refusal:
+                if refusal.status != 410 or since is None:
+                    raise
+                since = None
+                continue
+            with closing(stream), suppress(HTTPError):
+                for changes in whole_batches(stream):
+                    if changes.batch != since:
+                        since = self._note("compat", changes.batch)
+                        yield changes
+            # Also after mere quiet, which may be that of a gateway that is cut off.
+            self._gateways.move_on()
+            time.sleep(_RESUBSCRIBE_PAUSE_S)
+
+    def _read(
+        self, graph: Graph, route: str, at: At, query: dict[str, int] | None = None, accept: str = "*/*"
+    ) -> tuple[int, bytes]:
+        if len(at) > 1 or not at.keys() <= At.__annotations__.keys():
+            raise TypeError(f"give at most one of after, min_batch and batch, not {list(at)}")
+        query = dict(query or {})
+        if "batch" in at:
+            query["batch"] = at["batch"]
+        elif at:
+            wanted = at["after"].batch if "after" in at else at["min_batch"]
+            query |= {"min_batch": max(wanted, self._newest_seen[graph]), "wait_ms": _WAIT_MS}
+        batch, body = self._gateways.call(
+            f"/v1/graphs/{graph}/{route}?{urlencode(query)}".rstrip("?"),
+            lambda response: (int(response.headers["Roundhouse-Batch"]), response.data),
+            headers={"Accept": accept},
+        )
+        return self._note(graph, batch), body
+
+    def _note(self, graph: Graph, batch: int) -> int:
+        with self._seen_lock:
+            self._newest_seen[graph] = max(self._newest_seen[graph], batch)
+        return batch

@@ -1,0 +1,25 @@
+"""What can go wrong. Input that cannot be sent at all raises ValueError or TypeError, before anything is saved."""
+
+
+class RoundhouseError(Exception):
+    """A call failed."""
+
+    saved_rows: int = 0
+    """For a write, how many rows are saved. They are the table's first."""
+
+
+class Refused(RoundhouseError):
+    """The cluster said no, and asking again would not help. A refused request was not applied."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(status, code, message)
+        self.status = status
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.message} ({self.status} {self.code})"
+
+
+class Unavailable(RoundhouseError):
+    """No gateway gave an answer in time. A write may yet be applied: finish it with `Client.resume`."""

@@ -1,0 +1,113 @@
+"""One call, made of as many attempts as it takes.
+
+A paused gateway and a slow cluster look alike. So the first attempt's timeout is short, and each one that runs out
+doubles the next. The client stays with a gateway for as long as it answers.
+"""
+
+import json
+import os
+import random
+import time
+from collections.abc import Callable, Iterable, Mapping
+from typing import TypeVar
+
+import urllib3
+from urllib3 import BaseHTTPResponse
+from urllib3.exceptions import ConnectTimeoutError, HTTPError, ReadTimeoutError
+
+from ._errors import Refused, Unavailable
+
+ARROW = "application/vnd.apache.arrow.stream"
+FIRST_TIMEOUT_S = 2.0
+_BACKOFF_STEP_S = 0.01
+_BACKOFF_MAX_S = 0.2
+
+T = TypeVar("T")
+
+
+class Gateways:
+    """The connections to a cluster."""
+
+    def __init__(
+        self, addresses: Iterable[str], token: str | None, ca_file: str | os.PathLike[str] | None, patience_s: float
+    ) -> None:
+        scheme = "https://" if ca_file else "http://"
+        self._urls = [(each if "://" in each else scheme + each).rstrip("/") for each in addresses]
+        if not self._urls:
+            raise ValueError("a client needs the address of at least one gateway")
+        self._turn = random.SystemRandom().randrange(len(self._urls))
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._pool = urllib3.PoolManager(
+            len(self._urls), ca_certs=ca_file and os.fspath(ca_file), maxsize=4, retries=False
+        )
+        self.patience_s = patience_s
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        self._pool.clear()
+
+    def move_on(self) -> None:
+        """Has the next attempt go to another gateway."""
+        self._turn += 1
+
+    def call(
+        self,
+        target: str,
+        finish: Callable[[BaseHTTPResponse], T],
+        *,
+        headers: Mapping[str, str] | None = None,
+        body: bytes | None = None,
+        in_doubt: bool = False,
+        is_repeatable: bool = True,
+        timeout_s: float = FIRST_TIMEOUT_S,
+    ) -> T:
+        """Makes attempts until one gets a 200, and `finish` has read what it needs of it. A `body` is posted.
+
+        `in_doubt` says that an earlier call has sent the same request, with an unknown outcome.
+        """
+        deadline, failures, last_word = time.monotonic() + self.patience_s, 0, "silence"
+        while (left_s := deadline - time.monotonic()) > 0:
+            pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
+            failures += 1
+            try:
+                response = self._pool.request(
+                    "GET" if body is None else "POST",
+                    self._urls[self._turn % len(self._urls)] + target,
+                    body=body,
+                    headers={**self._headers, **(headers or {})},
+                    timeout=min(timeout_s, left_s) if is_repeatable else left_s,
+                    preload_content=False,
+                )
+                if response.status == 200:
+                    return finish(response)
+                refusal = _refusal(response.status, response.data)
+            except HTTPError as error:
+                last_word = str(error)
+                in_doubt |= not isinstance(error, ConnectTimeoutError)  # A refused connection is one too.
+                timeout_s *= 2 if isinstance(error, ReadTimeoutError) else 1
+                self.move_on()
+            else:
+                last_word = str(refusal)
+                if refusal.status == 429:
+                    wait_s = response.headers.get("Retry-After", "")
+                    pause_s = max(pause_s, int(wait_s) if wait_s.isdecimal() else 1)
+                # Unlike other refusals, "full" says nothing of an earlier attempt that may still be on its way.
+                elif (refusal.status < 500 and refusal.status != 408) or (refusal.status == 507 and not in_doubt):
+                    raise refusal
+                else:
+                    in_doubt = True
+                    self.move_on()
+            if in_doubt and not is_repeatable:
+                break
+            time.sleep(min(pause_s, left_s))
+        raise Unavailable(f"no gateway answered in time; the last attempt ended with: {last_word}")
+
+
+def _refusal(status: int, body: bytes) -> Refused:
+    """The error in an answer's body."""
+    try:
+        error = json.loads(body)["error"]
+        return Refused(status, error["code"], error["message"])
+    except (ValueError, LookupError, TypeError):
+        # A proxy in between may answer in a form of its own.
+        return Refused(status, "unknown", body.decode(errors="replace"))

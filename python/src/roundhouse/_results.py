@@ -1,0 +1,140 @@
+"""The cluster's answers."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, fields
+from typing import TYPE_CHECKING, Any, Self
+
+import pyarrow as pa
+
+if TYPE_CHECKING:
+    import networkx
+    import pandas
+    import polars
+
+
+@dataclass(frozen=True)
+class _Answer:
+    @classmethod
+    def _of(cls, answer: Mapping[str, Any]) -> Self:
+        """Ignores the fields that a newer cluster may add."""
+        return cls(**{field.name: answer[field.name] for field in fields(cls)})
+
+
+@dataclass(frozen=True, order=True)
+class Receipt(_Answer):
+    """Proof that a write is saved. Receipts sort in the order in which their requests apply."""
+
+    batch: int
+    position: int
+
+
+@dataclass(frozen=True)
+class Matching(_Answer):
+    """The summary of a matching. No matching of the graph has more than `upper_bound` pairs."""
+
+    batch: int
+    size: int
+    upper_bound: int
+    edges: int
+    graph_digest: str
+    matching_digest: str
+    rounds: int
+
+
+@dataclass(frozen=True)
+class Partner(_Answer):
+    """One vertex and its partner, which is None if it is unmatched."""
+
+    batch: int
+    left: int | None
+    right: int | None
+
+
+@dataclass(frozen=True)
+class Status:
+    """How the cluster is. `details` has everything that it said."""
+
+    healthy: bool
+    problems: list[str]
+    details: dict[str, Any]
+
+
+@dataclass(frozen=True)
+class _Tabular(_Answer):
+    batch: int
+    table: pa.Table
+
+    def __len__(self) -> int:
+        return len(self.table)
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self.table.__arrow_c_stream__(requested_schema)
+
+    def to_arrow(self) -> pa.Table:
+        """The rows as an Arrow table."""
+        return self.table
+
+    def to_pandas(self) -> pandas.DataFrame:
+        """The rows as a pandas frame."""
+        frame: pandas.DataFrame = self.table.to_pandas()
+        return frame
+
+    def to_polars(self) -> polars.DataFrame:
+        """The rows as a Polars frame."""
+        import polars
+
+        return polars.DataFrame(self.table)
+
+    def _rows(self) -> Iterator[tuple[Any, ...]]:
+        return zip(*self.table.to_pydict().values(), strict=True)
+
+
+@dataclass(frozen=True)
+class Pairs(_Tabular):
+    """Matched pairs, in no order, with the columns `left` and `right`."""
+
+    def __iter__(self) -> Iterator[tuple[int, int]]:
+        return self._rows()
+
+    def to_networkx(self) -> networkx.Graph[tuple[str, int]]:
+        """A bipartite graph of the nodes `("left", id)` and `("right", id)`, since both sides may use an id."""
+        import networkx
+
+        graph: networkx.Graph[tuple[str, int]] = networkx.Graph()
+        for left, right in self:
+            graph.add_node(("left", left), bipartite=0)
+            graph.add_node(("right", right), bipartite=1)
+            graph.add_edge(("left", left), ("right", right))
+        return graph
+
+
+@dataclass(frozen=True)
+class Changes:
+    """What leads to the matching of `batch`: from no pairs if it `is_snapshot`, and else from the earlier one."""
+
+    batch: int
+    is_snapshot: bool
+    removed: Pairs
+    added: Pairs
+
+
+@dataclass(frozen=True)
+class Betweenness(_Tabular):
+    """The most central vertices, best first, with the columns `vertex` and `score`.
+
+    With probability `confidence`, every score is within `error_bound` of the truth. A score is divided by n(n - 1), so
+    it is (n - 2) / n of NetworkX's normalised one.
+    """
+
+    vertices: int
+    edges: int
+    graph_digest: str
+    samples: int
+    error_bound: float
+    confidence: float
+    rounds: int
+
+    def __iter__(self) -> Iterator[tuple[int, float]]:
+        return self._rows()

@@ -1,0 +1,137 @@
+"""Turns the user's edges into the table that the update route takes: `op`, `src`, `dst` and `weight`."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+if TYPE_CHECKING:
+    import networkx
+    import pandas
+
+
+class ArrowStream(Protocol):
+    """A table of Arrow, Polars, DuckDB or any other library with Arrow's PyCapsule interface."""
+
+    def __arrow_c_stream__(self) -> object: ...
+
+
+Graph: TypeAlias = Literal["compat", "routes"]
+"""`compat` is bipartite, and has a matching. `routes` is undirected and weighted, and has betweenness."""
+
+Edges: TypeAlias = "ArrowStream | pandas.DataFrame | networkx.Graph[Any] | Iterable[Sequence[int]]"
+"""A table, a NetworkX graph, or tuples of (src, dst) or (src, dst, weight)."""
+
+_EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
+
+
+def edge_updates(
+    op: str, graph: Graph, edges: Edges, src: str | None, dst: str | None, weight: str | None = None
+) -> pa.Table:
+    """The same `op` for every edge."""
+    takes_weights = graph == "routes" and op == "insert"
+    if _is_a(edges, "networkx", "Graph"):
+        edges, weight = _graph_edges(edges, graph, weight if takes_weights else None), None
+    columns = _columns(edges)
+    if (src is None) != (dst is None):
+        raise ValueError("give both src and dst, or neither")
+    if src is None:
+        # Guessing among more could load a table's index as its vertices.
+        if len(columns) != 2 and not {"src", "dst"} <= columns.keys():
+            raise ValueError(f"choose src and dst among the columns {list(columns)}")
+        src, dst = ("src", "dst") if {"src", "dst"} <= columns.keys() else columns
+    if weight is None and takes_weights and "weight" in columns:
+        weight = "weight"
+    chosen = {"src": src, "dst": dst, "weight": weight}
+    table = pa.table({role: _ids(columns, name) for role, name in chosen.items() if name is not None})
+    return table if op == "insert" else _with_op(op, table)
+
+
+def vertex_updates(op: str, vertices: Iterable[int]) -> pa.Table:
+    """The same `op` for every vertex."""
+    return _with_op(op, pa.table({"src": _ids({"vertices": list(vertices)}, "vertices")}))
+
+
+def mixed_updates(updates: ArrowStream | pandas.DataFrame) -> pa.Table:
+    """A table that has the route's own columns."""
+    columns = _columns(updates)
+    ids = {name: _ids(columns, name, may_be_null=True) for name in ("dst", "weight") if name in columns}
+    required = {"op": _column(columns, "op").cast(pa.string()), "src": _ids(columns, "src")}
+    return pa.table(required | ids)
+
+
+def _with_op(op: str, table: pa.Table) -> pa.Table:
+    return table.append_column("op", pa.repeat(op, len(table)))
+
+
+def _is_a(value: object, module: str, kind: str) -> bool:
+    """Does not import the module: if nobody has, the value cannot be from it."""
+    return module in sys.modules and isinstance(value, getattr(sys.modules[module], kind))
+
+
+def _columns(data: Any) -> dict[str, Any]:
+    """Columns by name. They are converted only if they are chosen."""
+    if _is_a(data, "pandas", "DataFrame"):
+        return {str(name): column for name, column in data.items()}
+    if hasattr(data, "__arrow_c_stream__"):
+        table = pa.table(data)
+        return dict(zip(table.column_names, table.columns, strict=True))
+    rows = list(data)
+    widths = {len(row) for row in rows} or {2}
+    if widths not in ({2}, {3}):
+        raise ValueError("the edges must all be (src, dst), or all be (src, dst, weight)")
+    return {name: [row[at] for row in rows] for at, name in enumerate(["src", "dst", "weight"][: max(widths)])}
+
+
+def _column(columns: Mapping[str, Any], name: str) -> Any:
+    if name not in columns:
+        raise ValueError(f"there is no column {name!r} among {list(columns)}")
+    values = columns[name]
+    if not isinstance(values, pa.ChunkedArray):
+        try:
+            values = pa.array(values)
+        except OverflowError:
+            # Python's integers are taken for signed ones unless we say otherwise.
+            values = pa.array([None if value is None else str(value) for value in values])
+    return values.cast(values.type.value_type) if pa.types.is_dictionary(values.type) else values
+
+
+def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> Any:
+    """A column as uint64, if that changes none of its values."""
+    values = _column(columns, name)
+    if values.null_count and not may_be_null:
+        raise ValueError(f"{name!r} is missing at position {pc.index(pc.is_null(values), True).as_py()}")
+    if pa.types.is_boolean(values.type) or pa.types.is_temporal(values.type):
+        raise TypeError(f"{name!r} holds {values.type}, not whole numbers")
+    # pandas makes floats of integers as soon as one is missing, and rounds the large ones to other valid ids.
+    if values.type in _EXACT_BITS and (pc.max(values).as_py() or 0) >= 2 ** _EXACT_BITS[values.type]:
+        raise ValueError(f"{name!r} holds floats that are too large to be exact; use an integer type")
+    try:
+        return values.cast(pa.uint64())
+    except pa.ArrowException as error:
+        raise ValueError(f"{name!r} must hold whole numbers from 0 to 2**64 - 1: {error}") from None
+
+
+def _graph_edges(network: Any, graph: Graph, weight: str | None) -> list[tuple[int, ...]]:
+    if graph == "routes":
+        if network.is_directed() or network.is_multigraph():
+            raise ValueError("routes has one weight between two vertices, so it takes a plain networkx.Graph")
+        return list(network.edges(data=weight or "weight", default=None if weight else 1))
+    sides = dict(network.nodes(data="bipartite"))
+    edges: list[tuple[int, ...]] = []
+    for one, other in network.edges():
+        ends = (sides[one], sides[other])
+        if ends not in ((0, 1), (1, 0)) and not (network.is_directed() and ends == (None, None)):
+            raise ValueError(f"{one!r} and {other!r} need bipartite=0 (left) and 1 (right), or a directed graph")
+        left, right = (other, one) if ends == (1, 0) else (one, other)
+        edges.append((_bare(left, "left"), _bare(right, "right")))
+    return edges
+
+
+def _bare(node: Any, side: str) -> Any:
+    """The id of a node that `Pairs.to_networkx` may have named."""
+    return node[1] if isinstance(node, tuple) and node[0] == side else node

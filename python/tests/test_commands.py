@@ -1,0 +1,129 @@
+"""`roundhouse load`, `status`, `matching`, `top` and `watch`, here because pandas and Polars write their files."""
+
+import gzip
+import json
+import signal
+import subprocess
+from decimal import Decimal
+from pathlib import Path
+
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+from conftest import Cluster, Start
+
+from roundhouse import Client
+
+ROWS = 40_000
+FRAME = pl.DataFrame({"note": "a,b", "carrier": range(ROWS)}).with_columns(
+    load=pl.lit(2**64 - 1, pl.UInt64) - pl.col("carrier").cast(pl.UInt64)
+)
+COLUMNS = ("--src", "load", "--dst", "carrier")
+
+
+def test_every_format_loads_the_same_graph(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    expected = client.matching(after=client.insert("compat", FRAME, src="load", dst="carrier")).graph_digest
+    files = tmp_path / "files"
+    files.mkdir()
+    FRAME.write_csv(files / "csv")
+    (files / "gzip").write_bytes(gzip.compress(FRAME.write_csv(separator="\t").encode()))
+    FRAME.write_parquet(files / "polars", row_group_size=15_000)
+    FRAME.cast({"load": pl.String, "carrier": pl.UInt16}).write_parquet(files / "lz4", compression="lz4")
+    FRAME.to_pandas().to_parquet(files / "pandas")
+    FRAME.to_pandas().astype({"carrier": float}).to_parquet(files / "floats", compression="gzip")
+    for file in files.iterdir():
+        cluster.run("load", "-", *COLUMNS, "--delete", "--wait", stdin=file.read_bytes())
+        assert client.matching().edges == 0, file
+        assert cluster.json("load", file, *COLUMNS, "--wait")["saved_rows"] == ROWS
+        assert client.matching().graph_digest == expected, file
+
+
+def test_a_bad_row_ends_the_load_exactly_there(cluster: Cluster) -> None:
+    lines = [b"load,carrier", *(b"%d,1" % load for load in range(ROWS))]
+    done = cluster.run("load", "-", stdin=b"\r\n".join([*lines[:30_001], b"oops,1", *lines[30_002:]]), fails=True)
+    assert b"line 30002: src is `oops`" in done.stderr
+    assert b"Saved rows 1 to 30,000 to compat" in done.stdout and b"--skip 30000" in done.stdout
+    assert cluster.saved_updates() == 30_000
+
+    cluster.run("load", "-", "--skip", 30_000, "--wait", stdin=b"\n".join(lines))
+    assert cluster.json("matching")["edges"] == cluster.saved_updates() == ROWS
+
+
+def test_bad_parquet_is_named(cluster: Cluster, tmp_path: Path) -> None:
+    file = tmp_path / "edges.parquet"
+    for sources, saved_rows, error in [
+        (pa.array([1, None, 3]), 1, "row 2: src is missing"),
+        (pa.array([1, 2, -3], pa.int32()), 2, "row 3: src is -3,"),
+        (pa.array([1.0, 2.0**53, 3.0]), 1, "row 2: src is 9007199254740992.0,"),
+        (pa.array([Decimal("1.50")] * 3), 0, "does not hold plain integers"),
+        (pa.array([[1], [2], [3]]), 0, "does not hold plain integers"),
+    ]:
+        pq.write_table(pa.table({"a": sources, "b": [7, 8, 9]}), file, store_decimal_as_integer=True)
+        report = cluster.json("load", file, fails=True)
+        assert report["saved_rows"] == saved_rows and error in report["error"], report
+
+
+def test_a_load_outlives_a_node_and_settles_what_a_lost_quorum_left_in_doubt(start: Start) -> None:
+    cluster = start(3)
+    client, lines = cluster.client(), [b"%d,%d\n" % (load, load) for load in range(ROWS)]
+    with subprocess.Popen(cluster.words("load", "-", "--json"), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as load:
+        assert load.stdin and load.stdout
+        load.stdin.write(b"".join(lines[:10_000]))
+        cluster.signal(signal.SIGKILL, client.status().details["leader"])
+        load.stdin.write(b"".join(lines[10_000:20_000]))
+        load.stdin.flush()
+        summary = client.matching()
+        while summary.edges < 20_000:
+            summary = client.matching(min_batch=summary.batch + 1)
+        leader = client.status().details["leader"]
+        cluster.signal(signal.SIGSTOP, leader)
+        # This is more than a pipe holds, so the load has begun on it by the time that it is written.
+        load.stdin.write(b"".join(lines[20_000:]))
+        load.stdin.flush()
+        load.send_signal(signal.SIGINT)
+        report = json.load(load.stdout)
+    cluster.signal(signal.SIGCONT, leader)
+    assert (load.returncode, report["saved_rows"], report["error"]) == (1, 20_000, "interrupted")
+
+    request = "{producer}:{seq}:{rows}".format(**report["in_doubt"])
+    cluster.run("load", "-", "--skip", 20_000, "--settle", request, "--wait", stdin=b"".join(lines))
+    assert client.matching().edges == cluster.saved_updates() == ROWS
+
+
+def test_results_print_for_people_and_for_programs(cluster: Cluster) -> None:
+    cluster.run("load", "-", "--graph", "routes", "--wait", stdin=b"1,2,1\n2,3,1\n1,3,5\n")
+    batch = cluster.json("load", "-", stdin=b"insert,12,40\ninsert,13,41\ndelete_left,13\n")["last_batch"]
+    assert b"1 pairs among 1 edges" in cluster.run("matching", "--min-batch", batch).stdout
+    assert b"left 12 is matched with right 40" in cluster.run("matching", "--right", 40).stdout
+    assert cluster.json("matching", "--left", 13)["right"] is None
+    assert cluster.run("matching", "--pairs").stdout == b"left,right\n12,40\n"
+    assert cluster.json("matching", "--pairs")["left"] == 12
+    assert cluster.json("matching", "--batch", 0)["edges"] == 0
+    assert cluster.run("top").stdout.split()[-3:] == [b"1", b"2", b"0.333333"]
+    assert cluster.json("top", "-k", 1)["top"][0]["vertex"] == 2
+
+
+def test_status_fails_without_a_quorum(start: Start) -> None:
+    cluster = start(3)
+    assert cluster.run("status").stdout.startswith(b"Healthy.")
+    cluster.signal(signal.SIGKILL, 1, 2)
+    assert cluster.json("status", fails=True)["healthy"] is False
+
+
+def test_watch_gives_a_snapshot_and_then_changes(start: Start) -> None:
+    cluster = start(1, "--manual-batches")
+    client = cluster.client()
+    client.insert("compat", [(1, 2)])
+    client.matching(min_batch=client.close_batch())
+    words = cluster.words("watch", "--changes", "--json", "--count", 2, "--every", "50ms")
+    with subprocess.Popen(words, stdout=subprocess.PIPE) as watch:
+        assert watch.stdout
+        first = json.loads(watch.stdout.readline())
+        client.apply("compat", pd.DataFrame({"op": ["delete", "insert"], "src": [1, 3], "dst": [2, 4]}))
+        client.close_batch()
+        second = json.load(watch.stdout)
+    assert [[news[key] for key in ("batch", "snapshot", "removed", "added")] for news in (first, second)] == [
+        [1, True, [], [[1, 2]]],
+        [2, False, [[1, 2]], [[3, 4]]],
+    ]

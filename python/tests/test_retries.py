@@ -1,0 +1,74 @@
+"""What the client makes of answers that a real cluster gives only by chance."""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+
+from roundhouse import Client, Refused, Unavailable
+
+
+def answer(status: int, body: bytes = b"{}") -> bytes:
+    head = f"HTTP/1.1 {status} -\r\nConnection: close\r\nRetry-After: 0\r\nRoundhouse-Batch: 7\r\n"
+    return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+
+
+HANG_UP = b""
+RECEIPT = answer(200, b'{"batch": 7, "position": 1}')
+
+
+@contextmanager
+def scripted(*answers: bytes) -> Iterator[tuple[Client, list[tuple[str, bytes]]]]:
+    """A client of a gateway that gives these answers, and the requests that it has got."""
+    script, requests = list(answers), []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            requests.append((self.path, self.rfile.read(int(self.headers.get("Content-Length", 0)))))
+            self.wfile.write(script.pop(0))
+
+        do_POST = do_GET
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield Client(f"127.0.0.1:{server.server_port}"), requests
+        finally:
+            server.shutdown()
+    assert not script
+
+
+def test_a_write_in_doubt_is_repeated_unchanged_even_past_a_full_cluster() -> None:
+    with scripted(answer(429), HANG_UP, answer(507), answer(503), RECEIPT) as (client, requests):
+        assert client.insert("compat", [(1, 2)]).batch == 7
+    assert len(set(requests)) == 1
+
+
+def test_a_full_cluster_refuses_without_using_up_the_number() -> None:
+    with scripted(answer(429), answer(507)) as (client, _), pytest.raises(Refused):
+        client.insert("compat", [(1, 2)])
+    assert client.next_seq == 1 and client.resume() is None
+
+
+def test_closing_a_batch_is_not_repeated() -> None:
+    with scripted(HANG_UP) as (client, _), pytest.raises(Unavailable):
+        client.close_batch()
+
+
+def test_a_cut_stream_is_fetched_again_and_later_reads_do_not_go_back() -> None:
+    whole = answer(200, b"+,1,2\n+,3,4\n")
+    with scripted(whole[:-6], whole, answer(200, b"")) as (client, requests):
+        assert list(client.changes(0).added) == [(1, 2), (3, 4)]
+        client.changes(0, min_batch=1)
+    assert "min_batch=7" in requests[-1][0]
+
+
+def test_a_subscriber_drops_half_a_batch_and_starts_afresh_once_it_is_too_late() -> None:
+    half = b"event: changes\ndata: +,1,2\n\nevent: batch\n"
+    fresh = b'event: snapshot\ndata: {}\n\nevent: changes\ndata: +,3,4\n\nevent: batch\ndata: {"batch": 9}\n\n'
+    with scripted(answer(200, half), answer(410), answer(200, fresh)) as (client, requests):
+        changes = next(client.subscribe(since=5))
+    assert (changes.batch, changes.is_snapshot, list(changes.added)) == (9, True, [(3, 4)])
+    assert [path.partition("?")[2] for path, _ in requests] == ["from=5", "from=5", ""]

@@ -1,0 +1,77 @@
+"""Tables in and out."""
+
+from typing import Any
+
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+from roundhouse import Client, Refused
+
+TOP = 2**64 - 1
+EDGES = {(1, 10), (TOP, 20)}
+
+
+def test_every_kind_of_table_gives_the_same_edges(client: Client) -> None:
+    loads, carriers = [1, TOP], [10, 20]
+    cases: list[tuple[Any, dict[str, str]]] = [
+        (sorted(EDGES), {}),
+        (pd.DataFrame({"load": loads, "carrier": [10.0, 20.0]}, index=["a", "b"]), {}),
+        (pd.DataFrame({"note": [1, "mixed"], "dst": pd.Categorical(carriers), "src": loads}), {}),
+        (pl.DataFrame({"c": carriers, "l": [str(load) for load in loads], "weight": 5}), {"src": "l", "dst": "c"}),
+        (pa.table({"src": pa.array(loads, pa.uint64()), "dst": pa.array(carriers, pa.int8())}), {}),
+    ]
+    for table, columns in cases:
+        assert set(client.pairs(after=client.insert("compat", table, **columns))) == EDGES
+        assert len(client.pairs(after=client.delete("compat", table, **columns))) == 0
+
+
+def test_results_become_every_kind_of_table(client: Client) -> None:
+    pairs = client.pairs(after=client.insert("compat", EDGES))
+    assert set(pairs.to_pandas().itertuples(index=False)) == set(pairs.to_polars().rows()) == EDGES
+    assert pa.table(pairs).equals(pairs.to_arrow()) and pairs.to_arrow().column_names == ["left", "right"]
+    assert client.partner("right", 20).left == TOP and client.partner("left", 20).right is None
+
+    assert client.betweenness(after=client.insert("routes", [])).to_pandas().shape == (0, 2)
+    top = client.betweenness(after=client.insert("routes", [(1, TOP, 1), (TOP, 2, 1), (1, 2, 3)]))
+    assert top.to_polars().rows() == [(TOP, pytest.approx(1 / 3))]
+
+
+def test_a_mix_of_updates_applies_in_order(client: Client) -> None:
+    before = client.pairs(after=client.insert("compat", [(1, 10), (2, 20)]))
+    mix = pd.DataFrame({"op": ["insert", "delete_left", "insert"], "src": [1, 1, 3], "dst": [11, None, 10]})
+    changes = client.changes(before.batch, after=client.apply("compat", mix))
+    assert (list(changes.removed), list(changes.added)) == ([(1, 10)], [(3, 10)])
+
+
+def test_the_widest_rows_fit_their_requests(client: Client) -> None:
+    rows = {"op": "delete_vertex", "src": range(45_000), "dst": None, "weight": 1}
+    client.apply("routes", pl.DataFrame(rows))
+    assert client.next_seq == 4
+
+
+@pytest.mark.parametrize(
+    ("edges", "complaint"),
+    [
+        ([(1, 2), (-1, 2)], "whole numbers"),
+        ([(1, 2), (2**64, 2)], "whole numbers"),
+        ([(1.5, 2)], "whole numbers"),
+        ([(1, 2), (1, 2, 3)], "must all be"),
+        (pd.DataFrame({"a": [1, None], "b": [1, 2]}), "'a' is missing at position 1"),
+        (pd.DataFrame({"a": [float(2**53 + 1)], "b": [1]}), "too large to be exact"),
+        (pd.DataFrame({"index": [0], "a": [1], "b": [2]}), "choose src and dst"),
+    ],
+)
+def test_what_would_become_other_edges_is_never_sent(edges: Any, complaint: str) -> None:
+    with pytest.raises(ValueError, match=complaint):
+        Client("127.0.0.1:1", patience_s=0).insert("compat", edges)
+
+
+def test_a_refusal_says_how_much_is_saved(client: Client) -> None:
+    edges = [(vertex, vertex + 1) for vertex in range(20_004)] + [(5, 5)]
+    with pytest.raises(Refused, match=r"row 5: .*self-loops") as caught:
+        client.delete("routes", edges)
+    assert (caught.value.status, caught.value.saved_rows) == (400, 20_000)
+    assert client.status().details["saved_updates"]["routes"] == 20_000
+    assert client.matching(after=client.insert("compat", [(1, 2)])).size == 1
