@@ -40,3 +40,20 @@ pub fn release_free_memory() {
         libc::malloc_trim(0);
     }
 }
+
+/// Unmaps the pages of the program's own file that have been read so far. Those that are needed again come back.
+///
+/// They count as resident, and Linux maps 64 KiB around each one touched. So without this a node would go on paying for
+/// reading its flags and configuration, and for the other commands' code that lies next to that.
+pub fn release_startup_code() {
+    // The linker defines these.
+    unsafe extern "C" {
+        static __executable_start: u8;
+        static etext: u8;
+    }
+    let (start, end) = (&raw const __executable_start, &raw const etext);
+    // Whole pages only, of any size that Linux has, since the next may be data.
+    let length = (end.addr() - start.addr()) & !0xffff;
+    // SAFETY: up to the end of the code, the file is mapped read-only and never relocated, so it reads back the same.
+    unsafe { libc::madvise(start.cast_mut().cast(), length, libc::MADV_DONTNEED) };
+}

@@ -110,6 +110,7 @@ impl Run {
         if let Some((routes, door)) = routes.zip(door) {
             tokio::spawn(door.serve(routes, disk));
         }
+        system::release_startup_code();
         loop {
             sleep(RELEASE_MEMORY_EVERY).await;
             system::release_free_memory();
