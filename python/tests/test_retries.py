@@ -40,8 +40,8 @@ def scripted(*answers: bytes) -> Iterator[tuple[Client, list[tuple[str, bytes]]]
     assert not script
 
 
-def test_a_write_in_doubt_is_repeated_unchanged_even_past_a_full_cluster() -> None:
-    with scripted(answer(429), HANG_UP, answer(507), answer(503), RECEIPT) as (client, requests):
+def test_a_write_in_doubt_is_repeated_unchanged_until_its_outcome_is_known() -> None:
+    with scripted(answer(429), HANG_UP, answer(507), answer(401), answer(503), RECEIPT) as (client, requests):
         assert client.insert("compat", [(1, 2)]).batch == 7
     assert len(set(requests)) == 1
 

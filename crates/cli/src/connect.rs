@@ -1,10 +1,11 @@
 //! The flags that all these commands share.
 
+use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use roundhouse_client::{Client, ClusterFile, Options};
+use anyhow::{Context, Result, bail};
+use roundhouse_client::{Access, Client, ClusterFile, Options};
 
 /// Which cluster to talk to.
 #[derive(clap::Args)]
@@ -16,6 +17,12 @@ pub struct Connect {
     /// The gateways of any cluster, each a host:port or a URL.
     #[arg(long, env = "ROUNDHOUSE_GATEWAYS", value_delimiter = ',', value_name = "A,B,..")]
     gateways: Vec<String>,
+    /// A file with the token of a cluster that has keys. [default: the token in ROUNDHOUSE_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The issuer of the gateways' certificates. With it, a host:port means HTTPS. [default: ROUNDHOUSE_CA_FILE]
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
     /// How long to go on trying without an answer.
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     patience: Duration,
@@ -29,6 +36,13 @@ impl Connect {
             // If one of two came from the environment, choosing either could write to the wrong cluster.
             _ => bail!("give exactly one of --dir (ROUNDHOUSE_DIR) and --gateways (ROUNDHOUSE_GATEWAYS)"),
         };
-        Ok(Client::new(gateways)?.with_options(Options { patience: self.patience, ..Options::default() }))
+        let read = |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+        let usual = Access::from_environment();
+        let access = Access {
+            token: self.token_file.as_ref().map(read).transpose()?.or(usual.token),
+            ca_file: self.ca_file.clone().or(usual.ca_file),
+        };
+        let options = Options { patience: self.patience, ..Options::default() };
+        Ok(Client::with_access(gateways, &access)?.with_options(options))
     }
 }

@@ -36,7 +36,7 @@ class Gateways:
         if not self._urls:
             raise ValueError("a client needs the address of at least one gateway")
         self._turn = random.SystemRandom().randrange(len(self._urls))
-        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._pool = urllib3.PoolManager(
             len(self._urls), ca_certs=ca_file and os.fspath(ca_file), maxsize=4, retries=False
         )
@@ -91,8 +91,7 @@ class Gateways:
                 if refusal.status == 429:
                     wait_s = response.headers.get("Retry-After", "")
                     pause_s = max(pause_s, int(wait_s) if wait_s.isdecimal() else 1)
-                # Unlike other refusals, "full" says nothing of an earlier attempt that may still be on its way.
-                elif (refusal.status < 500 and refusal.status != 408) or (refusal.status == 507 and not in_doubt):
+                elif _is_final(refusal.status, in_doubt and body is not None):
                     raise refusal
                 else:
                     in_doubt = True
@@ -101,6 +100,13 @@ class Gateways:
                 break
             time.sleep(min(pause_s, left_s))
         raise Unavailable(f"no gateway answered in time; the last attempt ended with: {last_word}")
+
+
+def _is_final(status: int, is_write_in_doubt: bool) -> bool:
+    if status in (401, 403, 507):
+        # Unlike other refusals, these say nothing of an earlier attempt, which may be applied or still on its way.
+        return not is_write_in_doubt
+    return status < 500 and status != 408
 
 
 def _refusal(status: int, body: bytes) -> Refused:

@@ -1,0 +1,53 @@
+"""Both clients against a node that wants TLS and a token."""
+
+import json
+import socket
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import PROGRAM
+
+from roundhouse import Client, Refused, Unavailable
+
+HOST = "127.0.78.1"
+
+
+@pytest.fixture
+def gateway(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
+    """Its address. Its keys are in the folder `keys`."""
+    monkeypatch.chdir(tmp_path)
+    with socket.create_server((HOST, 0)) as one, socket.create_server((HOST, 0)) as other:
+        address, http = (f"{HOST}:{held.getsockname()[1]}" for held in (one, other))
+    config = {"keys": "keys", "nodes": [{"id": 0, "address": address, "http": http}]}
+    Path("config.json").write_text(json.dumps(config))
+    subprocess.run([PROGRAM, "keys", "--config", "config.json"], check=True)
+    with subprocess.Popen([PROGRAM, "node", "--config", "config.json", "--dir", ".", "--id", "0"]) as node:
+        yield http
+        node.kill()
+
+
+def test_python_needs_the_right_token_and_a_known_issuer(gateway: str) -> None:
+    writer, reader = (
+        Client(gateway, token=Path(f"keys/{right}.token").read_text(), ca_file="keys/ca.pem")
+        for right in ("write", "read")
+    )
+    edges = [(vertex, vertex) for vertex in range(30_000)]
+    assert len(reader.pairs(after=writer.insert("compat", edges))) == len(next(reader.subscribe()).added) == 30_000
+    with pytest.raises(Refused, match="403"):
+        reader.insert("compat", edges)
+    with pytest.raises(Refused, match="401"):
+        Client(gateway, ca_file="keys/ca.pem").matching()
+    with pytest.raises(Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
+        Client(f"https://{gateway}", patience_s=3).matching()
+
+
+def test_the_commands_take_a_token_file(gateway: str) -> None:
+    def load(right: str) -> subprocess.CompletedProcess[bytes]:
+        access = ["--gateways", gateway, "--ca-file", "keys/ca.pem", "--token-file", f"keys/{right}.token"]
+        return subprocess.run([str(PROGRAM), "load", "-", *access], input=b"1,2\n", capture_output=True)
+
+    assert load("write").stdout.startswith(b"Saved row 1 ")
+    refused = load("read")
+    assert (refused.returncode, refused.stdout) == (1, b"No row is saved.\n") and b"403" in refused.stderr
