@@ -34,7 +34,19 @@ impl Scenario {
     /// The scenario of `seed`.
     pub fn new(seed: u64) -> Self {
         let roomy = Self::roomy(seed);
-        if seed % 10 == 9 { roomy.cramped() } else { roomy }
+        match seed % 100 {
+            50 => roomy.large(),
+            last if last % 10 == 9 => roomy.cramped(),
+            _ => roomy,
+        }
+    }
+
+    /// Enough nodes that the log and the gateways have their own, and four to a machine.
+    fn large(mut self) -> Self {
+        self.cluster.nodes = Cluster::of_size(52).nodes;
+        self.cluster.nodes.iter_mut().for_each(|node| node.machine = Some(format!("machine{}", node.id.0 % 13)));
+        self.mischief.gap_ms_max /= 3;
+        self
     }
 
     /// Leaves so little room that the load fills it. No node leaves, as the others could not take its work.
