@@ -1,0 +1,61 @@
+# Simulating the whole cluster
+
+**Problem.** The bugs that lose data need three faults in the right order. Real processes give a few hundred such
+orders in an hour, and never the same one twice.
+
+`crates/sim` runs the production node, from the HTTP routes to the log's files, on the machines of `crates/sim-machine`.
+
+    cargo run -p roundhouse-sim -- --count 1000          # as CI does
+    cargo run -p roundhouse-sim -- --seed 17 --verbose   # one run again, to the byte
+
+A seed means a run only for one commit: any change to a message or a timer gives another history. So a bug that a seed
+finds is kept as a story or a unit test, and the test is tried with the fix taken out.
+
+## How nodes are run
+
+Weighed on paper.
+
+| option | |
+|---|---|
+| turmoil | It simulates TCP, which `Host` hides anyway, and we needed our own disk and frames in any case. |
+| one runtime for all nodes | Time would jump straight to the next timer. But tokio cannot drop or freeze only one node's tasks, and openraft spawns its own. |
+| **one paused runtime a node, stepped in turn** | A crash is a drop, and a pause is a missed turn. Idle nodes cost a little at every step, so steps are 5 ms while no frame is due. |
+
+Two surprises. A `watch` channel wakes its waiters in a random order, and only `--cfg tokio_unstable` lets us seed that. And tokio's
+own setting for passing on a task's panic aborted the whole process in the middle of a sweep, so a panic hook does that job.
+
+## Is it harsh enough?
+
+The first 640 seeds all passed, on code that was minutes old. That said more about the test than about the code, and the planted bugs showed
+how: *a vote from an empty disk* was first noticed at seed 223, and only twice in the first 376. Independent faults seldom leave one log node
+behind, and then wipe a second just as the third goes silent. Now a third of the seeds set that ambush on purpose.
+
+| planted bug | first seed to fail | first caught by a checker of the record |
+|---|--:|---|
+| a retry applied twice | 0 | 0, Saved |
+| another seed on replay | 0: twins disagree | 7, Repeatable |
+| an acknowledgement before the sync | 22 | 22, Saved |
+| a vote from an empty disk | 15: an assertion in openraft | 54, Forward; 103, Saved |
+
+Each later step added what the last could not reach: five voters, changes of members, threads that are slow and finish in any order,
+rot under a running node, carelessly copied folders, clusters that fill up, and 52 nodes. Both bugs below came straight after such a step.
+Running more seeds of the same kind found nothing.
+
+## Ledger
+
+| found by | what | kept as |
+|---|---|---|
+| seed 2996 of 3,300, on a working copy just before 811e361 | **Livelock.** After all lost power, both twins were far behind a checkpoint that no one had. Each claimed the file in order to fetch it from the other, so its own replay passed by without writing it, and was started again, for ever. A review found it at the same time; fixed in 1632154. | story `all_power_goes_just_before_a_checkpoint_is_written`. Its first two forms passed without the fix: the replay must be slow enough to meet the claim. |
+| seeds 339, 869 and 2819 of the first 300 that fill up | **Claims passed a node's room**, by under 0.1%: one cell's report was added to another's reservations. See [room.md](room.md); fixed in 3bf6292. | `one_cells_job_and_anothers_reservations_must_fit_together` |
+| seed 2043 on 63fc3a7, and three more later | **The checker was wrong.** A client had closed up to 256 manual batches ahead, at 0.75 s a job, and the cluster was publishing steadily when its 120 s to heal ran out. The limit now grows by 2 s for each batch queued, and only while a result comes every 10 s. | |
+
+## The long run
+
+Commit ad7f75e, release build, on a busy machine: **20,000 seeds, none failed**. That is 203 hours of cluster time, 1.8M batches, 17M requests
+and 677M frames, for 146 CPU-minutes. It came before the clusters that fill up and those of 52 nodes, which have passed 300 and 60 seeds.
+A seed costs about 0.4 CPU-s, and half as much again in the test profile, where openraft checks its own invariants.
+
+## What it cannot see
+
+Resident memory, real sockets and the HTTP server under the routes, and whether `fsync` works. Its graphs have a few thousand
+edges, so the measures' caps are left to their own tests. It never loses two disks between healthy states, which the contract does not allow.
