@@ -103,15 +103,42 @@ pub struct Holding {
     pub batch: Batch,
 }
 
-/// Brings the leader the pulses of a squad of nodes. The answer is the board, if it is newer than the sender's.
+/// A reading of one leader's clock. A pulse that quotes it was made later, whatever any other clock says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beacon {
+    /// The leader's term.
+    pub term: u64,
+    /// The ledger's time.
+    pub at_ms: u64,
+}
+
+/// A pulse, with proof of how old it is at most. It may have lain in a paused deputy while its node lost its disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatedPulse {
+    /// What the node said.
+    pub pulse: Pulse,
+    /// The last beacon that it had seen by then.
+    pub after: Option<Beacon>,
+}
+
+/// Brings the leader the pulses of a squad of nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeats {
     /// Only pulses heard since the last call.
-    pub pulses: Vec<Pulse>,
+    pub pulses: Vec<DatedPulse>,
     /// The sender's board; 0 if it has none.
     pub board_version: u64,
 }
-call!(24, Heartbeats => FromLeader<Option<Board>>);
+call!(24, Heartbeats => FromLeader<Bulletin>);
+
+/// The leader's answer to [`Heartbeats`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bulletin {
+    /// For the next pulses to quote.
+    pub beacon: Beacon,
+    /// The board, if it is newer than the sender's.
+    pub board: Option<Board>,
+}
 
 /// Asks the leader which nodes last said that they hold a checkpoint, when its keepers do not.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -22,7 +22,10 @@ mod read;
 mod write;
 
 pub use admin::{Admin, AdminError, Progress};
-pub use board::{Board, Checkpoint, Heartbeats, Holders, Holding, MeasureBoard, NodeEntry, Pulse, Roles};
+pub use board::{
+    Beacon, Board, Bulletin, Checkpoint, DatedPulse, Heartbeats, Holders, Holding, MeasureBoard, NodeEntry, Pulse,
+    Roles,
+};
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
 pub use leader::{Leadership, LogClient, WhoLeads};
 pub use letters::{FetchPiece, Letter, Page, Piece, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};

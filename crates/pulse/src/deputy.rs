@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_host::{Call, Host};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, Heartbeats, LogClient, Pulse};
+use roundhouse_protocol::{Beacon, Board, DatedPulse, Heartbeats, LogClient};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -20,7 +20,7 @@ const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
 /// Hands a deputy one pulse.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Gather {
-    pub(crate) pulse: Pulse,
+    pub(crate) dated: DatedPulse,
     pub(crate) board_version: u64,
 }
 
@@ -28,6 +28,8 @@ pub(crate) struct Gather {
 pub(crate) struct Gathered {
     /// The deputy's board, if it is newer than the caller's.
     pub(crate) board: Option<Arc<Board>>,
+    /// The last beacon that it has seen.
+    pub(crate) beacon: Option<Beacon>,
     /// Whether its last call to the leader was answered.
     pub(crate) is_in_touch: bool,
 }
@@ -41,15 +43,16 @@ pub(crate) struct Deputy {
     host: Host,
     log: LogClient,
     board: BoardSender,
-    gathered: Mutex<BTreeMap<NodeId, Pulse>>,
+    beacon: Mutex<Option<Beacon>>,
+    gathered: Mutex<BTreeMap<NodeId, DatedPulse>>,
     has_pulses: Notify,
     is_out_of_touch: AtomicBool,
 }
 
 impl Deputy {
     pub(crate) fn start(host: Host, log: LogClient, board: BoardSender) -> Arc<Self> {
-        let (gathered, has_pulses, is_out_of_touch) = Default::default();
-        let deputy = Arc::new(Self { host: host.clone(), log, board, gathered, has_pulses, is_out_of_touch });
+        let (beacon, gathered, has_pulses, is_out_of_touch) = Default::default();
+        let deputy = Arc::new(Self { host: host.clone(), log, board, beacon, gathered, has_pulses, is_out_of_touch });
         let server = deputy.clone();
         host.serve(move |_, call: Gather| std::future::ready(server.gather(call)));
         tokio::spawn(deputy.clone().forward());
@@ -68,11 +71,23 @@ impl Deputy {
         }
     }
 
-    fn gather(&self, Gather { pulse, board_version }: Gather) -> Gathered {
-        self.gathered.lock().insert(pulse.node, pulse);
+    pub(crate) fn beacon(&self) -> Option<Beacon> {
+        *self.beacon.lock()
+    }
+
+    /// Any other term is news, as terms can go back if an operator forces a recovery.
+    pub(crate) fn sight(&self, beacon: Beacon) {
+        let mut known = self.beacon.lock();
+        if known.is_none_or(|known| known.term != beacon.term || known.at_ms < beacon.at_ms) {
+            *known = Some(beacon);
+        }
+    }
+
+    fn gather(&self, Gather { dated, board_version }: Gather) -> Gathered {
+        self.gathered.lock().insert(dated.pulse.node, dated);
         self.has_pulses.notify_one();
         let board = self.board.borrow().clone().filter(|board| board.version > board_version);
-        Gathered { board, is_in_touch: !self.is_out_of_touch.load(Ordering::Relaxed) }
+        Gathered { board, beacon: self.beacon(), is_in_touch: !self.is_out_of_touch.load(Ordering::Relaxed) }
     }
 
     async fn forward(self: Arc<Self>) {
@@ -83,8 +98,11 @@ impl Deputy {
             let call = Heartbeats { pulses, board_version: self.board_version() };
             let answer = self.log.ask_once(&call, FORWARD_TIMEOUT).await;
             self.is_out_of_touch.store(answer.is_err(), Ordering::Relaxed);
-            if let Ok(Some(board)) = answer {
-                self.adopt(Arc::new(board));
+            if let Ok(bulletin) = answer {
+                self.sight(bulletin.beacon);
+                if let Some(board) = bulletin.board {
+                    self.adopt(Arc::new(board));
+                }
             }
             tokio::time::sleep(FORWARD_PAUSE).await;
         }

@@ -3,6 +3,8 @@
 //! Nodes form about √N squads. Each node sends its pulse to two deputies in its squad, who pass on what they have
 //! gathered. With two, a deputy's failure does not make its whole squad look dead. Nobody is appointed: a node takes
 //! the first two of its squad that answer and can reach the leader, and is its own deputy if it comes first.
+//!
+//! A reading of the leader's clock comes down the same way. Each pulse quotes the last one, which proves its age.
 
 mod deputy;
 mod squad;
@@ -13,7 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_host::Host;
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, LogClient, Pulse};
+use roundhouse_protocol::{Board, DatedPulse, LogClient, Pulse};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -45,10 +47,10 @@ pub fn start(
             if let Some(board) = &*boards.borrow_and_update() {
                 squad.lock().set_members(board.nodes.iter().map(|node| node.id));
             }
-            let board_version = deputy.board_version();
+            let (board_version, after) = (deputy.board_version(), deputy.beacon());
             let pulse = pulse().unwrap_or_else(|| idle_pulse(&host, board_version));
             for node in squad.lock().deputies(Instant::now()) {
-                let call = Gather { pulse: pulse.clone(), board_version };
+                let call = Gather { dated: DatedPulse { pulse: pulse.clone(), after }, board_version };
                 tokio::spawn(beat(host.clone(), deputy.clone(), squad.clone(), node, call));
             }
             sleep(PULSE_PAUSE).await;
@@ -58,8 +60,9 @@ pub fn start(
 
 async fn beat(host: Host, own: Arc<Deputy>, squad: Arc<Mutex<Squad>>, deputy: NodeId, call: Gather) {
     let answer = host.call(deputy, &call, GATHER_TIMEOUT).await.ok();
-    if !answer.as_ref().is_some_and(|answer| answer.is_in_touch) {
-        squad.lock().shun(deputy, Instant::now());
+    match answer.as_ref().filter(|answer| answer.is_in_touch) {
+        Some(answer) => answer.beacon.into_iter().for_each(|beacon| own.sight(beacon)),
+        None => squad.lock().shun(deputy, Instant::now()),
     }
     if let Some(board) = answer.and_then(|answer| answer.board) {
         own.adopt(board);

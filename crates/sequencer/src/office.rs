@@ -66,7 +66,7 @@ pub(crate) struct Tenure {
 
 impl Tenure {
     fn new(term: u64, now_ms: u64) -> Self {
-        let (clock, looked_at, roll) = (Duration::from_millis(now_ms), Instant::now(), Roll::new(now_ms));
+        let (clock, looked_at, roll) = (Duration::from_millis(now_ms), Instant::now(), Roll::new(term, now_ms));
         Self { term, clock, looked_at, roll, wanted_room_ms: None, contradiction: None }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use roundhouse_ledger::leader::{Pace, Survey, Turn};
 use roundhouse_ledger::{Answer, Command, Ledger, Limits};
-use roundhouse_protocol::{Board, FromLeader, Heartbeats, Holders};
+use roundhouse_protocol::{Bulletin, FromLeader, Heartbeats, Holders};
 use tokio::time::{Instant, sleep};
 
 use crate::office::{Office, Tenure, ask_again};
@@ -28,11 +28,12 @@ pub(crate) fn start(office: &Arc<Office>) {
     tokio::spawn(keep_house(office.clone()));
 }
 
-fn hear(office: &Office, Heartbeats { pulses, board_version }: Heartbeats) -> FromLeader<Option<Board>> {
+fn hear(office: &Office, Heartbeats { pulses, board_version }: Heartbeats) -> FromLeader<Bulletin> {
     office.lead(|ledger, tenure| {
         let now_ms = tenure.now_ms();
         pulses.into_iter().for_each(|pulse| tenure.roll.hear(ledger, pulse, now_ms));
-        (ledger.board().version > board_version).then(|| ledger.board().clone())
+        let board = (ledger.board().version > board_version).then(|| ledger.board().clone());
+        Bulletin { beacon: tenure.roll.beacon(now_ms), board }
     })
 }
 

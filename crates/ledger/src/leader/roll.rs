@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Holding, Pulse};
+use roundhouse_protocol::{Beacon, DatedPulse, Holding, Pulse};
 
 use crate::Ledger;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
 pub(super) const SILENT_MS: u64 = 1_200;
+/// A pulse proves nothing once the beacon that it quotes is this old. It allows for the beacon's way down as well.
+const PROOF_AGE_MS_MAX: u64 = 1_800;
 
 /// What one leader has heard.
 #[derive(Clone, Debug)]
 pub struct Roll {
+    term: u64,
     since_ms: u64,
     heard: BTreeMap<NodeId, Heard>,
 }
@@ -21,29 +24,48 @@ pub struct Roll {
 pub(super) struct Heard {
     pub pulse: Pulse,
     pub at_ms: u64,
+    /// A time before it was made, if it quotes this leader.
+    made_after_ms: Option<u64>,
     /// Since when it has neither restarted nor been silent.
     pub steady_since_ms: u64,
 }
 
+impl Heard {
+    /// Whether the pulse was surely made lately, and did not merely arrive lately.
+    pub fn is_recent(&self, now_ms: u64) -> bool {
+        self.made_after_ms.is_some_and(|after_ms| now_ms < after_ms + PROOF_AGE_MS_MAX)
+    }
+}
+
 impl Roll {
-    /// The roll of a leader that took over at `now_ms`.
-    pub fn new(now_ms: u64) -> Self {
-        Self { since_ms: now_ms, heard: BTreeMap::new() }
+    /// The roll of the leader of `term`, which took over at `now_ms`.
+    pub fn new(term: u64, now_ms: u64) -> Self {
+        Self { term, since_ms: now_ms, heard: BTreeMap::new() }
     }
 
-    /// Notes a pulse, if it is a member's.
-    pub fn hear(&mut self, ledger: &Ledger, pulse: Pulse, now_ms: u64) {
+    /// What a pulse must quote to prove that it was made after `now_ms`.
+    pub fn beacon(&self, now_ms: u64) -> Beacon {
+        Beacon { term: self.term, at_ms: now_ms }
+    }
+
+    /// Notes a pulse, if it is a member's and has not been overtaken by a later one.
+    pub fn hear(&mut self, ledger: &Ledger, DatedPulse { pulse, after }: DatedPulse, now_ms: u64) {
         if ledger.seats.entry(pulse.node).is_none() {
             self.heard.remove(&pulse.node);
             return;
         }
-        let steady_since_ms = match self.heard.get(&pulse.node) {
+        let own_beacon = after.filter(|beacon| beacon.term == self.term && beacon.at_ms <= now_ms);
+        let (made_after_ms, last) = (own_beacon.map(|beacon| beacon.at_ms), self.heard.get(&pulse.node));
+        if made_after_ms.is_some() && last.is_some_and(|last| made_after_ms < last.made_after_ms) {
+            return;
+        }
+        let steady_since_ms = match last {
             Some(last) if last.pulse.incarnation == pulse.incarnation && now_ms < last.at_ms + SILENT_MS => {
                 last.steady_since_ms
             }
             _ => now_ms,
         };
-        self.heard.insert(pulse.node, Heard { pulse, at_ms: now_ms, steady_since_ms });
+        self.heard.insert(pulse.node, Heard { pulse, at_ms: now_ms, made_after_ms, steady_since_ms });
     }
 
     /// The nodes that last said that they have `checkpoint`, those heard most lately first.

@@ -120,7 +120,8 @@ impl<'a> Survey<'a> {
 
     /// Whether `node` is alive and doing `duty` in full: it has caught up, or it has the stable checkpoint.
     pub(super) fn is_doing(&self, node: NodeId, duty: Duty) -> bool {
-        let Some(heard) = self.current(node, duty).filter(|_| self.is_live(node)) else { return false };
+        let is_fresh = |heard: &&Heard| self.is_live(node) && heard.is_recent(self.now_ms);
+        let Some(heard) = self.current(node, duty).filter(is_fresh) else { return false };
         let stable = self.ledger.board().measures[duty.measure.index()].stable.batch;
         match duty.task {
             Task::Relay => true,

@@ -6,7 +6,7 @@ use roundhouse_ledger::leader::{Roll, Survey};
 use roundhouse_ledger::{Command, Limits, Move};
 use roundhouse_model::{CellId, MeasureId, NodeId};
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::{Holding, Pulse};
+use roundhouse_protocol::{DatedPulse, Holding, Pulse};
 
 use crate::bench::Bench;
 
@@ -31,7 +31,7 @@ impl Crew {
         bench.ledger.measures().for_each(|measure| drop(bench.save(crate::bench::delete(measure))));
         bench.run(false, [cell_bytes, 0]);
         let mut crew =
-            Self { bench, roll: Roll::new(0), down: BTreeSet::new(), begun_ms: BTreeMap::new(), moves: vec![] };
+            Self { bench, roll: Roll::new(1, 0), down: BTreeSet::new(), begun_ms: BTreeMap::new(), moves: vec![] };
         crew.run_ms(5_000);
         assert!(crew.bench.ledger.board().measures.iter().all(|measure| measure.stable.batch.0 == 1));
         crew
@@ -74,7 +74,8 @@ impl Crew {
         }
     }
 
-    fn pulse(&mut self, node: NodeId) -> Pulse {
+    /// What `node` would say now.
+    pub fn pulse(&mut self, node: NodeId) -> DatedPulse {
         let (ledger, now_ms) = (&self.bench.ledger, self.bench.now_ms);
         let before = self.begun_ms.remove(&node).unwrap_or_default();
         let mut wanted = Vec::new();
@@ -98,7 +99,7 @@ impl Crew {
         };
         let (running, keeping) = (done(true), done(false));
         self.begun_ms.insert(node, begun);
-        Pulse {
+        let pulse = Pulse {
             node,
             incarnation: 0,
             board_version: ledger.board().version,
@@ -106,7 +107,8 @@ impl Crew {
             keeping,
             disk_failing: false,
             resident_bytes: 0,
-        }
+        };
+        DatedPulse { pulse, after: Some(self.roll.beacon(now_ms)) }
     }
 
     /// The nodes that have been told to keep each stable checkpoint for long enough to have it.
