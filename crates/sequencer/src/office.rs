@@ -8,7 +8,7 @@ use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::Roll;
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Stamp};
-use roundhouse_model::MeasureId;
+use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, NotServed};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,8 @@ pub(crate) struct Office {
     pub plan: Arc<Plan>,
     pub log: Log<Replicated>,
     pub status: watch::Receiver<Status>,
+    /// The last other node that this one saw leading, until it leads itself.
+    followed: Mutex<Option<NodeId>>,
     tenure: Mutex<Option<Tenure>>,
 }
 
@@ -65,8 +67,9 @@ pub(crate) struct Tenure {
 }
 
 impl Tenure {
-    fn new(term: u64, now_ms: u64) -> Self {
-        let (clock, looked_at, roll) = (Duration::from_millis(now_ms), Instant::now(), Roll::new(term, now_ms));
+    fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
+        let (clock, looked_at) = (Duration::from_millis(now_ms), Instant::now());
+        let roll = Roll::new(term, predecessor, now_ms);
         Self { term, clock, looked_at, roll, wanted_room_ms: None, contradiction: None }
     }
 
@@ -77,7 +80,7 @@ impl Tenure {
 
 impl Office {
     pub fn new(host: Host, plan: Arc<Plan>, log: Log<Replicated>) -> Self {
-        Self { host, plan, status: log.status(), log, tenure: Mutex::new(None) }
+        Self { host, plan, status: log.status(), log, followed: Mutex::new(None), tenure: Mutex::new(None) }
     }
 
     /// Looks at this node's ledger, which holds only what was committed and may be stale.
@@ -93,7 +96,12 @@ impl Office {
     pub fn lead<T>(&self, act: impl FnOnce(&Ledger, &mut Tenure) -> T) -> FromLeader<T> {
         let term = match &*self.status.borrow() {
             status if status.is_leading => status.term,
-            status => return Err(NotServed::NotLeader(status.leader)),
+            status => {
+                if let Some(other) = status.leader.filter(|&leader| leader != self.host.id()) {
+                    *self.followed.lock() = Some(other);
+                }
+                return Err(NotServed::NotLeader(status.leader));
+            }
         };
         self.read(|ledger| {
             if !self.is_current(ledger) {
@@ -102,7 +110,7 @@ impl Office {
             let mut slot = self.tenure.lock();
             let stamped_ms = ledger.stamp().at_ms;
             slot.take_if(|tenure| tenure.term != term);
-            let tenure = slot.get_or_insert_with(|| Tenure::new(term, stamped_ms));
+            let tenure = slot.get_or_insert_with(|| Tenure::new(term, self.followed.lock().take(), stamped_ms));
             let now = Instant::now();
             let step = (now - std::mem::replace(&mut tenure.looked_at, now)).min(CLOCK_STEP_MAX);
             tenure.clock = (tenure.clock + step).max(Duration::from_millis(stamped_ms));

@@ -11,12 +11,15 @@ use crate::Ledger;
 pub(super) const SILENT_MS: u64 = 1_200;
 /// A pulse proves nothing once the beacon that it quotes is this old. It allows for the beacon's way down as well.
 const PROOF_AGE_MS_MAX: u64 = 1_800;
+/// No follower campaigns until its leader has been silent for this long.
+const ELECTION_MS_MIN: u64 = 550;
 
 /// What one leader has heard.
 #[derive(Clone, Debug)]
 pub struct Roll {
     term: u64,
     since_ms: u64,
+    predecessor: Option<NodeId>,
     heard: BTreeMap<NodeId, Heard>,
 }
 
@@ -38,9 +41,9 @@ impl Heard {
 }
 
 impl Roll {
-    /// The roll of the leader of `term`, which took over at `now_ms`.
-    pub fn new(term: u64, now_ms: u64) -> Self {
-        Self { term, since_ms: now_ms, heard: BTreeMap::new() }
+    /// The roll of the leader of `term`, which took over from `predecessor` at `now_ms`.
+    pub fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
+        Self { term, since_ms: now_ms, predecessor, heard: BTreeMap::new() }
     }
 
     /// What a pulse must quote to prove that it was made after `now_ms`.
@@ -80,7 +83,12 @@ impl Roll {
         self.heard.get(&node)
     }
 
+    /// The last leader's silence began before the election. Its cells should not wait for the same silence twice.
     pub(super) fn silence_ms(&self, node: NodeId, now_ms: u64) -> u64 {
-        now_ms.saturating_sub(self.heard(node).map_or(self.since_ms, |heard| heard.at_ms))
+        let earlier_ms = if self.predecessor == Some(node) { ELECTION_MS_MIN } else { 0 };
+        match self.heard(node) {
+            Some(heard) => now_ms.saturating_sub(heard.at_ms),
+            None => now_ms.saturating_sub(self.since_ms) + earlier_ms,
+        }
     }
 }

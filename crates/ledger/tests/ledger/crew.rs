@@ -30,8 +30,13 @@ impl Crew {
         let mut bench = Bench::new(Cluster { checkpoint_every_bytes: Some(1), ..cluster });
         bench.ledger.measures().for_each(|measure| drop(bench.save(crate::bench::delete(measure))));
         bench.run(false, [cell_bytes, 0]);
-        let mut crew =
-            Self { bench, roll: Roll::new(1, 0), down: BTreeSet::new(), begun_ms: BTreeMap::new(), moves: vec![] };
+        let mut crew = Self {
+            bench,
+            roll: Roll::new(1, None, 0),
+            down: BTreeSet::new(),
+            begun_ms: BTreeMap::new(),
+            moves: vec![],
+        };
         crew.run_ms(5_000);
         assert!(crew.bench.ledger.board().measures.iter().all(|measure| measure.stable.batch.0 == 1));
         crew

@@ -32,7 +32,7 @@ fn a_calm_cluster_never_moves_anything_even_when_its_leader_changes() {
         (3..=20).chain([1, 32, 48, 64, 128]).map(|n| (n, n)).chain([(12, 3), (128, 16), (400, 40)])
     {
         let mut crew = Crew::new(on_machines(node_count, machine_count), MIB);
-        crew.roll = Roll::new(2, crew.bench.now_ms);
+        crew.roll = Roll::new(2, Some(NodeId(0)), crew.bench.now_ms);
         assert!(!crew.problems().is_empty(), "a new leader knows nothing yet");
         crew.run_ms(5_000);
         assert_eq!((crew.problems(), &crew.moves), (vec![], &vec![]), "{node_count} nodes");
@@ -47,13 +47,25 @@ fn a_pulse_from_before_a_disk_was_lost_does_not_make_the_cluster_healthy() {
         let straggler = crew.pulse(NodeId(0));
         crew.kill(NodeId(0));
         if has_new_leader {
-            crew.roll = Roll::new(2, crew.bench.now_ms);
+            crew.roll = Roll::new(2, None, crew.bench.now_ms);
         }
         crew.run_ms(if is_back { 200 } else { 1_800 });
         crew.down.retain(|_| !is_back);
         crew.run_ms(200);
         crew.roll.hear(&crew.bench.ledger, straggler, crew.bench.now_ms);
         assert!(crew.problems().iter().any(|problem| problem.contains("checkpoint")), "{is_back} {has_new_leader}");
+    }
+}
+
+#[test]
+fn a_new_leader_waits_less_for_its_predecessor_than_for_others() {
+    for predecessor in [Some(NodeId(0)), None] {
+        let mut crew = Crew::new(Cluster::of_size(3), MIB);
+        crew.bench.try_close(false).unwrap();
+        crew.kill(NodeId(0));
+        crew.roll = Roll::new(2, predecessor, crew.bench.now_ms);
+        crew.run_ms(200);
+        assert_eq!(runners(&crew).iter().all(|nodes| nodes != &[NodeId(0)]), predecessor.is_some());
     }
 }
 
