@@ -66,26 +66,26 @@ fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
     cluster.down();
 }
 
-/// Results must stay readable for a minute, so what they take follows the recent rate and has no fixed bound. What can
-/// be demanded is that nothing is left of the load once its results have expired.
+/// Results stay readable for a minute, and take about half of the bound under this load. Once they have expired, nothing
+/// may be left of the load, not even in files that have no name.
 #[test]
 fn disks_stay_bounded_under_endless_load() {
-    const LOG_BYTES_MAX: u64 = 96 << 20;
+    const DISK_BYTES_MAX: u64 = 96 << 20;
     const SETTLED_BYTES_MAX: u64 = 12 << 20;
     let mut cluster = Cluster::new(3, "");
     let (mut model, mut workload) = (Model::default(), Workload::dense(50_000, 7));
     model.save(cluster.gateway(0), &workload.load(usize::MAX));
-    // An update takes 19 bytes in the log, so this is three times what it may hold.
-    for turn in 0..3 * LOG_BYTES_MAX / (19 * 100_000) {
+    // An update takes 19 bytes in the log, so this is three times what a disk may hold.
+    for turn in 0..3 * DISK_BYTES_MAX / (19 * 100_000) {
         model.save(cluster.gateway(turn as usize), &workload.stream(100_000));
-        let (log_bytes, _) = cluster.disk_bytes();
-        assert!(log_bytes < LOG_BYTES_MAX, "{log_bytes} bytes after {turn} turns");
+        let folder_bytes = cluster.folder_bytes();
+        assert!(folder_bytes < DISK_BYTES_MAX, "{folder_bytes} bytes after {turn} turns");
     }
     println!("under load: {:?} bytes", cluster.disk_bytes());
     eventually("the load's files to go", || {
         model.save(cluster.gateway(0), &workload.stream(10));
         let (log_bytes, other_bytes) = cluster.disk_bytes();
-        (other_bytes < SETTLED_BYTES_MAX && log_bytes + other_bytes < LOG_BYTES_MAX).then_some(())
+        (other_bytes < SETTLED_BYTES_MAX && log_bytes + other_bytes < DISK_BYTES_MAX).then_some(())
     });
     model.check(cluster.gateway(0));
     cluster.down();

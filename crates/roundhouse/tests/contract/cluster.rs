@@ -104,6 +104,17 @@ impl Cluster {
         peaks_kib.into_iter().max().unwrap()
     }
 
+    /// The size of the largest data folder.
+    pub fn folder_bytes(&self) -> u64 {
+        fn size(path: &Path) -> u64 {
+            match fs::read_dir(path) {
+                Ok(entries) => entries.flatten().map(|entry| size(&entry.path())).sum(),
+                Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+            }
+        }
+        self.nodes.iter().map(|node| size(&node.data_dir)).max().unwrap()
+    }
+
     /// The most that any node has on disk: in its log's files, and in all its other files, nameless ones included.
     pub fn disk_bytes(&self) -> (u64, u64) {
         let size = |node: &NodeEntry, of_log: bool| -> u64 {
