@@ -16,8 +16,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(12);
 /// What should happen soon, and has not in this long, never will.
 const WAIT_MAX: Duration = Duration::from_secs(120);
-/// A client may close batches faster than they can be published. Each that is waiting adds the brief's deadline, but
-/// only while results keep coming: one in every [`PROGRESS_GAP_MAX`].
+/// A client may close batches faster than they can be published. Each that was waiting adds the brief's deadline once
+/// it is published, but only while results keep coming: one in every [`PROGRESS_GAP_MAX`].
 const WAIT_PER_CLOSED_BATCH: Duration = Duration::from_secs(2);
 const PROGRESS_GAP_MAX: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -158,10 +158,14 @@ impl Simulation {
 
     /// Says, whenever it is asked, whether there is still time for something that is waited for from now on.
     pub(crate) fn patience(&self) -> impl Fn(&Self) -> bool + use<> {
-        let backlog = self.clients.shared.closed_batch.saturating_sub(self.clients.shared.shown_batch);
+        let (closed_batch, first_batch) = (self.clients.shared.closed_batch, self.clients.shared.shown_batch);
         let usual = self.machines.world.now() + WAIT_MAX;
-        let latest = usual + WAIT_PER_CLOSED_BATCH * backlog as u32;
-        move |sim| sim.machines.world.now() < (sim.clients.shared.progress_at + PROGRESS_GAP_MAX).clamp(usual, latest)
+        move |sim| {
+            let shared = &sim.clients.shared;
+            let drained_count = shared.shown_batch.min(closed_batch).saturating_sub(first_batch);
+            let earned = usual + WAIT_PER_CLOSED_BATCH * drained_count as u32;
+            sim.machines.world.now() < (shared.progress_at + PROGRESS_GAP_MAX).clamp(usual, earned)
+        }
     }
 
     /// Asks any gateway, again and again, until `accept` takes the answer. The error is the last one that it did not.
