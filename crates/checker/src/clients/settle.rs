@@ -60,10 +60,15 @@ pub fn await_published(session: &Session) -> bool {
 }
 
 /// On a healthy cluster without load: all is published, recent batches can be read, and a lone update is published too.
-pub fn settle(session: &Session, rng: &mut Rng) -> bool {
+///
+/// That update comes from `veteran`, or else from a new producer.
+pub fn settle<'a>(session: &'a Session, mut veteran: Option<Producer<'a>>, rng: &mut Rng) -> bool {
     await_published(session)
         && read_recent_batches(session)
-        && session.graphs.iter().all(|&it| publish_lone(session, it, rng))
+        && session.graphs.iter().all(|&it| match &mut veteran {
+            Some(veteran) => publish_lone(session, veteran, it, rng),
+            None => publish_lone(session, &mut Producer::new(session, rng), it, rng),
+        })
 }
 
 fn read_recent_batches(session: &Session) -> bool {
@@ -82,9 +87,8 @@ fn read_recent_batches(session: &Session) -> bool {
     })
 }
 
-fn publish_lone(session: &Session, graph: Graph, rng: &mut Rng) -> bool {
+fn publish_lone(session: &Session, producer: &mut Producer, graph: Graph, rng: &mut Rng) -> bool {
     thread::sleep(IDLE);
-    let mut producer = Producer::new(session, rng);
     let update = Update::Insert(rng.u64(..), rng.u64(..), 1);
     session
         .insist(Goal::Acknowledged, session.patience, || matches!(producer.send(graph, vec![update]), Sent::Saved(_)))

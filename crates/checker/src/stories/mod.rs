@@ -224,7 +224,7 @@ impl Stage<'_> {
             story(self)?;
             self.perform(&[Step::AwaitHealthy])
         })?;
-        ensure!(settle(self.session, &mut self.rng), "the cluster did not settle");
+        ensure!(settle(self.session, None, &mut self.rng), "the cluster did not settle");
         Ok(())
     }
 }

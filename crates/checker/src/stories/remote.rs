@@ -48,7 +48,7 @@ pub fn record_remote(remote: &Remote) -> Result<()> {
     });
     // A wait that fails is in the record, and so is for the judge to report.
     if has_healed {
-        settle(&session, &mut rng);
+        settle(&session, None, &mut rng);
     }
     session.finish()
 }

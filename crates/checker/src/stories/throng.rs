@@ -1,7 +1,7 @@
 //! Tens of thousands of producers with the longest names, which write once each.
 //!
 //! A cluster cannot remember any number of them for an hour within its memory cap, so it may refuse new ones with 429.
-//! It may not forget one that it took, pass the cap, or stop serving those that it knows.
+//! It may not do so below the contract's number, forget one that it took, pass the cap, or stop serving those it knows.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,19 +10,25 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 
 use super::Stage;
-use crate::clients::{Session, Shape, await_published, under_load};
+use crate::clients::{Producer, Sent, Session, Shape, settle, under_load};
 use crate::nemesis::plan;
 use crate::record::{Goal, Graph, Spelling, Step, Write};
 
+/// The contract's number of producers, less a few for the other clients.
+const THRONG_MAX: usize = 40_000 - 16;
 const THREADS: usize = 64;
 /// How many of each thread's first writes, and of its last, are repeated after the restart.
 const REPEATS: usize = 10;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
-/// Unlike the other stories it ends with no lone update, as that would come from one more new producer.
+/// It ends like the other stories, but if the cluster has its fill of producers, the lone update comes from an old one.
 pub fn throng(stage: &mut Stage) -> Result<()> {
     let (session, shape) = (stage.session, stage.load.shape());
-    under_load(session, shape, &mut stage.rng.fork(), || {
+    let mut veteran_rng = Rng::with_seed(!stage.load.seed);
+    let mut veteran = Producer::new(session, &mut veteran_rng);
+    let first = veteran.send(Graph::Compat, vec![shape.update(Graph::Compat, &mut veteran_rng)]);
+    ensure!(matches!(first, Sent::Saved(_)), "the first write was not saved");
+    let saved_count = under_load(session, shape, &mut stage.rng.fork(), || {
         stage.perform(&[Step::Sleep(3000)])?;
         let until = Instant::now() + Duration::from_secs(stage.load.seconds);
         let saved = thread::scope(|scope| {
@@ -42,9 +48,11 @@ pub fn throng(stage: &mut Stage) -> Result<()> {
             };
             ensure!(session.insist(Goal::Acknowledged, session.patience, is_answered), "a repeat got no answer");
         }
-        Ok(())
+        stage.perform(&[Step::AwaitHealthy])?;
+        Ok(saved.iter().map(Vec::len).sum::<usize>())
     })?;
-    ensure!(await_published(session), "the last writes were not published");
+    let veteran = (saved_count >= THRONG_MAX).then_some(veteran);
+    ensure!(settle(session, veteran, &mut stage.rng), "the cluster did not settle");
     Ok(())
 }
 
