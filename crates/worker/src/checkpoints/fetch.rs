@@ -24,16 +24,22 @@ type Fetched = (Claim, Arc<dyn File>);
 /// Whom to ask.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Search {
-    /// The cell's runners and keepers.
+    /// The cell's runners, which have a new checkpoint first, and then its keepers.
     Near,
-    /// Those, and then whoever the leader has heard holds it. The keepers may have changed since it was made.
+    /// Its keepers, its runners, and then whoever the leader has heard holds it, as the keepers may have changed. The
+    /// runners come second because a stand-in is there for one that does not answer.
     Wide,
 }
 
 /// Tries each source once. Returns whether the checkpoint is now on the shelf, or on its way there.
 pub(super) async fn fetch(site: &Site, which: Holding, search: Search) -> bool {
     let near = site.with_board(which.measure, |board| {
-        [&board.runners[which.cell.index()][..], &board.keepers[which.cell.index()][..]].concat()
+        let runners = &board.runners[which.cell.index()];
+        let mut near = [&runners[..], &board.keepers[which.cell.index()][..]].concat();
+        if search == Search::Wide {
+            near.sort_by_key(|node| runners.contains(node));
+        }
+        near
     });
     let mut tried = vec![site.host.id()];
     let mut found = from_any(site, which, near, &mut tried).await;
