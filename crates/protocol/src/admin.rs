@@ -44,7 +44,7 @@ pub enum AdminError {
     /// The node to be replaced is no voter.
     #[error("node {0} does not hold the log")]
     NotLogNode(NodeId),
-    /// Checkpoints would have too few places left.
+    /// Checkpoints would have too few places left, or cells too little room.
     #[error("the cluster needs at least {0} workers: add one first")]
     TooFewWorkers(u32),
     /// The board has no space for another node.

@@ -67,7 +67,17 @@ async fn drain(office: &Office, node: NodeId) -> Changed<Progress> {
     {
         return Ok(Err(error));
     }
-    progress(office, node)
+    let is_stuck =
+        office.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_drain_stuck(node));
+    if is_stuck? { call_off_drain(office, node).await } else { progress(office, node) }
+}
+
+/// Makes `node` a full worker again, and tells the operator why. Waiting for room could take for ever.
+async fn call_off_drain(office: &Office, node: NodeId) -> Changed<Progress> {
+    let nodes = office.read(|ledger| ledger.board().nodes.clone());
+    let worker_count = nodes.iter().filter(|entry| entry.roles.worker).count() as u32;
+    let Some(entry) = nodes.into_iter().find(|entry| entry.id == node) else { return progress(office, node) };
+    Ok(join(office, entry).await?.and(Err(AdminError::TooFewWorkers(worker_count))))
 }
 
 /// Each step is skipped if it has been made, so a repeat picks up where a deposed leader left off.

@@ -88,6 +88,20 @@ impl Survey<'_> {
             Task::Keep => planner.tend_keepers(duty),
         })
     }
+
+    /// Whether a drain has come to a stop: nothing is on the move, and no worker has room for what is left on `node`.
+    pub fn is_drain_stuck(&self, node: NodeId) -> bool {
+        let mut planner = Planner::new(self);
+        // That room is about to be released.
+        planner.members.values_mut().for_each(|member| member.vacated.clear());
+        let Some(drained) = planner.members.get(&node).filter(|member| member.is_draining) else { return false };
+        let has_place = |duty: Duty| {
+            let mut others = planner.members.iter().filter(|&(&other, _)| self.is_trusted(other, duty.task));
+            others.any(|(_, other)| !other.duties.contains(&duty) && planner.has_room(other, duty, Need::Pressing))
+        };
+        let mut left = drained.duties.iter().copied().filter(|duty| duty.task != Task::Keep).peekable();
+        planner.unsettled.is_empty() && left.peek().is_some() && !left.any(has_place)
+    }
 }
 
 impl<'a> Planner<'a> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use roundhouse_ledger::leader::Roll;
+use roundhouse_ledger::leader::{Roll, Survey};
 use roundhouse_ledger::{Answer, Command, Membership, Move, Task};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
@@ -149,6 +149,20 @@ fn a_worker_is_added_and_another_drained_without_a_moment_short_of_copies() {
     }
     assert_eq!((crew.bench.ledger.draining(NodeId(2)), crew.problems()), (Some(Progress::Done), vec![]));
     assert!(has_a_node_for_each_matching_copy(&crew));
+}
+
+#[test]
+fn a_drain_is_stuck_only_if_the_other_workers_have_no_room() {
+    for (cell_bytes, fits) in [(MIB, true), (15 * MIB, false)] {
+        let mut crew = Crew::new(Cluster::of_size(4), cell_bytes);
+        crew.bench.commit(Command::Enrol(Membership::Drain(NodeId(3))));
+        let is_stuck = |_: &u32| {
+            crew.run_ms(100);
+            Survey::new(&crew.bench.ledger, &crew.roll, crew.bench.now_ms).is_drain_stuck(NodeId(3))
+        };
+        assert_eq!((0..100).find(is_stuck).is_none(), fits);
+        assert_eq!(crew.bench.ledger.draining(NodeId(3)) == Some(Progress::Done), fits);
+    }
 }
 
 proptest! {
