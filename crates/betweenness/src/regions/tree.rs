@@ -129,3 +129,64 @@ impl Tree {
         Ok(tree)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use roundhouse_model::{Coin, Update};
+    use roundhouse_workload::reference::Network;
+
+    use super::*;
+
+    const RUNGS: u64 = 41;
+    const ENDS: [u64; 2] = [0, 2 * RUNGS - 1];
+
+    /// The share of the shortest paths between the ends that passes each vertex. It is what one more target beyond the
+    /// far end adds to the paths from the near one.
+    fn true_shares(edges: impl Iterator<Item = Update>) -> BTreeMap<u64, f64> {
+        let mut network = Network::default();
+        network.extend(edges);
+        let before = network.betweenness_from(&ENDS[..1]);
+        network.extend([Update::insert(ENDS[1], u64::MAX)]);
+        let (after, count) = (network.betweenness_from(&ENDS[..1]), before.len() as f64);
+        let inner = before.into_iter().filter(|(vertex, _)| !ENDS.contains(vertex));
+        inner.map(|(vertex, before)| (vertex, after[&vertex] * count - before * (count - 1.0))).collect()
+    }
+
+    /// A ladder with crosses and many ties, cut into leaves of two rungs, and changed again and again.
+    #[test]
+    fn flow_comes_back_through_the_levels_as_the_paths_share_it() {
+        let leaf_count = RUNGS as usize / 2;
+        let (mut tree, mut versions) = (Tree::new(leaf_count), vec![0; leaf_count]);
+        for job in 0..60 {
+            let touched = Coin::new(job).below(0, leaf_count as u64) as usize;
+            versions[touched] = job;
+            tree.touch_edge(touched);
+            let edges_of = |leaf: usize| {
+                let (coin, first) = (Coin::new(versions[leaf]), 4 * leaf as u64);
+                let steps = [(0, 1), (0, 2), (1, 3), (0, 3), (2, 3), (2, 4), (3, 5), (3, 4), (4, 5)];
+                let edge =
+                    |(a, b)| Shortcut::of_edge(first + a, first + b, 1 + coin.below((first + a) * 8 + b, 2) as u32);
+                // The last rung is the first of the next leaf.
+                steps.map(edge).into_iter().take(if leaf + 1 == leaf_count { 9 } else { 8 })
+            };
+            let standing = |id: u64, level| {
+                let leaves = [id.saturating_sub(2) / 4, id / 4].map(|leaf| (leaf as usize).min(leaf_count - 1));
+                let is_free = !ENDS.contains(&id) && common_level(leaves[0], leaves[1]) <= level;
+                if is_free { Standing::Untried } else { Standing::Kept }
+            };
+            tree.contract(edges_of, standing, 1 << 20).unwrap();
+            assert_eq!(tree.output().len(), 1);
+
+            let mut shares = BTreeMap::new();
+            let one_pair = Flow { pairs: 1.0, ..Flow::default() };
+            tree.expand(&[one_pair], &mut |vertex, flow| assert_eq!(shares.insert(vertex, flow.pairs), None));
+            let insert =
+                |Shortcut { ends, length, .. }| Update { weight: length as u32, ..Update::insert(ends[0], ends[1]) };
+            for (vertex, share) in true_shares((0..leaf_count).flat_map(edges_of).map(insert)) {
+                assert!((shares.get(&vertex).unwrap_or(&0.0) - share).abs() < 1e-5, "job {job}, vertex {vertex}");
+            }
+        }
+    }
+}
