@@ -10,17 +10,13 @@ use parking_lot::Mutex;
 use roundhouse_consensus::Unreadable;
 use roundhouse_ledger::Entry;
 use roundhouse_protocol::FeedError;
-use tokio::sync::Semaphore;
 
 use crate::office::Office;
 
-/// The most entries that are being read at once, each of which may be 2 MiB.
-const READS_MAX: usize = 2;
 /// The most entries that are kept, however small, so that a search is short.
 const KEPT_MAX: usize = 256;
 
 pub(crate) struct Entries {
-    reads: Semaphore,
     /// In the order in which they were read. At the caps, the first go.
     kept: Mutex<VecDeque<(u64, Arc<Entry>)>>,
     kept_bytes_max: u64,
@@ -29,15 +25,11 @@ pub(crate) struct Entries {
 impl Entries {
     pub fn new(office: &Office) -> Self {
         let kept_bytes_max = office.plan.budget(office.plan.roles(office.host.id())).log_bytes / 6;
-        Self { reads: Semaphore::new(READS_MAX), kept: Mutex::default(), kept_bytes_max }
+        Self { kept: Mutex::default(), kept_bytes_max }
     }
 
     /// The committed entry at `index`, unless it is one of Raft's own.
     pub async fn get(&self, office: &Office, index: u64) -> Result<Option<Arc<Entry>>, FeedError> {
-        if let Some(entry) = self.find(index) {
-            return Ok(Some(entry));
-        }
-        let _turn = self.reads.acquire().await;
         if let Some(entry) = self.find(index) {
             return Ok(Some(entry));
         }

@@ -1,11 +1,15 @@
 //! Feeds the relays from this node's copy of the log.
+//!
+//! A call first waits until it is worth answering, and only then reads. So the many that are waiting hold no updates,
+//! and the feed's memory does not grow with the number of relays.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::{Command, Mark};
+use roundhouse_ledger::{Command, Mark, Stretch};
 use roundhouse_model::RecordsBuilder;
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::entries::Entries;
@@ -13,79 +17,97 @@ use crate::office::Office;
 
 /// A feed ends with the entry that takes it past this size.
 const FEED_BYTES: usize = 256 << 10;
-/// How long updates are gathered before they are sent without a close. No job waits for that: a close ends it.
+/// It also ends once it has been read for this long, so that a relay which replays does not hold up the others.
+const READ_TIME: Duration = Duration::from_millis(20);
+/// The most feeds that are being read at once. Each may hold an entry of 2 MiB, and as much again of its own.
+const READS_MAX: usize = 2;
+/// How long a few updates wait for more before they are sent without a close. No job waits for that: a close ends it.
 const GATHER: Duration = Duration::from_millis(25);
+/// This many entries are sent at once.
+const GATHER_ENTRIES: usize = 8;
 /// How long a call waits while the log moves with nothing for it. The answer shows the relay that this node is alive.
 const MOVING_WAIT: Duration = Duration::from_millis(200);
 /// How long it waits while the log is still.
 const STILL_WAIT: Duration = Duration::from_secs(1);
 
-pub(crate) fn serve(office: &Arc<Office>) {
-    let (server, entries) = (office.clone(), Arc::new(Entries::new(office)));
-    office.serve(|| Err(FeedError::Unable), move |call| follow(server.clone(), entries.clone(), call));
+struct Feeder {
+    office: Arc<Office>,
+    entries: Entries,
+    reads: Semaphore,
 }
 
-async fn follow(office: Arc<Office>, entries: Arc<Entries>, call: Follow) -> Result<Feed, FeedError> {
-    if !office.has_measure(call.measure) {
-        return Err(FeedError::Unable);
-    }
-    let (began, mut news) = (Instant::now(), office.news());
-    let mut picked = RecordsBuilder::default();
-    let mut through = call.after;
-    let job = 'gathering: loop {
-        let is_caught_up = office.status.borrow().is_caught_up;
-        let stretch = office.read(|ledger| {
-            if office.is_current(ledger) { ledger.stretch(call.measure, through) } else { Err(FeedError::Unable) }
-        })?;
-        // What a stale node has is committed and so true, but its having nothing more says nothing.
-        if !is_caught_up && stretch.through == call.after {
+pub(crate) fn serve(office: &Arc<Office>) {
+    let (entries, reads) = (Entries::new(office), Semaphore::new(READS_MAX));
+    let feeder = Arc::new(Feeder { office: office.clone(), entries, reads });
+    office.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call));
+}
+
+impl Feeder {
+    async fn follow(self: Arc<Self>, call: Follow) -> Result<Feed, FeedError> {
+        if !self.office.has_measure(call.measure) {
             return Err(FeedError::Unable);
         }
-        for &(index, mark) in &stretch.marks {
-            through = index;
-            match mark {
-                Mark::Closed(job) => break 'gathering Some(job),
-                Mark::Saved { skipped } => pick(&office, &entries, index, skipped, &call, &mut picked).await?,
-            }
-            if picked.len_bytes() >= FEED_BYTES || began.elapsed() >= STILL_WAIT {
-                break 'gathering None;
-            }
+        let stretch = self.wait(&call).await?;
+        if stretch.marks.is_empty() {
+            return Ok(Feed { items: Vec::new(), through: stretch.through });
         }
-        through = stretch.through;
-        let wait = match picked.len_bytes() {
-            0 if through == call.after => STILL_WAIT,
-            0 => MOVING_WAIT,
-            _ => GATHER,
-        };
-        if stretch.marks.is_empty() && !news.wait(began + wait).await {
-            break None;
-        }
-    };
-    let updates = (picked.len_bytes() > 0).then(|| FeedItem::Updates(picked.finish()));
-    Ok(Feed { items: updates.into_iter().chain(job.map(FeedItem::Close)).collect(), through })
-}
-
-/// Adds to `picked` the records that `call` wants from the applied requests of one entry.
-async fn pick(
-    office: &Office,
-    entries: &Entries,
-    LogIndex(index): LogIndex,
-    skipped: u64,
-    call: &Follow,
-    picked: &mut RecordsBuilder,
-) -> Result<(), FeedError> {
-    let entry = entries.get(office, index).await?;
-    let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else { return Ok(()) };
-    let applied = requests
-        .iter()
-        .enumerate()
-        .filter(|(slot, request)| request.measure == call.measure && skipped >> slot & 1 == 0);
-    for (_, request) in applied {
-        request
-            .records
-            .iter()
-            .filter(|record| call.lanes.contains(record.lane()))
-            .for_each(|record| picked.copy(record));
+        let _turn = self.reads.acquire().await;
+        self.read(&call, stretch).await
     }
-    Ok(())
+
+    async fn wait(&self, call: &Follow) -> Result<Stretch, FeedError> {
+        let (began, mut news) = (Instant::now(), self.office.news());
+        loop {
+            let is_caught_up = self.office.status.borrow().is_caught_up;
+            let stretch = self.office.read(|ledger| ledger.stretch(call.measure, call.after))?;
+            let has_close = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_)));
+            let wait = match stretch.marks.len() {
+                count if has_close || count >= GATHER_ENTRIES => return Ok(stretch),
+                1.. => GATHER,
+                0 if stretch.through > call.after => MOVING_WAIT,
+                0 if is_caught_up => STILL_WAIT,
+                // What a stale node has is committed and so true, but its having nothing more says nothing.
+                0 => return Err(FeedError::Unable),
+            };
+            if !news.wait(began + wait).await {
+                return Ok(stretch);
+            }
+        }
+    }
+
+    async fn read(&self, call: &Follow, stretch: Stretch) -> Result<Feed, FeedError> {
+        let (began, mut picked) = (Instant::now(), RecordsBuilder::default());
+        let (mut through, mut job) = (stretch.through, None);
+        for (index, mark) in stretch.marks {
+            match mark {
+                Mark::Closed(closed) => job = Some(closed),
+                Mark::Saved { skipped } => self.pick(call, index, skipped, &mut picked).await?,
+            }
+            if job.is_some() || picked.len_bytes() >= FEED_BYTES || began.elapsed() >= READ_TIME {
+                through = index;
+                break;
+            }
+        }
+        let updates = (picked.len_bytes() > 0).then(|| FeedItem::Updates(picked.finish()));
+        Ok(Feed { items: updates.into_iter().chain(job.map(FeedItem::Close)).collect(), through })
+    }
+
+    /// Adds to `picked` the records that `call` wants from the applied requests of one entry.
+    async fn pick(
+        &self,
+        call: &Follow,
+        index: LogIndex,
+        skipped: u64,
+        picked: &mut RecordsBuilder,
+    ) -> Result<(), FeedError> {
+        let entry = self.entries.get(&self.office, index.0).await?;
+        let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else { return Ok(()) };
+        for (slot, request) in requests.iter().enumerate() {
+            if request.measure == call.measure && skipped >> slot & 1 == 0 {
+                let wanted = request.records.iter().filter(|record| call.lanes.contains(record.lane()));
+                wanted.for_each(|record| picked.copy(record));
+            }
+        }
+        Ok(())
+    }
 }

@@ -17,6 +17,8 @@ const HOLD: Duration = Duration::from_millis(700);
 const CLOSE_HOLD: Duration = Duration::from_secs(8);
 /// The most entries of requests that are being committed. Requests that arrive meanwhile share the next.
 const ENTRIES_IN_FLIGHT_MAX: usize = 4;
+/// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
+const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
 /// No request is added to an entry that it would take past this size.
 const ENTRY_BYTES: u64 = 512 << 10;
 /// How long requests are gathered for one entry while the log is running out of entries.
@@ -39,7 +41,8 @@ struct Queued {
 
 pub(crate) fn serve(office: &Arc<Office>) {
     // A third of the log's memory, as a request is also in the log's buffers and in a frame for each follower.
-    let memory_bytes = (office.plan.budget(office.plan.roles(office.host.id())).log_bytes / 3).clamp(1, 16 << 20);
+    let memory_bytes =
+        (office.plan.budget(office.plan.roles(office.host.id())).log_bytes / 3).clamp(1, IN_FLIGHT_BYTES_MAX);
     let (queue, queued) = mpsc::unbounded_channel();
     let memory = Arc::new(Semaphore::new(memory_bytes as usize));
     let writes = Arc::new(Writes { office: office.clone(), memory, memory_bytes, queue });
