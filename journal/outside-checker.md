@@ -46,3 +46,11 @@ The first `throng` assumed that a 429 always passes, and never ended: the engine
 every new name after that. No promise forbids it, since an hour's producers cannot be both unlimited and within the
 cap. The story now accepts that refusal and checks what must hold at the limit: memory, old receipts, and progress for
 the producers that are known.
+
+## Replaced tests, as judged by someone who had not written them
+
+| change | verdict | what was done |
+|---|---|---|
+| `disks_stay_bounded_under_endless_load` bounded only the log under load, and the rest afterwards (26d8f49) | **Looser** under load: checkpoints could pile up unseen. Stricter at rest. | The first bound, 96 MiB for the whole folder at every turn, is back beside the new one (fe35f2f). It had failed at 107 MB; with the new log store the peak was 72 MB. |
+| `disk_bytes` finds the log by its files' names (53e96cf) | As strict: each file in `files/` is in one of the two sums, and the limits are the same. | With a log that is never cut, the test failed at turn 44. With results that never expire, it failed at its last wait. |
+| `throng` accepts 429 for new producers | Right to do so, now that the contract states the cap. But **looser** than that needs: a cluster that refused the hundredth name would pass, and the usual ending was left out. | It ends like the others again. The lone update comes from a new producer, unless the cap was reached, and then from an old one (2968063). |

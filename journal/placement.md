@@ -36,6 +36,7 @@ The longest gap between results, in seconds, with a node away for 3 s. Every ans
 
 Each group of three is a kill, a pause and a wipe. On three nodes the leader is also the only runner of a cell, so an election, the wait and a replay
 come one after another, and one run of nine still missed 2 s. With twins no copy was moved at all.
+[twins.md](twins.md) tells how the wait was then shortened.
 
 ## Health
 
@@ -43,3 +44,8 @@ come one after another, and one run of nine still missed 2 s. With twins no copy
 a twin that is lost for good, with no room to rebuild it, holds no saved data, and does not keep the cluster unhealthy.
 A checkpoint's stability is less strict, and counts a keeper that has fallen silent since it synced. That is no worse than its dying a moment later, and
 otherwise one failure every ten seconds could keep a large cluster from ever cutting its log.
+
+"Just said" first meant "just arrived". A pulse could lie in a paused deputy while its node was wiped, and then vouch for the lost disk. An age added up by
+each holder would miss the time in a socket's buffer, and a time of day would make safety depend on clocks. So a reading of the leader's own clock goes down with the
+board, and each pulse quotes the last one (6dcbe28). A pulse counts as a sign of life when it arrives, but as proof of a copy only for 1.8 s from that reading, and
+one that quotes an older reading than the last is dropped. Its test fails with either rule taken out.

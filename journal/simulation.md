@@ -48,6 +48,12 @@ Running more seeds of the same kind found nothing.
 | seed 2996 of 3,300, on a working copy just before 811e361 | **Livelock.** After all lost power, both twins were far behind a checkpoint that no one had. Each claimed the file in order to fetch it from the other, so its own replay passed by without writing it, and was started again, for ever. A review found it at the same time; fixed in 1632154. | story `all_power_goes_just_before_a_checkpoint_is_written`. Its first two forms passed without the fix: the replay must be slow enough to meet the claim. |
 | seeds 339, 869 and 2819 of the first 300 that fill up | **Claims passed a node's room**, by under 0.1%: one cell's report was added to another's reservations. See [room.md](room.md); fixed in 3bf6292. | `one_cells_job_and_anothers_reservations_must_fit_together` |
 | seed 2043 on 63fc3a7, and three more later | **The checker was wrong.** A client had closed up to 256 manual batches ahead, at 0.75 s a job, and the cluster was publishing steadily when its 120 s to heal ran out. The limit now grows by 2 s for each batch queued, and only while a result comes every 10 s. | |
+| seed 157, on a working copy just before d558ec9 | **A drain without end.** Three workers had no room for a fourth's cells, and the drain was accepted and then waited for ever. It is now called off, with an error. | `a_drain_is_stuck_only_if_the_other_workers_have_no_room` |
+
+**The change to the 120 s was reviewed** by someone who had not made it. The old limit was indeed wrong: no promise says that 256 jobs take under 120 s.
+The first replacement (811e361) was looser than it had to be, as a cluster could stand still for ten minutes. The second (77cb1a3) still gave
+all the extra time in advance, so a result every 9 s could use it up. Now each 2 s is earned only when its batch is published (7a5e05c). A cluster that publishes
+nothing has the same 120 s as before, and so has one without a queue.
 
 ## The long run
 
