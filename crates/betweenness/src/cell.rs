@@ -59,4 +59,10 @@ impl Cell for RoutesCell {
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         self.resting.as_ref().expect("a cell is saved between jobs").save(out)
     }
+
+    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        let stored = self.resting.as_ref().expect("a cell is read between jobs").store.table().iter();
+        let present = stored.filter(|edge| edge.weight > 0);
+        Box::new(present.map(|edge| Update { weight: edge.weight, ..Update::insert(edge.a, edge.b) }))
+    }
 }

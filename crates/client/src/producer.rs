@@ -48,6 +48,11 @@ impl Body {
     /// An insert with two ids of 20 digits and a weight of 10.
     const LINE_BYTES_MAX: usize = 60;
 
+    /// Takes lines that are written out already, as [`Body::new`] writes them.
+    pub fn of_csv(csv: Bytes) -> Self {
+        Self(csv)
+    }
+
     /// Writes `updates` as CSV.
     pub fn new(updates: &[Update]) -> Self {
         let (mut csv, mut digits) = (Vec::with_capacity(updates.len() * Self::LINE_BYTES_MAX), itoa::Buffer::new());

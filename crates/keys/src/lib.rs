@@ -25,7 +25,7 @@ mod tokens;
 
 use std::path::{Path, PathBuf};
 
-pub use tls::{NodeTls, client_tls};
+pub use tls::{NodeTls, client_tls, cryptography};
 pub use tokens::{Right, Tokens};
 
 const NODE_FILE: &str = "node.pem";

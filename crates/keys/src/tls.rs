@@ -69,11 +69,12 @@ pub fn client_tls(ca_file: Option<&Path>) -> Result<ClientConfig, KeyError> {
     Ok(client(issuers).with_no_client_auth())
 }
 
+/// The ciphers, for any other library that speaks TLS.
 #[expect(
     deprecated,
     reason = "ring has no post-quantum key exchange, but the alternative is a large C library to build"
 )]
-pub(crate) fn cryptography() -> Arc<CryptoProvider> {
+pub fn cryptography() -> Arc<CryptoProvider> {
     rustls::crypto::ring::default_provider().into()
 }
 

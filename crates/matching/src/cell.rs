@@ -249,4 +249,8 @@ impl Cell for MatchingCell {
         self.store.save(&mut saver)?;
         saver.finish()
     }
+
+    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        Box::new(self.store.all_edges().map(|[left, right]| Update::insert(left, right)))
+    }
 }

@@ -1,6 +1,8 @@
 //! The `roundhouse` command.
 
+mod backup;
 mod config;
+mod guest;
 mod local;
 mod members;
 mod node;
@@ -31,6 +33,10 @@ enum Command {
     Drain(members::Drain),
     /// Has a new node take over from a log node, which is usually lost.
     Replace(members::Replace),
+    /// Copies both graphs, as of one batch, to a folder or an object store.
+    Backup(backup::Backup),
+    /// Loads a backup into an empty cluster of any size, and checks its digests.
+    Restore(backup::Restore),
     /// Lets a log that waits for lost nodes go on without them. THIS MAY LOSE SAVED UPDATES.
     ForceRecovery(members::ForceRecovery),
     /// Shows a small cluster keeping a freight exchange matched, until Ctrl-C.
@@ -50,6 +56,8 @@ fn main() -> ExitCode {
         Command::Add(add) => add.run(),
         Command::Drain(drain) => drain.run(),
         Command::Replace(replace) => replace.run(),
+        Command::Backup(backup) => backup.run(),
+        Command::Restore(restore) => restore.run(),
         Command::ForceRecovery(force) => force.run(),
         Command::Demo(args) => roundhouse_bench::demo::run(args),
         Command::Bench(args) => roundhouse_bench::run(*args),

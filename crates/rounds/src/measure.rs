@@ -68,6 +68,9 @@ pub trait Cell: Send {
 
     /// Writes the cell out between two jobs, as a stream. Equal histories give equal bytes.
     fn save(&self, out: &mut dyn Write) -> io::Result<()>;
+
+    /// The inserts that would make its share of the graph again, between two jobs. Backups are made of them.
+    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_>;
 }
 
 /// Which step of which job.

@@ -61,6 +61,10 @@ fn copy(messages: &[Bytes]) -> Vec<Bytes> {
 }
 
 impl Cell for MeteredCell {
+    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        self.inner.as_ref().unwrap().edges()
+    }
+
     fn apply(&mut self, updates: &[Update]) {
         self.run("applying", |cell| cell.as_mut().unwrap().apply(updates));
     }

@@ -250,6 +250,13 @@ impl Store {
         }
     }
 
+    /// The ids of the ends of every edge.
+    pub fn all_edges(&self) -> impl Iterator<Item = [u64; 2]> {
+        let left = &self.sides[Side::Left];
+        let edges_of = move |slot| left.adjacency.links(slot).map(move |link| self.ids([slot, link.neighbour()]));
+        (0..left.table.slots()).flat_map(edges_of)
+    }
+
     /// Writes the store between two jobs, when no pair is broken.
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         saver.small(&(self.edges, self.pairs, self.source))?;

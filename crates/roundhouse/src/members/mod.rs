@@ -4,33 +4,21 @@
 //! of it from the log; the file matters to the new node, and to nodes that start while the log's first nodes are gone.
 
 mod force;
-mod guest;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
-use roundhouse_protocol::{Admin, NodeEntry, Roles};
+use roundhouse_protocol::{Admin, NodeEntry, Progress, Roles};
 
-use crate::security::Security;
+use crate::guest::{self, Target};
 use crate::{config, local};
 pub use force::ForceRecovery;
 
-/// Which cluster to change.
-#[derive(clap::Args)]
-struct Target {
-    /// The folder of a cluster that `up` started. Its nodes are started and stopped as needed.
-    #[arg(long, required_unless_present = "config", conflicts_with = "config")]
-    dir: Option<PathBuf>,
-    /// The configuration of any other cluster. It is rewritten: copy it to every machine afterwards.
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
-    /// How long to wait without any progress.
-    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
-    patience: Duration,
-}
+const ASK_TIMEOUT: Duration = Duration::from_secs(10);
+const ASK_PAUSE: Duration = Duration::from_millis(250);
 
 /// Where a new node runs.
 #[derive(clap::Args)]
@@ -125,10 +113,10 @@ struct Roster {
 }
 
 impl Roster {
-    fn open(Target { dir, config, patience }: Target) -> Result<Self> {
+    fn open(target: Target) -> Result<Self> {
+        let (path, Target { dir, patience, .. }) = (target.config_path()?, target);
         let dir =
             dir.map(|dir| dir.canonicalize().with_context(|| format!("cannot use {}", dir.display()))).transpose()?;
-        let path = dir.as_deref().map(local::config_path).or(config).context("give --dir or --config")?;
         Ok(Self { plan: Plan::new(&config::read(&path)?)?, dir, path, patience })
     }
 
@@ -173,7 +161,26 @@ impl Roster {
         local::write_json(&self.path, &cluster).with_context(|| format!("cannot write {}", self.path.display()))
     }
 
+    /// Repeats `change` until it is done, or has made no progress for too long.
     fn change(&self, change: &Admin) -> Result<()> {
-        guest::see_through(&self.plan, &Security::of(self.plan.cluster(), &self.path), change, self.patience)
+        guest::visit(&self.plan, &self.path, async |_, log| {
+            let (mut last_words, mut since) = (String::new(), Instant::now());
+            while since.elapsed() < self.patience {
+                let words = match log.ask(change, ASK_TIMEOUT.min(self.patience)).await {
+                    Ok(Ok(Progress::Done)) => return Ok(()),
+                    Ok(Ok(Progress::Moving(count))) => {
+                        format!("{count} cells, relays and checkpoints are left to move")
+                    }
+                    Ok(Err(refusal)) => return Err(refusal.into()),
+                    Err(_) => "waiting for a leader of the log, or for a new log node to start and catch up".to_owned(),
+                };
+                if words != last_words {
+                    eprintln!("{words}");
+                    (last_words, since) = (words, Instant::now());
+                }
+                tokio::time::sleep(ASK_PAUSE).await;
+            }
+            bail!("no progress ({last_words}); moves go on once other workers have room, and it is safe to ask again")
+        })
     }
 }

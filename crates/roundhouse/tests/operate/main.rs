@@ -1,5 +1,7 @@
 //! `up`, `down`, `node` and the changes of members, on real processes.
 
+mod backup;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -19,8 +21,13 @@ impl Dir {
     }
 
     fn run(&self, words: &str) -> Output {
+        self.command(words).output().unwrap()
+    }
+
+    fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
-        command.args(words.split(' ')).arg("--dir").arg(self.0.path()).output().unwrap()
+        command.args(words.split(' ')).arg("--dir").arg(self.0.path());
+        command
     }
 
     /// Runs `up`, and returns the nodes.

@@ -1,0 +1,148 @@
+//! Where a backup is kept: numbered parts for each graph, each the gzipped body of one request, and then a manifest.
+
+use std::io::{Read, Write};
+
+use anyhow::{Context, Result, ensure};
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use roundhouse_client::{Body, Graph};
+use roundhouse_model::{Batch, Update};
+use serde::{Deserialize, Serialize};
+
+const FORMAT: u32 = 1;
+const MANIFEST: &str = "backup.json";
+/// No part is larger, and no cluster would take one that is.
+const PART_BYTES_MAX: u64 = 1 << 20;
+
+/// What a backup holds. It is written last, so a backup that has one is whole.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    format: u32,
+    /// The batch that both graphs are as of.
+    pub batch: Batch,
+    /// `compat`, and then `routes`.
+    pub graphs: Vec<Contents>,
+}
+
+/// One graph of a backup.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Contents {
+    /// Its name.
+    pub graph: String,
+    /// How many parts it has.
+    pub parts: u64,
+    /// How many edges the cluster said that it had.
+    pub edges: u64,
+    /// The digest that the cluster gave for it, in hex.
+    pub graph_digest: String,
+}
+
+impl Manifest {
+    pub(crate) fn new(batch: Batch, graphs: Vec<Contents>) -> Self {
+        Self { format: FORMAT, batch, graphs }
+    }
+}
+
+/// A folder, or a prefix in a bucket.
+pub struct Archive {
+    store: Box<dyn ObjectStore>,
+    prefix: Path,
+}
+
+impl Archive {
+    /// The one at `s3://BUCKET/PREFIX`, which the usual `AWS_` variables give access to, or else in a folder.
+    pub fn at(place: &str) -> Result<Self> {
+        let Some(rest) = place.strip_prefix("s3://") else {
+            ensure!(!place.contains("://"), "a backup is in a folder, or at s3://BUCKET/PREFIX");
+            std::fs::create_dir_all(place).with_context(|| format!("cannot use {place}"))?;
+            let store = LocalFileSystem::new_with_prefix(place)?.with_fsync(true);
+            return Ok(Self { store: Box::new(store), prefix: Path::default() });
+        };
+        // It fails only if the process has chosen its ciphers already.
+        let _ = roundhouse_keys::cryptography().as_ref().clone().install_default();
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+        Ok(Self { store: Box::new(store), prefix: Path::parse(prefix)? })
+    }
+
+    /// The manifest, if there is a whole backup here.
+    pub(crate) async fn manifest(&self) -> Result<Option<Manifest>> {
+        let bytes = match self.store.get(&self.path(MANIFEST)).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found?.bytes().await?,
+        };
+        let manifest: Manifest = serde_json::from_slice(&bytes).with_context(|| format!("{MANIFEST} is damaged"))?;
+        ensure!(
+            manifest.format == FORMAT,
+            "the backup has format {}, and this program reads {FORMAT}",
+            manifest.format
+        );
+        Ok(Some(manifest))
+    }
+
+    pub(crate) async fn seal(&self, manifest: &Manifest) -> Result<()> {
+        Ok(self.store.put(&self.path(MANIFEST), serde_json::to_vec_pretty(manifest)?.into()).await.map(drop)?)
+    }
+
+    pub(crate) async fn part(&self, graph: Graph, number: u64) -> Result<Body> {
+        let (path, mut csv) = (self.part_path(graph, number), Vec::new());
+        let packed = self.store.get(&path).await?.bytes().await?;
+        let unpacked = GzDecoder::new(&packed[..]).take(PART_BYTES_MAX + 1).read_to_end(&mut csv);
+        unpacked.with_context(|| format!("{path} is damaged"))?;
+        Ok(Body::of_csv(csv.into()))
+    }
+
+    fn part_path(&self, graph: Graph, number: u64) -> Path {
+        self.path(&format!("{}-{number:08}.csv.gz", graph.name()))
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.prefix.clone().join(name)
+    }
+}
+
+/// Cuts one graph's updates into parts.
+pub(crate) struct Parts<'a> {
+    archive: &'a Archive,
+    graph: Graph,
+    unwritten: Vec<Update>,
+    count: u64,
+}
+
+impl<'a> Parts<'a> {
+    pub fn new(archive: &'a Archive, graph: Graph) -> Self {
+        Self { archive, graph, unwritten: Vec::new(), count: 0 }
+    }
+
+    pub async fn extend(&mut self, updates: impl Iterator<Item = Update>) -> Result<()> {
+        for update in updates {
+            if self.unwritten.len() == Body::UPDATES_MAX {
+                self.write().await?;
+            }
+            self.unwritten.push(update);
+        }
+        Ok(())
+    }
+
+    /// Writes the last part, and says how many there are.
+    pub async fn finish(mut self) -> Result<u64> {
+        if !self.unwritten.is_empty() {
+            self.write().await?;
+        }
+        Ok(self.count)
+    }
+
+    async fn write(&mut self) -> Result<()> {
+        let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
+        packer.write_all(Body::new(&self.unwritten).as_ref())?;
+        self.archive.store.put(&self.archive.part_path(self.graph, self.count), packer.finish()?.into()).await?;
+        self.unwritten.clear();
+        self.count += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,35 @@
+//! Copies both graphs out of a running cluster as of one batch, and into an empty one.
+//!
+//! A backup is what a replay would start from: the edges in the stable checkpoints, and the log's updates from there to
+//! the batch. It is taken with the calls that workers use, so a node does nothing special for it. It is kept as plain
+//! updates, so it fits a cluster of any size, seed or version, and the graphs' digests prove a restore.
+//!
+//! ```no_run
+//! use roundhouse_backup::{Archive, Restore};
+//!
+//! # async fn example(client: roundhouse_client::Client) -> anyhow::Result<()> {
+//! let archive = Archive::at("s3://backups/monday")?;
+//! let manifest = Restore::default().run(&archive, &client).await?;
+//! println!("both graphs are as they were at batch {}", manifest.batch);
+//! # Ok(()) }
+//! ```
+
+mod archive;
+mod checkpoints;
+mod restore;
+mod tail;
+mod take;
+
+use roundhouse_client::Graph;
+
+pub use archive::{Archive, Contents, Manifest};
+pub use restore::Restore;
+pub use take::Source;
+
+/// In the order of their measures' ids.
+const GRAPHS: [Graph; 2] = [Graph::Compat, Graph::Routes];
+
+/// The cluster has replaced what was being copied by a newer checkpoint, or it is out of reach. Another try may do.
+#[derive(Debug, thiserror::Error)]
+#[error("no node gave {0}")]
+struct Missed(String);

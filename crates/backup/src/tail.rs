@@ -1,0 +1,94 @@
+//! One measure's updates since its stable checkpoint, copied to this machine as fast as the log gives them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use roundhouse_host::File;
+use roundhouse_model::{Batch, MeasureId, NodeId, Records};
+use roundhouse_protocol::{Board, FeedError, FeedItem, Follow};
+use tokio::time::sleep;
+
+use crate::{Missed, Source};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+pub(crate) struct Tail<'a> {
+    source: &'a Source,
+    log_nodes: Vec<NodeId>,
+    call: Follow,
+    file: Arc<dyn File>,
+    /// Where each run of updates lies in the file.
+    runs: Vec<Range<u64>>,
+    /// The checkpoint's batch and then each job's, with how many runs there were at its end.
+    jobs: Vec<(Batch, usize)>,
+}
+
+impl<'a> Tail<'a> {
+    pub fn new(source: &'a Source, measure: MeasureId, board: &Board) -> Result<Self> {
+        let (rules, stable) = (&source.measures[measure.index()], board.measures[measure.index()].stable);
+        let lanes = rules.setup().grid.cells().flat_map(|cell| rules.lanes_of(cell)).collect();
+        Ok(Self {
+            source,
+            log_nodes: board.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect(),
+            call: Follow { measure, lanes, after: stable.closed_at },
+            file: source.host.disk().scratch()?,
+            runs: Vec::new(),
+            jobs: vec![(stable.batch, 0)],
+        })
+    }
+
+    /// The first job so far that includes `batch`.
+    pub fn job_through(&self, batch: Batch) -> Option<Batch> {
+        self.jobs.get(self.place_of(batch)).map(|&(job, _)| job)
+    }
+
+    /// Copies the next stretch of the log, or tries to.
+    pub async fn advance(&mut self) -> Result<()> {
+        match self.source.host.call(self.log_nodes[0], &self.call, CALL_TIMEOUT).await {
+            Ok(Ok(feed)) => {
+                self.call.after = feed.through;
+                feed.items.into_iter().try_for_each(|item| self.keep(item))
+            }
+            Ok(Err(FeedError::Cut)) => Err(Missed("the log since the checkpoint".into()).into()),
+            Ok(Err(FeedError::Unable)) | Err(_) => {
+                self.log_nodes.rotate_left(1);
+                sleep(RETRY_PAUSE).await;
+                Ok(())
+            }
+        }
+    }
+
+    /// The updates through `batch`, which must have been reached.
+    ///
+    /// A measure that skipped it cannot tell where it ended. That does not matter if the job around it had no updates.
+    pub fn through(&self, batch: Batch) -> Result<impl Iterator<Item = Result<Records>>> {
+        let place = self.place_of(batch);
+        let (job, run_count) = self.jobs[place];
+        let is_exact = job == batch || self.jobs[place - 1].1 == run_count;
+        ensure!(is_exact, "a measure skipped batch {batch}; the next one that it has is {job}");
+        Ok(self.runs[..run_count].iter().map(|run| {
+            let mut bytes = vec![0; (run.end - run.start) as usize];
+            self.file.read_at(run.start, &mut bytes)?;
+            Ok(postcard::from_bytes(&bytes)?)
+        }))
+    }
+
+    fn place_of(&self, batch: Batch) -> usize {
+        self.jobs.partition_point(|&(job, _)| job < batch)
+    }
+
+    fn keep(&mut self, item: FeedItem) -> Result<()> {
+        match item {
+            FeedItem::Close(job) => self.jobs.push((job.batch, self.runs.len())),
+            FeedItem::Updates(records) => {
+                let start = self.file.len_bytes()?;
+                self.file.append(&postcard::to_stdvec(&records)?)?;
+                self.runs.push(start..self.file.len_bytes()?);
+            }
+        }
+        Ok(())
+    }
+}

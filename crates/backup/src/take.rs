@@ -1,0 +1,135 @@
+//! Taking a backup.
+//!
+//! The cluster holds nothing back for it. So all that it needs is first copied to this machine, which is a race with the
+//! next checkpoint, and only then turned into updates and stored.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{try_join, try_join_all};
+use roundhouse_client::Graph;
+use roundhouse_host::Host;
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::{GetStatus, Heartbeats, LogClient, Newest};
+use roundhouse_rounds::Measure;
+use roundhouse_store::checkpoint;
+use tokio::time::timeout;
+
+use crate::archive::Parts;
+use crate::tail::Tail;
+use crate::{Archive, Contents, GRAPHS, Manifest, Missed};
+
+const ATTEMPTS: usize = 5;
+const WAIT_MS: u32 = 1_000;
+
+/// A running cluster, as one of its nodes would see it.
+pub struct Source {
+    /// The way to its nodes, and a disk with room for one copy of its checkpoints.
+    pub host: Host,
+    /// The way to its leader.
+    pub log: LogClient,
+    /// Its measures, in the order of their ids.
+    pub measures: Vec<Arc<dyn Measure>>,
+    /// How long to wait for a leader, and for the batch.
+    pub patience: Duration,
+}
+
+impl Source {
+    /// Copies both graphs as of `batch`, or else as of one at least as new as any that is published now.
+    pub async fn back_up(&self, batch: Option<Batch>, archive: &Archive) -> Result<Manifest> {
+        ensure!(archive.manifest().await?.is_none(), "there is a backup there already");
+        for _ in 1..ATTEMPTS {
+            match self.attempt(batch, archive).await {
+                Err(error) if error.is::<Missed>() => {}
+                outcome => return outcome,
+            }
+        }
+        self.attempt(batch, archive).await
+    }
+
+    async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
+        let board = self.log.ask(&Heartbeats { pulses: Vec::new(), board_version: 0 }, self.patience).await?;
+        let board = board.board.context("the leader has no board")?;
+        board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
+        let status = self.log.ask(&GetStatus, self.patience).await?;
+        let wanted = named.or(status.measures.iter().map(|measure| measure.published).max()).unwrap_or_default();
+        let oldest = board.measures.iter().map(|measure| measure.stable.batch).max().unwrap_or_default();
+        ensure!(wanted >= oldest, "batch {wanted} is before the newest checkpoint, which is at batch {oldest}");
+
+        let measures = || (0..).map(MeasureId).zip(&board.measures);
+        let mut tails = measures().map(|(id, _)| Tail::new(self, id, &board)).collect::<Result<Vec<_>>>()?;
+        let copying = try_join_all(measures().map(|(id, part)| self.copy_checkpoints(id, part)));
+        let following = timeout(self.patience, self.follow(&mut tails, wanted, named));
+        let following = async { following.await.with_context(|| format!("batch {wanted} has not been published"))? };
+        let (checkpoints, (batch, mut graphs)) = try_join(copying, following).await?;
+
+        let updates = tails.iter().map(|tail| tail.through(batch)).collect::<Result<Vec<_>>>()?;
+        for (index, (checkpoints, updates)) in checkpoints.into_iter().zip(updates).enumerate() {
+            let mut parts = Parts::new(archive, GRAPHS[index]);
+            for (which, file) in checkpoints {
+                let (cell, _) = checkpoint::read(&file, which, &*self.measures[index], self.host.disk().clone())?;
+                parts.extend(cell.edges()).await?;
+            }
+            for records in updates {
+                parts.extend(records?.updates()).await?;
+            }
+            graphs[index].parts = parts.finish().await?;
+        }
+        let manifest = Manifest::new(batch, graphs);
+        archive.seal(&manifest).await.map(|()| manifest)
+    }
+
+    /// Follows the log through the `named` batch, or the first from `wanted` on that no measure skips.
+    async fn follow(
+        &self,
+        tails: &mut [Tail<'_>],
+        wanted: Batch,
+        named: Option<Batch>,
+    ) -> Result<(Batch, Vec<Contents>)> {
+        // One that has got there goes on until all have. If it stood still, the log could be cut ahead of it.
+        let short_count = &Cell::new(tails.len());
+        let keep_up = async |tail: &mut Tail<'_>| {
+            while tail.job_through(wanted).is_none() {
+                tail.advance().await?;
+            }
+            short_count.set(short_count.get() - 1);
+            while short_count.get() > 0 {
+                tail.advance().await?;
+            }
+            anyhow::Ok(tail.job_through(wanted))
+        };
+        let reached = try_join_all(tails.iter_mut().map(keep_up)).await?;
+        let (batch, mut jobs) = (named.or(reached.into_iter().flatten().max()).unwrap_or(wanted), Vec::new());
+        for tail in tails {
+            while tail.job_through(batch).is_none() {
+                tail.advance().await?;
+            }
+            jobs.extend(tail.job_through(batch));
+        }
+        Ok((batch, try_join_all((0..).map(MeasureId).zip(jobs).map(|(id, job)| self.describe(id, job))).await?))
+    }
+
+    /// What the cluster says of a graph once `job` is published.
+    async fn describe(&self, measure: MeasureId, job: Batch) -> Result<Contents> {
+        let call = Newest { measure, after: job.0.checked_sub(1).map(Batch), wait_ms: WAIT_MS };
+        let result = loop {
+            if let Some(first) = self.log.ask(&call, self.patience).await?.results.into_iter().next() {
+                break first;
+            }
+        };
+        ensure!(result.batch == job, "batch {job} is no longer readable");
+        let graph = GRAPHS[measure.index()];
+        let figures = match graph {
+            Graph::Compat => {
+                roundhouse_matching::Summary::decode(&result.summary).map(|it| (it.edges, it.graph_digest))
+            }
+            Graph::Routes => {
+                roundhouse_betweenness::Summary::decode(&result.summary).map(|it| (it.edges, it.graph_digest))
+            }
+        };
+        let (edges, digest) = figures.context("the cluster runs another version of Roundhouse")?;
+        Ok(Contents { graph: graph.name().into(), parts: 0, edges, graph_digest: format!("{digest:016x}") })
+    }
+}

@@ -1,0 +1,71 @@
+//! `roundhouse backup` and `restore`.
+
+use anyhow::Result;
+use roundhouse_backup::{Archive, Manifest, Source};
+use roundhouse_client::{Client, Options};
+use roundhouse_model::Batch;
+use roundhouse_node::Measures;
+use roundhouse_plan::Plan;
+
+use crate::config;
+use crate::guest::{self, Target};
+
+/// The flags of `roundhouse backup`.
+#[derive(clap::Args)]
+pub struct Backup {
+    /// A folder, or s3://BUCKET/PREFIX.
+    to: String,
+    #[command(flatten)]
+    target: Target,
+    /// The batch, which may be still to come. Without it, one at least as new as any that is published now.
+    #[arg(long)]
+    batch: Option<u64>,
+}
+
+/// The flags of `roundhouse restore`.
+#[derive(clap::Args)]
+pub struct Restore {
+    /// A folder, or s3://BUCKET/PREFIX.
+    from: String,
+    #[command(flatten)]
+    target: Target,
+    /// Takes up a restore of the same backup that was interrupted.
+    #[arg(long)]
+    again: bool,
+}
+
+impl Backup {
+    /// Returns once all of it is stored.
+    pub fn run(self) -> Result<()> {
+        let path = self.target.config_path()?;
+        let plan = Plan::new(&config::read(&path)?)?;
+        let manifest = guest::visit(&plan, &path, async |host, log| {
+            let source = Source { host, log, measures: Measures::new(&plan).all(), patience: self.target.patience };
+            source.back_up(self.batch.map(Batch), &Archive::at(&self.to)?).await
+        })?;
+        report("backed up", &manifest);
+        Ok(())
+    }
+}
+
+impl Restore {
+    /// Returns once the cluster gives the backup's digests.
+    pub fn run(self) -> Result<()> {
+        let plan = Plan::new(&config::read(&self.target.config_path()?)?)?;
+        let gateways = plan.cluster().present().filter(|node| plan.roles(node.id).gateway).map(config::http_address);
+        let client = Client::new(gateways.collect::<Result<Vec<_>>>()?)?;
+        let client = client.with_options(Options { patience: self.target.patience, ..Options::default() });
+        let restore =
+            roundhouse_backup::Restore { closes_batches: plan.cluster().manual_batches, is_repeat: self.again };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        report("restored", &runtime.block_on(async { restore.run(&Archive::at(&self.from)?, &client).await })?);
+        Ok(())
+    }
+}
+
+fn report(deed: &str, manifest: &Manifest) {
+    println!("{deed} batch {}", manifest.batch);
+    for contents in &manifest.graphs {
+        println!("{}: {} edges, digest {}", contents.graph, contents.edges, contents.graph_digest);
+    }
+}

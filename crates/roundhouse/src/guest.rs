@@ -1,0 +1,55 @@
+//! Speaks to a cluster as a node would.
+//!
+//! Changes of members and backups do not go through the gateways, so no client's token is enough for them.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use roundhouse_host::Host;
+use roundhouse_machine::{Folder, Port};
+use roundhouse_model::NodeId;
+use roundhouse_plan::Plan;
+use roundhouse_protocol::LogClient;
+
+use crate::security::Security;
+use crate::{config, local};
+
+/// No member has an id this high. There are several, so that two operators rarely take the same one.
+const GUEST_IDS: u32 = 64;
+const NETWORK_BYTES: usize = 8 << 20;
+
+/// Which cluster to speak to.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The folder of a cluster that `up` started.
+    #[arg(long, required_unless_present = "config", conflicts_with = "config")]
+    pub dir: Option<PathBuf>,
+    /// The configuration of any other cluster. If the command changes it, copy it to every machine afterwards.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// How long to wait without any progress.
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    pub patience: Duration,
+}
+
+impl Target {
+    /// Where its configuration is.
+    pub fn config_path(&self) -> Result<PathBuf> {
+        self.dir.as_deref().map(local::config_path).or(self.config.clone()).context("give --dir or --config")
+    }
+}
+
+/// Does `work` with a host that has a temporary folder for its disk. `plan` was read from `config_path`.
+pub fn visit<T>(plan: &Plan, config_path: &Path, work: impl AsyncFnOnce(Host, LogClient) -> Result<T>) -> Result<T> {
+    let (folder, security) = (tempfile::tempdir()?, Security::of(plan.cluster(), config_path));
+    let node = NodeId(u32::MAX - roundhouse_machine::random() as u32 % GUEST_IDS);
+    let identity = config::identity_on_the_network(plan, node);
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let port = Port::bind(if security.is_local() { "127.0.0.1:0" } else { "0.0.0.0:0" }).await?;
+        let port = security.for_nodes(port)?;
+        let host = roundhouse_machine::start(identity, Folder::open(folder.path(), identity)?, port, NETWORK_BYTES);
+        plan.cluster().present().for_each(|node| host.net().learn(node.id, &node.address));
+        work(host.clone(), LogClient::start(host, plan.log_contacts())).await
+    })
+}

@@ -1,0 +1,133 @@
+//! A backup against what its cluster published, and against another cluster that it is restored into.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::Output;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+use axum::body::Bytes;
+use axum::http::{Method, StatusCode, Uri};
+use roundhouse_client::{At, Batch, Client, Graph, Op, Update};
+use roundhouse_model::mix;
+use serde_json::Value;
+
+use crate::{Dir, kill};
+
+fn client(nodes: &[Value]) -> Client {
+    Client::new(nodes.iter().filter_map(|node| node["http"].as_str())).unwrap()
+}
+
+/// Inserts, new weights, deletions and deletions of vertices, all among few ids, so that their order matters.
+async fn write(client: &Client, turn: u64) {
+    for (graph, on_vertex) in [(Graph::Compat, Op::DeleteRight), (Graph::Routes, Op::DeleteVertex)] {
+        let update = |item: u64| {
+            let bits = mix(turn << 32 | item);
+            let (src, dst) = (mix(bits % 150), mix(150 + (bits >> 16) % 150));
+            let weight = if graph == Graph::Routes { 1 + (bits >> 32) as u32 % 9 } else { 1 };
+            match bits >> 56 {
+                0 => Update::on_vertex(on_vertex, dst),
+                1..80 => Update::delete(src, dst),
+                _ => Update { weight, ..Update::insert(src, dst) },
+            }
+        };
+        client.producer().send(graph, &Vec::from_iter((0..2_000).map(update))).await.unwrap();
+    }
+}
+
+async fn digests(client: &Client, at: At) -> [u64; 2] {
+    let (compat, routes) = (client.matching(at).await.unwrap(), client.betweenness(1, at).await.unwrap());
+    assert!(compat.edges > 0 && routes.edges > 0);
+    [compat.graph_digest, routes.graph_digest]
+}
+
+fn succeeded(output: Output) -> String {
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn failed(output: Output) -> String {
+    assert!(!output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_backup_under_load_with_a_node_down_restores_into_a_cluster_of_another_shape() {
+    let (source, target, folder) = (Dir::new(), Dir::new(), tempfile::tempdir().unwrap());
+    let (nodes, place) = (source.up("--nodes 5 --checkpoint-every 512KiB"), folder.path().display());
+    let (writer, is_done) = (client(&nodes), Arc::new(AtomicBool::new(false)));
+    let has_checkpoint = |measure: &str| {
+        let files = nodes.iter().flat_map(|node| fs::read_dir(format!("{}/files", node["data_dir"].as_str().unwrap())));
+        let mut names = files.flatten().flatten().map(|file| file.file_name().into_string().unwrap());
+        names.any(|name| name.starts_with(measure) && name.ends_with(".checkpoint"))
+    };
+    for turn in (0..).take_while(|_| !has_checkpoint("0-") || !has_checkpoint("1-")) {
+        write(&writer, turn).await;
+        digests(&writer, At::AtLeast(writer.close_batch().await.unwrap())).await;
+    }
+    let load = tokio::spawn({
+        let (writer, is_done) = (writer.clone(), is_done.clone());
+        async move {
+            for turn in (1000..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                write(&writer, turn).await;
+            }
+        }
+    });
+    kill(&nodes[4]);
+    let said = succeeded(source.run(&format!("backup {place}")));
+    is_done.store(true, Ordering::Relaxed);
+    let batch = Batch(said.lines().next().unwrap().rsplit(' ').next().unwrap().parse().unwrap());
+    let expected = digests(&writer, At::Exactly(batch)).await;
+    load.await.unwrap();
+    assert!(failed(source.run(&format!("backup {place}"))).contains("there already"));
+
+    let restored = client(&target.up("--nodes 1 --seed 9"));
+    succeeded(target.run(&format!("restore {place}")));
+    assert_eq!(digests(&restored, At::Latest).await, expected);
+    assert!(failed(target.run(&format!("restore {place}"))).contains("not empty"));
+    succeeded(target.run(&format!("restore {place} --again")));
+
+    // An edge that the backup does not have: only the digests can tell.
+    restored.producer().send(Graph::Routes, &[Update::insert(1, 2)]).await.unwrap();
+    assert!(failed(target.run(&format!("restore {place} --again"))).contains("the digest of routes"));
+    fs::write(folder.path().join("compat-00000000.csv.gz"), b"no gzip at all").unwrap();
+    assert!(failed(target.run(&format!("restore {place} --again"))).contains("is damaged"));
+}
+
+/// As much of S3 as a backup uses. Returns its address.
+async fn start_object_store() -> String {
+    let objects = Arc::new(Mutex::new(BTreeMap::new()));
+    let answer = move |method: Method, uri: Uri, body: Bytes| async move {
+        let mut objects = objects.lock().unwrap();
+        if method == Method::PUT {
+            objects.insert(uri.path().to_owned(), body);
+        }
+        let headers = [("etag", "\"1\""), ("last-modified", "Mon, 04 Jan 2027 10:00:00 GMT")];
+        objects.get(uri.path()).map(|object| (headers, object.clone())).ok_or(StatusCode::NOT_FOUND)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(answer)).await });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_named_batch_goes_to_an_object_store_and_back() {
+    let (source, target, endpoint) = (Dir::new(), Dir::new(), start_object_store().await);
+    let run = |dir: &Dir, words: &str| {
+        let access = [("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret"), ("AWS_ALLOW_HTTP", "true")];
+        dir.command(words).envs(access).env("AWS_ENDPOINT", &endpoint).env("NO_PROXY", "127.0.0.1").output().unwrap()
+    };
+    let writer = client(&source.up("--nodes 1 --manual-batches"));
+    for turn in 0..3 {
+        write(&writer, turn).await;
+        writer.close_batch().await.unwrap();
+    }
+    succeeded(run(&source, "backup s3://bucket/second --batch 2"));
+    assert!(failed(run(&source, "backup s3://bucket/ninth --batch 9 --patience 1s")).contains("not been published"));
+
+    let restored = client(&target.up("--nodes 3 --manual-batches"));
+    assert!(failed(run(&target, "restore s3://bucket/ninth")).contains("no whole backup"));
+    succeeded(run(&target, "restore s3://bucket/second"));
+    assert_eq!(digests(&restored, At::Latest).await, digests(&writer, At::Exactly(Batch(2))).await);
+}
