@@ -54,3 +54,23 @@ fn granted(tokens: &Tokens, header: &str) -> Option<Right> {
     let login = BASE64_STANDARD.decode(credentials).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
     tokens.right_of(login.splitn(2, |&byte| byte == b':').nth(1)?).map(|_| Right::Read)
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use roundhouse_keys::Keys;
+
+    use super::*;
+
+    #[test]
+    fn no_header_without_a_token_grants_anything() {
+        let folder = tempfile::tempdir().unwrap();
+        Keys::at(folder.path()).make_missing(&[]).unwrap();
+        let tokens = Keys::at(folder.path()).tokens().unwrap();
+        proptest!(|(scheme in "Bearer|Basic|.{0,6}", rest in "[0-9a-f:= ]{0,40}")| {
+            for credentials in [BASE64_STANDARD.encode(&rest), rest] {
+                prop_assert_eq!(granted(&tokens, &format!("{scheme} {credentials}")), None);
+            }
+        });
+    }
+}

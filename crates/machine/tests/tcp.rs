@@ -124,3 +124,15 @@ async fn silent_peers_hold_little_memory_and_give_it_up_to_a_live_one() {
     echo(&a, 1, 3 << 20).await.unwrap();
     assert_eq!(held_count(), 0);
 }
+
+#[tokio::test]
+async fn frames_that_make_no_sense_leave_a_node_answering() {
+    let ((a, _), (b, b_address)) = (node(1, 0, "127.0.0.1:0").await, node(1, 1, "127.0.0.1:0").await);
+    a.net().learn(b.id(), &b_address);
+    for bits in (0..20_000).map(roundhouse_model::mix) {
+        // Most bytes are small, so that they pass for a head.
+        let bytes = (bits & (roundhouse_model::mix(bits) << 32 | 0x0301_0101)).to_le_bytes();
+        b.deliver(a.id(), Bytes::copy_from_slice(&bytes[..(bits % 9) as usize]));
+    }
+    echo(&a, 1, 10).await.unwrap();
+}

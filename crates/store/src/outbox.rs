@@ -202,3 +202,30 @@ fn read_checked(file: &dyn File, offset: u64, len: u32, checksum: u32) -> io::Re
     file.read_at(offset, &mut bytes)?;
     if crc32fast::hash(&bytes) == checksum { Ok(bytes) } else { Err(damaged("the outbox")) }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use roundhouse_sim_machine::SimDisk;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_damaged_record_is_an_error_and_never_another_letter(place: prop::sample::Index, flip in 1..=255_u8) {
+            let (disk, stamp) = (SimDisk::new(0).mount(), Stamp::first_after(Batch(3)));
+            let outbox = Outbox::new(disk.clone());
+            outbox.append(stamp, vec![Bytes::from("a letter")]).unwrap();
+            prop_assert_eq!(outbox.read(0, stamp, usize::MAX).unwrap().letters.len(), 1);
+            {
+                let file = &mut outbox.index.lock().segments[0].file;
+                let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
+                file.read_at(0, &mut bytes).unwrap();
+                *place.get_mut(&mut bytes) ^= flip;
+                *file = disk.scratch().unwrap();
+                file.append(&bytes).unwrap();
+            }
+            prop_assert!(outbox.read(0, stamp, usize::MAX).is_err());
+        }
+    }
+}

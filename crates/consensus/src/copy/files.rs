@@ -67,3 +67,27 @@ pub(super) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
     disk.list()?.iter().filter(|name| name.starts_with("log-")).try_for_each(|name| disk.remove(name))?;
     disk.sync_names()
 }
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_sim_machine::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_and_no_shortened_file_is_read() {
+        let disk = SimDisk::new(0).mount();
+        let file = draft(&*disk, CUT, &(7_u64, "head"), b"body").unwrap();
+        assert_eq!(read(&*disk, CUT).unwrap(), ((7_u64, "head".to_owned()), Bytes::from("body")));
+        let mut sound = vec![0; file.len_bytes().unwrap() as usize];
+        file.read_at(0, &mut sound).unwrap();
+        for bit in 0..sound.len() * 8 {
+            let mut flipped = sound.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            for damaged in [&flipped[..], &sound[..bit / 8]] {
+                disk.create(CUT).unwrap().append(damaged).unwrap();
+                assert!(read::<(u64, String)>(&*disk, CUT).is_err(), "bit {bit}");
+            }
+        }
+    }
+}
