@@ -1,0 +1,21 @@
+# A backup is updates, and not files
+
+| option | why, or why not |
+|---|---|
+| copy the ledger and the checkpoints | it keeps batch numbers and the very matching, but fits only the same grid, seed and version, and a restore would use batch numbers again |
+| a route that streams the edges at a batch | cells keep old *results*, not old graphs; it needs either a pause or a second history |
+| **turn the stable checkpoints and the log after them into plain updates** | nodes need no new code, and any cluster can take it |
+
+We built only the last. The command joins as a guest, and makes the calls of a worker that replays. A restore is an ordinary
+client, so it cannot break a promise, and the contract's digests check the whole way there and back.
+
+The cluster holds nothing back for a backup, so the next checkpoint can take away what is being copied. We first meant to pick
+the batch and then copy. But betweenness may take seconds to publish a batch that both measures have, and a small matching
+checkpoints sooner than that. So the copying starts at once, and the batch is read off the log as it goes by. A race that is
+lost is run again, five times at most.
+
+Three backups of 5M edges and 116,000 routes, from 16 nodes that were taking 100,000 updates a second, took 33, 5.3 and 4.1 s,
+each with about 3 s of CPU. The first was 75 MB. We did not find out why it was slow; the machine's load average was over 200.
+Restoring the last into 12 nodes took 10.5 s. We have not tried 50M edges, nor S3 itself: its test talks to a stand-in.
+
+The price is that a batch can be named only as far back as the newest checkpoint.
