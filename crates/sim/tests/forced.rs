@@ -101,3 +101,15 @@ fn the_lost_node_may_return_with_the_lost_history_on_its_disk() {
     sim.machines.world.cut_power(b);
     carry_on(&mut sim, &lost);
 }
+
+#[test]
+fn a_second_recovery_may_be_forced_at_any_moment_of_the_first() {
+    for pause_ms in (0..1500).step_by(100) {
+        let (mut sim, [a, ..]) = start(Cluster::of_size(3));
+        let kept = sim.summary_through(0);
+        sim.machines.force_recovery(&[a]);
+        sim.run_for(Duration::from_millis(pause_ms));
+        sim.machines.force_recovery(&[a]);
+        carry_on(&mut sim, &[kept]);
+    }
+}
