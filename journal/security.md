@@ -25,7 +25,16 @@ on a busy machine, and the plain one settled for longer, so they show only that 
 | keys, and 1,000 readers for 3 × 64 places | 167 ms | 35 ms | 27 MiB | 30.7 s |
 
 Readers beyond the cap pay for a handshake each time. That is a real limit, and the manual says to use a proxy for thousands.
-We have not measured the memory of TLS between hundreds of nodes.
+
+The same for 20 s on 120 nodes, with one worker paused and another killed, once each way under a load average of about 150.
+All answers were right. One run each cannot tell how much of the difference in time is TLS, and how much the machine.
+
+| | freshness p99 | median peak | largest peak | CPU of all nodes |
+|---|--:|--:|--:|--:|
+| plain | 172 ms | 12.6 MiB | 30.3 MiB | 95 s |
+| keys | 754 ms | 14.3 MiB | 28.6 MiB | 123 s |
+
+The memory budget sets nothing aside for TLS between nodes, and we have not tried it on a full cluster, or on 1,000 nodes.
 
 ## Between nodes
 
