@@ -128,7 +128,11 @@ pub fn accept(store: &Store, inbox: &Inbox, outbox: &mut Outbox) -> u64 {
     let mut joined: FxHashSet<Slot> = FxHashSet::default();
     for side in Side::BOTH {
         let (near, far) = (&store.sides[side], &store.sides[side.other()]);
-        let invites: Vec<Invite> = inbox.collect(side);
+        let mut invites: Vec<Invite> = inbox.collect(side);
+        // Thousands may invite a hub, and finding its mate means walking its links.
+        invites
+            .sort_unstable_by_key(|invite| (invite.vertex, Reverse(invite.weight), invite.tag ^ invite.vertex as u8));
+        invites.dedup_by_key(|invite| invite.vertex);
         let mut candidates = Vec::with_capacity(invites.len());
         for bunch in invites.chunks(BUNCH) {
             let slots = near.table.find_bunch(bunch, |invite| invite.vertex);

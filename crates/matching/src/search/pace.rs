@@ -165,12 +165,15 @@ impl Pace {
     fn conclude(&mut self, grid: &Tally, gap: u64) -> Phase {
         self.lean = if self.last.gain > grid.pairs / (2 * PAIRS_PER_NEGLIGIBLE) { 0 } else { self.lean + 1 };
         let (missing, tolerated) = (gap.min(MISSING_PER_GAIN * self.last.gain), grid.pairs / PAIRS_PER_TOLERATED);
-        self.debt_due = match missing {
-            _ if missing > 2 * tolerated => 0,
-            _ if missing > tolerated => self.debt_due / 2,
-            // However harmless the updates have been, the next ones may not be.
-            _ => (self.debt_due.max(self.debt) * 3 / 2).min(grid.edges / 16),
+        let waited = self.debt_due.max(self.debt);
+        let debt_due = match 2 * missing / (tolerated + 1) {
+            0 => waited * 3,
+            1 => waited * 3 / 2,
+            2 | 3 => self.debt_due / 2,
+            _ => 0,
         };
+        // However harmless the updates have been, the next ones may not be.
+        self.debt_due = debt_due.min(grid.edges / 16);
         (self.rested, self.free_min) = (0, u64::MAX);
         Phase::Resting
     }

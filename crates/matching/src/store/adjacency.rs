@@ -325,3 +325,47 @@ impl Adjacency {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use roundhouse_model::Coin;
+
+    use super::*;
+
+    /// The charge for an edge in `budget` assumes these limits on a leaf.
+    #[test]
+    fn leaves_stay_full_and_hold_what_a_set_would() {
+        let (mut adjacency, mut model, coin) = (Adjacency::default(), BTreeSet::new(), Coin::new(1));
+        adjacency.resize(256);
+        for (round, inserts_in_10) in (0..).zip([10, 7, 1, 0, 9, 0, 0, 0]) {
+            for coin in (0..20_000).map(|at| coin.with(round).with(at)) {
+                let (slot, neighbour) =
+                    (2 * coin.below(0, 1 + coin.below(1, 128)) as Slot, 2 * coin.below(2, 400) as Slot);
+                if coin.below(3, 10) < inserts_in_10 {
+                    assert_eq!(adjacency.insert(slot, neighbour), model.insert((slot, neighbour)));
+                } else {
+                    let was_last = model
+                        .remove(&(slot, neighbour))
+                        .then(|| model.range((slot, 0)..(slot + 1, 0)).next().is_none());
+                    assert_eq!(adjacency.remove(slot, neighbour).map(|(_, is_bare)| is_bare), was_last);
+                }
+            }
+            check(&adjacency, model.iter().copied());
+        }
+        adjacency.renumber(|slot| slot / 2, |neighbour| neighbour / 2);
+        check(&adjacency, model.iter().map(|&(slot, neighbour)| (slot / 2, neighbour / 2)));
+    }
+
+    fn check(adjacency: &Adjacency, expected: impl Iterator<Item = (Slot, Slot)>) {
+        assert!((0..256).flat_map(|slot| adjacency.links(slot).map(move |link| (slot, link.neighbour()))).eq(expected));
+        assert!((0..256).all(|slot| adjacency.degree(slot, 300) == adjacency.links(slot).take(300).count()));
+        for Block(leaves) in &adjacency.blocks {
+            for Leaf { links, .. } in leaves {
+                assert!(links.len() <= LEAF_LEN_MAX && (links.len() >= LEAF_LEN_MIN || leaves.len() == 1));
+                assert!(links.capacity() <= links.len() + 2 * LEAF_STEP);
+            }
+        }
+    }
+}
