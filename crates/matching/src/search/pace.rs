@@ -77,6 +77,8 @@ pub struct Pace {
     lean: u64,
     /// The fewest free vertices that the smaller side has had since the harvest.
     free_min: u64,
+    /// How many edges the graph had after the last job.
+    edges: u64,
 }
 
 impl Pace {
@@ -99,8 +101,9 @@ impl Pace {
 
     /// Moves on at the end of a job whose bound is `gap` above its size, and says whether there is work for another.
     pub fn advance(&mut self, layout: &Layout, grid: &Tally, gap: u64, line_bytes: usize) -> bool {
+        let is_loading = grid.edges > std::mem::replace(&mut self.edges, grid.edges) + grid.edges / 512;
         if gap == 0 {
-            *self = Self { source: self.source, ..Self::default() };
+            *self = Self { source: self.source, edges: self.edges, ..Self::default() };
             return false;
         }
         let changes = grid.inserted + grid.broken;
@@ -114,14 +117,14 @@ impl Pace {
                 harvest.next_slice().map_or_else(|| self.conclude(grid, gap), Phase::Harvesting)
             }
         };
-        !self.is_resting() || self.consider_planting(grid, gap)
+        !self.is_resting() || self.consider_planting(grid, gap, is_loading)
     }
 
     /// Plants a forest if one is due, and says whether one is wanted, now or later.
     ///
     /// Without updates, only a gain or an early harvest leads to another forest, and only a gain to an early harvest.
     /// So the search comes to rest.
-    fn consider_planting(&mut self, grid: &Tally, gap: u64) -> bool {
+    fn consider_planting(&mut self, grid: &Tally, gap: u64, is_loading: bool) -> bool {
         let (size, Yield { work, gain, is_early }) = (grid.pairs, self.last);
         let free = grid.cover_by_lefts.min(grid.cover_by_rights) - size;
         (self.rested, self.free_min) = (self.rested + 1, self.free_min.min(free));
@@ -133,7 +136,9 @@ impl Pace {
         let is_free = self.rested * FREE_WORK_PER_JOB >= work;
         let is_shaken = free - self.free_min > size / 100;
         let is_due = (self.debt >= self.debt_due || is_shaken) && gap > size / PAIRS_PER_TOLERATED;
-        if is_free || is_due || self.quiet >= QUIET_JOBS {
+        // A graph that is being loaded soon outgrows what a forest finds, and the load needs the time.
+        let is_premature = is_loading && self.debt < grid.edges / 3;
+        if is_free || (is_due && !is_premature) || self.quiet >= QUIET_JOBS {
             (self.phase, self.source) = (Phase::Growing(Growth::default()), self.source.other());
             (self.debt_due, self.debt, self.last) = (self.debt, 0, Yield::default());
         }
