@@ -16,10 +16,10 @@ use crate::mail::{Inbox, Outbox};
 use crate::records::{Claim, Reached};
 use crate::store::{COLOURS, Colour, Flag, Slot, Status, Store};
 
-/// In how many cells of its line a frontier vertex has a turn in one step.
-const TURNS_PER_STEP: u64 = 3;
+/// In how many cells of its line a frontier vertex has a turn in two steps. A forest in a hurry has twice as many.
+const TURNS_IN_TWO_STEPS: u64 = 3;
 /// After this many steps only thin tails are left, and it has a turn in all of them.
-const SLOW_STEPS_MAX: u32 = 40;
+const SLOW_STEPS_MAX: u32 = 50;
 /// How many steps a lone cell, whose exchanges are free, adds to a job.
 const LONE_STEPS: u32 = 64;
 
@@ -33,6 +33,7 @@ pub struct Forest {
     /// Links that it has looked at.
     pub links: u64,
     steps: u32,
+    is_hurried: bool,
 }
 
 /// One step's claims.
@@ -55,7 +56,7 @@ impl Forest {
     /// Forgets the last forest, and makes a root of every free vertex of `source`.
     ///
     /// All cells do so at the start of the same job, when nothing is on its way, so they still agree on every vertex.
-    pub fn plant(store: &mut Store, source: Side, coin: Coin) -> Self {
+    pub fn plant(store: &mut Store, source: Side, is_hurried: bool, coin: Coin) -> Self {
         store.sides[store.source].adjacency.clear_everywhere(Flag::Branch);
         store.source = source;
         for side in Side::BOTH {
@@ -70,7 +71,7 @@ impl Forest {
                 vertices.table.set_state(slot, state);
             }
         }
-        Self::default()
+        Self { is_hurried, ..Self::default() }
     }
 
     /// Announces the claims that this cell has granted. A matched vertex takes its mate along.
@@ -128,7 +129,8 @@ impl Forest {
         // The share of a line's cells that have edges of a typical vertex, roughly. In a sparse graph it is next to none.
         let slots = u64::from(store.sides[store.source].table.slots()).max(1);
         let percent = (100 * store.edges.count / slots).saturating_sub(100).min(100);
-        let period = store.layout.line_len(store.source) as u64 * percent / (100 * TURNS_PER_STEP);
+        let turns = TURNS_IN_TWO_STEPS << u32::from(self.is_hurried);
+        let period = 2 * store.layout.line_len(store.source) as u64 * percent / (100 * turns);
         if self.steps > SLOW_STEPS_MAX { 1 } else { period.max(1) as u32 }
     }
 

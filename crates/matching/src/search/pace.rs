@@ -13,11 +13,11 @@ use crate::tally::Tally;
 use crate::word::Word;
 
 /// Under load we let the matching be short by one pair in this many. Halving that would more than double the work.
-const PAIRS_PER_TOLERATED: u64 = 60;
+const PAIRS_PER_TOLERATED: u64 = 57;
 /// At rest we stop searching at one in this many.
 const PAIRS_PER_NEGLIGIBLE: u64 = 500;
 /// A harvest finds at least about one in this many of the pairs that are missing.
-const MISSING_PER_GAIN: u64 = 10;
+const MISSING_PER_GAIN: u64 = 25;
 /// The work that each job may spend on forests whether they are needed or not. It keeps small graphs near perfect.
 const FREE_WORK_PER_JOB: u64 = 1 << 16;
 /// The most work that a pair is worth, once the matching is good.
@@ -64,6 +64,8 @@ pub struct Pace {
     phase: Phase,
     /// The side that the present or last forest is rooted in. The sides take turns.
     source: Side,
+    /// Whether so much was missing when it was planted that time counts for more than yield.
+    is_hurried: bool,
     last: Yield,
     /// Inserts and broken pairs since that forest was planted.
     debt: u64,
@@ -90,9 +92,9 @@ impl Pace {
         matches!(self.phase, Phase::Growing(_))
     }
 
-    /// The side to root a new forest in, if the job is to plant one.
-    pub fn planting(&self) -> Option<Side> {
-        (self.phase == Phase::Growing(Growth::default())).then_some(self.source)
+    /// The side to root a new forest in and whether to hurry it, if the job is to plant one.
+    pub fn planting(&self) -> Option<(Side, bool)> {
+        (self.phase == Phase::Growing(Growth::default())).then_some((self.source, self.is_hurried))
     }
 
     pub fn harvest(&self) -> Option<Harvest> {
@@ -140,6 +142,7 @@ impl Pace {
         let is_premature = is_loading && self.debt < grid.edges / 3;
         if is_free || (is_due && !is_premature) || self.quiet >= QUIET_JOBS {
             (self.phase, self.source) = (Phase::Growing(Growth::default()), self.source.other());
+            self.is_hurried = gap > 2 * size / PAIRS_PER_TOLERATED;
             (self.debt_due, self.debt, self.last) = (self.debt, 0, Yield::default());
         }
         true
@@ -162,9 +165,12 @@ impl Pace {
         if now.hits == 0 {
             return self.conclude(grid, gap);
         }
-        // Trees fill half of each solver. The rest is for their unevenness, and for the edges between them.
+        // Trees fill at most half of each solver, and a third if that takes no further job. The rest is for their
+        // unevenness, and for the edges between them.
         let forest_bytes = (2 * now.reached + now.hits) * Sampled::BYTES as u64;
-        Phase::Harvesting(Harvest::over(layout, (2 * forest_bytes).div_ceil(line_bytes as u64) as u32))
+        let [least, most] = [2, 3].map(|parts| (parts * forest_bytes).div_ceil(line_bytes as u64));
+        let solvers = most.min(least.next_multiple_of(layout.grid.cell_count() as u64));
+        Phase::Harvesting(Harvest::over(layout, solvers as u32))
     }
 
     fn conclude(&mut self, grid: &Tally, gap: u64) -> Phase {
