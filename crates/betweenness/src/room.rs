@@ -21,9 +21,7 @@ use crate::Summary;
 
 /// The table above.
 const EDGE_BYTES: u64 = 208;
-/// With this much for an edge on each cell, nearly any graph can be gathered as it is, so more would buy nothing.
-const GATHERED_BYTES: u64 = 108;
-/// With few cells, room is up to this wide instead. They hold small graphs, of which the core is a larger part.
+/// With few cells, room is as wide as this instead. They hold small graphs, of which the core is a larger part.
 const EDGE_BYTES_OF_FEW_CELLS: u64 = 400;
 /// What the core of a large road network takes on each cell, for an edge of the graph. The table covers twenty cells.
 const CORE_BYTES: u64 = 3;
@@ -47,7 +45,8 @@ impl Room {
     pub fn new(setup: Setup) -> Self {
         let cells = setup.grid.cell_count() as u64;
         let edge_bytes = match cells {
-            ..16 => (cells * GATHERED_BYTES).clamp(EDGE_BYTES, EDGE_BYTES_OF_FEW_CELLS),
+            ..2 => EDGE_BYTES,
+            2..16 => EDGE_BYTES_OF_FEW_CELLS,
             16.. => EDGE_BYTES + cells.saturating_sub(20) * CORE_BYTES,
         };
         let base_bytes = ((cells - 1) * START_BYTES_PER_CELL).min(setup.cell_bytes_max / 8).max(EMPTY_BYTES);
