@@ -23,6 +23,9 @@ The promise is checked at every step of every test in the crate, on lone edges, 
 also ran 210 random mixtures of such shapes, on 1 to 42 cells, with mass deletions and sudden hubs. None passed its room. It dropped about one
 mixture in seven for taking over 500 rounds, which is the weakness below.
 
+One economy failed. To make more room for a large city on three nodes, 1ed0865 charged 108 bytes an edge there instead of 133. Graphs of 5,000 to 12,000
+vertices then had room for only half of their samples, and their bound doubled to 0.010, which a test of the contract caught. It was taken back: 182,000 edges fit anyway.
+
 ## A job is an `async fn`
 
 A cold job has about twenty kinds of exchange, some of them repeated until a window of messages has carried everything. As a hand-written
