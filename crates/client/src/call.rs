@@ -58,8 +58,9 @@ enum Setback {
         wait: Duration,
         error: Error,
     },
-    /// Unlike other refusals, this one says nothing of an earlier attempt that may still be on its way.
-    Full(Error),
+    /// A write was refused for want of room or of a token. Unlike other refusals, these say nothing of an earlier
+    /// attempt, which may be applied or still on its way.
+    TurnedAway(Error),
     Refused(Error),
 }
 
@@ -123,8 +124,8 @@ impl Client {
             in_doubt |= matches!(outcome, Err(Setback::Unknown(_)));
             last_word = match outcome {
                 Ok(answer) => return Ok(answer),
-                Err(Setback::Full(error)) if in_doubt => error.to_string(),
-                Err(Setback::Full(error) | Setback::Refused(error)) => return Err(error),
+                Err(Setback::TurnedAway(error)) if in_doubt => error.to_string(),
+                Err(Setback::TurnedAway(error) | Setback::Refused(error)) => return Err(error),
                 Err(Setback::Unknown(why)) if call.repeat == Repeat::Unsafe => return Err(Error::Unavailable(why)),
                 Err(Setback::Unknown(why) | Setback::Unreachable(why)) => why,
                 Err(Setback::Behind { wait, error }) => {
@@ -155,7 +156,8 @@ impl Client {
             StatusCode::TOO_MANY_REQUESTS => {
                 Setback::Behind { wait: Duration::from_secs(wait_s.unwrap_or(1)).max(BACKOFF_STEP), error }
             }
-            StatusCode::INSUFFICIENT_STORAGE => Setback::Full(error),
+            StatusCode::INSUFFICIENT_STORAGE => Setback::TurnedAway(error),
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN if call.body.is_some() => Setback::TurnedAway(error),
             _ if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
                 Setback::Unknown(error.to_string())
             }

@@ -98,13 +98,22 @@ async fn a_silent_gateway_is_passed_over() {
 }
 
 #[tokio::test]
-async fn a_full_cluster_is_believed_only_if_no_attempt_is_in_doubt() {
-    let replies = [Reply::Status(507), Reply::Status(503), Reply::Status(507), SAVED];
-    let (script, client) = Script::serve(&replies, unhurried()).await;
-    let mut producer = client.producer();
-    assert!(matches!(producer.send(Graph::Compat, ONE_EDGE).await, Err(Error::Refused { status: 507, .. })));
-    assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
-    assert_eq!(script.seqs(), ["1"; 4]);
+async fn a_want_of_room_or_of_a_token_ends_a_write_only_if_no_attempt_is_in_doubt() {
+    for refusal in [507, 401, 403] {
+        let replies = [Reply::Status(refusal), Reply::Status(503), Reply::Status(refusal), SAVED];
+        let (script, client) = Script::serve(&replies, unhurried()).await;
+        let mut producer = client.producer();
+        let first = producer.send(Graph::Compat, ONE_EDGE).await;
+        assert!(matches!(first, Err(Error::Refused { status, .. }) if status == refusal));
+        assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
+        assert_eq!(script.seqs(), ["1"; 4]);
+    }
+}
+
+#[tokio::test]
+async fn a_want_of_a_token_always_ends_a_read() {
+    let (_, client) = Script::serve(&[Reply::Status(503), Reply::Status(401)], unhurried()).await;
+    assert!(matches!(client.status().await, Err(Error::Refused { status: 401, .. })));
 }
 
 #[tokio::test]

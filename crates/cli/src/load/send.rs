@@ -89,10 +89,8 @@ impl Sender {
                     .map(|seconds| HumanCount((self.report.saved_rows as f64 / seconds) as u64));
                 self.progress.set_message(format!("{saved} rows saved, {rate} a second"));
             }
-            // A doubt from an earlier load stays: a refusal speaks only of this attempt. And a token that stops working
-            // halfway may have done so between two attempts at this request.
-            Some(Err(Error::Refused { status, .. })) if !matches!(status, 401 | 403) || self.report.saved_rows == 0 => {
-            }
+            // A doubt from an earlier load stays: a refusal speaks only of this attempt.
+            Some(Err(Error::Refused { .. })) => {}
             _ => {
                 let (producer, seq) = (self.producer.name().into(), self.producer.next_seq());
                 self.report.in_doubt = Some(Doubt { producer, seq, rows: updates.len() });
