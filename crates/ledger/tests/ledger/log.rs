@@ -122,22 +122,27 @@ fn check_feed(
     let stable = bench.ledger.board().measures[measure.index()].stable;
     assert!(stable.batch <= bench.ledger.newest(measure));
     let mut owed = applied.iter().filter(|&&(of, .., batch)| of == measure && batch > stable.batch).peekable();
-    let mut fed_batch = Batch(0);
+    // Entries with nothing for the measure are marked only to bridge a short gap in a run.
+    let (mut fed_batch, mut gap) = (Batch(0), 0);
     for (LogIndex(index), mark) in marks(bench, measure) {
         match mark {
-            Mark::Closed(job) => assert!(fed_batch <= job.batch && owed.peek().is_none_or(|next| next.3 > job.batch)),
+            Mark::Closed(job) => {
+                assert!(fed_batch <= job.batch && owed.peek().is_none_or(|next| next.3 > job.batch));
+                assert_eq!(gap, 0);
+            }
             Mark::Saved { skipped } => {
-                assert!(index > bench.ledger.cut());
+                assert!(index > bench.ledger.cut() && gap <= 8);
+                gap += 1;
                 let slots = named.get(&index).into_iter().flatten().enumerate();
                 for (slot, _) in slots.filter(|&(slot, &of)| of == measure && skipped >> slot & 1 == 0) {
                     let &(_, owed_index, owed_slot, batch) = owed.next().unwrap();
                     assert_eq!((index, slot), (owed_index, owed_slot));
-                    fed_batch = batch;
+                    (fed_batch, gap) = (batch, 0);
                 }
             }
         }
     }
-    assert_eq!(owed.next(), None);
+    assert_eq!((owed.next(), gap), (None, 0));
 }
 
 #[test]
