@@ -3,19 +3,19 @@
 use std::path::{Path, PathBuf};
 
 use roundhouse_model::NodeId;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
 /// A cluster's description of itself.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
     /// Its nodes.
     pub nodes: Vec<NodeEntry>,
 }
 
 /// One node in a [`ClusterFile`].
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeEntry {
     /// Its number.
     pub id: NodeId,

@@ -48,7 +48,7 @@ enum Command {
 fn main() -> ExitCode {
     system::raise_open_file_limit();
     let outcome = match Command::parse() {
-        Command::Up(up) => up.run().map(|manifest| println!("{manifest}")),
+        Command::Up(up) => up.run(),
         Command::Down(down) => down.run().map(|count| println!("stopped {count} nodes")),
         Command::Client(command) => command.run(),
         Command::Node(node) => node.run(),

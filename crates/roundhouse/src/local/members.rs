@@ -1,15 +1,14 @@
 //! Starting and stopping single nodes of a cluster on this machine, as its members change.
 
-use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use roundhouse_client::ClusterFile;
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
 
 use super::addresses::{Block, NODES_MAX};
-use super::manifest::{Manifest, Member};
-use super::{processes, up};
+use super::{manifest, processes, up};
 use crate::config;
 
 /// The address in the cluster's block that belongs to the node `id`.
@@ -22,7 +21,7 @@ pub fn address(cluster: &Cluster, id: NodeId) -> Result<String> {
 /// Starts `node` unless it runs, and lists it in `cluster.json`.
 pub fn start(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<()> {
     edit_manifest(dir, node.id, |manifest, running| {
-        let mut member = Member::new(dir, plan, node)?;
+        let mut member = manifest::entry(dir, plan, node)?;
         member.pid =
             running.first().map_or_else(|| up::start(dir, &member).map(|child| child.id()), |it| Ok(it.pid))?;
         manifest.nodes.push(member);
@@ -39,10 +38,10 @@ pub fn stop(dir: &Path, id: NodeId) -> Result<()> {
 fn edit_manifest(
     dir: &Path,
     id: NodeId,
-    edit: impl FnOnce(&mut Manifest, Vec<processes::Process>) -> Result<()>,
+    edit: impl FnOnce(&mut ClusterFile, Vec<processes::Process>) -> Result<()>,
 ) -> Result<()> {
     let (_lock, path) = (super::lock(dir)?, dir.join("cluster.json"));
-    let mut manifest: Manifest = serde_json::from_slice(&fs::read(&path)?)?;
+    let mut manifest = ClusterFile::read(&path)?;
     manifest.nodes.retain(|member| member.id != id);
     let mut running = processes::find(&super::config_path(dir))?;
     running.retain(|process| process.id == id);

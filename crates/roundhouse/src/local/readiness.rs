@@ -5,8 +5,7 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-
-use super::manifest::Manifest;
+use roundhouse_client::ClusterFile;
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -15,7 +14,7 @@ const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// Returns once every gateway takes updates. Gives up as soon as `check` fails.
-pub(super) fn wait(manifest: &Manifest, mut check: impl FnMut() -> Result<()>) -> Result<()> {
+pub(super) fn wait(manifest: &ClusterFile, mut check: impl FnMut() -> Result<()>) -> Result<()> {
     let (began, mut serving_since) = (Instant::now(), None);
     loop {
         check()?;

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
+use roundhouse_client::{ClusterFile, NodeEntry};
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
 
 use super::addresses::{Block, NODES_MAX};
-use super::manifest::{Manifest, Member};
 use super::settings::Settings;
-use super::{processes, readiness};
+use super::{manifest, processes, readiness};
 use crate::{config, node, system};
 
 /// The flags of `roundhouse up`.
@@ -30,7 +30,7 @@ pub struct Up {
 
 impl Up {
     /// Starts the nodes that are not running, and returns once the cluster takes updates.
-    pub fn run(&self) -> Result<Manifest> {
+    pub fn run(&self) -> Result<()> {
         let dir = fs::create_dir_all(&self.dir).and_then(|()| self.dir.canonicalize());
         let dir = dir.with_context(|| format!("cannot use {}", self.dir.display()))?;
         ensure!(dir.to_str().is_some(), "the path of the cluster's folder must be UTF-8");
@@ -38,9 +38,9 @@ impl Up {
         let plan = if super::config_path(&dir).exists() { self.stored_plan(&dir)? } else { self.new_plan(&dir)? };
 
         let running = processes::find(&super::config_path(&dir))?;
-        let (mut manifest, mut children) = (Manifest { nodes: Vec::new() }, Vec::new());
+        let (mut manifest, mut children) = (ClusterFile { nodes: Vec::new() }, Vec::new());
         for node in plan.cluster().present() {
-            let mut member = Member::new(&dir, &plan, node)?;
+            let mut member = manifest::entry(&dir, &plan, node)?;
             member.pid = match running.iter().find(|process| process.id == node.id && !process.is_doomed()) {
                 Some(process) => process.pid,
                 None => {
@@ -58,7 +58,9 @@ impl Up {
             children.iter_mut().for_each(|(_, child)| drop(child.kill().and_then(|()| child.wait())));
             return Err(error);
         }
-        Ok(manifest)
+        let urls: Vec<String> = manifest.gateways().map(|address| format!("http://{address}")).collect();
+        println!("{} nodes are up, and serve clients at {}", manifest.nodes.len(), urls.join(" "));
+        Ok(())
     }
 
     fn new_plan(&self, dir: &Path) -> Result<Plan> {
@@ -88,7 +90,7 @@ impl Up {
     }
 }
 
-pub(super) fn start(dir: &Path, member: &Member) -> Result<Child> {
+pub(super) fn start(dir: &Path, member: &NodeEntry) -> Result<Child> {
     let output = node::output::open(&super::output_path(dir, member.id))?;
     let mut command = Command::new(&member.command[0]);
     command.args(&member.command[1..]).current_dir("/").stdin(Stdio::null()).stdout(Stdio::null()).stderr(output);
