@@ -3,14 +3,17 @@
 //! A cluster takes a block of them. Its claim is a link, in a folder common to all, to its own folder, and lasts as
 //! long as that does. Blocks are tried in random order, so that a clash stays unlikely even if the claims are lost.
 
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
+use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use roundhouse_plan::Cluster;
 
-use crate::config::PORT;
+use super::processes;
+use crate::config::{self, PORT};
 
 /// Not the temporary folder that the environment names, which differs from one caller to the next.
 const CLAIMS: &str = "/tmp/roundhouse-addresses";
@@ -31,21 +34,34 @@ pub struct Block {
 impl Block {
     /// Claims a free block for the cluster in `dir`.
     pub fn claim(dir: &Path) -> Result<Self> {
-        let claims = Path::new(CLAIMS);
-        if fs::create_dir(claims).is_ok() {
-            fs::set_permissions(claims, Permissions::from_mode(0o1777))?;
-        }
-        let lock = super::lock(claims).ok();
+        let lock = lock_claims().ok();
         let count = SUBNETS.len() as u32 / SUBNETS_PER_BLOCK;
         let first = roundhouse_machine::random() as u32 % count;
         let blocks = (first..first + count).map(|block| SUBNETS.start + block % count * SUBNETS_PER_BLOCK);
         let mut free = blocks.map(|first_subnet| Self { first_subnet }).filter(|block| !block.is_in_use());
-        free.find(|block| lock.is_none() || block.link(claims, dir)).context("no loopback addresses are free")
+        free.find(|block| lock.is_none() || block.link(dir)).context("no loopback addresses are free")
     }
 
-    /// The block whose first address is `first`.
-    pub fn starting_at(first: Ipv4Addr) -> Self {
-        Self { first_subnet: first.to_bits() >> 8 & 0xffff }
+    /// The block that `cluster` was given.
+    pub fn of(cluster: &Cluster) -> Result<Self> {
+        let first: Ipv4Addr = config::host_and_port(cluster.nodes.first().context("there are no nodes")?)?.0.parse()?;
+        Ok(Self { first_subnet: first.to_bits() >> 8 & 0xffff })
+    }
+
+    /// Moves the claim to `dir`, which may have been moved or copied. It fails while another folder's nodes run on the
+    /// block: they would answer in place of this folder's, and take its clients' updates.
+    pub fn reclaim(self, dir: &Path) -> Result<()> {
+        let _lock = lock_claims();
+        if let Some(other) = fs::read_link(self.claim_path()).ok().filter(|holder| holder != dir) {
+            ensure!(
+                !self.is_in_use() || processes::find(&super::config_path(&other))?.is_empty(),
+                "the cluster in {} is running on this one's addresses: stop it first",
+                other.display()
+            );
+            let _not_ours = fs::remove_file(self.claim_path());
+        }
+        self.link(dir);
+        Ok(())
     }
 
     /// The address of the node at `place`.
@@ -57,11 +73,22 @@ impl Block {
         TcpListener::bind((self.address(0), PORT)).is_err()
     }
 
-    fn link(self, claims: &Path, dir: &Path) -> bool {
-        let claim = claims.join(self.address(0).to_string());
+    fn claim_path(self) -> PathBuf {
+        Path::new(CLAIMS).join(self.address(0).to_string())
+    }
+
+    fn link(self, dir: &Path) -> bool {
+        let claim = self.claim_path();
         if claim.try_exists().is_ok_and(|leads_somewhere| !leads_somewhere) {
             let _none_or_not_ours = fs::remove_file(&claim);
         }
         symlink(dir, claim).is_ok()
     }
+}
+
+fn lock_claims() -> io::Result<File> {
+    if fs::create_dir(CLAIMS).is_ok() {
+        fs::set_permissions(CLAIMS, Permissions::from_mode(0o1777))?;
+    }
+    super::lock(Path::new(CLAIMS))
 }

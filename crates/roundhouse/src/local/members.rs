@@ -14,8 +14,7 @@ use crate::config;
 /// The address in the cluster's block that belongs to the node `id`.
 pub fn address(cluster: &Cluster, id: NodeId) -> Result<String> {
     ensure!(id.0 < NODES_MAX, "a cluster on one machine has addresses for {NODES_MAX} nodes");
-    let block = Block::starting_at(config::host_and_port(&cluster.nodes[0])?.0.parse()?);
-    Ok(format!("{}:{}", block.address(id.0), config::PORT))
+    Ok(format!("{}:{}", Block::of(cluster)?.address(id.0), config::PORT))
 }
 
 /// Starts `node` unless it runs, and lists it in `cluster.json`.

@@ -86,6 +86,10 @@ impl Up {
             "the flags differ from the cluster's own settings in {}: leave them out, or use another folder",
             path.display()
         );
+        // A configuration that was written by hand may name its hosts, and then has no block.
+        if let Ok(block) = Block::of(&stored) {
+            block.reclaim(dir)?;
+        }
         Ok(Plan::new(&stored)?)
     }
 }

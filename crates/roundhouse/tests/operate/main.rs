@@ -120,6 +120,19 @@ fn clusters_that_start_at_once_share_no_address() {
 }
 
 #[test]
+fn a_folder_and_its_copy_never_run_at_once() {
+    let (dir, copy) = (Dir::new(), Dir::new());
+    dir.up("--nodes 1");
+    fs::copy(dir.0.path().join("config.json"), copy.0.path().join("config.json")).unwrap();
+    for (running, other) in [(&dir, &copy), (&copy, &dir)] {
+        let refused = other.run("up");
+        assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("stop it first"));
+        running.run("down");
+        other.up("");
+    }
+}
+
+#[test]
 fn a_cluster_that_cannot_start_says_why_and_leaves_nothing_running() {
     let (dir, other_dir) = (Dir::new(), Dir::new());
     assert!(String::from_utf8_lossy(&dir.run("up --nodes 2").stderr).contains("1 node, or 3 or more"));
