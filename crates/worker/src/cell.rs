@@ -58,7 +58,8 @@ pub(crate) async fn run(
         let (job, last_page) = copy.take_pages(after).await;
         let (outcome, exchanges) = copy.run_rounds(after, job, last_page).await?;
         if let Some(reporter) = &reporter {
-            let rounds = exchanges.0 + 1;
+            // The relay of the batch is one. What a lone cell says to itself passes between no nodes.
+            let rounds = 1 + if desk.receivers.len() > 1 { exchanges.0 } else { 0 };
             reporter.report(Finished { measure: desk.measure, batch: job.batch, outcome, rounds }).await;
         }
         if job.checkpoint_keeping.is_some() {

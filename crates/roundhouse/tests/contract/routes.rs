@@ -40,6 +40,13 @@ fn check_graph(result: &Value, network: &Network) {
 }
 
 #[test]
+fn a_lone_node_counts_no_round_but_the_relay_of_the_batch() {
+    let cluster = Cluster::new(1, "");
+    let batch = send(cluster.gateway(0), &mut Network::default(), vec![Update::insert(1, 2), Update::insert(2, 3)]);
+    assert_eq!(read(cluster.gateway(0), &format!("min_batch={batch}"))["rounds"], 1);
+}
+
+#[test]
 fn small_graphs_have_exact_scores_and_k_says_how_many() {
     for node_count in [1, 3] {
         let cluster = Cluster::new(node_count, "");
