@@ -146,6 +146,17 @@ fn check_feed(
 }
 
 #[test]
+fn a_run_bridges_only_a_short_gap() {
+    for (gap, mark_count) in [(8, 10), (9, 2)] {
+        let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+        for measure in [vec![MATCHING], vec![BETWEENNESS; gap], vec![MATCHING]].concat() {
+            bench.save(delete(measure)).unwrap();
+        }
+        assert_eq!(marks(&bench, MATCHING).len(), mark_count);
+    }
+}
+
+#[test]
 fn a_quiet_measure_does_not_pin_the_log() {
     let mut bench = Bench::new(Cluster { checkpoint_every_bytes: Some(10_000), ..Cluster::of_size(3) });
     bench.save(delete(BETWEENNESS)).unwrap();
