@@ -67,6 +67,11 @@ idle measure. The ledger now keeps a *trail* for each measure: the entries that 
 updates needs no entry at all. At first the trail had a record for each entry, which capped the log at 40,000 entries, and so
 broke the promise of 200,000 updates in a manual batch for a client that sends them one by one. It is now kept in runs.
 
+A run also bridges up to eight entries of the other graph (ef7c701), and the property test of the feed changed with that. A reviewer found it
+as strict on what matters: exactly the applied requests are fed, in order. But it had stopped objecting to marks on entries with nothing
+for the measure, however many. It now allows eight in a row, and only before an applied request. Its random events seldom make a longer
+gap, so a plain test pins that bound.
+
 What is left:
 - On three nodes with one down, no checkpoint gets its three copies, so nothing is cut. After 4,096 batches they slow to two a second, and writes
   are refused at 1 GiB of log or after about two hours (worked out from the caps, not run).

@@ -54,3 +54,19 @@ the producers that are known.
 | `disks_stay_bounded_under_endless_load` bounded only the log under load, and the rest afterwards (26d8f49) | **Looser** under load: checkpoints could pile up unseen. Stricter at rest. | The first bound, 96 MiB for the whole folder at every turn, is back beside the new one (fe35f2f). It had failed at 107 MB; with the new log store the peak was 72 MB. |
 | `disk_bytes` finds the log by its files' names (53e96cf) | As strict: each file in `files/` is in one of the two sums, and the limits are the same. | With a log that is never cut, the test failed at turn 44. With results that never expire, it failed at its last wait. |
 | `throng` accepts 429 for new producers | Right to do so, now that the contract states the cap. But **looser** than that needs: a cluster that refused the hundredth name would pass, and the usual ending was left out. | It ends like the others again. The lone update comes from a new producer, unless the cap was reached, and then from an old one (2968063). |
+
+Those two mends were checked in turn by a third reader, and stand.
+
+- **fe35f2f** is stricter than both earlier forms. It measures the folder with the first test's own function, against the same 96 MiB
+  under the same load, and keeps the second's bounds at rest.
+- **2968063** is stricter than what it replaced: every check is kept, and the usual ending is added. It differs from the first `throng`
+  only at the documented cap. A 429 for a new name *during* the story is still not judged, as it has the same code as being behind.
+
+## By hand
+
+The contract was also read line by line against real clusters of 1, 3 to 8 and 12 nodes, with raw sockets and Python's `urllib`, `requests` and
+`aiohttp`. Odd but legal HTTP, extreme ids and every query were answered as written. Under `--round-delay 300ms` on 3, 5 and 12 nodes, a result took as many
+delays as its `rounds`, to within 0.2 of one. Two things were wrong, and each now has a test:
+
+- `up` on a *copy* of a running cluster's folder reported success. The original's nodes had answered its health checks, and would have taken its updates. It now refuses.
+- On one node, betweenness counted the six letters that its only cell wrote to itself as `rounds`.

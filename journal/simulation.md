@@ -55,6 +55,9 @@ The first replacement (811e361) was looser than it had to be, as a cluster could
 all the extra time in advance, so a result every 9 s could use it up. Now each 2 s is earned only when its batch is published (7a5e05c). A cluster that publishes
 nothing has the same 120 s as before, and so has one without a queue.
 
+A third reader checked 7a5e05c, and accepted it. It is the old test exactly, unless a client has closed batches ahead. Then it passes
+more than the old one did, as it must, but only a cluster that is still publishing, and by at most 2 s for each queued batch that has come out.
+
 ## The long run
 
 Commit ad7f75e, release build, on a busy machine: **20,000 seeds, none failed**. That is 203 hours of cluster time, 1.8M batches, 17M requests
