@@ -13,7 +13,7 @@ These figures are from the trials made before the project began.
 | Dask, Flink, Spark, Ray | an idle worker takes 56, 145, 240 and 295 MB |
 | gRPC, QUIC as the transport | 188 and 149 MB at 1,000 connections, against 6 MB for TCP with a buffer for each message |
 
-Replaying one participant with the same randomness is also the brief's own idea, and none of them offers it. An empty round at 961
+Replaying one participant with the same randomness is also a requirement, and none of them offers it. An empty round at 961
 nodes took 1,889 ms all to all and 156 ms along rows and columns, which fixed who talks to whom.
 
 ## Recovery

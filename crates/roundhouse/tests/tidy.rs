@@ -8,7 +8,7 @@ const PURE: &[&str] = &["betweenness", "ledger", "matching", "model", "plan", "r
 /// The crates that reach the outside only through a `Host` and tokio's clock, so that the simulation can run them.
 const HOSTED: &[&str] = &["consensus", "gateway", "host", "node", "protocol", "pulse", "sequencer", "store", "worker"];
 /// The parts of those that the simulation does not run.
-const REAL_ONLY: &[&str] = &["gateway/src/server", "consensus/src/store/engine"];
+const REAL_ONLY: &[&str] = &["gateway/src/server"];
 
 const OUTSIDE: &[&str] =
     &["std::fs", "std::net", "std::thread", "std::process", "std::env", "tokio::net", "tokio::fs", "SystemTime"];

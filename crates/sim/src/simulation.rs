@@ -16,7 +16,7 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(12);
 /// What should happen soon, and has not in this long, never will.
 const WAIT_MAX: Duration = Duration::from_secs(120);
-/// A client may close batches faster than they can be published. Each that was waiting adds the brief's deadline once
+/// A client may close batches faster than they can be published. Each that was waiting adds a result's deadline once
 /// it is published, but only while results keep coming: one in every [`PROGRESS_GAP_MAX`].
 const WAIT_PER_CLOSED_BATCH: Duration = Duration::from_secs(2);
 const PROGRESS_GAP_MAX: Duration = Duration::from_secs(10);

@@ -1,4 +1,4 @@
-//! The failures that the brief and the contract name, one story each. Each ends with a check of every promise.
+//! The failures that a cluster must survive, one story each. Each ends with a check of every promise.
 
 use std::time::Duration;
 

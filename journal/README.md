@@ -1,0 +1,49 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their figures, the choice, and the wrong guesses.
+[ARCHITECTURE.md](../ARCHITECTURE.md) says what was built, and these say why.
+
+| the whole | |
+|---|---|
+| [layout](layout.md) | pure cells, and one seam to the machine |
+| [own-rounds](own-rounds.md) | why no existing runtime does the rounds, and why there is one way to recover |
+| [baseline](baseline.md) | the first version's figures, against which later ones are measured |
+| [between-nodes](between-nodes.md) | TCP, memory and processes |
+| [thousand-nodes](thousand-nodes.md) | what broke at a thousand nodes |
+
+| the measures | |
+|---|---|
+| [betweenness-method](betweenness-method.md) | four ways to search, under one promise of room |
+| [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
+| [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
+
+| the log | |
+|---|---|
+| [the-log](the-log.md) | openraft, on files of our own |
+| [batches](batches.md) | when a batch closes, and when a writer is told to wait |
+| [room](room.md) | refusing an insert before it is acknowledged |
+
+| faults | |
+|---|---|
+| [twins](twins.md) | twins, or replay alone |
+| [twin-traffic](twin-traffic.md) | what twins send to whom |
+| [placement](placement.md) | add a copy on a guess, drop one only on proof |
+| [recovery-rule](recovery-rule.md) | how a log node regains its vote |
+| [forced-recovery](forced-recovery.md) | going on without lost log nodes |
+
+| clients and operators | |
+|---|---|
+| [gateway-reads](gateway-reads.md) | reads that never go backward, and writes that are never sent twice |
+| [slow-clients](slow-clients.md) | why the HTTP server is our own |
+| [loading](loading.md) | loading files, and what it costs the nodes |
+| [security](security.md) | keys and tokens within 64 MiB |
+| [backups](backups.md) | a backup is updates, and not files |
+
+| testing and measuring | |
+|---|---|
+| [simulation](simulation.md) | whole clusters from a seed, and the bugs that they showed |
+| [outside-checker](outside-checker.md) | judging a record in which some outcomes are unknown |
+| [real-machines](real-machines.md) | power loss on real machines |
+| [workloads](workloads.md) | graphs and streams that do not flatter the engine |
+| [measuring](measuring.md) | measuring without disturbing |
+| [peers](peers.md) | making the peers as strong as they can be |
