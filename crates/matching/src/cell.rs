@@ -125,8 +125,8 @@ impl MatchingCell {
         if self.store.is_sparse() {
             self.store.compact();
         }
-        if let Some((source, is_hurried)) = self.agreed.pace.planting() {
-            self.forest = Forest::plant(&mut self.store, source, is_hurried, coin);
+        if let Some(planting) = self.agreed.pace.planting() {
+            self.forest = Forest::plant(&mut self.store, planting, coin);
         }
         if self.store.layout.grid.cell_count() == 1 && self.agreed.pace.is_growing() {
             let line_bytes = self.line_bytes();

@@ -5,8 +5,8 @@
 //! Trees share no vertex, so a tree's colour can name its solver: the partition follows the paths instead of cutting them.
 //!
 //! This is the multi-source search of Azad and Buluç (2016), with two departures. Nothing is traced back, since whole
-//! trees are gathered. And trees grow slowly, about doubling with each level: in a breadth-first flood, the first tree
-//! through a bottleneck takes everything behind it, and a tree is good for one path only.
+//! trees are gathered. And trees grow slowly, and large ones wait for the others: in a breadth-first flood, the first
+//! tree through a bottleneck takes everything behind it, and a tree is good for one path only.
 
 use roundhouse_model::Coin;
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,24 @@ use crate::store::{COLOURS, Colour, Flag, Slot, Status, Store};
 const TURNS_IN_TWO_STEPS: u64 = 3;
 /// After this many steps only thin tails are left, and it has a turn in all of them.
 const SLOW_STEPS_MAX: u32 = 50;
+/// A colour's first ration is this many times the mean, and at least one pair for so many bytes of a solver's line.
+const RATION_PER_MEAN: u64 = 4;
+const LINE_BYTES_PER_RATIONED: u64 = 1024;
+/// Rations double every so many steps.
+const RATION_STEPS: u32 = 15;
 /// How many steps a lone cell, whose exchanges are free, adds to a job.
 const LONE_STEPS: u32 = 64;
+
+/// How a forest is to grow.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Planting {
+    /// The side that it is rooted in.
+    pub source: Side,
+    /// Whether so much is missing that time counts for more than yield.
+    pub is_hurried: bool,
+    /// Whether large trees must wait for the others. It finds more paths then, but may never be full grown.
+    pub is_rationed: bool,
+}
 
 /// What this cell has done for the present forest.
 #[derive(Default, Serialize, Deserialize)]
@@ -33,7 +49,9 @@ pub struct Forest {
     /// Links that it has looked at.
     pub links: u64,
     steps: u32,
-    is_hurried: bool,
+    planting: Planting,
+    /// How many claims it has sent for each colour.
+    claims: Vec<u32>,
 }
 
 /// One step's claims.
@@ -44,6 +62,8 @@ struct Claims<'a> {
     /// The neighbours of the vertex in hand that no tree has.
     open: Vec<Slot>,
     open_max: usize,
+    /// A colour with more claims than this must wait.
+    ration: u64,
 }
 
 enum Turn {
@@ -53,10 +73,11 @@ enum Turn {
 }
 
 impl Forest {
-    /// Forgets the last forest, and makes a root of every free vertex of `source`.
+    /// Forgets the last forest, and makes a root of every free vertex of the new source.
     ///
     /// All cells do so at the start of the same job, when nothing is on its way, so they still agree on every vertex.
-    pub fn plant(store: &mut Store, source: Side, is_hurried: bool, coin: Coin) -> Self {
+    pub fn plant(store: &mut Store, planting: Planting, coin: Coin) -> Self {
+        let source = planting.source;
         store.sides[store.source].adjacency.clear_everywhere(Flag::Branch);
         store.source = source;
         for side in Side::BOTH {
@@ -71,7 +92,7 @@ impl Forest {
                 vertices.table.set_state(slot, state);
             }
         }
-        Self { is_hurried, ..Self::default() }
+        Self { planting, claims: vec![0; COLOURS as usize], ..Self::default() }
     }
 
     /// Announces the claims that this cell has granted. A matched vertex takes its mate along.
@@ -96,7 +117,8 @@ impl Forest {
     pub fn grow(&mut self, store: &mut Store, by_broadcast: bool, coin: Coin, outbox: &mut Outbox) {
         self.steps += 1;
         let (source, period, line_bytes) = (store.source, self.period(store), outbox.line_bytes());
-        let mut claims = Claims { outbox, by_broadcast, coin, open: Vec::new(), open_max: line_bytes / 8 };
+        let ration = self.ration(store, line_bytes);
+        let mut claims = Claims { outbox, by_broadcast, coin, open: Vec::new(), open_max: line_bytes / 8, ration };
         let (mut lap, links_end) = (store.sides[source].queues.frontier.lap(), self.links + line_bytes as u64);
         while self.links < links_end
             && let Some(slot) = store.sides[source].queues.frontier.next(&mut lap)
@@ -129,15 +151,26 @@ impl Forest {
         // The share of a line's cells that have edges of a typical vertex, roughly. In a sparse graph it is next to none.
         let slots = u64::from(store.sides[store.source].table.slots()).max(1);
         let percent = (100 * store.edges.count / slots).saturating_sub(100).min(100);
-        let turns = TURNS_IN_TWO_STEPS << u32::from(self.is_hurried);
+        let turns = TURNS_IN_TWO_STEPS << u32::from(self.planting.is_hurried);
         let period = 2 * store.layout.line_len(store.source) as u64 * percent / (100 * turns);
         if self.steps > SLOW_STEPS_MAX { 1 } else { period.max(1) as u32 }
+    }
+
+    /// How many claims this cell may have sent for one colour by now.
+    fn ration(&self, store: &Store, line_bytes: usize) -> u64 {
+        let least = line_bytes as u64 / LINE_BYTES_PER_RATIONED / store.layout.grid.cell_count() as u64;
+        let first = (RATION_PER_MEAN * store.pairs.count / u64::from(COLOURS)).max(least).max(1);
+        if self.planting.is_rationed { first << (self.steps / RATION_STEPS).min(32) } else { u64::MAX }
     }
 
     /// Claims as many of a vertex's open neighbours as it has claimed so far, so that even a hub only doubles.
     fn take_turn(&mut self, store: &mut Store, slot: Slot, claims: &mut Claims) -> Turn {
         let side = store.source.other();
         let (near, far) = store.source.split(&mut store.sides);
+        let colour = near.table.state(slot).colour().expect("the frontier has been reached");
+        if u64::from(self.claims[usize::from(colour)]) > claims.ration {
+            return Turn::Paused;
+        }
         let (mut links, mut is_all, mut branches) = (0, true, 0);
         claims.open.clear();
         for link in near.adjacency.links(slot) {
@@ -154,7 +187,6 @@ impl Forest {
         }
         self.links += links;
         let (open, quota) = (&claims.open, claims.open.len().min(branches.max(1)));
-        let colour = near.table.state(slot).colour().expect("the frontier has been reached");
         let first = claims.coin.below(slot.into(), open.len() as u64) as usize;
         for &neighbour in open[first..].iter().chain(open).take(quota) {
             let (vertex, state) = (far.table.id(neighbour), far.table.state(neighbour));
@@ -165,6 +197,7 @@ impl Forest {
             } else if claims.by_broadcast || !claims.outbox.offer(side, decider, claim) {
                 return Turn::OutOfRoom;
             }
+            self.claims[usize::from(colour)] += 1;
             far.table.set_state(neighbour, state.claimed());
             near.adjacency.link_mut(slot, neighbour).expect("it was just seen").set(Flag::Branch, true);
         }

@@ -6,17 +6,18 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::forest::Planting;
 use crate::gather::Harvest;
-use crate::layout::{Layout, Side};
+use crate::layout::Layout;
 use crate::records::Sampled;
 use crate::tally::Tally;
 use crate::word::Word;
 
 /// Under load we let the matching be short by one pair in this many. Halving that would more than double the work.
-const PAIRS_PER_TOLERATED: u64 = 57;
+const PAIRS_PER_TOLERATED: u64 = 60;
 /// At rest we stop searching at one in this many.
 const PAIRS_PER_NEGLIGIBLE: u64 = 500;
-/// A harvest finds at least about one in this many of the pairs that are missing.
+/// The better of two harvests finds at least about one in this many of the pairs that are missing.
 const MISSING_PER_GAIN: u64 = 25;
 /// The work that each job may spend on forests whether they are needed or not. It keeps small graphs near perfect.
 const FREE_WORK_PER_JOB: u64 = 1 << 16;
@@ -55,18 +56,18 @@ struct Yield {
     work: u64,
     /// The pairs that it gained.
     gain: u64,
-    /// Whether it was harvested before it was full grown.
+    /// Whether it was rationed or cut short, and so may have missed much.
     is_early: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Pace {
     phase: Phase,
-    /// The side that the present or last forest is rooted in. The sides take turns.
-    source: Side,
-    /// Whether so much was missing when it was planted that time counts for more than yield.
-    is_hurried: bool,
+    /// How the present or last forest grew. The sides take turns as its source.
+    planting: Planting,
     last: Yield,
+    /// What the forest before that one gained, from the other side.
+    gain_before: u64,
     /// Inserts and broken pairs since that forest was planted.
     debt: u64,
     /// The debt at which the next forest is due.
@@ -92,9 +93,9 @@ impl Pace {
         matches!(self.phase, Phase::Growing(_))
     }
 
-    /// The side to root a new forest in and whether to hurry it, if the job is to plant one.
-    pub fn planting(&self) -> Option<(Side, bool)> {
-        (self.phase == Phase::Growing(Growth::default())).then_some((self.source, self.is_hurried))
+    /// The forest that the job is to plant, if any.
+    pub fn planting(&self) -> Option<Planting> {
+        (self.phase == Phase::Growing(Growth::default())).then_some(self.planting)
     }
 
     pub fn harvest(&self) -> Option<Harvest> {
@@ -105,7 +106,7 @@ impl Pace {
     pub fn advance(&mut self, layout: &Layout, grid: &Tally, gap: u64, line_bytes: usize) -> bool {
         let is_loading = grid.edges > std::mem::replace(&mut self.edges, grid.edges) + grid.edges / 512;
         if gap == 0 {
-            *self = Self { source: self.source, edges: self.edges, ..Self::default() };
+            *self = Self { planting: self.planting, edges: self.edges, ..Self::default() };
             return false;
         }
         let changes = grid.inserted + grid.broken;
@@ -141,8 +142,12 @@ impl Pace {
         // A graph that is being loaded soon outgrows what a forest finds, and the load needs the time.
         let is_premature = is_loading && self.debt < grid.edges / 3;
         if is_free || (is_due && !is_premature) || self.quiet >= QUIET_JOBS {
-            (self.phase, self.source) = (Phase::Growing(Growth::default()), self.source.other());
-            self.is_hurried = gap > 2 * size / PAIRS_PER_TOLERATED;
+            self.phase = Phase::Growing(Growth::default());
+            self.planting = Planting {
+                source: self.planting.source.other(),
+                is_hurried: gap > 2 * size / PAIRS_PER_TOLERATED,
+                is_rationed: self.lean == 0 || self.quiet == 0,
+            };
             (self.debt_due, self.debt, self.last) = (self.debt, 0, Yield::default());
         }
         true
@@ -156,10 +161,12 @@ impl Pace {
         let is_grown = grid.frontier == 0 || is_trickling || now.jobs >= GROWING_JOBS_MAX;
         // While much is missing, another forest gains more than this one's last few levels would.
         let is_slowing = now.hits > grid.pairs / 200 && (8 * more_hits < now.hits || 8 * more_reached < now.reached);
-        self.last.is_early = !is_grown && is_slowing && self.lean == 0;
+        let is_stalled = self.planting.is_rationed && now.jobs > 1 && more_reached == 0;
+        let is_cut_short = is_stalled || (is_slowing && self.lean == 0);
+        self.last.is_early = grid.frontier > 0 && (is_cut_short || self.planting.is_rationed);
         let vertices = grid.cover_by_lefts + grid.cover_by_rights;
         self.last.work = grid.forest_links + WORK_PER_REACHED * now.reached + vertices;
-        if !is_grown && !self.last.is_early {
+        if !is_grown && !is_cut_short {
             return Phase::Growing(now);
         }
         if now.hits == 0 {
@@ -175,7 +182,8 @@ impl Pace {
 
     fn conclude(&mut self, grid: &Tally, gap: u64) -> Phase {
         self.lean = if self.last.gain > grid.pairs / (2 * PAIRS_PER_NEGLIGIBLE) { 0 } else { self.lean + 1 };
-        let (missing, tolerated) = (gap.min(MISSING_PER_GAIN * self.last.gain), grid.pairs / PAIRS_PER_TOLERATED);
+        let gain = self.last.gain.max(std::mem::replace(&mut self.gain_before, self.last.gain));
+        let (missing, tolerated) = (gap.min(MISSING_PER_GAIN * gain), grid.pairs / PAIRS_PER_TOLERATED);
         let waited = self.debt_due.max(self.debt);
         let debt_due = match 2 * missing / (tolerated + 1) {
             0 => waited * 3,
