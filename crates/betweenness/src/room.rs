@@ -64,7 +64,12 @@ impl Room {
     }
 
     pub fn outcome(&self, summary: &Summary) -> Outcome {
-        Outcome { summary: summary.encode(), cell_bytes: self.bytes(summary.edges) as u64, unfinished: false }
+        Outcome {
+            summary: summary.encode(),
+            cell_bytes: self.bytes(summary.edges) as u64,
+            ramp: Default::default(),
+            unfinished: false,
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 
 use roundhouse_model::CellId;
 use roundhouse_protocol::Request;
+use roundhouse_rounds::{Outcome, Ramp};
 use serde::{Deserialize, Serialize};
 
 use crate::seats::Member;
@@ -26,6 +27,8 @@ const CROWDING_EXCUSE_MS: u64 = 60_000;
 pub(crate) struct Needs {
     /// What any cell needs as of the newest result.
     pub settled_bytes: u64,
+    /// What may come on top of the reservations, as of the same result.
+    ramp: Ramp,
     /// The most that any cell needed in a published job since the stable checkpoint.
     peak_bytes: u64,
     /// The same since the newest published job that ended in a checkpoint.
@@ -46,11 +49,12 @@ enum Depth {
 }
 
 impl Needs {
-    pub fn new(cell_count: usize, empty_bytes: u64) -> Self {
+    pub fn new(cell_count: usize, empty: &Outcome) -> Self {
         Self {
-            settled_bytes: empty_bytes,
-            peak_bytes: empty_bytes,
-            recent_peak_bytes: empty_bytes,
+            ramp: empty.ramp,
+            settled_bytes: empty.cell_bytes,
+            peak_bytes: empty.cell_bytes,
+            recent_peak_bytes: empty.cell_bytes,
             open_bytes: vec![0; cell_count],
             jobs_bytes: VecDeque::new(),
         }
@@ -66,13 +70,13 @@ impl Needs {
     }
 
     /// Hands back the oldest job's reservations, now that the cells have said what they really need.
-    pub fn settle(&mut self, cell_bytes: u64, is_checkpoint: bool) {
+    pub fn settle(&mut self, &Outcome { cell_bytes, ramp, .. }: &Outcome, is_checkpoint: bool) {
         let job_bytes = self.jobs_bytes.pop_front().expect("a published job was closed");
 
         let during_bytes = cell_bytes.max(self.settled_bytes + job_bytes);
         self.peak_bytes = self.peak_bytes.max(during_bytes);
         self.recent_peak_bytes = if is_checkpoint { cell_bytes } else { self.recent_peak_bytes.max(during_bytes) };
-        self.settled_bytes = cell_bytes;
+        (self.settled_bytes, self.ramp) = (cell_bytes, ramp);
     }
 
     pub fn forget_before_checkpoint(&mut self) {
@@ -99,7 +103,8 @@ impl Needs {
         };
         let closed_bytes = if depth >= Depth::InFlight { self.jobs_bytes.iter().sum() } else { 0 };
         let past_bytes = if depth >= Depth::Past { self.peak_bytes } else { 0 };
-        (self.settled_bytes + closed_bytes).saturating_add(open_bytes).max(past_bytes)
+        let reserved_bytes = open_bytes.saturating_add(closed_bytes);
+        (self.settled_bytes + self.ramp.bytes(reserved_bytes)).saturating_add(reserved_bytes).max(past_bytes)
     }
 }
 

@@ -86,7 +86,7 @@ impl Track {
             freshness_ms: 0,
             timings: VecDeque::new(),
             wear: Wear::default(),
-            needs: Needs::new(policy.grid.cell_count(), empty.cell_bytes),
+            needs: Needs::new(policy.grid.cell_count(), empty),
             results: Results::new(Published { batch: Batch(0), summary: empty.summary.clone(), rounds: 0 }),
             trail: Trail::default(),
         }
@@ -165,7 +165,7 @@ impl Track {
             self.wear.work_ms += timing.ran_ms;
         }
         self.is_unfinished = report.outcome.unfinished;
-        self.needs.settle(report.outcome.cell_bytes, job.checkpoint_keeping.is_some());
+        self.needs.settle(&report.outcome, job.checkpoint_keeping.is_some());
         let result = Published { batch: job.batch, summary: report.outcome.summary.clone(), rounds: report.rounds };
         self.results.push(result, index, now_ms);
     }

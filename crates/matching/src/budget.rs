@@ -11,7 +11,7 @@
 //! | solve | 2 | 3.5 | 2.5 |
 //! | scatter | 2 | 0 | 6 |
 
-use roundhouse_rounds::Setup;
+use roundhouse_rounds::{Ramp, Setup};
 
 use crate::store::SLOTS_MAX;
 
@@ -43,6 +43,7 @@ pub struct Budget {
     pub vertex_bytes: u64,
     working_bytes_min: u64,
     working_bytes_max: u64,
+    cell_count: u64,
 }
 
 impl Budget {
@@ -56,6 +57,7 @@ impl Budget {
             vertex_bytes: VERTEX_BYTES.max(setup.cell_bytes_max.div_ceil(SLOTS_MAX.into())),
             working_bytes_min: working_bytes_max.min(WORKING_BYTES_FIRST * width * width),
             working_bytes_max,
+            cell_count: setup.grid.cell_count() as u64,
         }
     }
 
@@ -72,6 +74,16 @@ impl Budget {
     /// The most that `inserted` edges in one cell add to the working memory of every cell.
     pub fn ramp_bytes(&self, inserted: u64) -> u64 {
         (inserted * WORKING_BYTES_PER_INSERT).min(self.working_bytes_max - self.working_bytes_min)
+    }
+
+    /// What further edges can add to the working memory of a graph that has `edges`.
+    ///
+    /// The busiest cell has its share of them at least, and [`Budget::ramp_bytes`] is reserved for each of its own.
+    pub fn ramp(&self, edges: u64) -> Ramp {
+        Ramp {
+            steepness: (WORKING_BYTES_PER_EDGE * self.cell_count).div_ceil(WORKING_BYTES_PER_INSERT),
+            bytes_max: self.working_bytes_max - self.working_bytes(edges, 0),
+        }
     }
 
     /// The size of a line, for the same arguments as [`Budget::working_bytes`].

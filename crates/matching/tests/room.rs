@@ -57,7 +57,8 @@ impl Weighed {
 
     /// Runs one job, and returns the most room that a cell was given for it.
     fn run(&mut self, updates: &[Update]) -> u64 {
-        let mut rooms = vec![self.outcome.cell_bytes; self.cells.len()];
+        let before = self.outcome.clone();
+        let mut rooms = vec![before.cell_bytes; self.cells.len()];
         updates.chunks(4096).for_each(|request| self.measure.reserve(request, &mut rooms));
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
             let lanes = self.measure.lanes_of(id);
@@ -70,7 +71,10 @@ impl Weighed {
         while let Some(next) = self.step(Moment { batch: self.batch, round }, &inboxes) {
             (inboxes, round) = (next, round.next());
         }
-        rooms.into_iter().max().unwrap()
+        let room_bytes = rooms.into_iter().max().unwrap();
+        let allowed_bytes = room_bytes + before.ramp.bytes(room_bytes - before.cell_bytes);
+        assert!(self.outcome.cell_bytes <= allowed_bytes, "{:?} asks for room that was not reserved", self.outcome);
+        room_bytes
     }
 
     /// Charges each cell for its own copy of its inbox, held to the end of the step, and for its outbox.

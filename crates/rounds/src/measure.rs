@@ -29,6 +29,7 @@ pub struct Setup {
 /// the log reserves room before it acknowledges, and the measure promises this: at every moment, a cell's heap, with
 /// its inbox and its outbox, is at most the last [`Outcome::cell_bytes`] (at first [`Measure::empty`]'s) plus what
 /// [`Measure::reserve`] has charged that cell since. Deletions are charged nothing, so that a full cluster takes them.
+/// The next outcome asks for no more than that either, apart from its [`Ramp`].
 pub trait Measure: Send + Sync {
     /// What it was built from.
     fn setup(&self) -> Setup;
@@ -98,6 +99,27 @@ pub struct Outcome {
     pub summary: Bytes,
     /// The most room that any one cell can need from now on if nothing more is inserted, working memory included.
     pub cell_bytes: u64,
+    /// How much more than was reserved a later outcome may ask for.
+    pub ramp: Ramp,
     /// Whether a further job would do useful work even with no updates. It must turn false in the end.
     pub unfinished: bool,
+}
+
+/// Room that grows steeply while a graph is small, and then stops.
+///
+/// [`Measure::reserve`] cannot charge for it: knowing nothing of the graph, it would go on charging after the growth has
+/// stopped. So the log adds it to the reservations itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ramp {
+    /// The growth for each byte that is reserved in the busiest cell.
+    pub steepness: u64,
+    /// All the growth that is still to come.
+    pub bytes_max: u64,
+}
+
+impl Ramp {
+    /// The most that comes on top of `reserved_bytes`.
+    pub fn bytes(self, reserved_bytes: u64) -> u64 {
+        reserved_bytes.saturating_mul(self.steepness).min(self.bytes_max)
+    }
 }

@@ -62,7 +62,12 @@ impl Bench {
 }
 
 pub fn outcome(cell_bytes: u64) -> Outcome {
-    Outcome { summary: cell_bytes.to_le_bytes().to_vec().into(), cell_bytes, unfinished: false }
+    Outcome {
+        summary: cell_bytes.to_le_bytes().to_vec().into(),
+        cell_bytes,
+        ramp: Default::default(),
+        unfinished: false,
+    }
 }
 
 pub fn report(measure: MeasureId, batch: Batch, cell_bytes: u64) -> Finished {
