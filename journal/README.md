@@ -13,6 +13,9 @@ One entry for each design decision: the problem, the options with their figures,
 
 | the measures | |
 |---|---|
+| [matching-rounds](matching-rounds.md) | five exchanges a job, against propose and accept |
+| [matching-quality](matching-quality.md) | from maximal to near-maximum |
+| [matching-storage](matching-storage.md) | how a cell holds its edges |
 | [betweenness-method](betweenness-method.md) | four ways to search, under one promise of room |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |

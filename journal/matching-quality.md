@@ -115,3 +115,26 @@ pair, and a job has 250 updates. The cold start is 2M edges in their worst order
 - **Storms.** The result of the storm's own job is about 0.95 if a fifth of the pairs go, and 0.70 if all do. Storms that come faster
   than every 20 jobs or so keep it under 0.95.
 - **Churn and quality conflict** when a job deletes a percent of the pairs: each repair undoes two or three more. We chose quality.
+
+## The traps on a real cluster
+
+Commit e62b3c5, one run each, five at once on 32 cores. Every delete takes a published pair, and all answers were correct.
+
+```sh
+roundhouse bench nested --edges 2M --nodes 16 --rate 20k --duration 20s --settle 15s    # also half, paths, layers
+roundhouse bench --file flights.csv.gz --nodes 9 --rate 5k --duration 20s
+```
+
+| graph | quality as loaded | 0.95 after | at rest | under load, at worst | churn a result |
+|---|--:|--:|--:|--:|--:|
+| `nested` | 0.78 | 2.5 s | 0.992 | 0.952 | 1.04% |
+| `layers` | 0.81 | 2.8 s | 1.000 | 0.966 | 0.52% |
+| `half` | 0.52 | 0.9 s | 1.000 | 0.998 | 0.05% |
+| `paths` | 0.72 | 3.1 s | 1.000 | 0.998 | 0.01% |
+| flights | 0.96 | at once | 1.000 | 0.987 | 1.04% |
+
+**Over half an hour** (5083ebf, on one 8-core virtual machine: `bench dense --edges 10M --rate 100k --duration 1800s` against 32 nodes; 180M updates, and ids that
+never repeat) quality stayed at 0.986 to 0.988. The nodes' memory together stayed between 487 and 517 MiB, and their disks went up and down with the
+checkpoints between 0.4 and 1.1 GB, with no trend. Freshness p99 was 124 ms.
+
+Building the crate as one codegen unit did not help: three runs of the study took 3.1 to 5.1 µs an update in steps, against 2.9 to 4.5.

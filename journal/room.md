@@ -30,6 +30,19 @@ That figure also broke the rule, as the simulation found once it filled clusters
 another cell's reservations, giving a node claims of 1.0007 times its room. No cell really grew that much, but the ledger could no longer prove
 it. A job is now charged to every cell at its largest cell's price.
 
+## Growth that nobody reserved
+
+A matching cell's working memory grows by 160 bytes for each edge of the whole graph until it reaches its cap, at about 25,000 edges. That growth
+showed up in the *next* report, and `reserve` had not charged for it, so on a node crowded with stand-ins the claims could pass the room. Four
+simulation seeds in 20,000 showed it, by up to 2%.
+
+| option | why not |
+|---|---|
+| `reserve` charges 160 bytes an insert to every cell | It knows nothing of the graph, so it would never stop: 32 MB for a batch of 200,000. |
+| An empty cell claims its full working memory | Betweenness would lose about 4 MB on each of three shared nodes, which a city's roads need. |
+| Working memory grows only by what was reserved | Small graphs would get smaller samples, and so other results and more rounds. |
+| **An outcome states its `Ramp`, and the ledger adds that to the reservations** | Chosen, on paper. It changes no result, and costs an empty or a large graph nothing. |
+
 ## How much fits
 
 Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 MiB and commit 1fc39ec. One run each; none met a 429.

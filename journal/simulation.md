@@ -49,6 +49,7 @@ Running more seeds of the same kind found nothing.
 | seeds 339, 869 and 2819 of the first 300 that fill up | **Claims passed a node's room**, by under 0.1%: one cell's report was added to another's reservations. See [room.md](room.md); fixed in 3bf6292. | `one_cells_job_and_anothers_reservations_must_fit_together` |
 | seed 2043 on 63fc3a7, and three more later | **The checker was wrong.** A client had closed up to 256 manual batches ahead, at 0.75 s a job, and the cluster was publishing steadily when its 120 s to heal ran out. The limit now grows by 2 s for each batch queued, and only while a result comes every 10 s. | |
 | seed 157, on a working copy just before d558ec9 | **A drain without end.** Three workers had no room for a fourth's cells, and the drain was accepted and then waited for ever. It is now called off, with an error. | `a_drain_is_stuck_only_if_the_other_workers_have_no_room` |
+| seeds 100202, 105874, 108816 and 112444 of 20,000, on 264af79 | **Claims passed a crowded node's room**, by up to 2%: a small graph's working memory grew with inserts that had not reserved it. See [room.md](room.md); fixed in 122f0e5. | an assertion after every job of `crates/matching/tests/room.rs` |
 
 **The change to the 120 s was reviewed** by someone who had not made it. The old limit was indeed wrong: no promise says that 256 jobs take under 120 s.
 The first replacement (811e361) was looser than it had to be, as a cluster could stand still for ten minutes. The second (77cb1a3) still gave
@@ -63,6 +64,9 @@ more than the old one did, as it must, but only a cluster that is still publishi
 Commit ad7f75e, release build, on a busy machine: **20,000 seeds, none failed**. That is 203 hours of cluster time, 1.8M batches, 17M requests
 and 677M frames, for 146 CPU-minutes. It came before the clusters that fill up and those of 52 nodes, which have passed 300 and 60 seeds.
 A seed costs about 0.4 CPU-s, and half as much again in the test profile, where openraft checks its own invariants.
+
+We ran it again on the finished code, with new seeds (`roundhouse-sim --seed 100000 --count 20000`), and four failed: see the ledger. The 1,000
+seeds of CI would not have found that. **On 122f0e5, with the fix, the same 20,000 pass**: 206 hours of cluster time, 1.9M batches and 18M requests.
 
 ## What it cannot see
 
