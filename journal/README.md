@@ -23,6 +23,7 @@ One entry for each design decision: the problem, the options with their figures,
 | the log | |
 |---|---|
 | [the-log](the-log.md) | openraft, on files of our own |
+| [log-feed](log-feed.md) | who feeds the relays at 3M updates a second |
 | [batches](batches.md) | when a batch closes, and when a writer is told to wait |
 | [room](room.md) | refusing an insert before it is acknowledged |
 
