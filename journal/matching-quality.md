@@ -138,3 +138,12 @@ never repeat) quality stayed at 0.986 to 0.988. The nodes' memory together staye
 checkpoints between 0.4 and 1.1 GB, with no trend. Freshness p99 was 124 ms.
 
 Building the crate as one codegen unit did not help: three runs of the study took 3.1 to 5.1 µs an update in steps, against 2.9 to 4.5.
+
+## Why `wide` falls behind on one machine
+
+`bench wide --edges 50M --nodes 300 --rate 500k --duration 16s --settle 10s` at 122f0e5, one run on 32 cores, with four seconds of the stream under `perf`. The workers
+used 30 cores, and wrote 740 MB/s of letters to their outboxes. Freshness p99 was 4.4 s, at a quality of 0.998.
+
+Half of all CPU was the forests: `forest::hear` 27%, `send_forest` 9%, `Forest::grow` 9%, and planting and announcing 3%. Applying the updates was not among the
+fourteen largest items. So the search goes on over a matching of 16M pairs that is already far past its target, and takes the time that freshness needs.
+Nothing has been tried yet. The first thing would be a pace that charges a forest by the size of the graph, and stops sooner when the last ones gained little.
