@@ -12,7 +12,7 @@ use serde::Serialize;
 use crate::drive::{Background, Load, Pace, Session};
 use crate::local::{Processes, Started, Usage, inject_faults};
 use crate::record::{Milestones, Record};
-use crate::report::{Readings, Report, RoutesAlone, choose_samples};
+use crate::report::{Census, Readings, Report, RoutesAlone, Traffic, choose_samples};
 use crate::routes::{Planners, Routes, RoutesShape};
 use crate::verify::verify;
 use crate::{Args, ClusterArgs, runtime};
@@ -57,7 +57,7 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     let (load, workloads) = Load::generate(move || graph.workloads(seed)).await?;
 
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let (record, milestones, readings, planners) = measure(args, &target, load, workloads).await?;
+    let Measured { record, milestones, readings, traffic, planners } = measure(args, &target, load, workloads).await?;
     drop(target);
 
     eprintln!("checking {} results", record.seen.len());
@@ -69,7 +69,7 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     };
     let check = move || {
         let verified = verify(&record, &samples, epsilon).context("WRONG ANSWER")?;
-        Ok(Report::new(name, &record, milestones, &verified, readings).with_routes(routes))
+        Ok(Report::new(name, &record, milestones, &verified, readings, traffic).with_routes(routes))
     };
     tokio::task::spawn_blocking(check).await?
 }
@@ -135,12 +135,16 @@ impl Target {
     }
 }
 
-async fn measure(
-    args: &Args,
-    target: &Target,
-    load: Load,
-    workloads: Vec<Workload>,
-) -> Result<(Record, Milestones, Option<Readings>, Option<Planners>)> {
+/// What a run of the matching leaves to be checked and reported.
+struct Measured {
+    record: Record,
+    milestones: Milestones,
+    readings: Option<Readings>,
+    traffic: Traffic,
+    planners: Option<Planners>,
+}
+
+async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Workload>) -> Result<Measured> {
     let (session, mut background) = target.open().await?;
     let routes = match args.routes.routes {
         Some(shape) => Some(Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?),
@@ -156,7 +160,8 @@ async fn measure(
     let mut markets = session.follow(workloads, &mut background).await?;
 
     eprintln!("streaming for {:?}", args.duration);
-    let before_stream = target.usage().await?;
+    let (before_stream, client) = (target.usage().await?, session.client(false)?);
+    let first_census = Census::take(&client).await?;
     let (storm_every, storm_pairs) = (args.graph.storm_period(), args.graph.storm_pairs);
     let pace = Pace { storm_every, storm_pairs, ..Pace::steady(args.rate, args.duration) };
     let writes = async {
@@ -173,7 +178,9 @@ async fn measure(
     let reads = session.read(&args.readers, &markets.loads, pace);
     background.during(async { tokio::try_join!(writes, route_writes, faults, reads) }).await?;
 
+    let traffic = Traffic::between(&first_census, &Census::take(&client).await?);
     let readings = target.readings(before_load, before_stream).await?;
     let record = std::mem::take(&mut *session.record.lock());
-    Ok((record, Milestones { load_start, loaded, stream_start: pace.start }, readings, planners))
+    let milestones = Milestones { load_start, loaded, stream_start: pace.start };
+    Ok(Measured { record, milestones, readings, traffic, planners })
 }

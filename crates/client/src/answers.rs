@@ -102,6 +102,31 @@ pub struct Status {
     pub details: serde_json::Map<String, serde_json::Value>,
 }
 
+/// One node of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Member {
+    /// Its number.
+    pub id: NodeId,
+    /// Any of `gateway`, `log` and `worker`.
+    pub roles: Vec<String>,
+    /// What it has last said of itself, unless it is silent.
+    #[serde(flatten)]
+    pub vitals: Option<Vitals>,
+}
+
+/// A node's memory, and its traffic with other nodes. Reads are not counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Vitals {
+    /// How much memory its process holds.
+    pub resident_bytes: u64,
+    /// How many nodes it has exchanged a message with in the last ten seconds.
+    pub peers: u64,
+    /// How many messages it has sent or received since it started.
+    pub messages: u64,
+    /// The size of those messages.
+    pub message_bytes: u64,
+}
+
 mod hex {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 

@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 use crate::call::{Call, Repeat};
 use crate::rotation::Rotation;
-use crate::{Access, Error, Graph, Status};
+use crate::{Access, Error, Graph, Member, Status};
 
 /// How long a client waits, and whom it asks.
 #[derive(Clone, Debug)]
@@ -52,6 +52,12 @@ pub(crate) struct Shared {
     pub newest_seen: [AtomicU64; 2],
 }
 
+#[derive(Deserialize)]
+struct Layout {
+    nodes: Vec<Member>,
+    grids: BTreeMap<String, Vec<Vec<Vec<NodeId>>>>,
+}
+
 impl Client {
     /// A client of these gateways, each a `host:port` or a URL. It connects when it first needs to.
     ///
@@ -83,14 +89,18 @@ impl Client {
         self.json(Call::get("/v1/status".into())).await
     }
 
+    /// The cluster's nodes.
+    pub async fn members(&self) -> Result<Vec<Member>, Error> {
+        Ok(self.layout().await?.nodes)
+    }
+
     /// The nodes that run the cells of a graph.
     pub async fn runners(&self, graph: Graph) -> Result<Vec<NodeId>, Error> {
-        #[derive(Deserialize)]
-        struct Layout {
-            grids: BTreeMap<String, Vec<Vec<Vec<NodeId>>>>,
-        }
-        let mut layout: Layout = self.json(Call::get("/v1/nodes".into())).await?;
-        Ok(layout.grids.remove(graph.name()).into_iter().flatten().flatten().flatten().collect())
+        Ok(self.layout().await?.grids.remove(graph.name()).into_iter().flatten().flatten().flatten().collect())
+    }
+
+    async fn layout(&self) -> Result<Layout, Error> {
+        self.json(Call::get("/v1/nodes".into())).await
     }
 
     /// Closes the open batch of a cluster with manual batches. If the outcome is unknown, it does not try again.

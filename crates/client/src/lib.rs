@@ -25,7 +25,7 @@ mod rotation;
 mod rows;
 
 pub use access::Access;
-pub use answers::{Betweenness, Change, Lookup, Matching, Pair, Receipt, Score, Status};
+pub use answers::{Betweenness, Change, Lookup, Matching, Member, Pair, Receipt, Score, Status, Vitals};
 pub use client::{Client, Options};
 pub use cluster_file::{ClusterFile, NodeEntry};
 pub use error::Error;

@@ -29,12 +29,14 @@ mod routes;
 mod server;
 mod write;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_host::Host;
+use roundhouse_host::{Call, Host};
 use roundhouse_matching::Matching;
+use roundhouse_model::NodeId;
 use roundhouse_plan::{BETWEENNESS, MATCHING, Plan};
-use roundhouse_protocol::{Board, GetStatus, LogClient, Status};
+use roundhouse_protocol::{Board, FromLeader, GetStatus, GetVitals, LogClient, Status, Vitals};
 use roundhouse_rounds::Measure;
 use tokio::sync::watch;
 
@@ -84,6 +86,7 @@ struct Gateway {
     cells: Cells,
     writer: Writer,
     status: Coalesced<Option<Status>>,
+    vitals: Coalesced<Option<BTreeMap<NodeId, Vitals>>>,
     traffic: routes::Traffic,
 }
 
@@ -95,11 +98,7 @@ impl Gateway {
         let graphs: Vec<Graph> = std::iter::once(compat).chain(routes).collect();
         let long_polls = Places::new(limits.long_polls_max);
         let results = graphs.iter().map(|graph| Results::follow(log.clone(), graph.id, long_polls.clone())).collect();
-        let leader = log.clone();
-        let status = Coalesced::start(move || {
-            let leader = leader.clone();
-            async move { leader.ask(&GetStatus, routes::STATUS_TIMEOUT).await.ok() }
-        });
+        let (status, vitals) = (ask_leader(&log, GetStatus), ask_leader(&log, GetVitals));
         let cells = Cells::new(host.clone(), board, graphs.len(), limits.pages_max);
         let writer = Writer::new(host, log.clone(), limits.packing_bytes);
         Self {
@@ -112,7 +111,21 @@ impl Gateway {
             cells,
             writer,
             status,
+            vitals,
             traffic: routes::Traffic::default(),
         }
     }
+}
+
+/// Puts one question to the leader for all who want its answer. `None` is for a leader that is out of reach.
+fn ask_leader<C, T>(log: &LogClient, question: C) -> Coalesced<Option<T>>
+where
+    C: Call<Reply = FromLeader<T>> + Clone,
+    T: Clone + Send + 'static,
+{
+    let log = log.clone();
+    Coalesced::start(move || {
+        let (log, question) = (log.clone(), question.clone());
+        async move { log.ask(&question, routes::STATUS_TIMEOUT).await.ok() }
+    })
 }

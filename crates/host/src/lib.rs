@@ -7,6 +7,7 @@
 mod disk;
 mod net;
 mod rpc;
+mod vitals;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::runtime::Handle;
 pub use disk::{Disk, File, FileReader, FileWriter};
 pub use net::{FRAME_BYTES_MAX, Net};
 pub use rpc::{Call, NoAnswer, Notice};
+pub use vitals::{READ_KIND_MIN, Vitals};
 
 /// What differs between a real machine and a simulated one.
 pub struct Machine {
@@ -51,12 +53,14 @@ struct Shared {
     id: NodeId,
     machine: Machine,
     rpc: rpc::Switchboard,
+    meter: vitals::Meter,
 }
 
 impl Host {
     /// The host of node `id`.
     pub fn new(id: NodeId, machine: Machine) -> Self {
-        Self(Arc::new(Shared { id, rpc: rpc::Switchboard::new(machine.incarnation), machine }))
+        let (rpc, meter) = (rpc::Switchboard::new(machine.incarnation), vitals::Meter::default());
+        Self(Arc::new(Shared { id, machine, rpc, meter }))
     }
 
     /// Which node this is.
@@ -69,9 +73,9 @@ impl Host {
         self.0.machine.incarnation
     }
 
-    /// How much memory the process holds. It is for operators to see, and no decision may rest on it.
-    pub fn resident_bytes(&self) -> u64 {
-        (self.0.machine.resident_bytes)()
+    /// This node's memory and traffic.
+    pub fn vitals(&self) -> Vitals {
+        self.0.meter.read((self.0.machine.resident_bytes)())
     }
 
     /// This node's folder.

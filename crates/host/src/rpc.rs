@@ -39,7 +39,7 @@ pub struct NoAnswer(pub NodeId);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Head {
     Request { kind: u8, call: Option<u64> },
-    Reply { call: u64 },
+    Reply { kind: u8, call: u64 },
 }
 
 type Handler = Arc<dyn Fn(&Host, NodeId, Option<u64>, &[u8]) -> postcard::Result<()> + Send + Sync>;
@@ -74,7 +74,7 @@ impl Host {
         let (sender, receiver) = oneshot::channel();
         rpc.waiting.lock().insert((to, number), sender);
         let _waiting = Waiting(rpc, (to, number));
-        self.send(to, encode(Head::Request { kind: C::KIND, call: Some(number) }, call));
+        self.send(to, C::KIND, encode(Head::Request { kind: C::KIND, call: Some(number) }, call));
         let Ok(Ok(reply)) = tokio::time::timeout(timeout, receiver).await else { return Err(NoAnswer(to)) };
         postcard::from_bytes(&reply).map_err(|_| NoAnswer(to))
     }
@@ -82,7 +82,7 @@ impl Host {
     /// Sends `notice` once to each of some nodes.
     pub fn tell<N: Notice>(&self, to: impl IntoIterator<Item = NodeId>, notice: &N) {
         let frame = encode(Head::Request { kind: N::KIND, call: None }, notice);
-        to.into_iter().for_each(|node| self.send(node, frame.clone()));
+        to.into_iter().for_each(|node| self.send(node, N::KIND, frame.clone()));
     }
 
     /// Answers every call of one kind, each in its own task. The handler bounds how many it keeps waiting.
@@ -93,7 +93,8 @@ impl Host {
         self.handle(C::KIND, move |host, from, call, body| {
             let (host, call) = (host.clone(), call.ok_or(postcard::Error::DeserializeBadOption)?);
             let reply = handler(from, postcard::from_bytes(body)?);
-            tokio::spawn(async move { host.send(from, encode(Head::Reply { call }, &reply.await)) });
+            let head = Head::Reply { kind: C::KIND, call };
+            tokio::spawn(async move { host.send(from, C::KIND, encode(head, &reply.await)) });
             Ok(())
         });
     }
@@ -106,6 +107,10 @@ impl Host {
     /// Takes a frame from the network. One that makes no sense, or that no part of this node wants, is dropped.
     pub fn deliver(&self, from: NodeId, frame: Bytes) {
         let Ok((head, body)) = postcard::take_from_bytes::<Head>(&frame) else { return };
+        if from != self.id() {
+            let (Head::Request { kind, .. } | Head::Reply { kind, .. }) = head;
+            self.0.meter.count(from, kind, frame.len());
+        }
         match head {
             Head::Request { kind, call } => {
                 let handler = self.0.rpc.handlers.read().get(&kind).cloned();
@@ -113,7 +118,7 @@ impl Host {
                     tracing::warn!(%from, kind, %error, "dropped a message that does not decode");
                 }
             }
-            Head::Reply { call } => {
+            Head::Reply { call, .. } => {
                 if let Some(caller) = self.0.rpc.waiting.lock().remove(&(from, call)) {
                     let _ = caller.send(frame.slice_ref(body));
                 }
@@ -139,8 +144,12 @@ impl Host {
         assert!(earlier.is_none(), "two messages share the kind {kind}");
     }
 
-    fn send(&self, to: NodeId, frame: Bytes) {
-        if to == self.id() { self.deliver(to, frame) } else { self.net().send(to, frame) }
+    fn send(&self, to: NodeId, kind: u8, frame: Bytes) {
+        if to == self.id() {
+            return self.deliver(to, frame);
+        }
+        self.0.meter.count(to, kind, frame.len());
+        self.net().send(to, frame);
     }
 }
 

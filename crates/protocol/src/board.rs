@@ -3,7 +3,7 @@
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, LogIndex};
+use crate::{FromLeader, LogIndex, Vitals};
 
 /// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,8 +88,8 @@ pub struct Pulse {
     pub keeping: Vec<Holding>,
     /// Its disk has just refused a write, so its work is better done elsewhere.
     pub disk_failing: bool,
-    /// Its memory, for operators to see.
-    pub resident_bytes: u64,
+    /// Its memory and traffic, for operators to see.
+    pub vitals: Vitals,
 }
 
 /// One cell at one batch.

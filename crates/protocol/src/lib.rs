@@ -1,7 +1,7 @@
 //! What nodes say to each other, and how a call finds the leader of the log.
 //!
 //! Kinds 0 to 19 belong to the consensus under the log, 20 to 39 to the log's services, 40 to 59 to the workers, and
-//! 60 to the heartbeat.
+//! 60 to the heartbeat. Reads are numbered from [`READ_KIND_MIN`](roundhouse_host::READ_KIND_MIN).
 
 /// Declares the kind of a call and the type of its answer.
 macro_rules! call {
@@ -29,7 +29,10 @@ pub use board::{
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
 pub use leader::{Leadership, LogClient, WhoLeads};
 pub use letters::{FetchPiece, Letter, Page, Piece, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
-pub use read::{GetStatus, Lookup, MeasureStatus, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status};
+pub use read::{
+    GetStatus, GetVitals, Lookup, MeasureStatus, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status,
+};
+pub use roundhouse_host::Vitals;
 pub use write::{CloseBatch, Producer, Receipt, Refusal, Request, Submit};
 
 use roundhouse_model::NodeId;

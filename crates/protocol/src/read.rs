@@ -1,11 +1,13 @@
 //! From a gateway: what is published, which the log knows, and what is in it, which the cells' views know.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_rounds::{Change, Key};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, Holding};
+use crate::{FromLeader, Holding, Vitals};
 
 /// Asks the leader for a measure's newest results.
 ///
@@ -59,13 +61,18 @@ pub struct Status {
     pub measures: Vec<MeasureStatus>,
     /// The members that have not been heard from lately.
     pub silent: Vec<NodeId>,
-    /// The memory of each member that has been heard from lately.
-    pub resident_bytes: Vec<(NodeId, u64)>,
     /// The share of its room that the fullest node has given out.
     pub fullness: f64,
     /// The size of the log since it was last cut.
     pub log_bytes: u64,
 }
+
+/// Asks the leader for the vitals of each member that has been heard from lately.
+///
+/// The answer grows with the cluster, which is why it is no part of the [`Status`] that clients and nodes poll.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetVitals;
+call!(130, GetVitals => FromLeader<BTreeMap<NodeId, Vitals>>);
 
 /// How one measure is keeping up. Times are by the log's clock, which stands still while there is no leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,7 +95,7 @@ pub struct Lookup {
     /// Which entry.
     pub key: Key,
 }
-call!(40, Lookup => Result<Option<u64>, ReadError>);
+call!(128, Lookup => Result<Option<u64>, ReadError>);
 
 /// Asks a node that runs a cell for a page of one table of its view. Any copy can serve the next page.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,7 +107,7 @@ pub struct Scan {
     /// The table, and the first id that is wanted.
     pub start: Key,
 }
-call!(41, Scan => Result<ScanPage, ReadError>);
+call!(129, Scan => Result<ScanPage, ReadError>);
 
 /// Up to [`ScanPage::CHANGES_MAX`] changes, in order of id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -77,6 +77,6 @@ fn idle_pulse(host: &Host, board_version: u64) -> Pulse {
         running: Vec::new(),
         keeping: Vec::new(),
         disk_failing: false,
-        resident_bytes: host.resident_bytes(),
+        vitals: host.vitals(),
     }
 }

@@ -48,7 +48,7 @@ proptest! {
 
     #[test]
     fn messages_between_nodes(wire in wire()) {
-        calls_and_replies!(&wire, Submit, CloseBatch, Follow, Finished, Heartbeats, Holders, Newest, GetStatus);
+        calls_and_replies!(&wire, Submit, CloseBatch, Follow, Finished, Heartbeats, Holders, Newest, GetStatus, GetVitals);
         calls_and_replies!(&wire, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece);
         for decodes in [decodes::<Post>, decodes::<Posted>, decodes::<Page>, decodes::<Entry>] {
             decodes(&wire);

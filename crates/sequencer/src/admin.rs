@@ -6,7 +6,7 @@ use roundhouse_ledger::leader::Survey;
 use roundhouse_ledger::{Answer, Command, Membership};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{
-    Admin, AdminError, FromLeader, GetStatus, Leadership, NodeEntry, Progress, Status, WhoLeads,
+    Admin, AdminError, FromLeader, GetStatus, GetVitals, Leadership, NodeEntry, Progress, Status, WhoLeads,
 };
 
 use crate::office::{Office, ask_again, not_served};
@@ -21,6 +21,10 @@ pub(crate) fn serve(office: &Arc<Office>) {
     });
     let server = office.clone();
     office.serve(ask_again, move |GetStatus| status(server.clone()));
+    let server = office.clone();
+    office.serve(ask_again, move |GetVitals| {
+        std::future::ready(server.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).vitals()))
+    });
     let server = office.clone();
     office.serve(ask_again, move |call| change(server.clone(), call));
 }
@@ -38,7 +42,6 @@ async fn status(office: Arc<Office>) -> FromLeader<Status> {
             open_batch: ledger.open_batch(),
             measures: survey.measures(),
             silent: survey.silent(),
-            resident_bytes: survey.resident_bytes(),
             fullness: ledger.fullness(),
             log_bytes: ledger.log_bytes(),
         }

@@ -108,7 +108,7 @@ impl Site {
             running: self.desks.lock().values().filter_map(running).collect(),
             keeping: self.shelf.held(),
             disk_failing: self.disk_failed_at.lock().is_some_and(|at| at.elapsed() < DISK_DOUBT),
-            resident_bytes: self.host.resident_bytes(),
+            vitals: self.host.vitals(),
         }
     }
 

@@ -3,6 +3,7 @@
 mod spread;
 mod stream;
 mod text;
+mod traffic;
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,7 @@ use crate::verify::Verified;
 pub use spread::Spread;
 use stream::Stream;
 pub use text::line;
+pub use traffic::{Census, Traffic};
 
 #[derive(Serialize)]
 pub struct Report {
@@ -31,6 +33,7 @@ pub struct Report {
     quality: Vec<Quality>,
     load: Load,
     resources: Option<Resources>,
+    traffic: Traffic,
     stream: Option<Stream>,
     /// Of the route graph, if there was one beside the matching.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -117,6 +120,7 @@ impl Report {
         milestones: Milestones,
         verified: &Verified,
         readings: Option<Readings>,
+        traffic: Traffic,
     ) -> Self {
         let quality = verified.maxima.iter().map(|&(batch, maximum)| {
             let result = record.result(batch).expect("samples were seen");
@@ -134,6 +138,7 @@ impl Report {
             load: Load::new(record, milestones, quality[0].maximum),
             resources: readings.map(|readings| Resources::new(readings, stream.as_ref())),
             quality,
+            traffic,
             stream,
             routes: None,
         }

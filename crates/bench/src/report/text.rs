@@ -40,6 +40,7 @@ impl Display for Report {
         if let Some(stream) = &self.stream {
             stream.write_details(f)?;
         }
+        self.traffic.fmt(f)?;
         if let Some(resources) = &self.resources {
             resources.fmt(f)?;
         }

@@ -46,8 +46,14 @@ struct Member {
     roles: Vec<&'static str>,
     /// Whether it has been heard from lately; `null` while the log's leader is out of reach.
     live: Option<bool>,
-    /// Its memory, if it is live.
+    /// Its memory. This and the counts below are `null` unless it is live.
     resident_bytes: Option<u64>,
+    /// How many other nodes it has exchanged a message with in the last ten seconds. Reads are never counted.
+    peers: Option<u64>,
+    /// How many messages it has sent to other nodes or received from them, since it started.
+    messages: Option<u64>,
+    /// The size of those messages.
+    message_bytes: Option<u64>,
 }
 
 /// The nodes and the grids.
@@ -59,17 +65,19 @@ struct Member {
     ),
 )]
 pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error> {
-    let heard = gateway.status.ask().await.map(|status| BTreeMap::from_iter(status.resident_bytes));
+    let heard = gateway.vitals.ask().await;
     let board = gateway.cells.board().ok_or_else(|| Error::unavailable("this node is catching up"))?;
     let member = |NodeEntry { id, machine, roles, .. }: &NodeEntry| {
-        let resident_bytes = heard.as_ref().map(|heard| heard.get(id).copied());
-        let live = resident_bytes.map(|bytes| bytes.is_some());
+        let vitals = heard.as_ref().and_then(|heard| heard.get(id));
         Member {
             id: id.0,
             machine: machine.clone(),
             roles: roles.names(),
-            live,
-            resident_bytes: resident_bytes.flatten(),
+            live: heard.is_some().then_some(vitals.is_some()),
+            resident_bytes: vitals.map(|vitals| vitals.resident_bytes),
+            peers: vitals.map(|vitals| vitals.peers),
+            messages: vitals.map(|vitals| vitals.messages),
+            message_bytes: vitals.map(|vitals| vitals.message_bytes),
         }
     };
     let grids = gateway.graphs.iter().zip(&board.measures).map(|(graph, measure)| {

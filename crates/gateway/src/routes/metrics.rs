@@ -1,5 +1,6 @@
 //! Prometheus metrics: this gateway's requests, and the whole cluster as the log's leader sees it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 
 use axum::extract::{MatchedPath, Request, State};
@@ -12,8 +13,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
+use roundhouse_model::NodeId;
 use roundhouse_plan::MATCHING;
-use roundhouse_protocol::Status;
+use roundhouse_protocol::{Status, Vitals};
 use tokio::time::Instant;
 
 use super::Shared;
@@ -54,7 +56,7 @@ pub(super) async fn observe(State(gateway): Shared, path: MatchedPath, request: 
     responses((status = 200, description = "The text format.", content_type = "text/plain", body = String)),
 )]
 pub(super) async fn metrics(State(gateway): Shared) -> impl IntoResponse {
-    let status = gateway.status.ask().await;
+    let (status, vitals) = tokio::join!(gateway.status.ask(), gateway.vitals.ask());
     let mut page = Page(Registry::with_prefix("roundhouse"));
     page.0.register("http_requests", "Requests that this gateway answered", gateway.traffic.answers.clone());
     let help = "The time from the end of a request to the start of its answer";
@@ -65,6 +67,9 @@ pub(super) async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     page.results(&gateway);
     if let Some(status) = status {
         page.cluster(&gateway, &status);
+    }
+    if let Some(vitals) = vitals {
+        page.nodes(&vitals);
     }
     let mut text = String::new();
     prometheus_text::encode(&mut text, &page.0).expect("writing to a string cannot fail");
@@ -85,6 +90,12 @@ impl Page {
         self.0.register(name, help, family);
     }
 
+    fn counters(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels<1>, u64)>) {
+        let family = Family::<Labels<1>, Counter>::default();
+        values.for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
+        self.0.register(name, help, family);
+    }
+
     fn results(&mut self, gateway: &Gateway) {
         let newest =
             || graph_labels(gateway).zip(&gateway.results).filter_map(|(graph, all)| Some((graph, all.at_hand()?)));
@@ -101,9 +112,8 @@ impl Page {
 
     fn cluster(&mut self, gateway: &Gateway, status: &Status) {
         let measures = || graph_labels(gateway).zip(&status.measures);
-        let saved = Family::<Labels<1>, Counter>::default();
-        measures().for_each(|(graph, measure)| _ = saved.get_or_create(&graph).inc_by(measure.saved_updates));
-        self.0.register("saved_updates", "Updates that the cluster has saved", saved);
+        let saved = measures().map(|(graph, measure)| (graph, measure.saved_updates));
+        self.counters("saved_updates", "Updates that the cluster has saved", saved);
         let waits = measures().map(|(graph, measure)| (graph, measure.waiting_ms as f64 / 1e3));
         self.gauges("waiting_seconds", "The age of the oldest saved update that is in no result yet", waits);
         let lags = measures().map(|(graph, measure)| (graph, measure.freshness_ms as f64 / 1e3));
@@ -111,9 +121,19 @@ impl Page {
         self.gauge("silent_nodes", "Members that have not been heard from lately", status.silent.len() as f64);
         self.gauge("fullness_ratio", "The share of its room that the fullest node has given out", status.fullness);
         self.gauge("log_bytes", "The size of the log since it was last cut", status.log_bytes as f64);
-        let memory = status.resident_bytes.iter().map(|&(node, bytes)| ([("node", node.to_string())], bytes as f64));
-        self.gauges("node_resident_bytes", "The resident memory of each node that is heard from", memory);
         self.gauge("node_memory_cap_bytes", "The cap on a node's memory", gateway.plan.cluster().memory_bytes as f64);
+    }
+
+    fn nodes(&mut self, vitals: &BTreeMap<NodeId, Vitals>) {
+        let nodes = || vitals.iter().map(|(node, vitals)| ([("node", node.to_string())], vitals));
+        let memory = nodes().map(|(node, vitals)| (node, vitals.resident_bytes as f64));
+        self.gauges("node_resident_bytes", "The resident memory of each node that is heard from", memory);
+        let peers = nodes().map(|(node, vitals)| (node, vitals.peers as f64));
+        self.gauges("node_peers", "The nodes that it has talked to in the last ten seconds, reads aside", peers);
+        let messages = nodes().map(|(node, vitals)| (node, vitals.messages));
+        self.counters("node_messages", "The messages that it has sent them or received, reads aside", messages);
+        let bytes = nodes().map(|(node, vitals)| (node, vitals.message_bytes));
+        self.counters("node_message_bytes", "The size of those messages", bytes);
     }
 }
 

@@ -3,8 +3,10 @@
 //! An operator who sees `healthy` may destroy the next disk. So nothing is taken on trust: every copy that counts is
 //! one that a live node has just said it has.
 
+use std::collections::BTreeMap;
+
 use roundhouse_model::NodeId;
-use roundhouse_protocol::MeasureStatus;
+use roundhouse_protocol::{MeasureStatus, Vitals};
 
 use super::Survey;
 use crate::{Duty, Task};
@@ -33,10 +35,10 @@ impl Survey<'_> {
         self.ledger.tracks.iter().map(|track| track.status(self.now_ms)).collect()
     }
 
-    /// The memory of each member that has been heard from lately.
-    pub fn resident_bytes(&self) -> Vec<(NodeId, u64)> {
+    /// The memory and traffic of each member that has been heard from lately.
+    pub fn vitals(&self) -> BTreeMap<NodeId, Vitals> {
         let live = self.ledger.seats.members.keys().filter(|&&node| self.is_live(node));
-        live.filter_map(|&node| Some((node, self.roll.heard(node)?.pulse.resident_bytes))).collect()
+        live.filter_map(|&node| Some((node, self.roll.heard(node)?.pulse.vitals))).collect()
     }
 
     fn shortfall(&self, duty: Duty) -> Option<String> {

@@ -111,7 +111,7 @@ impl Crew {
             running,
             keeping,
             disk_failing: false,
-            resident_bytes: 0,
+            vitals: Default::default(),
         };
         DatedPulse { pulse, after: Some(self.roll.beacon(now_ms)) }
     }

@@ -1,0 +1,77 @@
+//! What the busiest node of each role exchanged with other nodes during the stream, by the nodes' own counts.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::Result;
+use roundhouse_client::{At, Batch, Client, Member};
+use roundhouse_model::NodeId;
+use serde::Serialize;
+
+use super::line;
+
+/// Every node's counts at one moment.
+pub struct Census {
+    batch: Batch,
+    leader: Option<NodeId>,
+    members: Vec<Member>,
+}
+
+impl Census {
+    pub async fn take(client: &Client) -> Result<Self> {
+        let (matching, status, members) =
+            tokio::try_join!(client.matching(At::Latest), client.status(), client.members())?;
+        Ok(Self { batch: matching.batch, leader: status.leader, members })
+    }
+
+    /// The role that a node is listed under: the first that it has.
+    fn role<'a>(&self, member: &'a Member) -> &'a str {
+        if self.leader == Some(member.id) { "leader" } else { member.roles.first().map_or("", String::as_str) }
+    }
+}
+
+/// For each role, the most of any node. Reads are not counted.
+#[derive(Serialize)]
+pub struct Traffic(BTreeMap<String, Busiest>);
+
+#[derive(Default, Serialize)]
+struct Busiest {
+    /// In the stream's last ten seconds.
+    peers: u64,
+    /// Sent and received.
+    messages_per_batch: u64,
+    bytes_per_batch: u64,
+    /// At the stream's end.
+    resident_bytes: u64,
+}
+
+impl Traffic {
+    /// A node that was silent at either moment is left out, and one that restarted in between is undercounted.
+    pub fn between(before: &Census, after: &Census) -> Self {
+        let batch_count = (after.batch.0 - before.batch.0).max(1);
+        let earlier: BTreeMap<_, _> = before.members.iter().map(|member| (member.id, member.vitals)).collect();
+        let mut roles = BTreeMap::<String, Busiest>::new();
+        for member in &after.members {
+            let Some((old, new)) = earlier.get(&member.id).copied().flatten().zip(member.vitals) else { continue };
+            let per_batch = |old: u64, new: u64| new.saturating_sub(old) / batch_count;
+            let most = roles.entry(after.role(member).to_owned()).or_default();
+            *most = Busiest {
+                peers: most.peers.max(new.peers),
+                messages_per_batch: most.messages_per_batch.max(per_batch(old.messages, new.messages)),
+                bytes_per_batch: most.bytes_per_batch.max(per_batch(old.message_bytes, new.message_bytes)),
+                resident_bytes: most.resident_bytes.max(new.resident_bytes),
+            };
+        }
+        Self(roles)
+    }
+}
+
+impl fmt::Display for Traffic {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        for (role, Busiest { peers, messages_per_batch, bytes_per_batch, resident_bytes }) in &self.0 {
+            let batch = format!("{messages_per_batch} messages and {} kB a batch", bytes_per_batch / 1000);
+            line(f, "traffic", format_args!("{role}: {peers} peers, {batch}; {} MiB", resident_bytes >> 20))?;
+        }
+        Ok(())
+    }
+}

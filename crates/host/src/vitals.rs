@@ -1,0 +1,58 @@
+//! What a node has used of its machine: memory, and the network.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_model::NodeId;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+/// Messages of this kind and above serve clients' reads. They grow with the readers and not with the cluster, and so
+/// are left out of [`Vitals`].
+pub const READ_KIND_MIN: u8 = 128;
+
+/// How long another node counts as a peer after the last message to it or from it.
+const PEER_MEMORY: Duration = Duration::from_secs(10);
+
+/// One node's use of its machine. It is for operators to see, and no decision may rest on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// How much memory the process holds.
+    pub resident_bytes: u64,
+    /// How many other nodes it has exchanged a message with in the last ten seconds.
+    pub peers: u64,
+    /// How many messages it has sent to other nodes or received from them, since it started.
+    pub messages: u64,
+    /// The size of those messages.
+    pub message_bytes: u64,
+}
+
+/// Counts the messages that cross the network.
+#[derive(Default)]
+pub(crate) struct Meter(Mutex<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    last_exchanged_at: FxHashMap<NodeId, Instant>,
+    messages: u64,
+    message_bytes: u64,
+}
+
+impl Meter {
+    pub(crate) fn count(&self, peer: NodeId, kind: u8, frame_bytes: usize) {
+        if kind < READ_KIND_MIN {
+            let mut counts = self.0.lock();
+            counts.last_exchanged_at.insert(peer, Instant::now());
+            counts.messages += 1;
+            counts.message_bytes += frame_bytes as u64;
+        }
+    }
+
+    pub(crate) fn read(&self, resident_bytes: u64) -> Vitals {
+        let (mut counts, now) = (self.0.lock(), Instant::now());
+        counts.last_exchanged_at.retain(|_, &mut at| now - at < PEER_MEMORY);
+        let Counts { ref last_exchanged_at, messages, message_bytes } = *counts;
+        Vitals { resident_bytes, peers: last_exchanged_at.len() as u64, messages, message_bytes }
+    }
+}
