@@ -16,7 +16,7 @@ use rustix::fs::{FlockOperation, flock};
 use crate::Identity;
 
 /// The version of everything under a data folder.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 /// A data folder that this process alone has open.
 pub struct Folder {

@@ -219,7 +219,7 @@ impl MatchingCell {
             frontier: sum(|side| side.queues.frontier.count()),
             reached: self.forest.reached,
             hits: self.forest.hits,
-            forest_links: self.forest.links,
+            forest_work: self.forest.work,
             guests: job.guests,
             flipped: job.flipped,
         }

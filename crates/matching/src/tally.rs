@@ -65,8 +65,8 @@ tally! {
     reached by wrapping_add,
     /// Free vertices that it has reached: the far ends of augmenting paths.
     hits by wrapping_add,
-    /// Links that it has looked at.
-    forest_links by wrapping_add,
+    /// The work that it has taken, in links looked at.
+    forest_work by wrapping_add,
     /// Pairs that have accepted an invitation in this job.
     guests by wrapping_add,
     /// Augmenting paths through at least one pair that this job has flipped.

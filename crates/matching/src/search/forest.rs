@@ -25,6 +25,10 @@ const RATION_PER_MEAN: u64 = 4;
 const LINE_BYTES_PER_RATIONED: u64 = 1024;
 /// Rations double every so many steps.
 const RATION_STEPS: u32 = 15;
+/// Work is counted in links looked at. This is that of finding a vertex's links for its turn.
+const WORK_PER_TURN: u64 = 8;
+/// The work that a claim causes in each cell of a line, which must look up both ends of its pair.
+const WORK_PER_CLAIM_HEARD: u64 = 40;
 /// How many steps a lone cell, whose exchanges are free, adds to a job.
 const LONE_STEPS: u32 = 64;
 
@@ -46,8 +50,8 @@ pub struct Forest {
     pub reached: u64,
     /// Free vertices that it has announced.
     pub hits: u64,
-    /// Links that it has looked at.
-    pub links: u64,
+    /// The work that it has done, and has made others do.
+    pub work: u64,
     steps: u32,
     planting: Planting,
     /// How many claims it has sent for each colour.
@@ -113,14 +117,14 @@ impl Forest {
         }
     }
 
-    /// Claims neighbours of the frontier, until a channel is full or it has looked at a link for each byte of a line.
+    /// Claims neighbours of the frontier, until a channel is full or it has done a unit of work for each byte of a line.
     pub fn grow(&mut self, store: &mut Store, by_broadcast: bool, coin: Coin, outbox: &mut Outbox) {
         self.steps += 1;
         let (source, period, line_bytes) = (store.source, self.period(store), outbox.line_bytes());
         let ration = self.ration(store, line_bytes);
         let mut claims = Claims { outbox, by_broadcast, coin, open: Vec::new(), open_max: line_bytes / 8, ration };
-        let (mut lap, links_end) = (store.sides[source].queues.frontier.lap(), self.links + line_bytes as u64);
-        while self.links < links_end
+        let (mut lap, work_end) = (store.sides[source].queues.frontier.lap(), self.work + line_bytes as u64);
+        while self.work < work_end
             && let Some(slot) = store.sides[source].queues.frontier.next(&mut lap)
         {
             if (slot + self.steps).is_multiple_of(period) {
@@ -135,11 +139,11 @@ impl Forest {
 
     /// Grows by many levels at once, in a grid of one cell.
     pub fn grow_alone(&mut self, store: &mut Store, line_bytes: usize, coin: Coin) {
-        let links_end = self.links + 4 * line_bytes as u64;
+        let work_end = self.work + 4 * line_bytes as u64;
         for _ in 0..LONE_STEPS {
             let mut outbox = Outbox::new(&store.layout, line_bytes);
             self.announce(store, &mut outbox);
-            if self.links < links_end {
+            if self.work < work_end {
                 self.grow(store, false, coin, &mut outbox);
             }
             hear(store, &Inbox::new(&store.layout, store.here, outbox.finish(store.here)), coin);
@@ -185,7 +189,7 @@ impl Forest {
                 }
             }
         }
-        self.links += links;
+        self.work += WORK_PER_TURN + links;
         let (open, quota) = (&claims.open, claims.open.len().min(branches.max(1)));
         let first = claims.coin.below(slot.into(), open.len() as u64) as usize;
         for &neighbour in open[first..].iter().chain(open).take(quota) {
@@ -198,6 +202,7 @@ impl Forest {
                 return Turn::OutOfRoom;
             }
             self.claims[usize::from(colour)] += 1;
+            self.work += WORK_PER_CLAIM_HEARD * store.layout.line_len(side) as u64;
             far.table.set_state(neighbour, state.claimed());
             near.adjacency.link_mut(slot, neighbour).expect("it was just seen").set(Flag::Branch, true);
         }

@@ -23,8 +23,10 @@ const MISSING_PER_GAIN: u64 = 25;
 const FREE_WORK_PER_JOB: u64 = 1 << 16;
 /// The most work that a pair is worth, once the matching is good.
 const WORK_PER_PAIR_MAX: u64 = 1 << 19;
-/// The work of announcing and gathering one pair.
-const WORK_PER_REACHED: u64 = 64;
+/// The most work on forests that an update pays for, unless much is missing.
+const WORK_PER_DEBT_MAX: u64 = 320;
+/// Much is missing if both the bound and the last gain point to one pair in this many. A hub can mislead the bound.
+const PAIRS_PER_URGENT: u64 = 20;
 /// After this many jobs with no updates, the load is taken to have stopped.
 const QUIET_JOBS: u64 = 8;
 /// After this many forests in a row that gain next to nothing, we rest.
@@ -38,6 +40,7 @@ struct Growth {
     jobs: u64,
     reached: u64,
     hits: u64,
+    work: u64,
 }
 
 /// What the next job does about the forest.
@@ -78,8 +81,8 @@ pub struct Pace {
     quiet: u64,
     /// How many forests in a row have gained next to nothing.
     lean: u64,
-    /// The fewest free vertices that the smaller side has had since the harvest.
-    free_min: u64,
+    /// Whether a storm has struck since the last forest was planted.
+    is_shaken: bool,
     /// How many edges the graph had after the last job.
     edges: u64,
 }
@@ -111,6 +114,7 @@ impl Pace {
         }
         let changes = grid.inserted + grid.broken;
         self.debt += changes;
+        self.is_shaken |= grid.broken > grid.pairs / PAIRS_PER_TOLERATED;
         self.quiet = if changes == 0 { self.quiet + 1 } else { 0 };
         self.phase = match self.phase {
             Phase::Resting => Phase::Resting,
@@ -129,16 +133,16 @@ impl Pace {
     /// So the search comes to rest.
     fn consider_planting(&mut self, grid: &Tally, gap: u64, is_loading: bool) -> bool {
         let (size, Yield { work, gain, is_early }) = (grid.pairs, self.last);
-        let free = grid.cover_by_lefts.min(grid.cover_by_rights) - size;
-        (self.rested, self.free_min) = (self.rested + 1, self.free_min.min(free));
+        self.rested += 1;
         let is_stale = self.debt.min(gap) > size / PAIRS_PER_NEGLIGIBLE;
         let is_fruitful = self.lean < LEAN_FORESTS_MAX && gain > work / WORK_PER_PAIR_MAX;
         if !(is_stale || is_fruitful || is_early) {
             return false;
         }
         let is_free = self.rested * FREE_WORK_PER_JOB >= work;
-        let is_shaken = free - self.free_min > size / 100;
-        let is_due = (self.debt >= self.debt_due || is_shaken) && gap > size / PAIRS_PER_TOLERATED;
+        let is_urgent = gap.min(5 * gain) > size / PAIRS_PER_URGENT && !is_loading;
+        let is_earned = self.debt * WORK_PER_DEBT_MAX >= work || is_urgent;
+        let is_due = ((self.debt >= self.debt_due && is_earned) || self.is_shaken) && gap > size / PAIRS_PER_TOLERATED;
         // A graph that is being loaded soon outgrows what a forest finds, and the load needs the time.
         let is_premature = is_loading && self.debt < grid.edges / 3;
         if is_free || (is_due && !is_premature) || self.quiet >= QUIET_JOBS {
@@ -148,24 +152,26 @@ impl Pace {
                 is_hurried: gap > 2 * size / PAIRS_PER_TOLERATED,
                 is_rationed: self.lean == 0 || self.quiet == 0,
             };
-            (self.debt_due, self.debt, self.last) = (self.debt, 0, Yield::default());
+            (self.debt_due, self.debt, self.last, self.is_shaken) = (self.debt, 0, Yield::default(), false);
         }
         true
     }
 
     fn after_growing(&mut self, before: Growth, layout: &Layout, grid: &Tally, gap: u64, line_bytes: usize) -> Phase {
-        let now = Growth { jobs: before.jobs + 1, reached: grid.reached, hits: grid.hits };
+        let now = Growth { jobs: before.jobs + 1, reached: grid.reached, hits: grid.hits, work: grid.forest_work };
         let (more_reached, more_hits) = (now.reached - before.reached, now.hits - before.hits);
+        // A forest that is held back by the cap on a step's work says nothing about how much is left to reach.
+        let is_busy = now.work - before.work > 2 * (line_bytes * layout.grid.cell_count()) as u64;
         // Under load the frontier is never empty, since inserts keep adding to it.
-        let is_trickling = now.jobs > 1 && more_reached < (grid.inserted / 4).min(grid.pairs / 200);
+        let is_trickling = now.jobs > 1 && !is_busy && more_reached < (grid.inserted / 4).min(grid.pairs / 200);
         let is_grown = grid.frontier == 0 || is_trickling || now.jobs >= GROWING_JOBS_MAX;
         // While much is missing, another forest gains more than this one's last few levels would.
         let is_slowing = now.hits > grid.pairs / 200 && (8 * more_hits < now.hits || 8 * more_reached < now.reached);
         let is_stalled = self.planting.is_rationed && now.jobs > 1 && more_reached == 0;
-        let is_cut_short = is_stalled || (is_slowing && self.lean == 0);
+        let is_cut_short = is_stalled || (is_slowing && !is_busy && self.lean == 0);
         self.last.is_early = grid.frontier > 0 && (is_cut_short || self.planting.is_rationed);
         let vertices = grid.cover_by_lefts + grid.cover_by_rights;
-        self.last.work = grid.forest_links + WORK_PER_REACHED * now.reached + vertices;
+        self.last.work = grid.forest_work + vertices;
         if !is_grown && !is_cut_short {
             return Phase::Growing(now);
         }
@@ -193,7 +199,7 @@ impl Pace {
         };
         // However harmless the updates have been, the next ones may not be.
         self.debt_due = debt_due.min(grid.edges / 16);
-        (self.rested, self.free_min) = (0, u64::MAX);
+        self.rested = 0;
         Phase::Resting
     }
 }
