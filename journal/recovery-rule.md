@@ -63,7 +63,7 @@ Each has one appended entry besides those of new leaders. The last four rows run
 first model let nodes answer a sweep one by one and kept each sweep apart; it needed 15 million states to break
 the weakest rule for five, and did not finish on ours.
 
-The model has no damage and no change of membership. The real code ran those on simulated machines
+The model has no damage. The real code ran that, and changes of membership, on simulated machines
 (`SEEDS=0..5000 cargo test -p roundhouse-consensus --test group chaos`): 6,000 seeds of faults at f882179 and 5,000 with a
 voter being replaced at 249f995, with no failure. Of the planted bugs, a vote from an empty disk is caught by the third
 seed and an acknowledgement before the sync by the fourth.
@@ -80,6 +80,22 @@ With three voters and one of them down, a restart of another stops the log until
 lost. That is the price of not trusting a disk. An operator can override it, and may lose what only the absent
 node held: see [forced-recovery.md](forced-recovery.md).
 
-One gap is known. A removed voter may still win an election before its removal is committed, and a sweep need not ask
-it. To do harm, a voter would have to lose its disk within that same short term. We have not seen it, and the model
-does not cover it.
+## A voter that is being replaced
+
+The first version left one gap open as "theoretical": a sweep asks only the members that the longest log names, and a voter
+that is being removed may still win an election. We then gave the model changes of membership, and the gap was real. It loses an
+acknowledged entry in 12 steps: the leaver campaigns, and B votes for it. The leader appends the removal. B is wiped, and sweeps
+without asking the leaver, so it forgets its vote and helps to commit an entry. The leaver still holds that vote, gets one more,
+and wins without the entry.
+
+| how the voter leaves, after the joint configuration | outcome |
+|---|---|
+| in one entry, as it did | loses in 12 steps |
+| it becomes a learner, and is removed once that has committed | loses in 16 steps: it need not know that it has committed, and may still campaign |
+| **a learner, the same members again, and then removed** | no loss in 4,776,436 states |
+
+Two other cures were dropped on paper. Forbidding a node without a vote to campaign does not help, as the leaver need not hold the entry that
+takes its vote. Sweeping it until its removal is *known* to be committed would hang a full restart, as no node then knows what is.
+
+The cure has a trap of its own: a leader that has made itself a learner goes on leading, and takes no writes. If its replacement is interrupted
+just then, it now finishes its own removal.

@@ -16,6 +16,7 @@ use crate::contacts::Contacts;
 use crate::copy::LocalCopy;
 use crate::node::{Life, Node};
 use crate::recovery::{Recovery, forced};
+use crate::replace::Replacer;
 use crate::types::Raft;
 use crate::{Status, election, observe};
 
@@ -88,11 +89,13 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
         election::campaign_when_due(node, copy, &raft).await;
         std::future::pending().await
     };
+    let replacer = Replacer { node, copy, raft: &raft };
     tokio::select! {
         biased;
         error = stopped(&raft) => Err(error.into()),
         ending = recover_and_campaign => ending,
         ending = follow_cut(node, copy, &raft) => ending,
+        never = replacer.leave_when_replaced() => never,
         never = observe::keep_status(node, copy, &raft) => never,
     }
 }

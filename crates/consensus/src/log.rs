@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 
 use crate::node::Node;
+use crate::replace::Replacer;
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{Command, Payload, Raft, encode};
 use crate::{Failure, StateMachine, Status, Unreadable};
@@ -133,9 +134,9 @@ impl<M: StateMachine> Log<M> {
     /// both nodes are voters or neither is.
     pub async fn replace_voter(&self, old: NodeId, new: NodeId) -> Result<bool, Failure> {
         self.confirm().await?;
-        let raft = self.raft()?;
-        let replaced = timeout(REPLACEMENT_TIMEOUT, crate::replace::replace_voter(&self.0.node, &raft, old, new));
-        replaced.await.unwrap_or(Err(Failure::Unsure))
+        let (raft, copy) = (self.raft()?, self.0.node.life().copy.ok_or(Failure::NotLeader(None))?);
+        let replacer = Replacer { node: &self.0.node, copy: &copy, raft: &raft };
+        timeout(REPLACEMENT_TIMEOUT, replacer.replace_voter(old, new)).await.unwrap_or(Err(Failure::Unsure))
     }
 
     async fn confirm_alone(&self) -> Result<u64, Failure> {

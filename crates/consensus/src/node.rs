@@ -32,8 +32,8 @@ pub(crate) struct Node {
     pub applied_term: Mutex<Term>,
     /// The cut point that the state machine has given up the entries through.
     pub wanted_cut: watch::Sender<u64>,
-    /// Held by a leader while it takes itself out of the group.
-    pub leaving: tokio::sync::Mutex<()>,
+    /// Held by a leader while it changes the members.
+    pub changing_members: tokio::sync::Mutex<()>,
     pub status: watch::Sender<Status>,
     /// Has the status worked out again without delay.
     pub news: Notify,
@@ -71,7 +71,7 @@ impl Node {
             wanted_cut: watch::Sender::new(0),
             status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
             news: Notify::new(),
-            leaving: tokio::sync::Mutex::default(),
+            changing_members: tokio::sync::Mutex::default(),
             host,
             settings,
         }
@@ -81,11 +81,11 @@ impl Node {
         self.life.lock().clone()
     }
 
-    /// Whether this node, if it leads, may add an entry. It adds none after the one that removes it: a voter that
-    /// recovers would not ask it, and so could forget an acknowledgement that it still counts.
+    /// Whether this node, if it leads, may add an entry. It adds none once it has no vote, and so none after the one that
+    /// removes it: a voter that recovers would not ask it, and so could forget an acknowledgement that it still counts.
     pub fn may_append(&self) -> bool {
         let is_voter = |outline: &Outline| outline.members().voter_ids().any(|voter| voter == self.host.id().0);
-        self.leaving.try_lock().is_ok() && self.life.lock().copy.as_ref().is_some_and(|copy| copy.outline(is_voter))
+        self.life.lock().copy.as_ref().is_some_and(|copy| copy.outline(is_voter))
     }
 
     /// Notes an answer from `peer`.

@@ -50,7 +50,7 @@ pub struct Report {
     pub holds: Floor,
     /// If its log is damaged, how far that once went.
     pub held_before_damage: Option<EntryId>,
-    /// The voters at the end of its log, and any node that is about to become one.
+    /// The voters at the end of its log, any node that is about to become one, and any that has just been one.
     pub members: BTreeSet<NodeId>,
     /// Whether its log lets it campaign. If not, no commit has counted on its entries, and waiting for one that it
     /// alone was sent would never end.

@@ -142,6 +142,27 @@ fn every_first_voter_can_be_replaced_dead_or_leading() {
 }
 
 #[test]
+fn a_leader_whose_own_replacement_is_interrupted_does_not_keep_the_lead_without_a_vote() {
+    // How long the replacement takes if it is given `limit`, after which the group must take writes again.
+    let interrupt_after = |limit: Duration| {
+        let mut group = Group::start(8, 3);
+        let (old, new) = (group.wait_for_health(), NodeId(3));
+        group.boot(new);
+        let log = group.log(old);
+        let took = group.world.run(old, move |_| async move {
+            let began = tokio::time::Instant::now();
+            let _ = tokio::time::timeout(limit, log.replace_voter(old, new)).await;
+            began.elapsed()
+        });
+        group.run_for(3 * SECOND);
+        group.write(1, 100);
+        took
+    };
+    let whole = interrupt_after(10 * SECOND);
+    (1..40).for_each(|early_ms| _ = interrupt_after(whole.saturating_sub(Duration::from_millis(early_ms))));
+}
+
+#[test]
 fn a_replacement_never_changes_the_size_of_the_group() {
     let mut group = Group::start(7, 3);
     let leader = group.wait_for_health();

@@ -1,10 +1,12 @@
 //! Model-checks the recovery rule, and shows that no part of it can be left out.
 //!
-//! The model calls the rule's own code. It has a fixed membership and no damage: `tests/group` covers those.
+//! The model calls the rule's own code. It has no damage: `tests/group` covers that.
 
+mod members;
 mod state;
 mod steps;
 
+use members::{Members, Replacement};
 use state::Budget;
 use stateright::{Checker, Model};
 use steps::{Group, Rule};
@@ -13,7 +15,7 @@ const LITTLE: Budget = Budget { campaigns: 1, appends: 1, restarts: 1, backups: 
 
 const THREE: Group = Group {
     rule: Rule::Whole,
-    size: 3,
+    members: Members::fixed(3),
     budget: LITTLE,
     restarting: &[0, 1, 2],
     campaigning: &[0, 1, 2],
@@ -21,12 +23,23 @@ const THREE: Group = Group {
 };
 
 /// All answer at once, or all but one of those that may restart or campaign.
-const FIVE: Group =
-    Group { size: 5, restarting: &[0, 1], campaigning: &[2], asked: &[0b11111, 0b11110, 0b11101, 0b11011], ..THREE };
+const FIVE: Group = Group {
+    members: Members::fixed(5),
+    restarting: &[0, 1],
+    campaigning: &[2],
+    asked: &[0b11111, 0b11110, 0b11101, 0b11011],
+    ..THREE
+};
+
+/// Node 2 joins three voters, and `leaver` leaves in so many `changes`. Node 1 may lose its disk meanwhile.
+fn replacing(leaver: u8, changes: u8, campaigning: &'static [u8]) -> Group {
+    let members = Members { size: 4, replacement: Some(Replacement { leaver, joiner: 2, changes }) };
+    Group { members, restarting: &[1], campaigning, asked: &[0b0001, 0b0100, 0b1000], ..THREE }
+}
 
 /// Whether the group can lose a committed entry. It prints a shortest way, or how many states there are.
 fn can_lose(group: Group) -> bool {
-    let name = format!("{:?} with {} nodes and {:?}", group.rule, group.size, group.budget);
+    let name = format!("{:?} with {:?} and {:?}", group.rule, group.members, group.budget);
     let checker = group.checker().spawn_bfs().join();
     let way = checker.discoveries().into_values().next();
     println!("{name}: {} states, {:?}", checker.unique_state_count(), way.clone().map(|way| way.into_actions()));
@@ -46,6 +59,19 @@ fn three_nodes_lose_nothing() {
 #[test]
 fn five_nodes_lose_nothing() {
     assert!(!can_lose(FIVE));
+}
+
+#[test]
+fn a_voter_must_leave_in_three_entries() {
+    let group = |changes| Group { asked: &[0b0101, 0b1101], ..replacing(3, changes, &[3]) };
+    assert_eq!([1, 2, 3].map(group).map(can_lose), [true, true, false]);
+}
+
+#[test]
+#[ignore = "takes some minutes and gigabytes"]
+fn so_may_the_leader_and_whoever_campaigns() {
+    assert!(!can_lose(replacing(0, 3, &[0, 1, 2, 3])));
+    assert!(!can_lose(replacing(3, 3, &[0, 1, 2, 3])));
 }
 
 #[test]

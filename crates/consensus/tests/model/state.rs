@@ -50,6 +50,8 @@ impl From<Floor> for Bound {
 pub struct Log {
     terms: [Ballot; ENTRIES_MAX],
     pub len: u8,
+    /// Which entries change the members, as bits.
+    changes: u8,
 }
 
 impl Log {
@@ -62,8 +64,23 @@ impl Log {
         self.len += 1;
     }
 
+    pub fn push_change(&mut self, term: Ballot) {
+        self.changes |= 1 << self.len;
+        self.push(term);
+    }
+
+    pub fn change_count(self) -> u8 {
+        self.changes.count_ones() as u8
+    }
+
+    /// The entries through the last one that changes the members.
+    pub fn through_changes(self) -> Self {
+        self.prefix((u8::BITS - self.changes.leading_zeros()) as u8)
+    }
+
     pub fn prefix(mut self, len: u8) -> Self {
         self.len = self.len.min(len);
+        self.changes &= (1 << self.len) - 1;
         self.terms[self.len.into()..].fill(Ballot::default());
         self
     }
@@ -106,6 +123,8 @@ pub struct Inquiry {
     pub answered: u8,
     /// The most that any answer has shown. Summing up at once makes for far fewer states than keeping each report.
     pub seen: Bound,
+    /// The end of the longest log in this sweep, and how many changes of the members it has.
+    pub longest: (Place, u8),
     pub is_second_sweep: bool,
     /// The entry that a leader has appended for it.
     pub barrier: Option<Place>,

@@ -6,6 +6,7 @@ use roundhouse_consensus::rule::{Floor, Report, Sweep};
 use roundhouse_model::NodeId;
 use stateright::{Model, Property};
 
+use crate::members::Members;
 use crate::state::{Ballot, Bound, Budget, Disk, Inquiry, NODES_MAX, Node, Role, Standing, State};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +38,7 @@ pub enum Step {
     },
     Win(u8),
     Append(u8),
+    ChangeMembers(u8),
     /// A leader's first `len` entries reach a node's disk, which may be its own.
     Replicate {
         leader: u8,
@@ -70,7 +72,7 @@ pub enum Outcome {
 #[derive(Clone)]
 pub struct Group {
     pub rule: Rule,
-    pub size: u8,
+    pub members: Members,
     pub budget: Budget,
     /// Which nodes may restart. The others differ only in their numbers, so leaving them out loses little.
     pub restarting: &'static [u8],
@@ -97,17 +99,17 @@ impl Model for Group {
             steps.extend([Step::BackUp(node), Step::TakeBarrier(node)]);
             steps.extend(self.asked.iter().map(|&asked| Step::Ask { asker: node, asked }));
         }
-        for (own, node) in (0..self.size).zip(&state.nodes) {
+        for (own, node) in (0..self.members.size).zip(&state.nodes) {
             steps.push(Step::ReplicateFromDeadLeader(own));
             match node.role {
                 Role::Follower => {}
                 Role::Candidate(_) => {
                     steps.push(Step::Win(own));
-                    steps.extend((0..self.size).map(|voter| Step::Vote { voter, candidate: own }));
+                    steps.extend((0..self.members.size).map(|voter| Step::Vote { voter, candidate: own }));
                 }
                 Role::Leader(_) => {
-                    steps.push(Step::Append(own));
-                    for other in 0..self.size {
+                    steps.extend([Step::Append(own), Step::ChangeMembers(own)]);
+                    for other in 0..self.members.size {
                         steps.push(Step::AskBarrier { asker: other, leader: own });
                         steps.extend((1..=node.disk.log.len).map(|len| Step::Replicate {
                             leader: own,
@@ -148,16 +150,24 @@ impl Group {
                 spend(&mut state.budget.campaigns)?;
                 let node = &mut state.nodes[own as usize];
                 require(node.standing == Standing::Recovered && !matches!(node.role, Role::Leader(_)))?;
+                require(self.members.can_lead(own, node.disk.log.change_count()))?;
                 (node.disk.term, node.role) = (Ballot(node.disk.term.0 + 1, own), Role::Candidate(1 << own));
             }
             Step::Vote { voter, candidate } => self.vote(state, voter, candidate)?,
             Step::Win(own) => {
                 let node = &mut state.nodes[own as usize];
-                require(matches!(node.role, Role::Candidate(votes) if self.is_majority(votes)))?;
+                let Role::Candidate(votes) = node.role else { return None };
+                require(self.members.is_quorum(votes, node.disk.log.change_count()))?;
                 node.role = Role::Leader([0; NODES_MAX]);
                 node.disk.log.push(node.disk.term);
             }
-            Step::Append(leader) => append(state, leader)?,
+            Step::Append(leader) => self.append(state, leader)?,
+            Step::ChangeMembers(leader) => {
+                let Disk { term, log } = &mut state.nodes[leader as usize].disk;
+                require(!self.members.is_settled(log.change_count()))?;
+                require(state.committed.starts_with(log.through_changes()))?;
+                log.push_change(*term);
+            }
             Step::Replicate { leader, to, len } => self.replicate(state, leader, to, len)?,
             Step::ReplicateFromDeadLeader(to) => {
                 spend(&mut state.budget.late_entries)?;
@@ -172,7 +182,7 @@ impl Group {
             Step::AskBarrier { asker, leader } => {
                 let Node { standing, inquiry, .. } = state.nodes[asker as usize];
                 require(standing == Standing::Suspect && inquiry == Inquiry::default())?;
-                append(state, leader)?;
+                self.append(state, leader)?;
                 state.nodes[asker as usize].inquiry.barrier = Some(state.nodes[leader as usize].disk.log.last());
             }
             Step::TakeBarrier(own) => {
@@ -183,6 +193,13 @@ impl Group {
             }
         }
         Some(())
+    }
+
+    fn append(&self, state: &mut State, leader: u8) -> Option<()> {
+        spend(&mut state.budget.appends)?;
+        let Disk { term, log } = &mut state.nodes[leader as usize].disk;
+        log.push(*term);
+        require(self.members.has_vote(leader, log.change_count()))
     }
 
     fn vote(&self, state: &mut State, voter: u8, candidate: u8) -> Option<()> {
@@ -201,15 +218,15 @@ impl Group {
 
     fn replicate(&self, state: &mut State, leader: u8, to: u8, len: u8) -> Option<()> {
         let Disk { term, log } = state.nodes[leader as usize].disk;
-        let log = log.prefix(len);
+        let (changes, log) = (log.change_count(), log.prefix(len));
         if to != leader {
             follow(&mut state.nodes[to as usize], Disk { term, log })?;
         }
         // The leader never hears that a follower has lost what it acknowledged, which is the worst case.
         let Role::Leader(synced) = &mut state.nodes[leader as usize].role else { return None };
         synced[to as usize] = len.max(synced[to as usize]);
-        let holders = (0..self.size).filter(|&node| synced[node as usize] >= len).map(|node| 1 << node).sum();
-        if log.last().0 == term && self.is_majority(holders) && !state.committed.starts_with(log) {
+        let holders = (0..self.members.size).filter(|&node| synced[node as usize] >= len).map(|node| 1 << node).sum();
+        if log.last().0 == term && self.members.is_quorum(holders, changes) && !state.committed.starts_with(log) {
             state.has_two_histories |= !log.starts_with(state.committed);
             state.committed = log;
         }
@@ -234,7 +251,7 @@ impl Group {
         state.losers |= u8::from(outcome != Outcome::Kept) << own;
         let standing = if self.rule == Rule::TrustTheDisk { Standing::Recovered } else { Standing::Suspect };
         state.nodes[own as usize] = Node { disk, standing, ..Node::default() };
-        require(!self.is_majority(state.losers))
+        require(2 * state.losers.count_ones() < self.members.size.into())
     }
 
     fn ask(&self, state: &mut State, asker: u8, asked: u8) -> Option<()> {
@@ -244,26 +261,33 @@ impl Group {
             spend(&mut state.budget.later_floors)?;
         }
         let asked = asked & !inquiry.answered & !(1 << asker);
-        let others: Vec<_> = self.each(asked).map(|other| state.nodes[other as usize]).collect();
+        let others: Vec<_> = self.members.each(asked).map(|other| state.nodes[other as usize]).collect();
         require(!others.is_empty())?;
-        let node = &mut state.nodes[asker as usize];
-        let holdings = others.iter().map(Node::holds).chain([inquiry.seen, node.holds()]);
-        let floor = Floor::of_whoever_answered(&Vec::from_iter(holdings.map(|holds| self.report(holds))));
-        let (answered, seen) = (inquiry.answered | asked, floor.into());
+        let (mut floor, mut longest) = (Floor::from(inquiry.seen), inquiry.longest);
+        for id in self.members.each(asked | 1 << asker) {
+            let node = state.nodes[id as usize];
+            let changes = node.disk.log.change_count();
+            let report = Report { can_lead: self.members.can_lead(id, changes), ..self.report(node.holds(), changes) };
+            floor = Floor::of_whoever_answered([&report, &self.report(floor.into(), changes)]);
+            if self.members.replacement.is_some() {
+                longest = longest.max((node.disk.log.last(), changes));
+            }
+        }
+        let (node, answered, seen) = (&mut state.nodes[asker as usize], inquiry.answered | asked, floor.into());
         let is_enough = match self.rule {
-            Rule::AnyMajority => self.is_majority(answered | 1 << asker),
+            Rule::AnyMajority => self.members.is_quorum(answered | 1 << asker, 0),
             Rule::RecoveredMajority | Rule::RecoveredMajorityWithLeader => {
                 let leads =
                     |other: &Node| matches!(other.role, Role::Leader(_)) && floor.term == other.disk.term.into();
-                self.is_majority(asked)
+                self.members.is_quorum(asked, 0)
                     && others.iter().all(|other| other.standing == Standing::Recovered)
                     && (self.rule == Rule::RecoveredMajority || others.iter().any(leads))
             }
             _ => false,
         };
-        match self.sweep(answered | 1 << asker, seen) {
+        match self.sweep(answered | 1 << asker, seen, longest.1) {
             _ if is_enough => self.learn(node, floor),
-            None => node.inquiry = Inquiry { answered, seen, ..inquiry },
+            None => node.inquiry = Inquiry { answered, seen, longest, ..inquiry },
             Some(both) if inquiry.is_second_sweep || self.rule == Rule::OneSweep => {
                 self.learn(node, Floor::of_sweeps(both, both));
             }
@@ -284,36 +308,19 @@ impl Group {
         node.inquiry = Inquiry::default();
     }
 
-    fn sweep(&self, answered: u8, seen: Bound) -> Option<Sweep> {
-        Sweep::of(&BTreeMap::from_iter(self.each(answered).map(|node| (NodeId(node.into()), self.report(seen))))).ok()
+    fn sweep(&self, answered: u8, seen: Bound, changes: u8) -> Option<Sweep> {
+        let reports = self.members.each(answered).map(|node| (NodeId(node.into()), self.report(seen, changes)));
+        Sweep::of(&BTreeMap::from_iter(reports)).ok()
     }
 
-    fn report(&self, holds: Bound) -> Report {
-        Report {
-            holds: holds.into(),
-            held_before_damage: None,
-            can_lead: true,
-            members: (0..self.size.into()).map(NodeId).collect(),
-        }
+    fn report(&self, holds: Bound, changes: u8) -> Report {
+        let members = self.members.each(self.members.after(changes)).map(|node| NodeId(node.into())).collect();
+        Report { holds: holds.into(), held_before_damage: None, can_lead: true, members }
     }
 
     fn is_reached(&self, floor: Bound, by: &Node) -> bool {
         self.rule == Rule::NoEntry || Floor::from(floor).is_reached_by(by.disk.log.last().into())
     }
-
-    fn each(&self, nodes: u8) -> impl Iterator<Item = u8> {
-        (0..self.size).filter(move |node| nodes & 1 << node != 0)
-    }
-
-    fn is_majority(&self, nodes: u8) -> bool {
-        2 * nodes.count_ones() > self.size.into()
-    }
-}
-
-fn append(state: &mut State, leader: u8) -> Option<()> {
-    let disk = &mut state.nodes[leader as usize].disk;
-    disk.log.push(disk.term);
-    spend(&mut state.budget.appends)
 }
 
 fn follow(node: &mut Node, sent: Disk) -> Option<()> {

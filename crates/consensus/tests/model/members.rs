@@ -1,0 +1,56 @@
+//! Who is in the group, which depends on how many changes a log holds. Sets of nodes are bits.
+
+/// The group's nodes, of which one may be taking the place of another.
+#[derive(Clone, Copy, Debug)]
+pub struct Members {
+    pub size: u8,
+    pub replacement: Option<Replacement>,
+}
+
+/// A replacement whose joint configuration has committed. The first change takes the leaver's vote.
+#[derive(Clone, Copy, Debug)]
+pub struct Replacement {
+    pub leaver: u8,
+    pub joiner: u8,
+    /// How many changes there are. The last takes the leaver out of the group.
+    pub changes: u8,
+}
+
+impl Members {
+    pub const fn fixed(size: u8) -> Self {
+        Self { size, replacement: None }
+    }
+
+    pub fn each(self, nodes: u8) -> impl Iterator<Item = u8> {
+        (0..self.size).filter(move |node| nodes & 1 << node != 0)
+    }
+
+    /// Whether `nodes` can elect or commit after so many `changes`.
+    pub fn is_quorum(self, nodes: u8, changes: u8) -> bool {
+        let is_majority_of = |voters: u8| 2 * (nodes & voters).count_ones() > voters.count_ones();
+        let Some(Replacement { leaver, joiner, .. }) = self.replacement else { return is_majority_of(self.all()) };
+        is_majority_of(self.all() ^ 1 << leaver) && (changes > 0 || is_majority_of(self.all() ^ 1 << joiner))
+    }
+
+    /// The members after so many `changes`.
+    pub fn after(self, changes: u8) -> u8 {
+        self.all() ^ self.replacement.filter(|it| it.changes == changes).map_or(0, |it| 1 << it.leaver)
+    }
+
+    pub fn has_vote(self, node: u8, changes: u8) -> bool {
+        changes == 0 || self.replacement.is_none_or(|it| it.leaver != node)
+    }
+
+    /// Whether `node` votes, or did until the last change, which may not be committed.
+    pub fn can_lead(self, node: u8, changes: u8) -> bool {
+        self.has_vote(node, changes.saturating_sub(1))
+    }
+
+    pub fn is_settled(self, changes: u8) -> bool {
+        self.replacement.is_none_or(|it| it.changes == changes)
+    }
+
+    fn all(self) -> u8 {
+        (1 << self.size) - 1
+    }
+}
