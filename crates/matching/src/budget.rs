@@ -16,11 +16,13 @@ use roundhouse_rounds::{Ramp, Setup};
 use crate::store::SLOTS_MAX;
 
 /// Partly filled pages, the peers' tallies and the buffers of a checkpoint.
-const FIXED_BYTES: u64 = 96 << 10;
-/// Two links of 4 bytes, and their share of a leaf's 80 bytes of header and slack when the leaf is at its shortest.
-pub const EDGE_BYTES: u64 = 11;
-/// An id (8), a state (4), index buckets at their emptiest (6.7), seven marks (0.9) and a share of a block and its first leaf (2).
-const VERTEX_BYTES: u64 = 22;
+const FIXED_BYTES: u64 = 160 << 10;
+/// Two links of 4 bytes, each with a byte for the slack in its list or leaf.
+pub const EDGE_BYTES: u64 = 10;
+/// An id (8), a state (4), a head (4), the index at its emptiest (6.7), seven marks (0.9) and a share of their pages.
+const RECORD_BYTES: u64 = 24;
+/// What a vertex with several edges needs beyond their slack, for the word that names it in its list.
+const LIST_BYTES: u64 = 2;
 
 const WORKING_LINES: u64 = 8;
 /// The working memory of an empty graph on a grid of one row, where a node may have to take on all the cells.
@@ -40,7 +42,7 @@ const CHANNEL_BYTES_MIN: u64 = 512;
 /// The charges that follow from a [`Setup`].
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
-    pub vertex_bytes: u64,
+    record_bytes: u64,
     working_bytes_min: u64,
     working_bytes_max: u64,
     cell_count: u64,
@@ -54,16 +56,21 @@ impl Budget {
         let width = u64::from(setup.grid.rows.min(setup.grid.columns));
         Self {
             // A cell of gigabytes must be full before its slots run out.
-            vertex_bytes: VERTEX_BYTES.max(setup.cell_bytes_max.div_ceil(SLOTS_MAX.into())),
+            record_bytes: RECORD_BYTES.max(setup.cell_bytes_max.div_ceil(SLOTS_MAX.into())),
             working_bytes_min: working_bytes_max.min(WORKING_BYTES_FIRST * width * width),
             working_bytes_max,
             cell_count: setup.grid.cell_count() as u64,
         }
     }
 
-    /// What a cell needs for storing so many records and edges.
-    pub fn stored_bytes(&self, slots: u64, edges: u64) -> u64 {
-        FIXED_BYTES + slots * self.vertex_bytes + edges * EDGE_BYTES
+    /// The most that one more vertex adds to a cell, its edges apart.
+    pub fn vertex_bytes(&self) -> u64 {
+        self.record_bytes + LIST_BYTES
+    }
+
+    /// What a cell needs for storing so many records, lists and edges.
+    pub fn stored_bytes(&self, slots: u64, lists: u64, edges: u64) -> u64 {
+        FIXED_BYTES + slots * self.record_bytes + lists * LIST_BYTES + edges * EDGE_BYTES
     }
 
     /// The working memory of a job that starts from `edges` in all, and adds up to `inserted` to some one cell.

@@ -85,7 +85,7 @@ impl Measure for Matching {
                 for position in [lines[side.other()], layout.home_position(side, ids[side])] {
                     if *charged & (1 << position) == 0 {
                         *charged |= 1 << position;
-                        cell_bytes[layout.cell(side, lines[side], position).index()] += self.budget.vertex_bytes;
+                        cell_bytes[layout.cell(side, lines[side], position).index()] += self.budget.vertex_bytes();
                     }
                 }
             }
@@ -95,7 +95,7 @@ impl Measure for Matching {
     }
 
     fn empty(&self) -> Outcome {
-        let cell_bytes = self.budget.stored_bytes(0, 0) + self.budget.working_bytes(0, 0);
+        let cell_bytes = self.budget.stored_bytes(0, 0, 0) + self.budget.working_bytes(0, 0);
         Outcome { summary: Summary::default().encode(), cell_bytes, ramp: self.budget.ramp(0), unfinished: false }
     }
 

@@ -1,14 +1,58 @@
-//! A hash index from vertex ids to slots, at four bytes a bucket.
+//! A hash index from vertex ids to slots, in which a search usually reads one cache line.
 //!
 //! It holds no ids, only a slot and eight bits of the hash, and asks its owner for the rest. A library's table would
 //! double while keeping its old copy. This one is thrown away and built again from the ids, a quarter larger.
+//!
+//! Most searches are for ids that a cell has only heard of and does not have, so those must be cheap too. As in
+//! Facebook's F14, a bucket counts the entries that had to pass it by, and a search stops where that count is zero.
+
+use prefetch_index::prefetch_index;
 
 use super::Slot;
 
-const EMPTY: u32 = 0;
+const BUCKET_LEN: usize = 15;
+const EMPTY: u8 = 0;
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket {
+    /// A tag for each entry, and then the count of those that passed by. Once that reaches 255 it stays there.
+    tags: [u8; BUCKET_LEN + 1],
+    slots: [[u8; 3]; BUCKET_LEN],
+}
+
+impl Bucket {
+    /// The entries that have `tag`, found by arithmetic on all the tags at once.
+    #[inline]
+    fn entries_with(&self, tag: u8) -> impl Iterator<Item = usize> + use<> {
+        const ONES: u128 = u128::MAX / 0xff;
+        const LOW_BITS: u128 = 0x7f * ONES;
+        let differences = u128::from_le_bytes(self.tags) ^ (u128::from(tag) * ONES);
+        let mut hits = !(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS) & (u128::MAX >> 8);
+        std::iter::from_fn(move || {
+            let entry = (hits != 0).then(|| hits.trailing_zeros() as usize / 8)?;
+            hits &= hits - 1;
+            Some(entry)
+        })
+    }
+
+    #[inline]
+    fn slot(&self, entry: usize) -> Slot {
+        let [low, middle, high] = self.slots[entry];
+        Slot::from_le_bytes([low, middle, high, 0])
+    }
+
+    #[inline]
+    fn count_passing(&mut self, change: i8) {
+        let passed = &mut self.tags[BUCKET_LEN];
+        if *passed != u8::MAX {
+            *passed = passed.wrapping_add_signed(change);
+        }
+    }
+}
 
 pub struct Index {
-    buckets: Vec<u32>,
+    buckets: Vec<Bucket>,
 }
 
 impl Default for Index {
@@ -18,61 +62,66 @@ impl Default for Index {
 }
 
 impl Index {
-    /// An index that `len` slots fill to 60%.
+    /// An index that `len` slots fill to 64%, which is 6.7 bytes each.
     pub fn with_room(len: usize) -> Self {
-        Self { buckets: vec![EMPTY; len * 5 / 3 + 16] }
+        Self { buckets: vec![Bucket::default(); len * 100 / (64 * BUCKET_LEN) + 1] }
     }
 
-    /// Whether `len` slots would fill it to more than 75%, where linear probing gets slow.
+    /// Whether `len` slots would fill it to more than 80%, where many buckets overflow.
     pub fn is_crowded_by(&self, len: usize) -> bool {
-        len * 4 > self.buckets.len() * 3
+        len * 100 > self.buckets.len() * BUCKET_LEN * 80
     }
 
     #[inline]
     pub fn find(&self, hash: u32, is_wanted: impl Fn(Slot) -> bool) -> Option<Slot> {
         let mut at = self.first_bucket(hash);
-        loop {
-            match self.buckets[at] {
-                EMPTY => return None,
-                bucket if bucket as u8 == hash as u8 && is_wanted(slot_in(bucket)) => return Some(slot_in(bucket)),
-                _ => at = self.after(at),
+        // In a small index every bucket may have been passed by.
+        for _ in 0..self.buckets.len() {
+            let bucket = &self.buckets[at];
+            let found = bucket.entries_with(tag(hash)).map(|entry| bucket.slot(entry)).find(|&slot| is_wanted(slot));
+            if found.is_some() || bucket.tags[BUCKET_LEN] == 0 {
+                return found;
             }
+            at = self.after(at);
         }
+        None
     }
 
-    /// The slot that a search for `hash` would try first, or else 0, found with no branch that depends on memory.
+    /// Starts fetching what a search for `hash` reads first.
     #[inline]
-    pub fn guess(&self, hash: u32) -> Slot {
-        let bucket = self.buckets[self.first_bucket(hash)];
-        (bucket >> 8).saturating_sub(1) * u32::from(bucket as u8 == hash as u8)
+    pub fn prefetch(&self, hash: u32) {
+        prefetch_index(&self.buckets, self.first_bucket(hash));
     }
 
     /// Adds a slot that is not there yet.
     #[inline]
     pub fn insert(&mut self, hash: u32, slot: Slot) {
         let mut at = self.first_bucket(hash);
-        while self.buckets[at] != EMPTY {
+        loop {
+            let bucket = &mut self.buckets[at];
+            if let Some(entry) = bucket.entries_with(EMPTY).next() {
+                let [low, middle, high, _] = slot.to_le_bytes();
+                (bucket.tags[entry], bucket.slots[entry]) = (tag(hash), [low, middle, high]);
+                return;
+            }
+            bucket.count_passing(1);
             at = self.after(at);
         }
-        self.buckets[at] = ((slot + 1) << 8) | (hash & 0xff);
     }
 
-    /// Removes a slot that is there. Later buckets close the gap, so ids that never repeat leave no tombstones.
-    pub fn remove(&mut self, slot: Slot, hash_of: impl Fn(Slot) -> u32) {
-        let mut gap = self.first_bucket(hash_of(slot));
-        while slot_in(self.buckets[gap]) != slot {
-            gap = self.after(gap);
-        }
-        let mut at = self.after(gap);
-        while self.buckets[at] != EMPTY {
-            let first = self.first_bucket(hash_of(slot_in(self.buckets[at])));
-            if at.wrapping_sub(first) >= at.wrapping_sub(gap) {
-                self.buckets[gap] = self.buckets[at];
-                gap = at;
+    /// Removes a slot that is there. It leaves no tombstone, so ids that never repeat do not wear the index out.
+    #[inline]
+    pub fn remove(&mut self, hash: u32, slot: Slot) {
+        let mut at = self.first_bucket(hash);
+        loop {
+            let bucket = &mut self.buckets[at];
+            if let Some(entry) = bucket.entries_with(tag(hash)).find(|&entry| bucket.slot(entry) == slot) {
+                bucket.tags[entry] = EMPTY;
+                return;
             }
+            bucket.count_passing(-1);
             at = self.after(at);
         }
-        self.buckets[gap] = EMPTY;
     }
 
     #[inline]
@@ -87,6 +136,28 @@ impl Index {
 }
 
 #[inline]
-fn slot_in(bucket: u32) -> Slot {
-    (bucket >> 8) - 1
+fn tag(hash: u32) -> u8 {
+    (hash as u8).max(EMPTY + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::mix;
+
+    use super::*;
+
+    #[test]
+    fn a_crowded_index_finds_what_is_there_however_long_slots_come_and_go() {
+        // With the second mask, all slots want the same bucket, and its count of those that passed by overflows.
+        for (len, mask) in [(10, u32::MAX), (40, u32::MAX), (3000, u32::MAX), (400, 0xff)] {
+            let (mut index, hash) = (Index::with_room(len as usize * 4 / 5), |slot| mix(u64::from(slot)) as u32 & mask);
+            for slot in 0..20_000 {
+                index.insert(hash(slot), slot);
+                let Some(oldest) = slot.checked_sub(len) else { continue };
+                assert_eq!(index.find(hash(oldest), |found| found == oldest), Some(oldest));
+                index.remove(hash(oldest), oldest);
+                assert_eq!(index.find(hash(oldest), |found| found == oldest), None);
+            }
+        }
+    }
 }

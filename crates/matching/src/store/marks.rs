@@ -21,6 +21,27 @@ pub struct Lap {
     wrapped: bool,
 }
 
+/// Slots that are to go, so that those above them move down.
+pub struct Gaps {
+    marks: Marks,
+    /// How many there are before each word.
+    before: Vec<u32>,
+}
+
+impl Gaps {
+    #[inline]
+    pub fn has(&self, slot: Slot) -> bool {
+        self.marks.has(slot)
+    }
+
+    /// The new number of a slot that stays.
+    #[inline]
+    pub fn lower(&self, slot: Slot) -> Slot {
+        let word = slot as usize / 64;
+        slot - self.before[word] - (self.marks.words[word] & ((1 << (slot % 64)) - 1)).count_ones()
+    }
+}
+
 impl Marks {
     pub fn count(&self) -> u64 {
         self.count.into()
@@ -77,14 +98,10 @@ impl Marks {
         std::iter::successors(self.first_from(0), |slot| self.first_from(slot + 1))
     }
 
-    /// The map from an unmarked slot to its number among the unmarked ones.
-    pub fn gapless(self) -> impl Fn(Slot) -> Slot {
+    /// Takes the marked slots as gaps that are to be closed.
+    pub fn into_gaps(self) -> Gaps {
         let running = |sum: &mut u32, word: &u64| Some(std::mem::replace(sum, *sum + word.count_ones()));
-        let before: Vec<u32> = self.words.iter().scan(0, running).collect();
-        move |slot| {
-            let word = slot as usize / 64;
-            slot - before[word] - (self.words[word] & ((1 << (slot % 64)) - 1)).count_ones()
-        }
+        Gaps { before: self.words.iter().scan(0, running).collect(), marks: self }
     }
 
     /// Moves each mark down to `lower(slot)`, which must keep their order.

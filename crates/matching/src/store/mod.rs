@@ -3,19 +3,19 @@
 //! A pair has no table of its own. It is a flag on its edge, in the cell that holds that edge: the pair's *owner*.
 
 mod adjacency;
+mod apply;
 mod index;
 mod marks;
 mod paged;
 mod state;
 mod vertices;
 
-use std::hint::black_box;
 use std::io;
 
-use roundhouse_model::{CellId, Op, Update};
+use roundhouse_model::CellId;
 use serde::{Deserialize, Serialize};
 
-pub use adjacency::{Adjacency, Flag};
+pub use adjacency::{Adjacency, Flag, Link};
 pub use index::Index;
 use paged::Paged;
 pub(crate) use state::State;
@@ -29,10 +29,10 @@ use crate::word::packed;
 
 /// A vertex's number within one side of one cell.
 pub type Slot = u32;
-/// A slot has 24 bits in a link and in the index, which keeps one value for "empty".
+/// A slot has 24 bits in a link and in the index.
 pub const SLOTS_MAX: Slot = (1 << 24) - 1;
-/// How many lookups are begun together. A core has about this many cache misses under way at most.
-pub const BUNCH: usize = 16;
+/// How many lookups are begun together: enough that the first has arrived by the time the last is begun.
+pub const BUNCH: usize = 32;
 
 /// Moves the next [`BUNCH`] of `items` into the empty `bunch`, and says whether there were any.
 #[inline]
@@ -83,51 +83,14 @@ impl Store {
         Self { layout, here: layout.positions(cell), sides, edges, pairs, source, broken }
     }
 
-    /// Applies updates in order, and returns how many edges they added.
-    pub fn apply(&mut self, updates: &[Update]) -> u64 {
-        let mut inserted = 0;
-        for bunch in updates.chunks(BUNCH) {
-            self.warm(bunch);
-            inserted += bunch.iter().map(|update| u64::from(self.apply_one(update))).sum::<u64>();
-        }
-        inserted
-    }
-
-    fn warm(&self, bunch: &[Update]) {
-        let found =
-            Side::BOTH.map(|side| self.sides[side].table.find_bunch(bunch, |update| [update.src, update.dst][side]));
-        for side in Side::BOTH {
-            let ends = found[side].iter().zip(&found[side.other()]);
-            self.sides[side].adjacency.warm(ends.filter_map(|(&own, other)| Some([own?, other.unwrap_or(0)])));
-        }
-    }
-
-    #[inline]
-    fn apply_one(&mut self, update: &Update) -> bool {
-        match update.op {
-            Op::Insert => return self.insert([update.src, update.dst]),
-            Op::Delete => {
-                let [left, right] = self.sides.each_ref().map(|side| &side.table);
-                if let (Some(left), Some(right)) = (left.find(update.src), right.find(update.dst)) {
-                    self.delete([left, right]);
-                }
-            }
-            Op::DeleteLeft => self.delete_all(Side::Left, update.src),
-            Op::DeleteRight => self.delete_all(Side::Right, update.src),
-            // The gateway refuses it on this graph.
-            Op::DeleteVertex => {}
-        }
-        false
-    }
-
     #[inline]
     pub fn ids(&self, slots: [Slot; 2]) -> [u64; 2] {
-        Side::BOTH.map(|side| self.sides[side].table.id(slots[side]))
+        [self.sides[0].table.id(slots[0]), self.sides[1].table.id(slots[1])]
     }
 
     #[inline]
     pub fn states(&self, slots: [Slot; 2]) -> [State; 2] {
-        Side::BOTH.map(|side| self.sides[side].table.state(slots[side]))
+        [self.sides[0].table.state(slots[0]), self.sides[1].table.state(slots[1])]
     }
 
     /// The mate of a vertex, if this cell owns its pair.
@@ -175,6 +138,11 @@ impl Store {
         self.sides.iter().map(|side| u64::from(side.table.slots())).sum()
     }
 
+    /// How many of those have more than one edge.
+    pub fn lists(&self) -> u64 {
+        self.sides.iter().map(|side| side.adjacency.list_count()).sum()
+    }
+
     /// Whether enough slots are vacant to pay for [`Store::compact`], which visits every edge.
     pub fn is_sparse(&self) -> bool {
         self.sides.iter().map(Vertices::vacancies).sum::<u64>() > self.slots() / 16 + 32
@@ -184,69 +152,6 @@ impl Store {
         let [left, right] = Vertices::compact(&mut self.sides);
         for at in 0..self.broken.len() {
             self.broken[at] = Broken { left: left(self.broken[at].left), right: right(self.broken[at].right) };
-        }
-    }
-
-    fn insert(&mut self, ids: [u64; 2]) -> bool {
-        let found = Side::BOTH.map(|side| self.sides[side].table.find(ids[side]));
-        let slots = Side::BOTH.map(|side| found[side].unwrap_or_else(|| self.admit(side, ids[side])));
-        let [left, right] = &mut self.sides;
-        if !left.adjacency.insert(slots[0], slots[1]) {
-            return false;
-        }
-        right.adjacency.insert(slots[1], slots[0]);
-        self.edges.note(ids, true);
-
-        let states = self.states(slots);
-        let is_settled = |side: Side| states[side].is_matched() || self.sides[side].queues.dirty.has(slots[side]);
-        if !Side::BOTH.into_iter().any(is_settled) {
-            // The older end is the likelier hub, and one mark on a hub covers all its edges.
-            let side =
-                if found[Side::Left].is_none() && found[Side::Right].is_some() { Side::Right } else { Side::Left };
-            self.sides[side].queues.dirty.set(slots[side]);
-        }
-        if states[self.source].colour().is_some() && !states[self.source.other()].is_spoken_for() {
-            self.sides[self.source].queues.frontier.set(slots[self.source]);
-        }
-        true
-    }
-
-    fn admit(&mut self, side: Side, id: u64) -> Slot {
-        if self.layout.home_position(side, id) == self.here[side] {
-            let slot = self.sides[side].add(id, State::new_at_home());
-            self.sides[side].queues.young.set(slot);
-            return slot;
-        }
-        let slot = self.sides[side].add(id, State::default());
-        self.sides[side].queues.unasked.set(slot);
-        slot
-    }
-
-    fn delete(&mut self, slots: [Slot; 2]) {
-        let [left, right] = &mut self.sides;
-        let Some((link, left_is_bare)) = left.adjacency.remove(slots[0], slots[1]) else { return };
-        let (_, right_is_bare) = right.adjacency.remove(slots[1], slots[0]).expect("an edge has a link at both ends");
-        for (side, is_bare) in Side::BOTH.into_iter().zip([left_is_bare, right_is_bare]) {
-            if is_bare {
-                self.sides[side].queues.idle.set(slots[side]);
-            }
-        }
-        let ids = self.ids(slots);
-        self.edges.note(ids, false);
-        if link.is(Flag::Paired) {
-            self.pairs.note(ids, false);
-            self.broken.push(Broken { left: slots[0], right: slots[1] });
-        }
-    }
-
-    fn delete_all(&mut self, side: Side, id: u64) {
-        let Some(slot) = self.sides[side].table.find(id) else { return };
-        let mut bunch = Vec::with_capacity(BUNCH);
-        while refill(&mut bunch, &mut self.sides[side].adjacency.links(slot).map(|link| link.neighbour())) {
-            let far = &self.sides[side.other()];
-            far.adjacency.warm(bunch.iter().map(|&neighbour| [neighbour, slot]));
-            black_box(bunch.iter().fold(0, |sum, &neighbour| sum ^ far.table.id(neighbour)));
-            bunch.drain(..).for_each(|neighbour| self.delete(side.arrange(slot, neighbour)));
         }
     }
 

@@ -3,6 +3,8 @@
 use std::io;
 use std::ops::{Index, IndexMut};
 
+use prefetch_index::prefetch_index;
+
 use crate::checkpoint::{Loader, Saver};
 use crate::word::Word;
 
@@ -26,6 +28,17 @@ impl<T: Word + Default> Paged<T> {
         }
         self.len += 1;
         self[at] = value;
+    }
+
+    /// Starts fetching the value at `at` into the cache.
+    #[inline]
+    pub fn prefetch(&self, at: u32) {
+        prefetch_index(&self.pages[at as usize / PAGE_LEN][..], at as usize % PAGE_LEN);
+    }
+
+    /// Every value, in stretches.
+    pub fn pages_mut(&mut self) -> impl Iterator<Item = &mut [T]> {
+        self.pages.iter_mut().zip(page_lens(self.len)).map(|(page, len)| &mut page[..len])
     }
 
     pub fn last(&self) -> Option<T> {
@@ -54,19 +67,23 @@ impl<T: Word + Default> Paged<T> {
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         saver.word(self.len)?;
-        let lens = (0..self.len as usize).step_by(PAGE_LEN).map(|start| PAGE_LEN.min(self.len as usize - start));
-        self.pages.iter().zip(lens).try_for_each(|(page, len)| saver.words(&page[..len]))
+        self.pages.iter().zip(page_lens(self.len)).try_for_each(|(page, len)| saver.words(&page[..len]))
     }
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
         let (len, mut pages) = (loader.word::<u32>()?, Vec::new());
-        for start in (0..len as usize).step_by(PAGE_LEN) {
+        for page_len in page_lens(len) {
             let mut page = Box::new([T::default(); PAGE_LEN]);
-            loader.fill(&mut page[..PAGE_LEN.min(len as usize - start)])?;
+            loader.fill(&mut page[..page_len])?;
             pages.push(page);
         }
         Ok(Self { pages, len })
     }
+}
+
+/// How many of `len` values each page has.
+fn page_lens(len: u32) -> impl Iterator<Item = usize> {
+    (0..len as usize).step_by(PAGE_LEN).map(move |start| PAGE_LEN.min(len as usize - start))
 }
 
 impl<T> Index<u32> for Paged<T> {

@@ -1,6 +1,5 @@
 //! The vertices of one side that a cell has a record of: the ends of its edges, and those whose home it is.
 
-use std::hint::black_box;
 use std::io;
 
 use roundhouse_model::Coin;
@@ -8,7 +7,7 @@ use roundhouse_model::Coin;
 use super::index::Index;
 use super::marks::Marks;
 use super::paged::{PAGE_LEN, Paged};
-use super::{Adjacency, BUNCH, SLOTS_MAX, Slot, State, refill};
+use super::{Adjacency, BUNCH, Link, SLOTS_MAX, Slot, State, refill};
 use crate::checkpoint::{Loader, Saver, ensure};
 
 /// The work that is waiting on one side's vertices.
@@ -72,21 +71,66 @@ impl Table {
 
     #[inline]
     pub fn find(&self, id: u64) -> Option<Slot> {
-        self.index.find(self.coin.toss(id) as u32, |slot| self.ids[slot] == id)
+        self.index.find(self.hash(id), |slot| self.ids[slot] == id)
+    }
+
+    /// The same, and quicker if `guess` is right. A guess must not be vacant.
+    #[inline]
+    pub(super) fn find_guessed(&self, id: u64, guess: Option<Slot>) -> Option<Slot> {
+        guess.filter(|&slot| self.ids[slot] == id).or_else(|| self.find(id))
     }
 
     /// Like [`Table::find`] for the ids of up to [`BUNCH`] items, with their cache misses overlapped.
     #[inline]
     pub fn find_bunch<T>(&self, items: &[T], id: impl Fn(&T) -> u64) -> [Option<Slot>; BUNCH] {
-        let mut found = [None; BUNCH];
-        if self.slots() == 0 {
-            return found;
+        let guesses = self.guess_bunch(&self.hash_bunch(items, &id)[..items.len()], |slot| self.prefetch(slot));
+        self.confirm_bunch(guesses, items, id)
+    }
+
+    /// Hashes the ids of up to [`BUNCH`] items, and starts fetching their places in the index.
+    #[inline]
+    pub(super) fn hash_bunch<T>(&self, items: &[T], id: impl Fn(&T) -> u64) -> [u32; BUNCH] {
+        let mut hashes = [0; BUNCH];
+        for (hash, item) in hashes.iter_mut().zip(items) {
+            *hash = self.hash(id(item));
+            self.index.prefetch(*hash);
         }
-        let guesses = items.iter().map(|item| self.index.guess(self.coin.toss(id(item)) as u32));
-        black_box(guesses.fold(0, |sum, slot| sum ^ self.ids[slot]));
-        found.iter_mut().zip(items).for_each(|(found, item)| *found = self.find(id(item)));
-        black_box(found.iter().flatten().fold(0, |sum, &slot| sum ^ self.states[slot].bits));
-        found
+        hashes
+    }
+
+    /// The likely slot for each hash, from the index alone. Where it gives none, there is none.
+    #[inline]
+    fn guess_bunch(&self, hashes: &[u32], prefetch: impl Fn(Slot)) -> [Option<Slot>; BUNCH] {
+        let mut guesses = [None; BUNCH];
+        for (guess, &hash) in guesses.iter_mut().zip(hashes) {
+            *guess = self.index.find(hash, |_| true).inspect(|&slot| prefetch(slot));
+        }
+        guesses
+    }
+
+    #[inline]
+    fn confirm_bunch<T>(
+        &self,
+        mut slots: [Option<Slot>; BUNCH],
+        items: &[T],
+        id: impl Fn(&T) -> u64,
+    ) -> [Option<Slot>; BUNCH] {
+        for (slot, item) in slots.iter_mut().zip(items).filter(|(guess, _)| guess.is_some()) {
+            *slot = self.find_guessed(id(item), *slot);
+        }
+        slots
+    }
+
+    /// Starts fetching the id and the state of `slot`.
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        self.ids.prefetch(slot);
+        self.states.prefetch(slot);
+    }
+
+    #[inline]
+    fn hash(&self, id: u64) -> u32 {
+        self.coin.toss(id) as u32
     }
 
     /// The slot and state of `id`, if the cell has it and is sure of it.
@@ -131,6 +175,29 @@ impl Vertices {
         Self { table, adjacency: Adjacency::default(), queues: Queues::default(), vacant: Marks::default() }
     }
 
+    /// Starts fetching the id, the state and the degree of `slot`.
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        self.table.prefetch(slot);
+        self.adjacency.prefetch_head(slot);
+    }
+
+    /// The likely slots for the hashes of [`Table::hash_bunch`]. It starts fetching their records.
+    #[inline]
+    pub(super) fn guess_bunch(&self, hashes: &[u32]) -> [Option<Slot>; BUNCH] {
+        self.table.guess_bunch(hashes, |slot| self.prefetch(slot))
+    }
+
+    /// Removes a link. If it was the last, the record may no longer be needed.
+    #[inline]
+    pub(super) fn unlink(&mut self, slot: Slot, neighbour: Slot) -> Option<Link> {
+        let link = self.adjacency.remove(slot, neighbour)?;
+        if self.adjacency.is_bare(slot) {
+            self.queues.idle.set(slot);
+        }
+        Some(link)
+    }
+
     /// Visits, in order, the items whose vertices this cell has and is sure of. `visit` must keep all records.
     ///
     /// Broadcasts go through here. A cell that is not sure of a vertex will get its state from the home.
@@ -157,7 +224,7 @@ impl Vertices {
         self.vacant.clear(slot);
         let table = &mut self.table;
         (table.ids[slot], table.states[slot]) = (id, state);
-        table.index.insert(table.coin.toss(id) as u32, slot);
+        table.index.insert(table.hash(id), slot);
         table.census.count(state, 1);
         slot
     }
@@ -165,7 +232,7 @@ impl Vertices {
     /// Drops the record of a vertex with no edges here.
     pub fn remove(&mut self, slot: Slot) {
         let table = &mut self.table;
-        table.index.remove(slot, |slot| table.coin.toss(table.ids[slot]) as u32);
+        table.index.remove(table.hash(table.ids[slot]), slot);
         table.census.count(table.states[slot], -1);
         (table.ids[slot], table.states[slot]) = Default::default();
         self.queues.all().into_iter().for_each(|queue| queue.clear(slot));
@@ -179,18 +246,17 @@ impl Vertices {
     /// Renumbers both sides so that no slot is vacant, and gives the memory back. Returns the new number of each slot.
     pub fn compact(sides: &mut [Vertices; 2]) -> [impl Fn(Slot) -> Slot + use<>; 2] {
         let vacant = sides.each_mut().map(|side| std::mem::take(&mut side.vacant));
-        for (side, vacant) in sides.iter_mut().zip(&vacant) {
-            side.table.ids.retain(|slot, _| !vacant.has(slot));
-            side.table.states.retain(|slot, _| !vacant.has(slot));
-        }
-        let lower = vacant.map(Marks::gapless);
+        let gaps = vacant.map(Marks::into_gaps);
         for (at, side) in sides.iter_mut().enumerate() {
-            side.adjacency.renumber(&lower[at], &lower[1 - at]);
-            side.queues.all().into_iter().for_each(|queue| queue.renumber(&lower[at]));
+            let (own, other) = (&gaps[at], &gaps[1 - at]);
+            side.table.ids.retain(|slot, _| !own.has(slot));
+            side.table.states.retain(|slot, _| !own.has(slot));
+            side.adjacency.renumber(|slot| own.has(slot), |slot| own.lower(slot), |slot| other.lower(slot));
+            side.queues.all().into_iter().for_each(|queue| queue.renumber(|slot| own.lower(slot)));
             side.resize();
             side.rebuild_index();
         }
-        lower
+        gaps.map(|gaps| move |slot| gaps.lower(slot))
     }
 
     fn add_slot(&mut self) -> Slot {
@@ -198,6 +264,7 @@ impl Vertices {
         assert!(slot < SLOTS_MAX, "room is reserved so that slots cannot run out");
         self.table.ids.push(0);
         self.table.states.push(State::default());
+        self.adjacency.add_slot();
         if (slot as usize).is_multiple_of(PAGE_LEN) {
             self.resize();
         }
@@ -210,7 +277,6 @@ impl Vertices {
 
     fn resize(&mut self) {
         let slots = (self.table.slots() as usize).next_multiple_of(PAGE_LEN);
-        self.adjacency.resize(slots);
         self.queues.all().into_iter().chain([&mut self.vacant]).for_each(|marks| marks.resize(slots));
     }
 
@@ -219,8 +285,10 @@ impl Vertices {
         // The old one goes first: there is no room for both.
         table.index = Index::default();
         table.index = Index::with_room(table.slots() as usize);
-        for slot in (0..table.slots()).filter(|&slot| !self.vacant.has(slot)) {
-            table.index.insert(table.coin.toss(table.ids[slot]) as u32, slot);
+        let (mut slots, mut bunch) = ((0..table.slots()).filter(|&slot| !self.vacant.has(slot)), Vec::new());
+        while refill(&mut bunch, &mut slots) {
+            let hashes = table.hash_bunch(&bunch, |&slot| table.ids[slot]);
+            bunch.drain(..).zip(hashes).for_each(|(slot, hash)| table.index.insert(hash, slot));
         }
     }
 
@@ -241,7 +309,8 @@ impl Vertices {
         ensure(slots == self.table.states.len() && slots <= SLOTS_MAX, "its vertices do not add up")?;
         self.resize();
         self.queues.all().into_iter().chain([&mut self.vacant]).try_for_each(|marks| marks.load(loader))?;
-        self.adjacency.load(loader)?;
+        self.adjacency = Adjacency::load(loader)?;
+        ensure(slots == self.adjacency.slots(), "its heads do not add up")?;
         self.rebuild_index();
         for slot in (0..slots).filter(|&slot| !self.vacant.has(slot)) {
             self.table.census.count(self.table.states[slot], 1);

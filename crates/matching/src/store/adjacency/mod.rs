@@ -1,0 +1,364 @@
+//! The neighbours of one side's vertices.
+//!
+//! A cell has gone cold since its last job, so what counts is how many cache misses lie between a slot and its links.
+//! Each slot has a *head* of four bytes, which gives its degree and says where they are:
+//!
+//! | degree | the head | misses |
+//! |---|---|--:|
+//! | 0 | is zero | 1 |
+//! | 1, as most are in a sparse graph | is the link itself | 1 |
+//! | up to 232 | names a list, in no order, in the `slab` for lists of about that length | 2 |
+//! | more | names a `hub` | 4 |
+
+mod hub;
+mod link;
+mod slab;
+
+use std::{io, slice};
+
+use hub::{Hub, Leaf};
+use link::position;
+pub use link::{Flag, Link};
+use prefetch_index::prefetch_index;
+use slab::{LIST_LEN_MAX, ROOMS, Slab, slab_for};
+
+use super::paged::Paged;
+use super::{BUNCH, Slot};
+use crate::checkpoint::{Loader, Saver};
+
+/// A smaller hub becomes a list again. The gap up to the longest list keeps a vertex from changing at every update.
+const HUB_LEN_MIN: usize = 192;
+const LINKS_PER_CACHE_LINE: usize = 16;
+
+/// What a head says. Its top byte is a list's length, and the rest is a list's or a hub's number.
+#[derive(Clone, Copy)]
+enum Place {
+    Bare,
+    Lone,
+    List { len: usize, at: u32 },
+    Hub { at: usize },
+}
+
+impl Place {
+    const HUB_LEN: usize = LIST_LEN_MAX + 1;
+    const NUMBER: u32 = (1 << 24) - 1;
+
+    #[inline]
+    fn of(head: Link) -> Self {
+        match ((head.bits >> 24) as usize, head.bits & Self::NUMBER) {
+            (0, _) => Self::Bare,
+            (len @ ..=LIST_LEN_MAX, at) => Self::List { len, at },
+            (Self::HUB_LEN, at) => Self::Hub { at: at as usize },
+            _ => Self::Lone,
+        }
+    }
+
+    #[inline]
+    fn head(len: usize, at: u32) -> Link {
+        Link { bits: ((len as u32) << 24) | at }
+    }
+}
+
+/// The links of one slot.
+pub struct Links<'a> {
+    run: slice::Iter<'a, Link>,
+    leaves: slice::Iter<'a, Leaf>,
+}
+
+impl Iterator for Links<'_> {
+    type Item = Link;
+
+    #[inline]
+    fn next(&mut self) -> Option<Link> {
+        loop {
+            if let Some(&link) = self.run.next() {
+                return Some(link);
+            }
+            self.run = self.leaves.next()?.links.iter();
+        }
+    }
+}
+
+pub struct Adjacency {
+    heads: Paged<Link>,
+    slabs: [Slab; ROOMS.len()],
+    hubs: Vec<Hub>,
+    /// A vertex's links on their way from one place to another.
+    lifted: Vec<Link>,
+}
+
+impl Default for Adjacency {
+    fn default() -> Self {
+        let lifted = Vec::with_capacity(LIST_LEN_MAX + 1);
+        Self { heads: Paged::default(), slabs: ROOMS.map(Slab::new), hubs: Vec::new(), lifted }
+    }
+}
+
+impl Adjacency {
+    /// How many slots there are.
+    pub fn slots(&self) -> Slot {
+        self.heads.len()
+    }
+
+    /// Adds a slot with no links.
+    pub fn add_slot(&mut self) {
+        self.heads.push(Link::default());
+    }
+
+    /// How many slots have more than one link.
+    pub fn list_count(&self) -> u64 {
+        self.slabs.iter().map(|slab| u64::from(slab.count())).sum::<u64>() + self.hubs.len() as u64
+    }
+
+    /// The links of `slot`. Their order follows from the updates so far, and is the same in every copy of the cell.
+    #[inline]
+    pub fn links(&self, slot: Slot) -> Links<'_> {
+        let head = &self.heads[slot];
+        let (run, leaves): (&[Link], &[Leaf]) = match Place::of(*head) {
+            Place::Bare => (&[], &[]),
+            Place::Lone => (slice::from_ref(head), &[]),
+            Place::List { len, at } => (self.slabs[slab_for(len)].links(at, len), &[]),
+            Place::Hub { at } => (&[], self.hubs[at].leaves()),
+        };
+        Links { run: run.iter(), leaves: leaves.iter() }
+    }
+
+    /// How many links `slot` has, or `most` if that is fewer.
+    #[inline]
+    pub fn degree(&self, slot: Slot, most: usize) -> usize {
+        most.min(match self.place(slot) {
+            Place::Bare => 0,
+            Place::Lone => 1,
+            Place::List { len, .. } => len,
+            Place::Hub { at } => self.hubs[at].len(),
+        })
+    }
+
+    #[inline]
+    pub fn is_bare(&self, slot: Slot) -> bool {
+        matches!(self.place(slot), Place::Bare)
+    }
+
+    #[inline]
+    pub fn has(&self, slot: Slot, neighbour: Slot) -> bool {
+        match self.place(slot) {
+            Place::Hub { at } => self.hubs[at].has(neighbour),
+            _ => position(self.links(slot).run.as_slice(), neighbour).is_some(),
+        }
+    }
+
+    pub fn link_mut(&mut self, slot: Slot, neighbour: Slot) -> Option<&mut Link> {
+        let links = match self.place(slot) {
+            Place::Bare => return None,
+            Place::Lone => slice::from_mut(&mut self.heads[slot]),
+            Place::List { len, at } => self.slabs[slab_for(len)].links_mut(at, len),
+            Place::Hub { at } => return self.hubs[at].link_mut(neighbour),
+        };
+        position(links, neighbour).map(|at| &mut links[at])
+    }
+
+    /// Adds a link that is not there yet.
+    #[inline]
+    pub fn add(&mut self, slot: Slot, neighbour: Slot) {
+        let link = Link::to(neighbour);
+        match self.place(slot) {
+            Place::Bare => self.heads[slot] = link,
+            Place::List { len, at } if len < ROOMS[slab_for(len)] => {
+                self.slabs[slab_for(len)].links_mut(at, len + 1)[len] = link;
+                self.heads[slot] = Place::head(len + 1, at);
+            }
+            Place::Hub { at } => self.hubs[at].add(link),
+            Place::Lone | Place::List { .. } => self.rehouse(slot, |links| links.push(link)),
+        }
+    }
+
+    #[inline]
+    pub fn remove(&mut self, slot: Slot, neighbour: Slot) -> Option<Link> {
+        match self.place(slot) {
+            Place::Bare => None,
+            Place::Lone => (self.heads[slot].neighbour() == neighbour).then(|| std::mem::take(&mut self.heads[slot])),
+            Place::List { len, at } => {
+                let links = self.slabs[slab_for(len)].links_mut(at, len);
+                links.swap(position(links, neighbour)?, len - 1);
+                let link = std::mem::take(&mut links[len - 1]);
+                if len > 2 && slab_for(len - 1) == slab_for(len) {
+                    self.heads[slot] = Place::head(len - 1, at);
+                } else {
+                    self.rehouse(slot, |links| links.truncate(len - 1));
+                }
+                Some(link)
+            }
+            Place::Hub { at } => {
+                let link = self.hubs[at].remove(neighbour)?;
+                if self.hubs[at].len() < HUB_LEN_MIN {
+                    self.rehouse(slot, |_| {});
+                }
+                Some(link)
+            }
+        }
+    }
+
+    /// Drops all links of `slot`.
+    pub fn clear(&mut self, slot: Slot) {
+        let moved = match self.place(slot) {
+            Place::Bare | Place::Lone => None,
+            Place::List { len, at } => self.slabs[slab_for(len)].remove(at),
+            Place::Hub { at } => {
+                self.hubs.swap_remove(at);
+                self.hubs.shrink_to(2 * self.hubs.len());
+                self.hubs.get(at).map(|hub| hub.slot)
+            }
+        };
+        let number = std::mem::take(&mut self.heads[slot]).bits & Place::NUMBER;
+        if let Some(moved) = moved {
+            self.heads[moved].bits = (self.heads[moved].bits & !Place::NUMBER) | number;
+        }
+    }
+
+    /// Changes the links of `slot`, which must be few, and moves them to the place that then suits them.
+    fn rehouse(&mut self, slot: Slot, change: impl FnOnce(&mut Vec<Link>)) {
+        let mut links = std::mem::take(&mut self.lifted);
+        let Links { run, leaves } = self.links(slot);
+        links.extend(run);
+        leaves.for_each(|leaf| links.extend(&leaf.links));
+        change(&mut links);
+        self.clear(slot);
+        self.heads[slot] = match links.len() {
+            1 => links[0],
+            len @ ..=LIST_LEN_MAX => Place::head(len, self.slabs[slab_for(len)].add(slot, &links)),
+            _ => {
+                self.hubs.push(Hub::new(slot, &links));
+                Place::head(Place::HUB_LEN, self.hubs.len() as u32 - 1)
+            }
+        };
+        links.clear();
+        self.lifted = links;
+    }
+
+    pub fn clear_everywhere(&mut self, flag: Flag) {
+        self.change_every_link(|mut link| {
+            link.set(flag, false);
+            link
+        });
+    }
+
+    /// Drops the slots that `is_vacant` names, which have no links, and gives all others lower numbers in the same order.
+    pub fn renumber(
+        &mut self,
+        is_vacant: impl Fn(Slot) -> bool,
+        lower_slot: impl Fn(Slot) -> Slot,
+        lower_neighbour: impl Fn(Slot) -> Slot,
+    ) {
+        self.heads.retain(|slot, _| !is_vacant(slot));
+        self.change_every_link(|link| link.moved_to(lower_neighbour(link.neighbour())));
+        self.slabs.iter_mut().for_each(|slab| slab.renumber(&lower_slot));
+        self.hubs.iter_mut().for_each(|hub| hub.renumbered(lower_slot(hub.slot)));
+    }
+
+    fn change_every_link(&mut self, change: impl Fn(Link) -> Link) {
+        let lists = self.slabs.iter_mut().flat_map(Slab::pages_mut);
+        for words in self.heads.pages_mut().chain(lists).chain(self.hubs.iter_mut().flat_map(Hub::leaves_mut)) {
+            words.iter_mut().for_each(|word| *word = if word.is_link() { change(*word) } else { *word });
+        }
+    }
+
+    /// Starts fetching the head of `slot`.
+    #[inline]
+    pub fn prefetch_head(&self, slot: Slot) {
+        self.heads.prefetch(slot);
+    }
+
+    /// Reads the head of `slot`, and starts fetching its links: of a hub, those around `neighbour`.
+    #[inline]
+    pub fn prefetch_links(&self, slot: Slot, neighbour: Slot) {
+        let links = match self.place(slot) {
+            Place::Bare | Place::Lone => return,
+            Place::List { len, at } => self.slabs[slab_for(len)].links(at, len),
+            Place::Hub { at } => self.hubs[at].leaf_links(neighbour),
+        };
+        (0..links.len()).step_by(LINKS_PER_CACHE_LINE).for_each(|at| prefetch_index(links, at));
+        prefetch_index(links, links.len());
+    }
+
+    /// Both of the above for up to [`BUNCH`] of `[slot, neighbour]`, so that their cache misses overlap.
+    #[inline]
+    pub fn warm(&self, links: impl Iterator<Item = [Slot; 2]>) {
+        let (mut bunch, mut len) = ([[0; 2]; BUNCH], 0);
+        for (kept, link) in bunch.iter_mut().zip(links) {
+            self.prefetch_head(link[0]);
+            (*kept, len) = (link, len + 1);
+        }
+        bunch[..len].iter().for_each(|&[slot, neighbour]| self.prefetch_links(slot, neighbour));
+    }
+
+    #[inline]
+    fn place(&self, slot: Slot) -> Place {
+        Place::of(self.heads[slot])
+    }
+
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        self.heads.save(saver)?;
+        self.slabs.iter().try_for_each(|slab| slab.save(saver))?;
+        saver.word(self.hubs.len() as u32)?;
+        self.hubs.iter().try_for_each(|hub| hub.save(saver))
+    }
+
+    pub fn load(loader: &mut Loader) -> io::Result<Self> {
+        let mut loaded = Self { heads: Paged::load(loader)?, ..Self::default() };
+        loaded.slabs.iter_mut().try_for_each(|slab| slab.load(loader))?;
+        loaded.hubs = (0..loader.word::<u32>()?).map(|_| Hub::load(loader)).collect::<io::Result<_>>()?;
+        Ok(loaded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use roundhouse_model::Coin;
+
+    use super::*;
+
+    #[test]
+    fn links_are_what_a_set_would_hold_at_every_degree() {
+        let (mut adjacency, mut model, coin) = (Adjacency::default(), BTreeSet::new(), Coin::new(1));
+        (0..4096).for_each(|_| adjacency.add_slot());
+        for (round, inserts_in_10) in (0..).zip([10, 7, 1, 0, 9, 0, 0, 0, 6]) {
+            for coin in (0..60_000).map(|at| coin.with(round).with(at)) {
+                let slot = 2 * coin.below(0, 1 << coin.below(1, 12)) as Slot;
+                let neighbour = 2 * coin.below(2, 2 + 4000 / u64::from(slot + 2)) as Slot;
+                assert_eq!(adjacency.has(slot, neighbour), model.contains(&(slot, neighbour)));
+                if coin.below(3, 10) >= inserts_in_10 {
+                    assert_eq!(adjacency.remove(slot, neighbour).is_some(), model.remove(&(slot, neighbour)));
+                } else if model.insert((slot, neighbour)) {
+                    adjacency.add(slot, neighbour);
+                }
+            }
+            adjacency.clear(2 * round as Slot);
+            model.retain(|&(slot, _)| slot != 2 * round as Slot);
+            check(&adjacency, &model);
+        }
+        adjacency.renumber(|slot| slot % 2 == 1, |slot| slot / 2, |neighbour| neighbour / 2);
+        let mut model = model.iter().map(|&(slot, neighbour)| (slot / 2, neighbour / 2)).collect();
+        check(&adjacency, &model);
+        while let Some((slot, neighbour)) = model.pop_first() {
+            assert!(adjacency.remove(slot, neighbour).is_some());
+        }
+        assert_eq!(adjacency.list_count(), 0);
+    }
+
+    #[test]
+    fn no_list_takes_more_than_it_is_charged() {
+        assert!((2..=LIST_LEN_MAX).all(|len| (len + 1..=(5 * len + 2) / 4).contains(&(1 + ROOMS[slab_for(len)]))));
+    }
+
+    fn check(adjacency: &Adjacency, expected: &BTreeSet<(Slot, Slot)>) {
+        let slots = 0..adjacency.slots();
+        let mut found: Vec<_> =
+            slots.clone().flat_map(|slot| adjacency.links(slot).map(move |link| (slot, link.neighbour()))).collect();
+        found.sort_unstable();
+        assert!(found.iter().eq(expected));
+        assert!(slots.into_iter().all(|slot| adjacency.degree(slot, 300) == adjacency.links(slot).take(300).count()));
+        assert!(adjacency.hubs.iter().all(Hub::has_full_leaves));
+    }
+}

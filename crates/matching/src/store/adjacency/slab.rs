@@ -1,0 +1,149 @@
+//! Lists of one size, side by side with no gaps.
+//!
+//! When a list leaves, the last one takes its place. So a slab never fragments, and rarely troubles the allocator.
+
+use std::io;
+
+use super::Link;
+use crate::checkpoint::{Loader, Saver, ensure};
+use crate::store::{SLOTS_MAX, Slot};
+
+/// How many links the lists of each slab have room for.
+///
+/// Each is as large as it may be if a list of `n` links, with the word that names its vertex, is to take `5n + 2` bytes.
+pub(super) const ROOMS: [usize; 20] = [2, 3, 4, 5, 7, 9, 12, 15, 19, 24, 30, 38, 48, 60, 75, 94, 118, 148, 185, 232];
+pub(super) const LIST_LEN_MAX: usize = ROOMS[ROOMS.len() - 1];
+
+const PAGE_WORDS_MAX: usize = 4096;
+/// The last page grows by about this much, and shrinks when twice as much is spare.
+const STEP_WORDS: usize = 128;
+
+/// The slab for lists of `len` links.
+#[inline]
+pub(super) fn slab_for(len: usize) -> usize {
+    const SLABS: [u8; LIST_LEN_MAX + 1] = {
+        let (mut slabs, mut len) = ([0; LIST_LEN_MAX + 1], 1);
+        while len <= LIST_LEN_MAX {
+            slabs[len] = slabs[len - 1] + (len > ROOMS[slabs[len - 1] as usize]) as u8;
+            len += 1;
+        }
+        slabs
+    };
+    SLABS[len].into()
+}
+
+pub(super) struct Slab {
+    /// Each list is its vertex's slot, its links, and then zeros.
+    pages: Vec<Vec<Link>>,
+    list_words: usize,
+    lists_per_page_log: u32,
+    count: u32,
+}
+
+impl Slab {
+    pub fn new(room: usize) -> Self {
+        let list_words = 1 + room;
+        Self { pages: Vec::new(), list_words, lists_per_page_log: (PAGE_WORDS_MAX / list_words).ilog2(), count: 0 }
+    }
+
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// The first `len` links of list number `at`.
+    #[inline]
+    pub fn links(&self, at: u32, len: usize) -> &[Link] {
+        let (page, start) = self.locate(at);
+        &self.pages[page][start + 1..start + 1 + len]
+    }
+
+    #[inline]
+    pub fn links_mut(&mut self, at: u32, len: usize) -> &mut [Link] {
+        let (page, start) = self.locate(at);
+        &mut self.pages[page][start + 1..start + 1 + len]
+    }
+
+    /// Adds the list of `slot`, and returns its number.
+    pub fn add(&mut self, slot: Slot, links: &[Link]) -> u32 {
+        let (page, start) = self.locate(self.count);
+        if start == 0 {
+            self.pages.push(Vec::new());
+        }
+        let (step, page_words, page) = (self.step_words(), self.page_words(), &mut self.pages[page]);
+        if page.capacity() < start + self.list_words {
+            page.reserve_exact(step.min(page_words - start));
+        }
+        page.push(Link { bits: slot });
+        page.extend_from_slice(links);
+        page.resize(start + self.list_words, Link::default());
+        self.count += 1;
+        self.count - 1
+    }
+
+    /// Drops list number `at`. Returns the vertex whose list has that number now, if any.
+    pub fn remove(&mut self, at: u32) -> Option<Slot> {
+        self.count -= 1;
+        let ((hole_page, hole), (_, start)) = (self.locate(at), self.locate(self.count));
+        let step = self.step_words();
+        let (last_page, earlier_pages) = self.pages.split_last_mut().expect("the list is on a page");
+        let moved = last_page[start].bits;
+        match earlier_pages.get_mut(hole_page) {
+            Some(page) => page[hole..hole + self.list_words].copy_from_slice(&last_page[start..]),
+            None => last_page.copy_within(start.., hole),
+        }
+        last_page.truncate(start);
+        if start == 0 {
+            self.pages.pop();
+            self.pages.shrink_to(2 * self.pages.len() + 2);
+        } else if last_page.capacity() > start + 2 * step {
+            last_page.shrink_to(start + step);
+        }
+        (at != self.count).then_some(moved)
+    }
+
+    /// Every word, in stretches.
+    pub fn pages_mut(&mut self) -> impl Iterator<Item = &mut [Link]> {
+        self.pages.iter_mut().map(Vec::as_mut_slice)
+    }
+
+    /// Gives each list's vertex its new slot.
+    pub fn renumber(&mut self, lower_slot: impl Fn(Slot) -> Slot) {
+        let list_words = self.list_words;
+        for first in self.pages_mut().flat_map(|page| page.iter_mut().step_by(list_words)) {
+            first.bits = lower_slot(first.bits);
+        }
+    }
+
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        saver.word(self.count)?;
+        self.pages.iter().try_for_each(|page| saver.words(page))
+    }
+
+    /// Reads what [`Slab::save`] wrote into this slab, which must be new.
+    pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
+        self.count = loader.word()?;
+        ensure(self.count <= SLOTS_MAX, "a slab has too many lists")?;
+        let words = self.count as usize * self.list_words;
+        for start in (0..words).step_by(self.page_words()) {
+            let mut page = vec![Link::default(); self.page_words().min(words - start)];
+            loader.fill(&mut page)?;
+            self.pages.push(page);
+        }
+        Ok(())
+    }
+
+    /// The page of list number `at`, and where on it the list starts.
+    #[inline]
+    fn locate(&self, at: u32) -> (usize, usize) {
+        let (at, log) = (at as usize, self.lists_per_page_log);
+        (at >> log, (at & ((1 << log) - 1)) * self.list_words)
+    }
+
+    fn page_words(&self) -> usize {
+        self.list_words << self.lists_per_page_log
+    }
+
+    fn step_words(&self) -> usize {
+        STEP_WORDS.max(self.list_words)
+    }
+}
