@@ -123,8 +123,10 @@ pub struct Vitals {
     pub peers: u64,
     /// How many messages it has sent or received since it started.
     pub messages: u64,
-    /// The size of those messages.
-    pub message_bytes: u64,
+    /// The size of those that it sent.
+    pub sent_bytes: u64,
+    /// The size of those that it received.
+    pub received_bytes: u64,
 }
 
 mod hex {

@@ -109,7 +109,7 @@ impl Host {
         let Ok((head, body)) = postcard::take_from_bytes::<Head>(&frame) else { return };
         if from != self.id() {
             let (Head::Request { kind, .. } | Head::Reply { kind, .. }) = head;
-            self.0.meter.count(from, kind, frame.len());
+            self.0.meter.count_received(from, kind, frame.len());
         }
         match head {
             Head::Request { kind, call } => {
@@ -148,7 +148,7 @@ impl Host {
         if to == self.id() {
             return self.deliver(to, frame);
         }
-        self.0.meter.count(to, kind, frame.len());
+        self.0.meter.count_sent(to, kind, frame.len());
         self.net().send(to, frame);
     }
 }

@@ -24,8 +24,10 @@ pub struct Vitals {
     pub peers: u64,
     /// How many messages it has sent to other nodes or received from them, since it started.
     pub messages: u64,
-    /// The size of those messages.
-    pub message_bytes: u64,
+    /// The size of those that it sent.
+    pub sent_bytes: u64,
+    /// The size of those that it received.
+    pub received_bytes: u64,
 }
 
 /// Counts the messages that cross the network.
@@ -36,23 +38,32 @@ pub(crate) struct Meter(Mutex<Counts>);
 struct Counts {
     last_exchanged_at: FxHashMap<NodeId, Instant>,
     messages: u64,
-    message_bytes: u64,
+    sent_bytes: u64,
+    received_bytes: u64,
 }
 
 impl Meter {
-    pub(crate) fn count(&self, peer: NodeId, kind: u8, frame_bytes: usize) {
+    pub(crate) fn count_sent(&self, to: NodeId, kind: u8, frame_bytes: usize) {
+        self.count(to, kind, |counts| counts.sent_bytes += frame_bytes as u64);
+    }
+
+    pub(crate) fn count_received(&self, from: NodeId, kind: u8, frame_bytes: usize) {
+        self.count(from, kind, |counts| counts.received_bytes += frame_bytes as u64);
+    }
+
+    fn count(&self, peer: NodeId, kind: u8, add_bytes: impl FnOnce(&mut Counts)) {
         if kind < READ_KIND_MIN {
             let mut counts = self.0.lock();
             counts.last_exchanged_at.insert(peer, Instant::now());
             counts.messages += 1;
-            counts.message_bytes += frame_bytes as u64;
+            add_bytes(&mut counts);
         }
     }
 
     pub(crate) fn read(&self, resident_bytes: u64) -> Vitals {
         let (mut counts, now) = (self.0.lock(), Instant::now());
         counts.last_exchanged_at.retain(|_, &mut at| now - at < PEER_MEMORY);
-        let Counts { ref last_exchanged_at, messages, message_bytes } = *counts;
-        Vitals { resident_bytes, peers: last_exchanged_at.len() as u64, messages, message_bytes }
+        let Counts { ref last_exchanged_at, messages, sent_bytes, received_bytes } = *counts;
+        Vitals { resident_bytes, peers: last_exchanged_at.len() as u64, messages, sent_bytes, received_bytes }
     }
 }

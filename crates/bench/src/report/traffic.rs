@@ -40,7 +40,8 @@ struct Busiest {
     peers: u64,
     /// Sent and received.
     messages_per_batch: u64,
-    bytes_per_batch: u64,
+    sent_bytes_per_batch: u64,
+    received_bytes_per_batch: u64,
     /// At the stream's end.
     resident_bytes: u64,
 }
@@ -58,7 +59,10 @@ impl Traffic {
             *most = Busiest {
                 peers: most.peers.max(new.peers),
                 messages_per_batch: most.messages_per_batch.max(per_batch(old.messages, new.messages)),
-                bytes_per_batch: most.bytes_per_batch.max(per_batch(old.message_bytes, new.message_bytes)),
+                sent_bytes_per_batch: most.sent_bytes_per_batch.max(per_batch(old.sent_bytes, new.sent_bytes)),
+                received_bytes_per_batch: most
+                    .received_bytes_per_batch
+                    .max(per_batch(old.received_bytes, new.received_bytes)),
                 resident_bytes: most.resident_bytes.max(new.resident_bytes),
             };
         }
@@ -68,9 +72,15 @@ impl Traffic {
 
 impl fmt::Display for Traffic {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        for (role, Busiest { peers, messages_per_batch, bytes_per_batch, resident_bytes }) in &self.0 {
-            let batch = format!("{messages_per_batch} messages and {} kB a batch", bytes_per_batch / 1000);
-            line(f, "traffic", format_args!("{role}: {peers} peers, {batch}; {} MiB", resident_bytes >> 20))?;
+        for (role, most) in &self.0 {
+            let (sent_kb, received_kb) = (most.sent_bytes_per_batch / 1000, most.received_bytes_per_batch / 1000);
+            let batch =
+                format!("{} messages, {sent_kb} kB out and {received_kb} kB in a batch", most.messages_per_batch);
+            line(
+                f,
+                "traffic",
+                format_args!("{role}: {} peers, {} MiB; {batch}", most.peers, most.resident_bytes >> 20),
+            )?;
         }
         Ok(())
     }

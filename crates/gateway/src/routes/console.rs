@@ -52,8 +52,10 @@ struct Member {
     peers: Option<u64>,
     /// How many messages it has sent to other nodes or received from them, since it started.
     messages: Option<u64>,
-    /// The size of those messages.
-    message_bytes: Option<u64>,
+    /// The size of those that it sent.
+    sent_bytes: Option<u64>,
+    /// The size of those that it received.
+    received_bytes: Option<u64>,
 }
 
 /// The nodes and the grids.
@@ -77,7 +79,8 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
             resident_bytes: vitals.map(|vitals| vitals.resident_bytes),
             peers: vitals.map(|vitals| vitals.peers),
             messages: vitals.map(|vitals| vitals.messages),
-            message_bytes: vitals.map(|vitals| vitals.message_bytes),
+            sent_bytes: vitals.map(|vitals| vitals.sent_bytes),
+            received_bytes: vitals.map(|vitals| vitals.received_bytes),
         }
     };
     let grids = gateway.graphs.iter().zip(&board.measures).map(|(graph, measure)| {

@@ -132,8 +132,10 @@ impl Page {
         self.gauges("node_peers", "The nodes that it has talked to in the last ten seconds, reads aside", peers);
         let messages = nodes().map(|(node, vitals)| (node, vitals.messages));
         self.counters("node_messages", "The messages that it has sent them or received, reads aside", messages);
-        let bytes = nodes().map(|(node, vitals)| (node, vitals.message_bytes));
-        self.counters("node_message_bytes", "The size of those messages", bytes);
+        let sent = nodes().map(|(node, vitals)| (node, vitals.sent_bytes));
+        self.counters("node_sent_bytes", "The size of those that it sent", sent);
+        let received = nodes().map(|(node, vitals)| (node, vitals.received_bytes));
+        self.counters("node_received_bytes", "The size of those that it received", received);
     }
 }
 
