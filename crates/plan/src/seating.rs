@@ -35,7 +35,10 @@ impl Seating {
             ));
         }
         // Machines take turns, or the last free seats would all be on one machine, where twins cannot both sit.
-        seats.sort_by_key(|&(turn, _)| turn);
+        // Within a turn, the first half of them alternates with the second: twins take adjacent seats, and machines that
+        // are listed together often share a rack.
+        let half = machines.len().div_ceil(2);
+        seats.sort_by_key(|(turn, seat)| (*turn, seat.machine % half));
         Self(seats.into_iter().map(|(_, seat)| seat).collect())
     }
 
