@@ -17,8 +17,6 @@ use fetch::{Search, fetch};
 pub(crate) use shelf::{Claim, Shelf};
 
 const KEEP_PAUSE: Duration = Duration::from_millis(250);
-/// The keepers of a new checkpoint wait for its runners. They trouble the leader only on one look in this many.
-const LOOKS_PER_WIDE_SEARCH: u32 = 16;
 const FAR_BEHIND_BATCHES: u64 = 8;
 /// How often every checkpoint is read back, so that rot is found while the other copies are sound.
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
@@ -79,7 +77,7 @@ pub(crate) async fn scrub(site: &Site) {
 
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint has replaced.
 pub(crate) async fn keep(site: &Site) {
-    for look in (0..LOOKS_PER_WIDE_SEARCH).cycle() {
+    loop {
         sleep(KEEP_PAUSE).await;
         let Some(board) = site.board.borrow().clone() else { continue };
         // Stable only moves forward, so this is safe on any board, however old.
@@ -94,7 +92,8 @@ pub(crate) async fn keep(site: &Site) {
             if site.shelf.has(which) || runner.as_ref().is_some_and(|desk| will_make(site, desk, which)) {
                 continue;
             }
-            let search = if is_stable || look == 0 { Search::Wide } else { Search::Near };
+            // Every keeper waits for each new checkpoint, so they must not ask the leader. Its runners will make it.
+            let search = if is_stable { Search::Wide } else { Search::Near };
             // This copy went past the checkpoint and lost the file. If it was the only one, a replay must make it.
             if !fetch(site, which, search).await
                 && let Some(desk) = runner.filter(|desk| desk.reached() >= which.batch)
