@@ -50,8 +50,8 @@ impl Source {
     }
 
     async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
-        let board = self.log.ask(&Heartbeats { pulses: Vec::new(), board_version: 0 }, self.patience).await?;
-        let board = board.board.context("the leader has no board")?;
+        let bulletin = self.log.ask(&Heartbeats { pulses: Vec::new(), board_version: 0 }, self.patience).await?;
+        let board = bulletin.news.and_then(|news| news.update(None)).context("the leader has no board")?;
         board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
         let status = self.log.ask(&GetStatus, self.patience).await?;
         let wanted = named.or(status.measures.iter().map(|measure| measure.published).max()).unwrap_or_default();

@@ -1,5 +1,7 @@
 //! The replicated state, and what may be read from it.
 
+use std::sync::Arc;
+
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{AdminError, Board, FeedError, Finished, LogIndex, Progress, Publishing};
@@ -127,7 +129,7 @@ impl Ledger {
     }
 
     /// Who does what.
-    pub fn board(&self) -> &Board {
+    pub fn board(&self) -> &Arc<Board> {
         &self.seats.board
     }
 

@@ -1,11 +1,12 @@
 //! The members, and who does which work: the board, and the same again by node.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_model::{CellId, MeasureId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_plan::budget::Budget;
-use roundhouse_protocol::{AdminError, Board, MeasureBoard, NodeEntry, Roles};
+use roundhouse_protocol::{AdminError, Board, MeasureBoard, NodeEntry, Roles, Sender};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -59,7 +60,7 @@ pub enum Membership {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Seats {
-    pub board: Board,
+    pub board: Arc<Board>,
     pub members: BTreeMap<NodeId, Member>,
     /// On how many nodes a checkpoint must be.
     pub replicas: usize,
@@ -86,6 +87,14 @@ pub(crate) struct Member {
 impl Duty {
     pub(crate) fn index(self) -> usize {
         self.number.into()
+    }
+
+    /// The cell or the relay that it serves.
+    fn sender(self) -> Sender {
+        match self.task {
+            Task::Run | Task::Keep => Sender::Cell(CellId(self.number)),
+            Task::Relay => Sender::Relay(self.number),
+        }
     }
 
     /// The duty of the same cell with another task.
@@ -154,7 +163,7 @@ impl Member {
 
 impl Seats {
     pub fn new(plan: &Plan, measure_count: usize) -> Self {
-        let board = plan.first_board(measure_count);
+        let board = Arc::new(plan.first_board(measure_count));
         let members = board.nodes.iter().map(|node| (node.id, Member::new(plan.budget(node.roles)))).collect();
         let mut seats = Self { board, members, replicas: plan.replicas() };
         for duty in seats.duties().collect::<Vec<_>>() {
@@ -200,14 +209,28 @@ impl Seats {
 
     /// One measure's part of the next version of the board.
     pub fn edit(&mut self, measure: MeasureId) -> &mut MeasureBoard {
-        self.board.version += 1;
-        &mut self.board.measures[measure.index()]
+        &mut self.next_board().measures[measure.index()]
+    }
+
+    /// The members of the next version of the board.
+    fn edit_members(&mut self) -> &mut Vec<NodeEntry> {
+        let board = self.next_board();
+        board.members_version = board.version;
+        &mut board.nodes
+    }
+
+    fn next_board(&mut self) -> &mut Board {
+        let board = Arc::make_mut(&mut self.board);
+        board.version += 1;
+        board
     }
 
     /// Replaces a member, and brings the board's lists for `duty` into line with it.
     fn reseat(&mut self, node: NodeId, mut member: Member, duty: Duty) {
-        member.changed_version = self.board.version + 1;
-        let board = self.edit(duty.measure);
+        let board = self.next_board();
+        member.changed_version = board.version;
+        board.moved_versions.insert((duty.measure, duty.sender()), board.version);
+        let board = &mut board.measures[duty.measure.index()];
         let lists = match duty.task {
             Task::Relay => vec![(Task::Relay, &mut board.relays)],
             Task::Run | Task::Keep => vec![(Task::Run, &mut board.runners), (Task::Keep, &mut board.keepers)],
@@ -255,8 +278,7 @@ impl Seats {
         match change {
             Membership::Join(new, budget) => {
                 if let Err(at) = self.board.nodes.binary_search_by_key(&new.id, |entry| entry.id) {
-                    self.board.nodes.insert(at, new.clone());
-                    self.board.version += 1;
+                    self.edit_members().insert(at, new.clone());
                 }
                 self.members.entry(new.id).or_insert_with(|| Member::new(*budget)).is_draining = false;
             }
@@ -276,12 +298,12 @@ impl Seats {
     /// Takes a role from a node, and forgets the node if that was its last.
     fn drop_role(&mut self, node: NodeId, drop: fn(&mut Roles)) {
         let Ok(at) = self.board.nodes.binary_search_by_key(&node, |entry| entry.id) else { return };
-        drop(&mut self.board.nodes[at].roles);
-        if self.board.nodes[at].roles == Roles::default() {
-            self.board.nodes.remove(at);
+        let nodes = self.edit_members();
+        drop(&mut nodes[at].roles);
+        if nodes[at].roles == Roles::default() {
+            nodes.remove(at);
             self.members.remove(&node);
         }
-        self.board.version += 1;
     }
 }
 

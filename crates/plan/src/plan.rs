@@ -1,5 +1,7 @@
 //! What every node works out from the configuration.
 
+use std::collections::BTreeMap;
+
 use roundhouse_model::{Grid, MeasureId, NodeId};
 use roundhouse_protocol::{Board, NodeEntry, Roles};
 use roundhouse_rounds::Setup;
@@ -127,7 +129,13 @@ impl Plan {
         let mut seating = Seating::new(&self.founders);
         let place = |policy: &Policy| seating.place(policy.grid, policy.copies, self.replicas());
         let measures = self.policies[..measure_count].iter().map(place).collect();
-        Board { version: 1, nodes: self.founders.clone(), measures }
+        Board {
+            version: 1,
+            nodes: self.founders.clone(),
+            measures,
+            members_version: 1,
+            moved_versions: BTreeMap::new(),
+        }
     }
 }
 

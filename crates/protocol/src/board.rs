@@ -1,9 +1,11 @@
 //! Who does what, which goes down from the log to every node, and the heartbeats that come up.
 
+use std::collections::BTreeMap;
+
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, LogIndex, Vitals};
+use crate::{BoardNews, FromLeader, LogIndex, Sender, Vitals};
 
 /// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +16,10 @@ pub struct Board {
     pub nodes: Vec<NodeEntry>,
     /// One for each measure.
     pub measures: Vec<MeasureBoard>,
+    /// The version that last changed `nodes`.
+    pub members_version: u64,
+    /// For each cell and relay that has ever been moved, the version that last changed its runners or keepers.
+    pub moved_versions: BTreeMap<(MeasureId, Sender), u64>,
 }
 
 /// One member of the cluster.
@@ -136,8 +142,8 @@ call!(24, Heartbeats => FromLeader<Bulletin>);
 pub struct Bulletin {
     /// For the next pulses to quote.
     pub beacon: Beacon,
-    /// The board, if it is newer than the sender's.
-    pub board: Option<Board>,
+    /// What the sender's board lacks, if anything.
+    pub news: Option<BoardNews>,
 }
 
 /// Asks the leader which nodes last said that they hold a checkpoint, when its keepers do not.

@@ -18,6 +18,7 @@ mod board;
 mod feed;
 mod leader;
 mod letters;
+mod news;
 mod read;
 mod write;
 
@@ -29,6 +30,7 @@ pub use board::{
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
 pub use leader::{Leadership, LogClient, WhoLeads};
 pub use letters::{FetchPiece, Letter, Page, Piece, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
+pub use news::{Amendment, BoardNews};
 pub use read::{
     GetStatus, GetVitals, Lookup, MeasureStatus, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status,
 };

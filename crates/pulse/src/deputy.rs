@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_host::{Call, Host};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Beacon, Board, DatedPulse, Heartbeats, LogClient};
+use roundhouse_protocol::{Beacon, BoardNews, DatedPulse, Heartbeats, LogClient};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -26,8 +26,8 @@ pub(crate) struct Gather {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Gathered {
-    /// The deputy's board, if it is newer than the caller's.
-    pub(crate) board: Option<Arc<Board>>,
+    /// What the caller's board lacks of the deputy's, if anything.
+    pub(crate) news: Option<BoardNews>,
     /// The last beacon that it has seen.
     pub(crate) beacon: Option<Beacon>,
     /// Whether its last call to the leader was answered.
@@ -63,12 +63,14 @@ impl Deputy {
         self.board.borrow().as_ref().map_or(0, |board| board.version)
     }
 
-    pub(crate) fn adopt(&self, board: Arc<Board>) {
-        if board.version > self.board_version() {
+    pub(crate) fn adopt(&self, news: BoardNews) {
+        let known = self.board.borrow().clone();
+        let Some(board) = news.update(known.as_deref()) else { return };
+        if known.is_none_or(|known| known.members_version != board.members_version) {
             board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
             self.log.set_log_nodes(board.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect());
-            self.board.send_replace(Some(board));
         }
+        self.board.send_replace(Some(board));
     }
 
     pub(crate) fn beacon(&self) -> Option<Beacon> {
@@ -86,8 +88,8 @@ impl Deputy {
     fn gather(&self, Gather { dated, board_version }: Gather) -> Gathered {
         self.gathered.lock().insert(dated.pulse.node, dated);
         self.has_pulses.notify_one();
-        let board = self.board.borrow().clone().filter(|board| board.version > board_version);
-        Gathered { board, beacon: self.beacon(), is_in_touch: !self.is_out_of_touch.load(Ordering::Relaxed) }
+        let news = self.board.borrow().as_ref().and_then(|board| BoardNews::of(board, board_version));
+        Gathered { news, beacon: self.beacon(), is_in_touch: !self.is_out_of_touch.load(Ordering::Relaxed) }
     }
 
     async fn forward(self: Arc<Self>) {
@@ -100,9 +102,7 @@ impl Deputy {
             self.is_out_of_touch.store(answer.is_err(), Ordering::Relaxed);
             if let Ok(bulletin) = answer {
                 self.sight(bulletin.beacon);
-                if let Some(board) = bulletin.board {
-                    self.adopt(Arc::new(board));
-                }
+                bulletin.news.into_iter().for_each(|news| self.adopt(news));
             }
             tokio::time::sleep(FORWARD_PAUSE).await;
         }

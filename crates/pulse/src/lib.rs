@@ -19,7 +19,7 @@ use roundhouse_protocol::{Board, DatedPulse, LogClient, Pulse};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use deputy::{Deputy, Gather};
+use deputy::{Deputy, Gather, Gathered};
 use squad::Squad;
 
 const PULSE_PAUSE: Duration = Duration::from_millis(200);
@@ -59,14 +59,15 @@ pub fn start(
 }
 
 async fn beat(host: Host, own: Arc<Deputy>, squad: Arc<Mutex<Squad>>, deputy: NodeId, call: Gather) {
-    let answer = host.call(deputy, &call, GATHER_TIMEOUT).await.ok();
-    match answer.as_ref().filter(|answer| answer.is_in_touch) {
-        Some(answer) => answer.beacon.into_iter().for_each(|beacon| own.sight(beacon)),
-        None => squad.lock().shun(deputy, Instant::now()),
+    let Ok(Gathered { news, beacon, is_in_touch }) = host.call(deputy, &call, GATHER_TIMEOUT).await else {
+        return squad.lock().shun(deputy, Instant::now());
+    };
+    if is_in_touch {
+        beacon.into_iter().for_each(|beacon| own.sight(beacon));
+    } else {
+        squad.lock().doubt(deputy, Instant::now());
     }
-    if let Some(board) = answer.and_then(|answer| answer.board) {
-        own.adopt(board);
-    }
+    news.into_iter().for_each(|news| own.adopt(news));
 }
 
 fn idle_pulse(host: &Host, board_version: u64) -> Pulse {

@@ -10,6 +10,9 @@ use tokio::time::Instant;
 const DIRECT_MAX: usize = 12;
 const DEPUTY_COUNT: usize = 2;
 const SHUN: Duration = Duration::from_secs(3);
+/// The most deputies that are passed over for being out of touch with the leader. While there is no leader they all
+/// are, and every node would end up calling the log itself, just when that is trying to hold an election.
+const DOUBTED_MAX: usize = DEPUTY_COUNT;
 
 pub(crate) struct Squad {
     own: NodeId,
@@ -41,6 +44,13 @@ impl Squad {
         willing.chain([self.own]).take(DEPUTY_COUNT).collect()
     }
 
+    /// Passes over a deputy that answers and cannot reach the leader, unless that seems to be the leader's fault.
+    pub(crate) fn doubt(&mut self, deputy: NodeId, now: Instant) {
+        if self.shunned_until.len() < DOUBTED_MAX {
+            self.shun(deputy, now);
+        }
+    }
+
     /// Passes over a deputy for a while. They come back at different times, or two dead ones would do so together.
     pub(crate) fn shun(&mut self, deputy: NodeId, now: Instant) {
         let latest = self.shunned_until.values().copied().max().filter(|_| !self.shunned_until.contains_key(&deputy));
@@ -66,6 +76,20 @@ mod tests {
             assert!(callers.len() as u32 <= 2 * count.isqrt());
             assert!(callers.values().all(|&callers| callers <= 2 * count.isqrt()));
         }
+    }
+
+    #[test]
+    fn while_no_deputy_can_reach_a_leader_a_node_does_not_try_them_all() {
+        let members: Vec<_> = (0..1000).map(NodeId).collect();
+        let (mut squad, start) = (Squad::new(NodeId(0), &members), Instant::now());
+        let mut tried = std::collections::BTreeSet::new();
+        for now in (0..300).map(|beat| start + beat * crate::PULSE_PAUSE) {
+            for deputy in squad.deputies(now) {
+                tried.insert(deputy);
+                squad.doubt(deputy, now);
+            }
+        }
+        assert_eq!(tried.len(), DEPUTY_COUNT + DOUBTED_MAX);
     }
 
     #[test]

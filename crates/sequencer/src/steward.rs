@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use roundhouse_ledger::leader::{Pace, Survey, Turn};
 use roundhouse_ledger::{Answer, Command, Ledger, Limits};
-use roundhouse_protocol::{Bulletin, FromLeader, Heartbeats, Holders};
+use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, Heartbeats, Holders};
 use tokio::time::{Instant, sleep};
 
 use crate::office::{Office, Tenure, ask_again};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(100);
-/// The time between two rounds of moves that can wait. Each sends the board to every node.
+/// The time between two rounds of moves that can wait. Every node is told of each.
 const UPKEEP_PAUSE_MS: u64 = 500;
 /// For this long after an insert needed a checkpoint, jobs get one. It spans the pause of a measure that skips batches.
 const WANTS_ROOM_MS: u64 = 2_000;
@@ -32,8 +32,7 @@ fn hear(office: &Office, Heartbeats { pulses, board_version }: Heartbeats) -> Fr
     office.lead(|ledger, tenure| {
         let now_ms = tenure.now_ms();
         pulses.into_iter().for_each(|pulse| tenure.roll.hear(ledger, pulse, now_ms));
-        let board = (ledger.board().version > board_version).then(|| ledger.board().clone());
-        Bulletin { beacon: tenure.roll.beacon(now_ms), board }
+        Bulletin { beacon: tenure.roll.beacon(now_ms), news: BoardNews::of(ledger.board(), board_version) }
     })
 }
 
@@ -66,8 +65,8 @@ async fn keep_house(office: Arc<Office>) {
     loop {
         // A follower too must know where a new voter is, even if no leader is there to tell it.
         office.read(|ledger| {
-            if ledger.board().version != learned_version {
-                learned_version = ledger.board().version;
+            if ledger.board().members_version != learned_version {
+                learned_version = ledger.board().members_version;
                 ledger.board().nodes.iter().for_each(|node| office.host.net().learn(node.id, &node.address));
             }
         });

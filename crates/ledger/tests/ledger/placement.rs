@@ -8,7 +8,7 @@ use roundhouse_ledger::{Answer, Command, Membership, Move, Task};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
-use roundhouse_protocol::{AdminError, NodeEntry, Progress, Roles};
+use roundhouse_protocol::{AdminError, BoardNews, NodeEntry, Progress, Roles};
 
 use crate::crew::Crew;
 
@@ -195,5 +195,52 @@ proptest! {
         let copies = crew.bench.plan.policy(roundhouse_plan::MATCHING).copies;
         prop_assert!(runners(&crew).iter().all(|nodes| nodes.len() == copies && machines(nodes) == copies));
         prop_assert!(crew.holders().values().all(|nodes| machines(nodes) == 3 && nodes.len() <= 4));
+    }
+}
+
+/// Every tenth node, or a run of them as in one rack.
+#[test]
+fn a_tenth_of_600_machines_leave_and_return_and_the_cluster_comes_to_rest() {
+    for is_away in [|id: u32| id % 10 == 7, |id: u32| (200..260).contains(&id)] {
+        let mut crew = Crew::new(on_machines(600, 600), 20 * MIB);
+        (18..600).filter(|&id| is_away(id)).for_each(|id| crew.kill(NodeId(id)));
+        assert!(runners(&crew).iter().all(|twins| !twins.iter().all(|node| is_away(node.0))));
+        crew.run_ms(30_000);
+        crew.down.clear();
+        crew.run_ms(10_000);
+        assert_eq!(crew.problems(), [""; 0]);
+        crew.run_ms(20_000);
+        crew.moves.clear();
+        crew.run_ms(2_000);
+        assert_eq!((crew.problems(), &crew.moves), (vec![], &vec![]));
+        assert!(has_a_node_for_each_matching_copy(&crew));
+    }
+}
+
+#[test]
+fn news_brings_any_earlier_board_up_to_date_and_no_other() {
+    let mut crew = Crew::new(Cluster::of_size(16), MIB);
+    let mut boards = vec![crew.bench.ledger.board().clone()];
+    for step in 0..80 {
+        match step {
+            0 | 20 => crew.kill(NodeId(5 + step / 20)),
+            45 => crew.down.clear(),
+            60 => drop(crew.bench.commit(Command::Enrol(Membership::Drain(NodeId(9))))),
+            _ => crew.run_ms(500),
+        }
+        boards.push(crew.bench.ledger.board().clone());
+    }
+    boards.dedup();
+    assert!(boards.len() > 5 && boards[0].nodes != boards[boards.len() - 1].nodes);
+    for (asker, teller) in boards.iter().flat_map(|asker| boards.iter().map(move |teller| (asker, teller))) {
+        let news = BoardNews::of(teller, asker.version);
+        assert_eq!(news.is_some(), asker.version < teller.version);
+        assert_eq!(matches!(news, Some(BoardNews::Whole(_))), news.is_some() && asker.nodes != teller.nodes);
+        // Other news may have reached the asker in the meantime.
+        for known in &boards {
+            let updated = news.clone().and_then(|news| news.update(Some(known)));
+            assert!(updated.as_ref().is_none_or(|updated| updated == teller && known.version < teller.version));
+            assert!(updated.is_some() || !(asker.version..teller.version).contains(&known.version));
+        }
     }
 }
