@@ -36,6 +36,9 @@ pub struct Args {
     /// Prints the report as one line of JSON.
     #[arg(long)]
     pub json: bool,
+    /// Also saves every write and its receipt in this file, for `roundhouse-check beside`.
+    #[arg(long)]
+    pub writes: Option<PathBuf>,
     /// What to send.
     #[command(flatten)]
     pub graph: GraphArgs,

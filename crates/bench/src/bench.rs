@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use roundhouse_client::ClusterFile;
+use roundhouse_client::{ClusterFile, Graph};
 use roundhouse_workload::Workload;
 use serde::Serialize;
 
@@ -15,7 +15,7 @@ use crate::record::{Milestones, Record};
 use crate::report::{Census, Readings, Report, RoutesAlone, Traffic, choose_samples};
 use crate::routes::{Planners, Routes, RoutesShape};
 use crate::verify::verify;
-use crate::{Args, ClusterArgs, runtime};
+use crate::{Args, ClusterArgs, runtime, writes};
 
 /// Runs the benchmark and prints its report. A run with a wrong answer is an error, and has no report.
 pub fn run(args: Args) -> Result<()> {
@@ -58,6 +58,11 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
 
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
     let Measured { record, milestones, readings, traffic, planners } = measure(args, &target, load, workloads).await?;
+    if let Some(path) = &args.writes {
+        let routes = planners.as_ref().map(|planners| planners.record.lock());
+        let routes = routes.as_ref().map_or(&[][..], |routes| &routes.sent);
+        writes::save(path, [(Graph::Compat, &record.sent), (Graph::Routes, routes)]).context("saving the writes")?;
+    }
     drop(target);
 
     eprintln!("checking {} results", record.seen.len());

@@ -24,6 +24,7 @@ mod report;
 mod routes;
 mod runtime;
 mod verify;
+mod writes;
 
 pub use args::{Args, ClusterArgs, FaultArgs, GraphArgs, ReaderArgs};
 pub use bench::run;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::{Args, Parser};
 use roundhouse_checker::judge::{compare, judge};
 use roundhouse_checker::record;
-use roundhouse_checker::stories::{Remote, Run, campaign, record_remote, run_all};
+use roundhouse_checker::stories::{Beside, Remote, Run, campaign, record_beside, record_remote, run_all};
 
 /// Checks Roundhouse's promises from outside.
 #[derive(Parser)]
@@ -33,6 +33,8 @@ enum Command {
     },
     /// Loads and records a fresh cluster on other machines, with no faults of its own.
     Record(Remote),
+    /// Reads and records a fresh cluster while `roundhouse bench --writes` loads it.
+    Beside(Beside),
     /// Judges a record.
     Judge {
         /// The record.
@@ -69,6 +71,7 @@ fn main() -> Result<ExitCode> {
         Command::Run { places, run } => places.check(&[run], 1)?,
         Command::Campaign { places, seed, jobs } => places.check(&campaign(seed)?, jobs)?,
         Command::Record(remote) => record_remote(&remote).map(|()| true)?,
+        Command::Beside(beside) => record_beside(&beside).map(|()| true)?,
         Command::Judge { record, against } => {
             let record = record::load(&record)?;
             let mut verdicts = vec![judge(&record)];

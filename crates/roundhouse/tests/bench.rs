@@ -5,7 +5,12 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
+use roundhouse_checker::judge::{Rule, judge};
+use roundhouse_checker::record::{self, Event, Exchange, Request};
+use roundhouse_checker::stories::{Beside, Elsewhere, record_beside};
+use roundhouse_client::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -76,6 +81,34 @@ fn a_running_cluster_is_measured_through_its_gateways_but_only_if_it_is_empty() 
     assert!(text.contains("edges.csv, 3 edges") && text.contains(" of 2 pairs"), "{first:?}");
     assert!(!second.status.success() && second.stdout.is_empty());
     assert!(String::from_utf8_lossy(&second.stderr).contains("holds a graph already"));
+}
+
+#[test]
+fn the_outside_checker_judges_a_run_and_would_notice_a_write_that_nobody_sent() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |words: &str| roundhouse(words, folder.path()).output().unwrap();
+    assert!(run("up --nodes 3 --dir cluster").status.success());
+    let gateways = ClusterFile::read(&folder.path().join("cluster")).unwrap().gateways().map(String::from).collect();
+    let cluster = Elsewhere { gateways, record: folder.path().join("record"), patience: 60 };
+    let beside = Beside { cluster, writes: folder.path().join("writes"), seed: 1 };
+    let path = beside.cluster.record.clone();
+    let checker = std::thread::spawn(move || record_beside(&beside));
+    // The record fills once the checker has found the cluster empty.
+    while !checker.is_finished() && !fs::metadata(&path).is_ok_and(|file| file.len() > 0) {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    let flags = "--edges 20k --rate 2k --duration 3s --settle 0s --routes roads --depots 500 --routes-rate 100";
+    let bench = run(&format!("bench {flags} --cluster cluster --writes writes"));
+    let recorded = bench.status.success().then(|| checker.join().unwrap());
+    run("down --dir cluster");
+    recorded.unwrap_or_else(|| panic!("{bench:?}")).unwrap();
+
+    let mut events = record::load(&path).unwrap();
+    let verdict = judge(&events);
+    assert!(verdict.is_clean() && verdict.figures["most edges"] > 15_000, "{verdict}");
+    let is_write = |event: &Event| matches!(event, Event::Exchange(Exchange { request: Request::Write(_), .. }));
+    events.remove(events.iter().position(is_write).unwrap());
+    assert!(judge(&events).breaches.contains_key(&Rule::P1Saved));
 }
 
 #[test]

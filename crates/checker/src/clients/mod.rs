@@ -19,24 +19,30 @@ use fastrand::Rng;
 pub use crowd::besiege;
 pub use producer::{Producer, Sent};
 pub use session::{Gateway, Session};
-pub use settle::{Witness, await_healthy, await_progress, await_published, settle};
+pub use settle::{Witness, await_healthy, await_progress, await_published, await_whole_matching, settle};
 pub use workload::{Shape, vertex};
+
+/// How many there are of a kind of client, and what each does.
+type Clients = (usize, fn(&Session, Shape, Rng));
+
+const WRITERS: [Clients; 4] =
+    [(4, writers::churn), (1, writers::book_pairs), (1, writers::anonymous), (1, probes::misbehave)];
+const READERS: [Clients; 4] =
+    [(2, readers::tour), (2, readers::glance), (1, readers::look_back), (1, readers::watch_status)];
 
 /// Runs `story` while all kinds of clients load the cluster, and then lets each finish the write that it is in.
 pub fn under_load<T>(session: &Session, shape: Shape, rng: &mut Rng, story: impl FnOnce() -> T) -> T {
-    type Client = fn(&Session, Shape, Rng);
-    let clients: [(usize, Client); 8] = [
-        (4, writers::churn),
-        (1, writers::book_pairs),
-        (1, writers::anonymous),
-        (1, probes::misbehave),
-        (2, readers::tour),
-        (2, readers::glance),
-        (1, readers::look_back),
-        (1, readers::watch_status),
-    ];
+    among(&[WRITERS, READERS].concat(), session, shape, rng, story)
+}
+
+/// Runs `story` while clients read a cluster that somebody else writes to.
+pub fn under_readers<T>(session: &Session, rng: &mut Rng, story: impl FnOnce() -> T) -> T {
+    among(&READERS, session, Shape { side: 3000, depots: 0 }, rng, story)
+}
+
+fn among<T>(clients: &[Clients], session: &Session, shape: Shape, rng: &mut Rng, story: impl FnOnce() -> T) -> T {
     thread::scope(|scope| {
-        for (count, client) in clients {
+        for &(count, client) in clients {
             for rng in (0..count).map(|_| rng.fork()) {
                 scope.spawn(move || client(session, shape, rng));
             }

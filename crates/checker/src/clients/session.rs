@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
@@ -35,9 +35,12 @@ pub struct Session {
     pub patience: Duration,
     /// The graphs that are loaded and checked.
     pub graphs: Vec<Graph>,
+    /// How long a client waits for a whole matching, or for its changes.
+    pub stream_timeout: Duration,
     gateways: Mutex<Vec<Gateway>>,
     agent: ureq::Agent,
     epoch: Instant,
+    epoch_unix_us: u64,
     /// The record, or the first error in writing it.
     record: Mutex<io::Result<BufWriter<File>>>,
     load_stopped: OnceLock<Instant>,
@@ -54,9 +57,11 @@ impl Session {
         Ok(Session {
             patience,
             graphs,
+            stream_timeout: STREAM_TIMEOUT,
             gateways: Mutex::new(gateways),
             agent: http::agent(),
             epoch,
+            epoch_unix_us: SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64,
             record: Mutex::new(Ok(BufWriter::new(file))),
             load_stopped: OnceLock::new(),
             seen: [(); 2].map(|()| Mutex::new(vec![(epoch, 0)])),
@@ -71,6 +76,15 @@ impl Session {
 
     pub fn now_us(&self) -> u64 {
         self.epoch.elapsed().as_micros() as u64
+    }
+
+    /// What the record's clock showed at a time of the wall clock.
+    pub fn clock_us_at(&self, unix_us: u64) -> u64 {
+        unix_us.saturating_sub(self.epoch_unix_us)
+    }
+
+    pub fn note_saved(&self, graph: Graph, batch: u64) {
+        self.saved[graph as usize].fetch_max(batch, Ordering::Relaxed);
     }
 
     pub fn note(&self, event: &Event) {
@@ -155,14 +169,15 @@ impl Session {
     pub fn write(&self, gateway: &Gateway, write: &Write, timeout: Duration) -> Option<Exchange> {
         let exchange = self.exchange(gateway, Request::Write(write.clone()), &Wire::write(write), timeout)?;
         if let Some(Ok(Receipt { batch, .. })) = exchange.success().map(Answer::json) {
-            self.saved[write.graph as usize].fetch_max(batch, Ordering::Relaxed);
+            self.note_saved(write.graph, batch);
         }
         Some(exchange)
     }
 
     /// A read's answer, whatever its status.
     pub fn ask(&self, gateway: &Gateway, route: Route, at: At) -> Option<Answer> {
-        let timeout = if matches!(route, Route::Pairs | Route::Changes(_)) { STREAM_TIMEOUT } else { ANSWER_TIMEOUT };
+        let timeout =
+            if matches!(route, Route::Pairs | Route::Changes(_)) { self.stream_timeout } else { ANSWER_TIMEOUT };
         let answer = self.exchange(gateway, Request::Read(route, at), &Wire::read(route, at), timeout)?.outcome.ok()?;
         let mut seen = self.seen[route.graph() as usize].lock();
         let is_news = |batch: &u64| answer.status == 200 && seen.last().is_none_or(|(_, newest)| batch > newest);

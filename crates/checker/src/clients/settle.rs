@@ -59,6 +59,14 @@ pub fn await_published(session: &Session) -> bool {
     })
 }
 
+/// Waits until the newest matching has been read whole.
+pub fn await_whole_matching(session: &Session, rng: &mut Rng) -> bool {
+    let batch = session.newest(Graph::Compat);
+    session.insist(Goal::Readable(Graph::Compat, batch), session.patience, || {
+        session.read(&session.any_gateway(rng), Route::Pairs, At::Exact(batch)).is_some()
+    })
+}
+
 /// On a healthy cluster without load: all is published, recent batches can be read, and a lone update is published too.
 ///
 /// That update comes from `veteran`, or else from a new producer.

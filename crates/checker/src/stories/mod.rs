@@ -1,5 +1,6 @@
 //! Whole runs: start a cluster, tell one story on it under load, let it settle, and judge the record.
 
+mod beside;
 mod bulk;
 mod campaign;
 mod faults;
@@ -16,8 +17,9 @@ use anyhow::{Result, ensure};
 use clap::{Args, Parser, ValueEnum};
 use fastrand::Rng;
 
+pub use beside::{Beside, record_beside};
 pub use campaign::{campaign, run_all};
-pub use remote::{Remote, record_remote};
+pub use remote::{Elsewhere, Remote, record_remote};
 
 use crate::clients::{Session, Shape, closing_batches, settle, under_load};
 use crate::judge::{Verdict, compare, judge};

@@ -12,36 +12,52 @@ use crate::answers::Content;
 use crate::clients::{Gateway, Session, Witness, await_healthy, settle, under_load};
 use crate::record::{At, Goal, Graph, Route};
 
-/// A cluster on other machines. Its graphs have to be empty, and nobody else may write to it.
+/// A cluster on other machines. Its graphs have to be empty.
 #[derive(Clone, Debug, Args)]
-pub struct Remote {
+pub struct Elsewhere {
     /// Its gateways, as HOST:PORT with commas between them. All have to be back in the end.
     #[arg(long, required = true, value_delimiter = ',')]
     pub gateways: Vec<String>,
     /// The file to write the record to.
     #[arg(long)]
     pub record: PathBuf,
-    /// How many seconds the cluster is given to heal after `--seconds` are over.
+    /// How many seconds the cluster is given to heal once the load is over.
     #[arg(long, default_value_t = 240)]
     pub patience: u64,
+}
+
+/// A load of our own on such a cluster. Nobody else may write to it.
+#[derive(Clone, Debug, Args)]
+pub struct Remote {
+    /// The cluster.
+    #[command(flatten)]
+    pub cluster: Elsewhere,
     /// How it is loaded.
     #[command(flatten)]
     pub load: Load,
 }
 
+impl Elsewhere {
+    /// Begins the record, with a read which shows that the cluster is fresh.
+    pub(super) fn open(&self, graphs: Vec<Graph>, rng: &mut Rng) -> Result<Session> {
+        let gateways = self.gateways.iter().cloned().enumerate().map(|(node, address)| Gateway { node, address });
+        let patience = Duration::from_secs(self.patience);
+        let session = Session::new(gateways.collect(), graphs, patience, &self.record)?;
+        let mut first = None;
+        session.insist(Goal::Published(Graph::Compat, 0), patience, || {
+            first = session.read(&session.any_gateway(rng), Route::Summary, At::Plain);
+            first.is_some()
+        });
+        let is_empty = matches!(&first, Some((_, Content::Summary(summary))) if summary.edges == 0);
+        ensure!(is_empty, "the checker needs a fresh cluster that answers, but its first read gave {first:?}");
+        Ok(session)
+    }
+}
+
 /// Loads the cluster for a while, waits for it to heal and settle, and leaves the record for the judge.
 pub fn record_remote(remote: &Remote) -> Result<()> {
-    let gateways = remote.gateways.iter().cloned().enumerate().map(|(node, address)| Gateway { node, address });
-    let patience = Duration::from_secs(remote.patience);
-    let session = Session::new(gateways.collect(), remote.load.graphs(), patience, &remote.record)?;
     let mut rng = Rng::with_seed(remote.load.seed);
-    let mut first = None;
-    session.insist(Goal::Published(Graph::Compat, 0), patience, || {
-        first = session.read(&session.any_gateway(&mut rng), Route::Summary, At::Plain);
-        first.is_some()
-    });
-    let is_empty = matches!(&first, Some((_, Content::Summary(summary))) if summary.edges == 0);
-    ensure!(is_empty, "the checker needs a fresh cluster that answers, but its first read gave {first:?}");
+    let session = remote.cluster.open(remote.load.graphs(), &mut rng)?;
     let has_healed = under_load(&session, remote.load.shape(), &mut rng, || {
         session.rest(Duration::from_secs(remote.load.seconds));
         await_healthy(&session, Witness::Every, || ())

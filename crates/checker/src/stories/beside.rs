@@ -1,0 +1,101 @@
+//! Reading a cluster while the benchmark loads it, so that a run at full size is judged like any other.
+//!
+//! Our own writers stay out, as the benchmark checks its answers too and must know every write. It hands over what it
+//! sent and the receipts that it got, and those join the record.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use fastrand::Rng;
+use serde::Deserialize;
+
+use super::remote::Elsewhere;
+use crate::clients::{Session, Witness, await_healthy, await_published, await_whole_matching, under_readers};
+use crate::record::{Answer, Event, Exchange, Graph, Request, Spelling, Write};
+use crate::reference::Update;
+
+/// A whole matching may have tens of millions of pairs.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(120);
+/// The benchmark's times come by way of the wall clock. Widening them by this much keeps their order with ours certain.
+const CLOCK_SLACK_US: u64 = 50_000;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// A benchmark that is about to start on this machine.
+#[derive(Clone, Debug, Args)]
+pub struct Beside {
+    /// The cluster that it will load.
+    #[command(flatten)]
+    pub cluster: Elsewhere,
+    /// The file that `roundhouse bench --writes` leaves when it is done.
+    #[arg(long)]
+    pub writes: PathBuf,
+    /// The seed of the reads.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+/// One line of that file.
+#[derive(Deserialize)]
+struct Saved {
+    graph: String,
+    due_unix_us: u64,
+    saved_unix_us: u64,
+    receipt: serde_json::Value,
+    csv: String,
+}
+
+/// Reads until the benchmark is done, waits for the cluster to heal, and leaves the record of both for the judge.
+pub fn record_beside(beside: &Beside) -> Result<()> {
+    ensure!(!beside.writes.exists(), "{} is left from another run", beside.writes.display());
+    let mut rng = Rng::with_seed(beside.seed);
+    let mut session = beside.cluster.open(vec![Graph::Compat, Graph::Routes], &mut rng)?;
+    session.stream_timeout = STREAM_TIMEOUT;
+    under_readers(&session, &mut rng, || {
+        while !beside.writes.exists() {
+            thread::sleep(LOOK_EVERY);
+        }
+    });
+    adopt_writes(&session, &beside.writes).with_context(|| format!("reading {}", beside.writes.display()))?;
+    // A wait that fails is in the record, and so is for the judge to report.
+    if await_healthy(&session, Witness::Every, || ()) && await_published(&session) {
+        await_whole_matching(&session, &mut rng);
+    }
+    session.finish()
+}
+
+fn adopt_writes(session: &Session, path: &Path) -> Result<()> {
+    for line in BufReader::new(File::open(path)?).lines() {
+        let saved: Saved = serde_json::from_str(&line?)?;
+        let graph = if saved.graph == "compat" { Graph::Compat } else { Graph::Routes };
+        let updates = saved.csv.lines().map(parse).collect::<Result<_>>()?;
+        session.note_saved(graph, saved.receipt["batch"].as_u64().context("a receipt has no batch")?);
+        session.note(&Event::Exchange(Exchange {
+            gateway: 0,
+            sent_us: session.clock_us_at(saved.due_unix_us - CLOCK_SLACK_US),
+            done_us: session.clock_us_at(saved.saved_unix_us + CLOCK_SLACK_US),
+            request: Request::Write(Write { graph, sender: None, spelling: Spelling::Csv, updates }),
+            outcome: Ok(Answer { status: 200, body: saved.receipt.to_string(), ..Answer::default() }),
+        }));
+    }
+    Ok(())
+}
+
+fn parse(line: &str) -> Result<Update> {
+    let mut fields = line.split(',');
+    let op = fields.next().unwrap_or_default();
+    let numbers: Vec<u64> = fields.map(str::parse).collect::<Result<_, _>>()?;
+    Ok(match (op, &numbers[..]) {
+        ("insert", &[src, dst]) => Update::Insert(src, dst, 1),
+        ("insert", &[src, dst, weight]) => Update::Insert(src, dst, weight.try_into()?),
+        ("delete", &[src, dst]) => Update::Delete(src, dst),
+        ("delete_left", &[src]) => Update::DeleteLeft(src),
+        ("delete_right", &[src]) => Update::DeleteRight(src),
+        ("delete_vertex", &[src]) => Update::DeleteVertex(src),
+        _ => bail!("{line:?} is no update"),
+    })
+}
