@@ -14,9 +14,10 @@ use std::time::Duration;
 
 use roundhouse_model::NodeId;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 pub use disk::{Disk, File, FileReader, FileWriter};
-pub use net::{FRAME_BYTES_MAX, Net};
+pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Net};
 pub use rpc::{Call, NoAnswer, Notice};
 pub use vitals::{READ_KIND_MIN, Vitals};
 
@@ -40,6 +41,8 @@ pub enum Threads {
     Real {
         /// The runtime whose spare threads are kept for the log.
         for_log: Handle,
+        /// Has the event loop look at its tasks, even while it is [hushed](Net::hush).
+        wake_loop: Arc<dyn Fn() + Send + Sync>,
     },
     /// None. Work is done in an instant, between two waits that this draws, in which the node may crash.
     Simulated(Box<dyn Fn() -> [Duration; 2] + Send + Sync>),
@@ -99,23 +102,32 @@ impl Host {
     }
 
     async fn on_spare_thread<T: Send + 'static>(&self, is_log: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, result) = oneshot::channel();
         let task = match &self.0.machine.threads {
-            Threads::Real { for_log } if is_log => for_log.spawn_blocking(work),
-            Threads::Real { .. } => tokio::task::spawn_blocking(work),
+            Threads::Real { for_log, wake_loop } => {
+                let wake_loop = wake_loop.clone();
+                let work = move || {
+                    let _caller_may_have_left = done.send(work());
+                    wake_loop();
+                };
+                if is_log { for_log.spawn_blocking(work) } else { tokio::task::spawn_blocking(work) }
+            }
             Threads::Simulated(draw_waits) => {
                 let [before, after] = draw_waits();
                 tokio::spawn(async move {
                     tokio::time::sleep(before).await;
                     let result = work();
                     tokio::time::sleep(after).await;
-                    result
+                    let _caller_may_have_left = done.send(result);
                 })
             }
         };
-        match task.await {
+        match result.await {
             Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            Err(_shutting_down) => std::future::pending().await,
+            Err(_) => match task.await {
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                _shutting_down => std::future::pending().await,
+            },
         }
     }
 }

@@ -1,10 +1,15 @@
 //! A network that promises little, so that nothing above it can come to rely on more.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use roundhouse_model::NodeId;
 
 /// The largest frame. A sender drops a larger one, and a receiver hangs up on it.
 pub const FRAME_BYTES_MAX: usize = 6 << 20;
+
+/// The longest that [`Net::hush`] holds anything up.
+pub const HUSH_MAX: Duration = Duration::from_millis(10);
 
 /// Carries frames between nodes. Those that arrive go to [`Host::deliver`](crate::Host::deliver).
 pub trait Net: Send + Sync {
@@ -13,4 +18,9 @@ pub trait Net: Send + Sync {
 
     /// Notes the `host:port` that `node` listens on.
     fn learn(&self, node: NodeId, address: &str);
+
+    /// Says that frames from `nodes`, and from no others now, are not worth waking up for. It is only a hint.
+    ///
+    /// While any node is hushed, all but other nodes' frames and the ends of computations may be [`HUSH_MAX`] late.
+    fn hush(&self, _nodes: &[NodeId]) {}
 }

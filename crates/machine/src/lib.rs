@@ -15,6 +15,7 @@
 //! # Ok(()) }
 //! ```
 
+mod doze;
 mod folder;
 mod tcp;
 
@@ -26,6 +27,7 @@ use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
+pub use doze::Doze;
 pub use folder::{Folder, FolderError};
 pub use tcp::Port;
 
@@ -56,10 +58,12 @@ impl std::fmt::Display for Identity {
 /// Starts taking connections on `port`, in the current runtime. Frames on their way get about `network_bytes`.
 pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usize) -> Host {
     let net = tcp::Tcp::new(identity, &port, network_bytes);
+    let doze = port.doze.clone();
+    let wake_loop = Arc::new(move || doze.iter().for_each(Doze::ring));
     let machine = Machine {
         net: Arc::new(net.clone()),
         disk: Arc::new(folder),
-        threads: Threads::Real { for_log: LOG_THREADS.handle().clone() },
+        threads: Threads::Real { for_log: LOG_THREADS.handle().clone(), wake_loop },
         incarnation: random(),
         resident_bytes,
     };

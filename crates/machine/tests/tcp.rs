@@ -8,6 +8,8 @@ use roundhouse_keys::{Keys, NodeTls};
 use roundhouse_machine::{Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 /// Longer than any test runs, so that a call which fails was failed by the network.
@@ -123,6 +125,26 @@ async fn silent_peers_hold_little_memory_and_give_it_up_to_a_live_one() {
     sleep(Duration::from_millis(300)).await;
     echo(&a, 1, 3 << 20).await.unwrap();
     assert_eq!(held_count(), 0);
+}
+
+#[tokio::test]
+async fn a_flood_of_silent_connections_makes_way_for_a_node() {
+    let ((a, _), (b, b_address)) = (node(1, 0, "127.0.0.6:0").await, node(1, 1, "127.0.0.1:0").await);
+    let mut flood = Vec::new();
+    for _ in 0..300 {
+        let mut stranger = TcpStream::connect(&b_address).await.unwrap();
+        // The node's hello shows that it has taken the connection.
+        stranger.read_u8().await.unwrap();
+        flood.push(stranger);
+    }
+    a.net().learn(b.id(), &b_address);
+    echo(&a, 1, 1).await.unwrap();
+    // None has timed out to make room: only as many of the oldest as had to go are closed.
+    let is_open = |stranger: &&TcpStream| {
+        let mut reads = std::iter::repeat_with(|| stranger.try_read(&mut [0; 512]));
+        reads.find(|read| !matches!(read, Ok(1..))).unwrap().is_err()
+    };
+    assert!((254..256).contains(&flood.iter().filter(is_open).count()));
 }
 
 #[tokio::test]

@@ -70,6 +70,16 @@ pub struct MeasureBoard {
     pub pending: Option<Batch>,
 }
 
+impl MeasureBoard {
+    /// The nodes that run a copy of `sender`.
+    pub fn copies(&self, sender: Sender) -> &[NodeId] {
+        match sender {
+            Sender::Relay(diagonal) => &self.relays[usize::from(diagonal)],
+            Sender::Cell(cell) => &self.runners[cell.index()],
+        }
+    }
+}
+
 /// A point between two jobs at which all of a measure's cells were saved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {

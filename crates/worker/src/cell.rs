@@ -11,11 +11,12 @@ use roundhouse_protocol::{Finished, Holding, Job, Letter, Page, Sender, Stage, S
 use roundhouse_rounds::{Cell, Moment, Outcome, Step};
 use roundhouse_store::{History, checkpoint};
 
+use crate::checkpoints;
 use crate::desk::Desk;
+use crate::mail::{Collector, Poster};
 use crate::report::Reporter;
 use crate::site::Site;
 use crate::supervisor::Lease;
-use crate::{checkpoints, mail};
 
 /// Updates are unpacked this many at a time.
 const UPDATES_PER_PIECE: usize = 4096;
@@ -34,6 +35,8 @@ struct Copy<'a> {
     desk: &'a Arc<Desk>,
     id: CellId,
     state: Arc<Mutex<State>>,
+    poster: Poster<'a>,
+    collector: Collector<'a>,
 }
 
 enum Stepped {
@@ -52,7 +55,8 @@ pub(crate) async fn run(
 ) -> io::Result<Infallible> {
     let state = load(site, Holding { measure: desk.measure, cell: id, batch: after }, lease).await?;
     desk.results.send_replace(Some(state.history.results()));
-    let copy = Copy { site, desk, id, state: Arc::new(Mutex::new(state)) };
+    let (poster, collector) = (Poster::new(site, desk), Collector::new(site, desk, id));
+    let mut copy = Copy { site, desk, id, state: Arc::new(Mutex::new(state)), poster, collector };
     let reporter = (id == REPORTING_CELL).then(|| Reporter::start(site.clone()));
     loop {
         let (job, last_page) = copy.take_pages(after).await;
@@ -94,13 +98,13 @@ impl Copy<'_> {
     }
 
     /// Applies all but the last of a job's pages. The last goes to the other thread together with the first step.
-    async fn take_pages(&self, after: Batch) -> (Job, Page) {
+    async fn take_pages(&mut self, after: Batch) -> (Job, Page) {
         let grid = self.site.measures[self.desk.measure.index()].setup().grid;
         let relay = [Sender::Relay(grid.diagonal(self.id))];
         let mut number = 0;
         loop {
             let stamp = Stamp { after, stage: Stage::Page(number) };
-            let body = self.desk.inbox.receive(self.site, self.desk, self.id, stamp, &relay).await.remove(0);
+            let body = self.collector.receive(stamp, &relay).await.remove(0);
             let page: Page = postcard::from_bytes(&body).expect("a relay sends pages");
             match page.close {
                 Some(job) => return (job, page),
@@ -110,7 +114,7 @@ impl Copy<'_> {
         }
     }
 
-    async fn run_rounds(&self, after: Batch, job: Job, last_page: Page) -> io::Result<(Outcome, Round)> {
+    async fn run_rounds(&mut self, after: Batch, job: Job, last_page: Page) -> io::Result<(Outcome, Round)> {
         let peers = &self.desk.receivers;
         let own_place = peers.binary_search(&self.id).expect("a cell is its own peer");
         let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
@@ -137,11 +141,11 @@ impl Copy<'_> {
             let own = match stepped.await? {
                 Stepped::Done(outcome) => return Ok((outcome, round)),
                 Stepped::Sent(letters, own) => {
-                    mail::post(self.site, self.desk, letters);
+                    self.poster.post(letters);
                     own
                 }
             };
-            inbox = self.desk.inbox.receive(self.site, self.desk, self.id, stamp, &others).await;
+            inbox = self.collector.receive(stamp, &others).await;
             inbox.insert(own_place, own);
             round = round.next();
         }

@@ -4,8 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_model::Batch;
-use roundhouse_protocol::{FetchPiece, Holding, Lookup, Post, Posted, ReadError, Resend, Resent, Scan};
+use roundhouse_model::{Batch, NodeId};
+use roundhouse_protocol::{
+    FetchPiece, Holding, Lookup, Piece, Post, Posted, ReadError, Resend, Resent, Scan, ScanPage,
+};
 use roundhouse_store::Results;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -35,31 +37,30 @@ pub(crate) fn register(site: &Arc<Site>) {
         bulk_waiting: Semaphore::new(BULK_WAITING_MAX),
         bulk_turn: Semaphore::new(1),
     });
-    let [a, b, c, d, e] = [(); 5].map(|()| server.clone());
-    site.host.listen(move |_, post: Post| server.take(post));
-    site.host.listen(move |_, posted: Posted| {
-        if let Some(desk) = e.site.desk(posted.measure, posted.from) {
-            desk.twin.hear(posted);
-        }
-    });
-    site.host.serve(move |_, call: Resend| a.clone().resend(call));
-    site.host.serve(move |_, call: FetchPiece| {
-        let shelf = b.site.shelf.clone();
-        let piece = b.clone().bulk(move || shelf.piece(call.checkpoint, call.offset).ok());
-        async { piece.await.flatten() }
-    });
-    site.host.serve(move |_, Lookup { view, key }| {
-        c.clone().read(view, Batch(0), move |results| results.lookup(view.batch, key))
-    });
-    site.host.serve(move |_, Scan { view, since, start }| {
-        d.clone().read(view, since, move |results| results.scan(since, view.batch, start))
-    });
+    site.host.listen(with(&server, Server::take_letter));
+    site.host.listen(with(&server, Server::hear_twin));
+    site.host.serve(with(&server, Server::resend));
+    site.host.serve(with(&server, Server::piece));
+    site.host.serve(with(&server, Server::lookup));
+    site.host.serve(with(&server, Server::scan));
+}
+
+/// Makes a handler of one of the server's methods.
+fn with<M, R>(server: &Arc<Server>, method: fn(Arc<Server>, M) -> R) -> impl Fn(NodeId, M) -> R + use<M, R> {
+    let server = server.clone();
+    move |_, message| method(server.clone(), message)
 }
 
 impl Server {
-    fn take(&self, Post(route, letter): Post) {
+    fn take_letter(self: Arc<Self>, Post(route, letter): Post) {
         if let Some(desk) = self.site.cell_desk(route.measure, route.to) {
             desk.inbox.put(route.from, None, [letter], Instant::now() + self.site.round_delay);
+        }
+    }
+
+    fn hear_twin(self: Arc<Self>, posted: Posted) {
+        if let Some(desk) = self.site.desk(posted.measure, posted.from) {
+            desk.twin.hear(posted);
         }
     }
 
@@ -82,7 +83,20 @@ impl Server {
         self.bulk(read).await.unwrap_or_default()
     }
 
-    async fn bulk<T: Send + 'static>(self: Arc<Self>, read: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    async fn piece(self: Arc<Self>, FetchPiece { checkpoint, offset }: FetchPiece) -> Option<Piece> {
+        let shelf = self.site.shelf.clone();
+        self.bulk(move || shelf.piece(checkpoint, offset)).await?.ok()
+    }
+
+    async fn lookup(self: Arc<Self>, Lookup { view, key }: Lookup) -> Result<Option<u64>, ReadError> {
+        self.read(view, Batch(0), |results| results.lookup(view.batch, key)).await
+    }
+
+    async fn scan(self: Arc<Self>, Scan { view, since, start }: Scan) -> Result<ScanPage, ReadError> {
+        self.read(view, since, |results| results.scan(since, view.batch, start)).await
+    }
+
+    async fn bulk<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Option<T> {
         let _waiting = self.bulk_waiting.try_acquire().ok()?;
         let _turn = self.bulk_turn.acquire().await.ok()?;
         Some(self.site.host.blocking(read).await)
@@ -90,7 +104,7 @@ impl Server {
 
     /// Reads are short and nearly always served by the page cache, so they stay on the event loop.
     async fn read<T>(
-        self: Arc<Self>,
+        &self,
         view: Holding,
         since: Batch,
         read: impl FnOnce(&Results) -> io::Result<T>,

@@ -59,17 +59,14 @@ impl Site {
         self.desk(measure, Sender::Cell(cell))
     }
 
-    /// Looks at one measure's part of the board. Nothing that calls this runs before there is one.
+    /// Looks at one measure's part of the board.
     pub(crate) fn with_board<T>(&self, measure: MeasureId, look: impl FnOnce(&MeasureBoard) -> T) -> T {
-        look(&self.board.borrow().as_ref().expect("work starts from a board").measures[measure.index()])
+        self.with_whole_board(|board| look(&board.measures[measure.index()]))
     }
 
-    /// The nodes that run a copy of `sender`.
-    pub(crate) fn copies(&self, measure: MeasureId, sender: Sender) -> Vec<NodeId> {
-        self.with_board(measure, |board| match sender {
-            Sender::Relay(diagonal) => board.relays[usize::from(diagonal)].clone(),
-            Sender::Cell(cell) => board.runners[cell.index()].clone(),
-        })
+    /// Looks at the board. Nothing that calls this runs before there is one.
+    pub(crate) fn with_whole_board<T>(&self, look: impl FnOnce(&Board) -> T) -> T {
+        look(self.board.borrow().as_ref().expect("work starts from a board"))
     }
 
     /// Holds a message between workers for the round delay.

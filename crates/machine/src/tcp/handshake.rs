@@ -1,8 +1,9 @@
 //! Turns a TCP stream into a connection with a known node of this cluster.
 //!
-//! All else sees only a [`Reader`] and a [`Writer`], and cannot tell whether TLS is under them.
+//! All else uses only a [`Reader`] and a [`Writer`], and cannot tell whether TLS is under them.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use roundhouse_keys::NodeTls;
@@ -38,6 +39,8 @@ pub(super) struct Greeted {
     pub(super) hello: Hello,
     pub(super) reader: Reader,
     pub(super) writer: Writer,
+    /// The socket under those two, to wait on.
+    pub(super) handle: OwnedFd,
 }
 
 /// Exchanges hellos. The side that dialled names the node that it `expects`.
@@ -49,7 +52,7 @@ pub(super) async fn greet(
 ) -> io::Result<Greeted> {
     stream.set_nodelay(true)?;
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
-    let address = stream.peer_addr()?;
+    let (address, handle) = (stream.peer_addr()?, stream.as_fd().try_clone_to_owned()?);
     let exchange = async {
         let (mut reader, mut writer): (Reader, Writer) = match keys {
             // Boxed, so that a plain handshake does not need the memory of this one.
@@ -67,7 +70,7 @@ pub(super) async fn greet(
         if cluster != ours.identity.cluster || node == ours.identity.node || expects.is_some_and(|id| id != node) {
             return Err(invalid(format!("it is {}, and this is {}", hello.identity, ours.identity)));
         }
-        Ok(Greeted { hello, reader, writer })
+        Ok(Greeted { hello, reader, writer, handle })
     };
     tokio::time::timeout(HELLO_TIMEOUT, exchange).await?.inspect_err(|error| {
         if error.kind() == ErrorKind::InvalidData {

@@ -8,6 +8,7 @@
 mod frame;
 mod handshake;
 mod incoming;
+mod lobby;
 mod outgoing;
 mod peers;
 mod port;
@@ -23,21 +24,20 @@ use parking_lot::Mutex;
 use roundhouse_host::{FRAME_BYTES_MAX, Host, Net};
 use roundhouse_keys::NodeTls;
 use roundhouse_model::NodeId;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Identity;
+use crate::{Doze, Identity};
 use handshake::{Greeted, Hello};
 use incoming::Intake;
+use lobby::{Full, Lobby};
 use peers::{LinkId, Peers};
 use port::Dialler;
 pub use port::Port;
 
-/// The most connections that have yet to say who they are. Further ones wait in the kernel.
-const STRANGERS_MAX: usize = 256;
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub(crate) struct Tcp(Arc<Shared>);
@@ -46,6 +46,7 @@ struct Shared {
     hello: Hello,
     tls: Option<NodeTls>,
     dialler: Dialler,
+    doze: Option<Doze>,
     peers: Mutex<Peers>,
     intake: Intake,
     host: OnceLock<Host>,
@@ -64,6 +65,12 @@ impl Net for Tcp {
     fn learn(&self, node: NodeId, address: &str) {
         self.0.peers.lock().learn(node, address);
     }
+
+    fn hush(&self, nodes: &[NodeId]) {
+        if let Some(doze) = &self.0.doze {
+            doze.hush(nodes);
+        }
+    }
 }
 
 impl Tcp {
@@ -72,6 +79,7 @@ impl Tcp {
             hello: Hello { identity, address: port.address().to_owned() },
             tls: port.tls.clone(),
             dialler: port.dialler(),
+            doze: port.doze.clone(),
             peers: Mutex::new(Peers::new(identity.node, network_bytes)),
             intake: Intake::new(network_bytes / 2),
             host: OnceLock::new(),
@@ -82,25 +90,39 @@ impl Tcp {
     /// Hands `host` all frames from now on.
     pub(crate) fn serve(self, host: Host, port: Port) {
         self.0.host.get_or_init(|| host);
-        let (listener, strangers) = (port.into_listener(), Arc::new(Semaphore::new(STRANGERS_MAX)));
-        tokio::spawn(async move {
-            while let Ok(place) = strangers.clone().acquire_owned().await {
-                match listener.accept().await {
-                    Ok((stream, _)) => drop(tokio::spawn(self.clone().admit(stream, place))),
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot take a connection");
-                        sleep(ACCEPT_PAUSE).await;
-                    }
+        tokio::spawn(self.accept_all(port.into_listener()));
+    }
+
+    async fn accept_all(self, listener: TcpListener) {
+        let mut lobby = Lobby::new();
+        loop {
+            match lobby.make_place(AbortHandle::is_finished, Instant::now()) {
+                Ok(ousted) => ousted.iter().for_each(AbortHandle::abort),
+                Err(Full) => {
+                    sleep(ACCEPT_PAUSE).await;
+                    continue;
                 }
             }
-        });
+            match listener.accept().await {
+                Ok((stream, from)) => {
+                    let greeting = tokio::spawn(self.clone().admit(stream));
+                    lobby.enter(from.ip(), greeting.abort_handle(), Instant::now());
+                    // A real node's hello is usually there already, and should be read before a flood can oust it.
+                    tokio::task::yield_now().await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot take a connection");
+                    sleep(5 * ACCEPT_PAUSE).await;
+                }
+            }
+        }
     }
 
     fn host(&self) -> &Host {
         self.0.host.get().expect("nothing is sent or received before there is a host")
     }
 
-    async fn admit(self, stream: TcpStream, _place: OwnedSemaphorePermit) {
+    async fn admit(self, stream: TcpStream) {
         let Ok(greeted) = handshake::greet(stream, self.0.tls.as_ref(), &self.0.hello, None).await else { return };
         let node = greeted.hello.identity.node;
         self.learn(node, &greeted.hello.address);
@@ -125,7 +147,8 @@ impl Tcp {
     }
 
     async fn carry(self, link: LinkId, greeted: Greeted) {
-        self.0.peers.lock().open(link, greeted.writer);
+        let watched = self.0.doze.as_ref().map(|doze| doze.watch(link.node, greeted.handle));
+        self.0.peers.lock().open(link, greeted.writer, watched);
         let error = tokio::select! {
             biased;
             error = poll_fn(|context| self.0.peers.lock().poll_failure(link, context)) => error,

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::handshake::Writer;
 use super::outgoing::{Full, Pools, Queue};
+use crate::doze::Watched;
 
 /// The least time between a failure and the next try. Frames wait for it, which also paces callers that retry at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);
@@ -49,6 +50,7 @@ struct Link {
     queue: Queue,
     /// There once the hellos have been exchanged, with the time of that.
     writer: Option<(Writer, Instant)>,
+    watched: Option<Watched>,
     /// Wakes the connection's task.
     waker: Waker,
     task: AbortHandle,
@@ -56,13 +58,18 @@ struct Link {
 
 impl Link {
     fn new(id: LinkId, task: AbortHandle) -> Box<Self> {
-        Box::new(Self { number: id.number, queue: Queue::new(), writer: None, waker: Waker::noop().clone(), task })
+        let (queue, waker) = (Queue::new(), Waker::noop().clone());
+        Box::new(Self { number: id.number, queue, writer: None, watched: None, waker, task })
     }
 
     /// Writes on behalf of the connection's task, which is woken if there is anything left for it to do.
     fn write(&mut self) -> io::Result<()> {
         let Some((writer, _)) = &mut self.writer else { return Ok(()) };
-        match self.queue.poll_write(writer, &mut Context::from_waker(&self.waker)) {
+        let written = self.queue.poll_write(writer, &mut Context::from_waker(&self.waker));
+        if let Some(watched) = &mut self.watched {
+            watched.set_blocked(written.is_pending());
+        }
+        match written {
             Poll::Ready(written) => written,
             Poll::Pending => Ok(()),
         }
@@ -148,9 +155,9 @@ impl Peers {
         ended.iter().any(Option::is_some)
     }
 
-    pub(super) fn open(&mut self, id: LinkId, writer: Writer) {
+    pub(super) fn open(&mut self, id: LinkId, writer: Writer, watched: Option<Watched>) {
         if let Some(Some(link)) = self.slot(id) {
-            link.writer = Some((writer, Instant::now()));
+            (link.writer, link.watched) = (Some((writer, Instant::now())), watched);
         }
     }
 

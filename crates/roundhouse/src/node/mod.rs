@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use roundhouse_machine::{Folder, FolderError, Identity, Port};
+use roundhouse_machine::{Doze, Folder, FolderError, Identity, Port};
 use roundhouse_model::NodeId;
 use roundhouse_node::{Measures, Node};
 use roundhouse_plan::Plan;
@@ -67,7 +67,9 @@ impl Run {
         system::tune_allocator();
         output::begin(self.output.as_deref())?;
         let plan = Plan::new(&config::read(&self.config)?)?;
-        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let (mut builder, doze) = (tokio::runtime::Builder::new_current_thread(), Doze::new()?);
+        let between_tasks = doze.clone();
+        builder.on_thread_park(move || between_tasks.sleep());
         let runtime = builder.enable_all().max_blocking_threads(BLOCKING_THREADS_MAX).build()?;
         let outcome = runtime.block_on(async {
             let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -75,7 +77,7 @@ impl Run {
             drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
             let running = async {
                 match self.id {
-                    Some(id) => self.serve(plan, NodeId(id)).await,
+                    Some(id) => self.serve(plan, NodeId(id), doze).await,
                     None => siblings::run(&self, plan.cluster()).await,
                 }
             };
@@ -91,11 +93,11 @@ impl Run {
         outcome
     }
 
-    async fn serve(&self, plan: Plan, id: NodeId) -> Result<()> {
+    async fn serve(&self, plan: Plan, id: NodeId, doze: Doze) -> Result<()> {
         let config = plan.cluster().node(id).with_context(|| format!("the configuration has no node {id}"))?;
         let roles = plan.roles(id);
         let security = Security::of(plan.cluster(), &self.config);
-        let port = security.for_nodes(bind(&config.address).await?)?;
+        let port = security.for_nodes(bind(&config.address).await?)?.dozing(doze);
         let http = if roles.gateway { Some(bind(&config::http_address(config)?).await?) } else { None };
         let door = http.map(|http| Door::new(http, &security, &plan, id)).transpose()?;
         let (identity, path) = (Identity { cluster: config::fingerprint(&plan), node: id }, data_dir(&self.dir, id));

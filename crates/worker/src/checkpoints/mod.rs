@@ -109,7 +109,7 @@ pub(crate) async fn keep(site: &Site) {
 /// One that is far behind its twin takes the twin's instead, and starts again from it once it is stable. On a busy
 /// cluster a replay gains on the others only slowly, and would hold up the checkpoint all that time.
 fn will_make(site: &Site, desk: &Desk, which: Holding) -> bool {
-    let has_twin = site.copies(which.measure, desk.sender).len() > 1;
+    let has_twin = site.with_board(which.measure, |board| board.copies(desk.sender).len() > 1);
     desk.reached() < which.batch && !(has_twin && desk.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
 }
 

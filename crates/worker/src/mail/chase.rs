@@ -43,6 +43,11 @@ impl Chase {
         self.asked.clear();
     }
 
+    /// Whether anything has been asked for in the present wait.
+    pub(super) fn has_asked(&self) -> bool {
+        !self.asked.is_empty()
+    }
+
     /// What to ask for now, and when to look again if nothing comes.
     pub(super) fn plan(&mut self, mailbox: &Mailbox, now: Instant, delay: Duration) -> (Vec<Ask>, Instant) {
         let mut due: Vec<Sender> = mailbox.missing().filter(|&from| self.due_at(mailbox, from, delay) <= now).collect();

@@ -18,6 +18,8 @@ pub(super) struct Mailbox {
     wanted: Stamp,
     /// Who the wanted letters are from. Empty once they are taken.
     senders: Vec<Sender>,
+    /// Those of them whose letter is not here.
+    missing: Vec<Sender>,
     is_taken: bool,
     letters: BTreeMap<(Stamp, Sender), Waiting>,
     early_bytes: usize,
@@ -36,6 +38,7 @@ impl Mailbox {
         Self {
             wanted: first,
             senders: Vec::new(),
+            missing: Vec::new(),
             is_taken: false,
             letters: BTreeMap::new(),
             early_bytes: 0,
@@ -53,7 +56,10 @@ impl Mailbox {
             let no_longer_early = self.letters.iter().take_while(|((sent, _), _)| *sent <= stamp);
             self.early_bytes -= no_longer_early.map(|(_, waiting)| cost(&waiting.letter)).sum::<usize>();
         }
-        (self.wanted, self.senders, self.is_taken) = (stamp, senders.to_vec(), false);
+        (self.wanted, self.is_taken) = (stamp, false);
+        senders.clone_into(&mut self.senders);
+        senders.clone_into(&mut self.missing);
+        self.missing.retain(|&from| !self.letters.contains_key(&(stamp, from)));
     }
 
     pub(super) fn hear(&mut self, from: Sender, stamp: Stamp) {
@@ -84,7 +90,11 @@ impl Mailbox {
         if is_opened || first_checksum.is_some() {
             return;
         }
-        self.early_bytes += if stamp > self.wanted { cost(&letter) } else { 0 };
+        if stamp > self.wanted {
+            self.early_bytes += cost(&letter);
+        } else {
+            self.missing.retain(|&sender| sender != from);
+        }
         self.letters.insert((stamp, from), Waiting { letter, ready_at });
         while self.early_bytes > EARLY_BYTES_MAX {
             let (_, latest) = self.letters.pop_last().expect("early bytes belong to letters");
@@ -94,12 +104,17 @@ impl Mailbox {
 
     /// The senders whose wanted letter is not here.
     pub(super) fn missing(&self) -> impl Iterator<Item = Sender> {
-        self.senders.iter().copied().filter(|&from| !self.letters.contains_key(&(self.wanted, from)))
+        self.missing.iter().copied()
+    }
+
+    /// One of those. It changes only when its letter comes.
+    pub(super) fn awaited(&self) -> Option<Sender> {
+        self.missing.last().copied()
     }
 
     /// Whether the wanted letter of `from` has been sent, and yet is not here.
     pub(super) fn has_lost(&self, from: Sender) -> bool {
-        self.heard(from) >= Some(self.wanted) && self.missing().any(|sender| sender == from)
+        self.missing.contains(&from) && self.heard(from) >= Some(self.wanted)
     }
 
     /// The senders that are at least two jobs further on, which shows that this copy is replaying.
@@ -107,8 +122,8 @@ impl Mailbox {
         self.heard.iter().filter(|(_, heard)| heard.after > self.wanted.after.next()).map(|(&from, _)| from)
     }
 
-    pub(super) fn is_complete(&self) -> bool {
-        !self.is_taken && self.missing().next().is_none()
+    fn is_complete(&self) -> bool {
+        !self.is_taken && self.missing.is_empty()
     }
 
     /// The wanted bodies in the order of their senders, and when the last may be opened, if all are here.

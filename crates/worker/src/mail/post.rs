@@ -14,11 +14,12 @@ use roundhouse_model::{CellId, NodeId, mix};
 use roundhouse_protocol::{Letter, Post, Posted, Route, Sender, Stamp};
 use tokio::sync::watch;
 
+use super::plane::Plane;
 use crate::desk::Desk;
 use crate::site::Site;
 
 /// How far a twin may lag before this copy stands in for it.
-const GRACE: Duration = Duration::from_millis(25);
+pub(super) const GRACE: Duration = Duration::from_millis(25);
 
 /// What a copy knows of its twin.
 #[derive(Default)]
@@ -56,43 +57,51 @@ impl Twin {
     }
 }
 
-/// Posts one stamp's letters, one for each of the desk's receivers.
-pub(crate) fn post(site: &Arc<Site>, desk: &Arc<Desk>, letters: Vec<Letter>) {
-    let (measure, from, stamp) = (desk.measure, desk.sender, letters[0].stamp);
-    let mut twins = site.copies(measure, from);
-    let place = twins.iter().position(|&node| node == site.host.id()).filter(|_| twins.len() == 2);
-    twins.retain(|&node| node != site.host.id());
-    let digest = letters.iter().fold(0, |digest, letter| mix(digest ^ u64::from(letter.checksum)));
-    let posted = Posted { measure, from, stamp, digest };
-    desk.twin.compare(posted);
-    // The others are long past a replay's letters. Another replay that wants them asks.
-    if desk.twin.posted.borrow().is_some_and(|twin| twin.after > stamp.after.next()) {
-        return;
+/// Posts the letters of one copy of a cell or a relay.
+pub(crate) struct Poster<'a> {
+    site: &'a Arc<Site>,
+    desk: &'a Arc<Desk>,
+    plane: Plane,
+}
+
+impl<'a> Poster<'a> {
+    pub(crate) fn new(site: &'a Arc<Site>, desk: &'a Arc<Desk>) -> Self {
+        Self { site, desk, plane: Plane::default() }
     }
 
-    // The word between twins is held like any message, and would then always come too late.
-    let place = place.filter(|_| site.round_delay < GRACE);
-    let shared_place = place.filter(|_| !desk.twin.is_late.load(Ordering::Relaxed));
-    let mut withheld = Vec::new();
-    for (&to, letter) in desk.receivers.iter().zip(letters).filter(|&(&to, _)| is_wanted(desk, to, stamp)) {
-        let post = Post(Route { measure, from, to }, letter);
-        match (&site.copies(measure, Sender::Cell(to))[..], shared_place) {
-            (&[first, second], Some(place)) => {
-                let (partner, other) = if place == 0 { (first, second) } else { (second, first) };
-                site.host.tell([partner], &post);
-                withheld.push((other, post));
-            }
-            (all, _) => site.host.tell(all.iter().copied(), &post),
+    /// Posts one stamp's letters, one for each of the desk's receivers.
+    pub(crate) fn post(&mut self, letters: Vec<Letter>) {
+        let Self { site, desk, plane } = self;
+        let (measure, from, stamp) = (desk.measure, desk.sender, letters[0].stamp);
+        let digest = letters.iter().fold(0, |digest, letter| mix(digest ^ u64::from(letter.checksum)));
+        let posted = Posted { measure, from, stamp, digest };
+        desk.twin.compare(posted);
+        // The others are long past a replay's letters. Another replay that wants them asks.
+        let twin_posted = *desk.twin.posted.borrow();
+        if twin_posted.is_some_and(|twin| twin.after > stamp.after.next()) {
+            return;
         }
-    }
-    site.host.tell(twins, &posted);
-    if place.is_some() {
-        tokio::spawn(stand_in(site.clone(), desk.clone(), stamp, withheld));
+
+        plane.refresh(site, desk);
+        let is_twin_ahead = twin_posted >= Some(stamp);
+        let is_twin_trusted = is_twin_ahead || !desk.twin.is_late.load(Ordering::Relaxed);
+        let mut withheld = Vec::new();
+        for (way, letter) in plane.ways.iter().zip(letters).filter(|(way, _)| is_wanted(desk, way.to, stamp)) {
+            let post = Post(Route { measure, from, to: way.to }, letter);
+            site.host.tell(way.partners.iter().copied().chain(way.other.filter(|_| !is_twin_trusted)), &post);
+            withheld.extend(way.other.filter(|_| is_twin_trusted && !is_twin_ahead).map(|node| (node, post)));
+        }
+        site.host.tell(plane.twins.iter().copied(), &posted);
+        if is_twin_ahead {
+            desk.twin.is_late.store(false, Ordering::Relaxed);
+        } else if plane.is_paired {
+            tokio::spawn(stand_in(site.clone(), desk.clone(), stamp, withheld));
+        }
     }
 }
 
 fn is_wanted(desk: &Desk, to: CellId, stamp: Stamp) -> bool {
-    let heard = desk.inbox.mailbox.lock().heard(Sender::Cell(to));
+    let heard = desk.inbox.heard(Sender::Cell(to));
     Sender::Cell(to) != desk.sender && heard.is_none_or(|heard| heard.after <= stamp.after.next())
 }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use roundhouse_protocol::{Checkpoint, FeedItem, Job};
 
 use crate::desk::Desk;
-use crate::mail;
+use crate::mail::Poster;
 use crate::site::Site;
 use follow::Follower;
 use pager::{Pager, Pages};
@@ -22,7 +22,7 @@ pub(crate) async fn run(site: &Arc<Site>, desk: &Arc<Desk>, from: Checkpoint) ->
     let measure = &site.measures[desk.measure.index()];
     let lanes: Vec<_> = desk.receivers.iter().map(|&cell| measure.lanes_of(cell)).collect();
     let mut follower = Follower::new(site, desk.measure, lanes.concat().into_iter().collect(), from.closed_at);
-    let mut pager = Pager::new(lanes, from.batch);
+    let (mut pager, mut poster) = (Pager::new(lanes, from.batch), Poster::new(site, desk));
     // Only a replaying cell wants older pages, and it asks. Posting them all would flood the others.
     let published = site.published(desk.measure).await;
     loop {
@@ -31,23 +31,17 @@ pub(crate) async fn run(site: &Arc<Site>, desk: &Arc<Desk>, from: Checkpoint) ->
                 FeedItem::Updates(_) => None,
                 FeedItem::Close(job) => Some(job),
             };
-            for pages in pager.take(item) {
-                let is_news = pages.stamp.after >= published;
-                send(site, desk, pages, is_news)?;
+            for Pages { stamp, bodies } in pager.take(item) {
+                let letters = desk.outbox.append(stamp, bodies)?;
+                if stamp.after >= published {
+                    poster.post(letters);
+                }
             }
             if let Some(job) = close {
                 finish(site, desk, job).await;
             }
         }
     }
-}
-
-fn send(site: &Arc<Site>, desk: &Arc<Desk>, Pages { stamp, bodies }: Pages, is_news: bool) -> io::Result<()> {
-    let letters = desk.outbox.append(stamp, bodies)?;
-    if is_news {
-        mail::post(site, desk, letters);
-    }
-    Ok(())
 }
 
 async fn finish(site: &Site, desk: &Arc<Desk>, job: Job) {

@@ -1,0 +1,140 @@
+//! Waiting for a round's letters.
+//!
+//! A round cannot end before any one of its missing letters has come. So a cell *awaits* one, and hushes the other
+//! senders. When it comes, about half of the rest have come too, and the cell awaits another. Of n letters, about
+//! ln n wake the node, and the last is not opened any later.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roundhouse_model::{CellId, NodeId};
+use roundhouse_protocol::{Letter, Resend, Route, Sender, Stage, Stamp};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::chase::{Ask, Chase};
+use super::mailbox::Mailbox;
+use super::plane::Plane;
+use crate::desk::Desk;
+use crate::site::Site;
+
+/// An answer is still taken this late, although another copy has long been asked.
+const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The letters that have reached one copy of a cell.
+pub(crate) struct Inbox {
+    mailbox: Mutex<Mailbox>,
+    /// The awaited letter has come, or another has turned out to be lost.
+    news: Notify,
+}
+
+impl Inbox {
+    pub(crate) fn new(first: Stamp) -> Self {
+        Self { mailbox: Mutex::new(Mailbox::new(first)), news: Notify::new() }
+    }
+
+    /// Takes letters that may be opened at `ready_at`, and word of how far their sender has got.
+    pub(crate) fn put(
+        &self,
+        from: Sender,
+        newest: Option<Stamp>,
+        letters: impl IntoIterator<Item = Letter>,
+        ready_at: Instant,
+    ) {
+        let mut mailbox = self.mailbox.lock();
+        let awaited = mailbox.awaited();
+        newest.inspect(|&stamp| mailbox.hear(from, stamp));
+        letters.into_iter().for_each(|letter| mailbox.put(from, letter, ready_at));
+        if mailbox.awaited() != awaited || mailbox.has_lost(from) {
+            self.news.notify_one();
+        }
+    }
+
+    /// The latest stamp that some copy of `from` is known to have sent.
+    pub(super) fn heard(&self, from: Sender) -> Option<Stamp> {
+        self.mailbox.lock().heard(from)
+    }
+}
+
+/// Takes one copy's letters out of its inbox.
+pub(crate) struct Collector<'a> {
+    site: &'a Arc<Site>,
+    desk: &'a Arc<Desk>,
+    cell: CellId,
+    chase: Chase,
+    plane: Plane,
+    hushed: Vec<NodeId>,
+}
+
+impl<'a> Collector<'a> {
+    pub(crate) fn new(site: &'a Arc<Site>, desk: &'a Arc<Desk>, cell: CellId) -> Self {
+        Self { site, desk, cell, chase: Chase::default(), plane: Plane::default(), hushed: Vec::new() }
+    }
+
+    /// The bodies of the letters that `senders` sent at `stamp`, however long that takes.
+    pub(crate) async fn receive(&mut self, stamp: Stamp, senders: &[Sender]) -> Vec<Bytes> {
+        let inbox = &self.desk.inbox;
+        inbox.mailbox.lock().want(stamp, senders);
+        self.chase.begin(Instant::now());
+        self.plane.refresh(self.site, self.desk);
+        let (bodies, ready_at) = loop {
+            if let Some(taken) = inbox.mailbox.lock().take() {
+                break taken;
+            }
+            let look_again_at = self.chase_missing();
+            // A page is a single letter, and an answer may come from any copy.
+            let is_calm_round = matches!(stamp.stage, Stage::Round(_)) && !self.chase.has_asked();
+            let awaited = inbox.mailbox.lock().awaited();
+            self.hush(|sender| is_calm_round && Some(sender) != awaited);
+            let _ = timeout_at(look_again_at, inbox.news.notified()).await;
+        };
+        if let Some(ready_at) = ready_at.filter(|&at| at > Instant::now()) {
+            self.hush(|_| false);
+            sleep_until(ready_at).await;
+        }
+        // No letter is of use during the step that follows.
+        self.hush(|_| true);
+        bodies
+    }
+
+    /// Asks for the letters that are overdue. Returns when to look again.
+    fn chase_missing(&mut self) -> Instant {
+        let (asks, next) = self.chase.plan(&self.desk.inbox.mailbox.lock(), Instant::now(), self.site.round_delay);
+        for ask in asks {
+            tokio::spawn(ask_again(self.site.clone(), self.desk.clone(), self.cell, ask));
+        }
+        next
+    }
+
+    fn hush(&mut self, is_hushed: impl Fn(Sender) -> bool) {
+        let hushed = self.plane.quiet.iter().filter(|&&(_, sender)| is_hushed(sender));
+        let hushed = hushed.map(|&(node, _)| node);
+        if !hushed.clone().eq(self.hushed.iter().copied()) {
+            self.hushed.clear();
+            self.hushed.extend(hushed);
+            self.site.host.net().hush(&self.hushed);
+        }
+    }
+}
+
+impl Drop for Collector<'_> {
+    fn drop(&mut self) {
+        self.hush(|_| false);
+    }
+}
+
+async fn ask_again(site: Arc<Site>, desk: Arc<Desk>, to: CellId, Ask { from, turn, start, bytes_max }: Ask) {
+    // Askers start at different copies, to share the work.
+    let turn = turn + site.host.id().index();
+    let node = site.with_board(desk.measure, |board| {
+        let copies = board.copies(from);
+        turn.checked_rem(copies.len()).map(|place| copies[place])
+    });
+    let Some(node) = node else { return };
+    let call = Resend { route: Route { measure: desk.measure, from, to }, start, bytes_max };
+    if let Ok(resent) = site.call(node, &call, RESEND_TIMEOUT).await {
+        desk.inbox.put(from, resent.newest, resent.letters, Instant::now() + site.round_delay);
+    }
+}

@@ -1,0 +1,75 @@
+//! The nodes that one copy exchanges letters with, worked out once for each board.
+
+use roundhouse_model::{CellId, MeasureId, NodeId};
+use roundhouse_protocol::{Board, Sender};
+
+use super::post::GRACE;
+use crate::desk::Desk;
+use crate::site::Site;
+
+/// The copies in the same place on the board as this one. On a calm day its letters stay among them.
+#[derive(Default)]
+pub(super) struct Plane {
+    board_version: u64,
+    /// The other copies of the same sender.
+    pub(super) twins: Vec<NodeId>,
+    /// Whether it shares the posting with one twin.
+    pub(super) is_paired: bool,
+    /// One for each of the desk's receivers.
+    pub(super) ways: Vec<Way>,
+    /// The nodes that send this one next to nothing but a round's letters, each with the cell that it runs.
+    pub(super) quiet: Vec<(NodeId, Sender)>,
+}
+
+/// The copies of one receiver.
+pub(super) struct Way {
+    pub(super) to: CellId,
+    /// Those that this copy always posts to.
+    pub(super) partners: Vec<NodeId>,
+    /// The one that its twin posts to.
+    pub(super) other: Option<NodeId>,
+}
+
+impl Plane {
+    /// Follows the newest board.
+    pub(super) fn refresh(&mut self, site: &Site, desk: &Desk) {
+        site.with_whole_board(|board| {
+            if board.version != self.board_version {
+                *self = Self::new(board, site, desk);
+            }
+        });
+    }
+
+    fn new(board: &Board, site: &Site, desk: &Desk) -> Self {
+        let (here, part) = (site.host.id(), &board.measures[desk.measure.index()]);
+        let copies = part.copies(desk.sender);
+        // On a slow network the word between twins, which is held like any message, would always come too late.
+        let place = copies.iter().position(|&node| node == here);
+        let place = place.filter(|_| copies.len() == 2 && site.round_delay < GRACE);
+        let way = |&to: &CellId| match (part.copies(Sender::Cell(to)), place) {
+            (pair @ [_, _], Some(place)) => Way { to, partners: vec![pair[place]], other: Some(pair[1 - place]) },
+            (all, _) => Way { to, partners: all.to_vec(), other: None },
+        };
+        let ways: Vec<_> = desk.receivers.iter().map(way).collect();
+        let twins: Vec<_> = copies.iter().copied().filter(|&node| node != here).collect();
+
+        let partners = ways.iter().flat_map(|way| way.partners.iter().map(|&node| (node, Sender::Cell(way.to))));
+        let nodes = partners.filter(|&(_, cell)| cell != desk.sender).chain(twins.iter().map(|&it| (it, desk.sender)));
+        let may_doze = is_only_worker(board, here) && is_first_cell(board, here, desk.measure);
+        let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(board, node)).collect();
+        Self { board_version: board.version, twins, is_paired: place.is_some(), ways, quiet }
+    }
+}
+
+/// Clients wait for the log and the gateways, so nothing to them or from them is ever held up.
+fn is_only_worker(board: &Board, node: NodeId) -> bool {
+    let entry = board.nodes.binary_search_by_key(&node, |entry| entry.id).map(|place| &board.nodes[place]);
+    entry.is_ok_and(|entry| !entry.roles.log && !entry.roles.gateway)
+}
+
+/// Whether `node` runs no other cell of `measure` or of an earlier one. Only one cell can say when a node sleeps, and
+/// with two of one grid it could sleep through a letter without which the awaited one is never sent.
+fn is_first_cell(board: &Board, node: NodeId, measure: MeasureId) -> bool {
+    let runners = board.measures[..=measure.index()].iter().flat_map(|part| &part.runners);
+    runners.filter(|runners| runners.contains(&node)).count() == 1
+}
