@@ -19,7 +19,9 @@ mod doze;
 mod folder;
 mod tcp;
 
+use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 
 use roundhouse_host::{Host, Machine, Threads};
@@ -74,8 +76,11 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
 
 /// The process's resident memory, or 0 if the system does not say.
 fn resident_bytes() -> u64 {
-    let pages =
-        std::fs::read_to_string("/proc/self/statm").ok().and_then(|sizes| sizes.split(' ').nth(1)?.parse().ok());
+    // Opening it costs more than all else that a heartbeat does.
+    static SIZES: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut line = [0; 64];
+    let length = SIZES.as_ref().and_then(|sizes| sizes.read_at(&mut line, 0).ok()).unwrap_or(0);
+    let pages = str::from_utf8(&line[..length]).ok().and_then(|sizes| sizes.split(' ').nth(1)?.parse().ok());
     pages.unwrap_or(0) * rustix::param::page_size() as u64
 }
 

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use deputy::{Deputy, Gather, Gathered};
 use squad::Squad;
 
-const PULSE_PAUSE: Duration = Duration::from_millis(200);
+const PULSE_PAUSE: Duration = Duration::from_millis(250);
 const GATHER_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// The newest board that a node has heard of, if any.
@@ -44,7 +44,9 @@ pub fn start(
     let squad = Arc::new(Mutex::new(Squad::new(host.id(), &founders)));
     tokio::spawn(async move {
         loop {
-            if let Some(board) = &*boards.borrow_and_update() {
+            if boards.has_changed().is_ok_and(|has_changed| has_changed)
+                && let Some(board) = &*boards.borrow_and_update()
+            {
                 squad.lock().set_members(board.nodes.iter().map(|node| node.id));
             }
             let (board_version, after) = (deputy.board_version(), deputy.beacon());

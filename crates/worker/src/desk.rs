@@ -1,11 +1,12 @@
 //! The side of a running copy that the rest of the node sees.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Sender, Stamp};
 use roundhouse_store::{Outbox, Results};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::mail::{Inbox, Twin};
 use crate::site::Site;
@@ -23,6 +24,7 @@ pub(crate) struct Desk {
     pub(crate) results: watch::Sender<Option<Results>>,
     reached: AtomicU64,
     is_spoilt: AtomicBool,
+    spoilage: Arc<Notify>,
 }
 
 impl Desk {
@@ -42,6 +44,7 @@ impl Desk {
             results: watch::Sender::new(None),
             reached: AtomicU64::new(start.0),
             is_spoilt: AtomicBool::new(false),
+            spoilage: site.spoilage.clone(),
         }
     }
 
@@ -61,6 +64,7 @@ impl Desk {
     /// Has the supervisor start this copy afresh, because something that only a replay can make again is lost.
     pub(crate) fn spoil(&self) {
         self.is_spoilt.store(true, Ordering::Relaxed);
+        self.spoilage.notify_one();
     }
 
     pub(crate) fn is_spoilt(&self) -> bool {

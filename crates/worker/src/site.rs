@@ -11,7 +11,7 @@ use roundhouse_host::{Call, Host, NoAnswer};
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_protocol::{Board, GetStatus, Holding, LogClient, MeasureBoard, Pulse, Sender};
 use roundhouse_rounds::Measure;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::Parts;
@@ -33,6 +33,8 @@ pub(crate) struct Site {
     pub(crate) desks: Mutex<BTreeMap<(MeasureId, Sender), Arc<Desk>>>,
     /// The board that the supervisor last acted on.
     pub(crate) board_version: AtomicU64,
+    /// Tells the supervisor that a copy is spoilt.
+    pub(crate) spoilage: Arc<Notify>,
     disk_failed_at: Mutex<Option<Instant>>,
 }
 
@@ -42,6 +44,7 @@ impl Site {
             shelf: Arc::new(Shelf::new(host.disk().clone())),
             desks: Mutex::default(),
             board_version: AtomicU64::new(0),
+            spoilage: Arc::default(),
             disk_failed_at: Mutex::default(),
             host,
             log,

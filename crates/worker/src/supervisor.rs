@@ -15,7 +15,7 @@ use crate::site::Site;
 use crate::{cell, relay};
 
 /// How soon a copy that failed is started again.
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Held by whatever holds a copy's memory. A step on another thread outlives the task that began it.
 pub(crate) type Lease = mpsc::Sender<()>;
@@ -34,8 +34,14 @@ pub(crate) async fn run(site: &Arc<Site>) {
         if let Some(board) = board {
             reconcile(site, &board, &mut running).await;
         }
-        if let Ok(Err(_closed)) = tokio::time::timeout(RETRY_PAUSE, boards.changed()).await {
-            return;
+        let retry = async {
+            site.spoilage.notified().await;
+            tokio::time::sleep(RETRY_PAUSE).await;
+        };
+        tokio::select! {
+            biased;
+            changed = boards.changed() => if changed.is_err() { return },
+            () = retry => {}
         }
     }
 }

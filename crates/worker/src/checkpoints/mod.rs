@@ -9,7 +9,7 @@ use std::time::Duration;
 use roundhouse_host::File;
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Board, Holding};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::desk::Desk;
 use crate::site::Site;
@@ -17,6 +17,8 @@ use fetch::{Search, fetch};
 pub(crate) use shelf::{Claim, Shelf};
 
 const KEEP_PAUSE: Duration = Duration::from_millis(250);
+/// A node that holds all that it should looks again at the next board, or after this long, in case a file has gone bad.
+const REST_PAUSE: Duration = Duration::from_secs(3);
 const FAR_BEHIND_BATCHES: u64 = 8;
 /// How often every checkpoint is read back, so that rot is found while the other copies are sound.
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
@@ -77,16 +79,18 @@ pub(crate) async fn scrub(site: &Site) {
 
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint has replaced.
 pub(crate) async fn keep(site: &Site) {
+    let mut boards = site.board.clone();
     loop {
         sleep(KEEP_PAUSE).await;
-        let Some(board) = site.board.borrow().clone() else { continue };
+        let Some(board) = boards.borrow_and_update().clone() else { continue };
         // Stable only moves forward, so this is safe on any board, however old.
         let is_replaced = |which: &Holding| stable(&board, which.measure).is_some_and(|stable| which.batch < stable);
         for which in site.shelf.held().into_iter().filter(is_replaced) {
             let shelf = site.shelf.clone();
             site.host.blocking(move || shelf.discard(which)).await;
         }
-        for which in duties(site, &board) {
+        let duties = duties(site, &board);
+        for &which in &duties {
             let is_stable = stable(&board, which.measure) == Some(which.batch);
             let runner = site.cell_desk(which.measure, which.cell).filter(|_| !is_stable);
             if site.shelf.has(which) || runner.as_ref().is_some_and(|desk| will_make(site, desk, which)) {
@@ -100,6 +104,9 @@ pub(crate) async fn keep(site: &Site) {
             {
                 desk.spoil();
             }
+        }
+        if duties.iter().all(|&which| site.shelf.is_held(which)) {
+            let _ = timeout(REST_PAUSE, boards.changed()).await;
         }
     }
 }

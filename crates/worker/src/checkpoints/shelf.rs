@@ -101,7 +101,7 @@ impl Shelf {
         self.entries.lock().remove(&which);
     }
 
-    fn is_held(&self, which: Holding) -> bool {
+    pub(super) fn is_held(&self, which: Holding) -> bool {
         self.entries.lock().get(&which) == Some(&Entry::Held)
     }
 
