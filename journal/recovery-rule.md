@@ -97,5 +97,8 @@ and wins without the entry.
 Two other cures were dropped on paper. Forbidding a node without a vote to campaign does not help, as the leaver need not hold the entry that
 takes its vote. Sweeping it until its removal is *known* to be committed would hang a full restart, as no node then knows what is.
 
-The cure has a trap of its own: a leader that has made itself a learner goes on leading, and takes no writes. If its replacement is interrupted
+The cure as first committed was wrong too, as the model showed once the leaver was the leader. Having stated the members again it may no longer
+campaign, so sweeps left its log out, while it still led and still held a wiped node's acknowledgement. A leader's log now always counts.
+
+It has one more trap: a leader that has made itself a learner goes on leading, and takes no writes. If its replacement is interrupted
 just then, it now finishes its own removal.

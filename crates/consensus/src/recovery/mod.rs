@@ -31,8 +31,10 @@ const WARNING_PERIOD: Duration = Duration::from_secs(10);
 pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     let (entry, members) =
         copy.outline(|outline| (outline.last(), outline.members().nodes().map(|(&id, ())| NodeId(id)).collect()));
-    let can_lead = copy.outline(|outline| outline.can_lead(node.host.id()));
-    let holds = Floor { term: copy.vote().leader_id, entry };
+    let (vote, own_id) = (copy.vote(), node.host.id());
+    let leads = vote.committed && vote.leader_id.node_id == own_id.0;
+    let can_lead = leads || copy.outline(|outline| outline.can_lead(own_id));
+    let holds = Floor { term: vote.leader_id, entry };
     Report { holds, held_before_damage: copy.damage().map(|damage| damage.reached), members, can_lead }
 }
 

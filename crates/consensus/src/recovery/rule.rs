@@ -52,8 +52,8 @@ pub struct Report {
     pub held_before_damage: Option<EntryId>,
     /// The voters at the end of its log, any node that is about to become one, and any that has just been one.
     pub members: BTreeSet<NodeId>,
-    /// Whether its log lets it campaign. If not, no commit has counted on its entries, and waiting for one that it
-    /// alone was sent would never end.
+    /// Whether it leads, or its log lets it campaign. If not, no commit counts on its entries, and waiting for one that
+    /// it alone was sent would never end. A leader that is leaving may not campaign, and yet holds acknowledgements.
     pub can_lead: bool,
 }
 

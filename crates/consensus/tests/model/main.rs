@@ -68,9 +68,21 @@ fn a_voter_must_leave_in_three_entries() {
 }
 
 #[test]
+fn the_log_of_a_leader_that_is_leaving_must_count() {
+    let budget = Budget { appends: 0, ..LITTLE };
+    let group = |rule| Group { rule, budget, asked: &[0b1100, 0b1101], ..replacing(0, 3, &[2]) };
+    assert_eq!([Rule::OnlyCampaigners, Rule::Whole].map(group).map(can_lose), [true, false]);
+}
+
+#[test]
 #[ignore = "takes some minutes and gigabytes"]
-fn so_may_the_leader_and_whoever_campaigns() {
+fn a_leader_can_leave_whoever_campaigns() {
     assert!(!can_lose(replacing(0, 3, &[0, 1, 2, 3])));
+}
+
+#[test]
+#[ignore = "takes some minutes and gigabytes"]
+fn a_follower_can_leave_whoever_campaigns() {
     assert!(!can_lose(replacing(3, 3, &[0, 1, 2, 3])));
 }
 

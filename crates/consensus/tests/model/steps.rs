@@ -27,6 +27,8 @@ pub enum Rule {
     OneSweep,
     /// The leader answers as soon as it has appended the barrier.
     UncommittedBarrier,
+    /// A sweep leaves out the log of a node that may not campaign, even if it leads.
+    OnlyCampaigners,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -267,7 +269,9 @@ impl Group {
         for id in self.members.each(asked | 1 << asker) {
             let node = state.nodes[id as usize];
             let changes = node.disk.log.change_count();
-            let report = Report { can_lead: self.members.can_lead(id, changes), ..self.report(node.holds(), changes) };
+            let leads = matches!(node.role, Role::Leader(_)) && self.rule != Rule::OnlyCampaigners;
+            let report =
+                Report { can_lead: leads || self.members.can_lead(id, changes), ..self.report(node.holds(), changes) };
             floor = Floor::of_whoever_answered([&report, &self.report(floor.into(), changes)]);
             if self.members.replacement.is_some() {
                 longest = longest.max((node.disk.log.last(), changes));
