@@ -33,8 +33,9 @@ pub use doze::Doze;
 pub use folder::{Folder, FolderError};
 pub use tcp::Port;
 
-/// The log's one writer, its two readers and the saving of a cut. A thread exists only while it has had work lately.
-const LOG_THREADS_MAX: usize = 4;
+/// The log's one writer, its two readers, the saving of a cut and the removal of old entries.
+/// A thread exists only while it has had work lately.
+const LOG_THREADS_MAX: usize = 5;
 
 /// It runs no task, and is there only for its spare threads.
 static LOG_THREADS: LazyLock<Runtime> = LazyLock::new(|| {

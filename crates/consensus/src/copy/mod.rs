@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roundhouse_host::{Disk, Host};
-use tokio::sync::{RwLock, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch};
 
 pub(crate) use inspect::Damage;
 pub(crate) use outline::Outline;
@@ -50,6 +50,7 @@ pub(crate) struct LocalCopy {
     /// Shared by all work on the disk, so that closing can wait for it.
     in_use: Arc<RwLock<()>>,
     reading: Semaphore,
+    garbage_made: Notify,
     saving_cut: tokio::sync::Mutex<()>,
 }
 
@@ -79,6 +80,7 @@ impl LocalCopy {
             spoiled: watch::Sender::new(None),
             in_use: Arc::default(),
             reading: Semaphore::new(READS_AT_ONCE),
+            garbage_made: Notify::new(),
             saving_cut: tokio::sync::Mutex::default(),
         });
         let writer = copy.clone();
@@ -87,6 +89,7 @@ impl LocalCopy {
                 biased;
                 _ = writer.spoiled() => {}
                 _ = writer.clone().write(queued) => {}
+                _ = writer.clone().sweep() => {}
             }
         });
         Ok(copy)

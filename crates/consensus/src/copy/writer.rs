@@ -49,9 +49,20 @@ impl LocalCopy {
                     error = hang() => return Err(self.spoil(error)),
                 }
                 waiting.into_iter().for_each(|done| done());
+                if self.store.has_garbage() {
+                    self.garbage_made.notify_one();
+                }
             }
         }
         Ok(())
+    }
+
+    /// Frees the space of old entries until that fails. It is a task of its own, so that no write waits for it.
+    pub(super) async fn sweep(self: Arc<Self>) -> io::Result<()> {
+        loop {
+            self.garbage_made.notified().await;
+            self.on_disk(|_, store| store.sweep()).await?;
+        }
     }
 
     async fn carry_out(self: &Arc<Self>, change: Change) -> io::Result<()> {
@@ -60,7 +71,7 @@ impl LocalCopy {
             Change::Promise(term) => self.on_disk(move |disk, _| files::replace(disk, files::TERM, &term, &[])).await,
             Change::Purge(first_needed) => {
                 self.on_disk(move |disk, store| {
-                    store.purge(first_needed)?;
+                    store.purge(first_needed);
                     files::remove_before(disk, files::PATCH, first_needed)
                 })
                 .await

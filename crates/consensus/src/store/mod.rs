@@ -96,6 +96,11 @@ impl State {
         self.segments.last().map_or(0, Segment::end)
     }
 
+    /// How many of the first segments are not needed. The last one always is, as it says where the log ends.
+    fn unneeded_count(&self) -> usize {
+        self.segments.windows(2).take_while(|pair| pair[0].end() <= self.first_needed).count()
+    }
+
     fn push(&mut self, segment: Segment) {
         let first = segment.name.first;
         while let Some(overridden) = self.segments.pop_if(|last| last.name.first >= first) {
@@ -169,18 +174,33 @@ impl Store {
             _ => self.roll(first, records)?,
         }
         self.state.lock().synced_end = first + records.len() as u64;
-        self.sweep()
+        Ok(())
     }
 
-    /// Frees the space of the records before `first_needed`.
-    pub fn purge(&self, first_needed: u64) -> io::Result<()> {
-        {
-            let mut state = self.state.lock();
-            state.first_needed = first_needed;
-            // A log that grows slowly would otherwise keep its head until the segment is full.
-            state.is_open &= state.segments.last().is_some_and(|last| last.name.first >= first_needed);
-        }
-        self.sweep()
+    /// Gives up the records before `first_needed`. [`Store::sweep`] frees their space.
+    pub fn purge(&self, first_needed: u64) {
+        let mut state = self.state.lock();
+        state.first_needed = first_needed;
+        // A log that grows slowly would otherwise keep its head until the segment is full.
+        state.is_open &= state.segments.last().is_some_and(|last| last.name.first >= first_needed);
+    }
+
+    /// Whether [`Store::sweep`] has anything to remove.
+    pub fn has_garbage(&self) -> bool {
+        let state = self.state.lock();
+        !state.garbage.is_empty() || state.unneeded_count() > 0
+    }
+
+    /// Removes the segments that are not needed. It may run beside the writer, and should: a disk that discards what
+    /// is freed takes a tenth of a second for each.
+    pub fn sweep(&self) -> io::Result<()> {
+        let garbage = {
+            let state = &mut *self.state.lock();
+            let count = state.unneeded_count();
+            state.garbage.extend(state.segments.drain(..count).map(|segment| segment.name));
+            std::mem::take(&mut state.garbage)
+        };
+        garbage.iter().try_for_each(|name| self.disk.remove(&name.text()))
     }
 
     /// Starts a new segment with `records`. It appears whole or not at all.
@@ -201,17 +221,6 @@ impl Store {
         state.push(Segment { name, file, offsets });
         state.is_open = true;
         Ok(())
-    }
-
-    /// Removes the segments that are not needed. The last one stays, as it says where the log ends.
-    fn sweep(&self) -> io::Result<()> {
-        let garbage = {
-            let state = &mut *self.state.lock();
-            let count = state.segments.windows(2).take_while(|pair| pair[0].end() <= state.first_needed).count();
-            state.garbage.extend(state.segments.drain(..count).map(|segment| segment.name));
-            std::mem::take(&mut state.garbage)
-        };
-        garbage.iter().try_for_each(|name| self.disk.remove(&name.text()))
     }
 }
 

@@ -40,8 +40,9 @@ fn a_crash_keeps_what_was_synced_and_never_looks_like_damage() {
                 outcome = append(&store, first, &after[first..]);
                 if outcome.is_ok() && rng.u8(..4) == 0 {
                     (before, needed) = (after.clone(), rng.usize(needed..=after.len()));
-                    outcome = store.purge(needed as u64);
+                    store.purge(needed as u64);
                 }
+                outcome = outcome.and_then(|()| if rng.bool() { store.sweep() } else { Ok(()) });
             }
             disk.lose_power();
         }
