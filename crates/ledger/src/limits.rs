@@ -57,14 +57,15 @@ impl Limits {
 
     /// How much log may pass between checkpoints of cells that take `state_bytes` in all.
     ///
-    /// A fixed share of the state keeps the cost of checkpoints per update the same at every size of graph.
+    /// As much as the state, so that checkpoints write no more than the log does, at every size of graph. What bounds
+    /// a replay is [`checkpoint_every_work_ms`].
     pub(crate) fn checkpoint_every_bytes(self, state_bytes: u64) -> u64 {
-        let wanted = self.checkpoint_every_bytes.unwrap_or((state_bytes / 4).max(8 * MIB));
+        let wanted = self.checkpoint_every_bytes.unwrap_or(state_bytes.max(8 * MIB));
         wanted.min(self.log_bytes_max(state_bytes) / 4).max(1)
     }
 
     /// The size of the log at which requests are told to wait.
     pub(crate) fn log_bytes_max(self, state_bytes: u64) -> u64 {
-        self.log_bytes_max.unwrap_or((2 * state_bytes).max(1024 * MIB)).max(4)
+        self.log_bytes_max.unwrap_or((4 * state_bytes).max(1024 * MIB)).max(4)
     }
 }
