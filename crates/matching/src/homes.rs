@@ -7,7 +7,7 @@
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Answer, Ask, Gone, Owed};
-use crate::store::{Slot, State, Status, Store};
+use crate::store::{BUNCH, Slot, State, Status, Store, Vertices};
 
 /// The asks of one job.
 #[derive(Default)]
@@ -28,19 +28,14 @@ impl Lookups {
         self.asked.rotate_right(1);
         let answered = std::mem::take(&mut self.asked[0]);
         for (side, slots) in Side::BOTH.into_iter().zip(answered) {
-            let vertices = &mut store.sides[side];
-            for (slot, Answer { state }) in slots.into_iter().flatten().zip(inbox.records(side)) {
-                vertices.table.set_state(slot, state);
-                if state.is_matched() {
-                    vertices.queues.dirty.clear(slot);
-                } else {
-                    vertices.queues.young.set(slot);
-                }
-                if side == store.source && state.colour().is_some() {
-                    vertices.queues.frontier.set(slot);
-                }
-                if vertices.adjacency.is_bare(slot) {
-                    vertices.queues.idle.set(slot);
+            let (vertices, mut answers) = (&mut store.sides[side], inbox.records::<Answer>(side));
+            for bunch in slots.iter().flat_map(|slots| slots.chunks(BUNCH)) {
+                bunch.iter().for_each(|&slot| vertices.prefetch(slot));
+                for (&slot, Answer { state }) in bunch.iter().zip(&mut answers) {
+                    learn(vertices, slot, state);
+                    if side == store.source && state.colour().is_some() {
+                        vertices.queues.frontier.set(slot);
+                    }
                 }
             }
         }
@@ -52,38 +47,76 @@ impl Lookups {
             let vertices = &mut store.sides[side];
             self.owed += inbox.records(side).map(|Owed { asks }| u64::from(asks)).sum::<u64>();
             self.owed -= inbox.count::<Ask>(side) as u64;
-            for Gone { vertex } in inbox.records(side) {
-                let (slot, state) = vertices.table.find_sure(vertex).expect("a home outlasts the other records");
-                vertices.table.set_state(slot, state.with_holders(state.holders() - 1));
-                vertices.queues.idle.set(slot);
-            }
-            for (asker, Ask { vertex }) in inbox.with_senders(side) {
-                let slot = vertices.table.find(vertex).unwrap_or_else(|| vertices.add(vertex, State::new_at_home()));
-                let state = vertices.table.state(slot);
-                vertices.table.set_state(slot, state.with_holders(state.holders() + 1));
-                outbox.send(side, asker, Answer { state: state.shared() });
-            }
+            vertices.for_each(inbox.records::<Gone>(side), |gone| gone.vertex, hear_gone);
+            vertices.for_each(
+                inbox.with_senders::<Ask>(side),
+                |(_, ask)| ask.vertex,
+                |vertices, slot, (asker, Ask { vertex })| outbox.send(side, asker, answer(vertices, slot, vertex)),
+            );
         }
     }
 
     /// Asks about as many new vertices as there is room for.
     pub fn ask(&mut self, store: &mut Store, outbox: &mut Outbox) {
         for side in Side::BOTH {
-            let (vertices, asked) = (&mut store.sides[side], &mut self.asked[0][side]);
+            let asked = &mut self.asked[0][side];
             asked.resize(store.layout.line_len(side), Vec::new());
-            let mut lap = vertices.queues.unasked.lap();
-            while let Some(slot) = vertices.queues.unasked.next(&mut lap) {
-                let vertex = vertices.table.id(slot);
-                let home = store.layout.home_position(side, vertex);
-                if !outbox.offer(side, home, Ask { vertex }) {
-                    break;
-                }
-                asked[usize::from(home)].push(slot);
-                vertices.queues.unasked.clear(slot);
-                vertices.table.set_state(slot, State::default().with_status(Status::Asked));
-            }
+            ask_along(store, side, asked, outbox);
             asked.iter_mut().for_each(Vec::shrink_to_fit);
         }
+    }
+}
+
+/// Asks until a channel is full, and notes the slots in `asked` by home.
+fn ask_along(store: &mut Store, side: Side, asked: &mut [Vec<Slot>], outbox: &mut Outbox) {
+    let vertices = &mut store.sides[side];
+    let (mut lap, mut bunch) = (vertices.queues.unasked.lap(), Vec::new());
+    while vertices.queues.unasked.next_bunch(&mut lap, &mut bunch) {
+        bunch.iter().for_each(|&slot| vertices.table.prefetch(slot));
+        for slot in bunch.drain(..) {
+            let vertex = vertices.table.id(slot);
+            let home = store.layout.home_position(side, vertex);
+            if !outbox.offer(side, home, Ask { vertex }) {
+                return vertices.queues.unasked.resume_at(slot);
+            }
+            asked[usize::from(home)].push(slot);
+            vertices.queues.unasked.clear(slot);
+            vertices.table.set_state(slot, State::default().with_status(Status::Asked));
+        }
+    }
+}
+
+/// At a home: counts one more holder of `vertex`, which is in `slot` if it was known a moment ago.
+#[inline]
+fn answer(vertices: &mut Vertices, slot: Option<Slot>, vertex: u64) -> Answer {
+    let slot = slot.or_else(|| vertices.table.find(vertex));
+    let slot = slot.unwrap_or_else(|| vertices.add(vertex, State::new_at_home()));
+    let state = vertices.table.state(slot);
+    vertices.table.set_state(slot, state.with_holders(state.holders() + 1));
+    Answer { state: state.shared() }
+}
+
+#[inline]
+fn learn(vertices: &mut Vertices, slot: Slot, state: State) {
+    vertices.table.set_state(slot, state);
+    if state.is_matched() {
+        vertices.queues.dirty.clear(slot);
+    } else {
+        vertices.queues.young.set(slot);
+    }
+    if vertices.adjacency.is_bare(slot) {
+        vertices.queues.idle.set(slot);
+    }
+}
+
+/// At a home: counts one holder fewer.
+#[inline]
+fn hear_gone(vertices: &mut Vertices, slot: Option<Slot>, _: Gone) {
+    let slot = slot.expect("a home outlasts the other records");
+    let state = vertices.table.state(slot);
+    vertices.table.set_state(slot, state.with_holders(state.holders() - 1));
+    if state.holders() == 2 {
+        vertices.queues.idle.set(slot);
     }
 }
 
@@ -103,10 +136,16 @@ pub fn declare_asks(store: &Store, outbox: &mut Outbox) {
 
 /// Drops the records that nothing needs any more, as far as there is room to tell their homes.
 pub fn forget_idle(store: &mut Store, outbox: &mut Outbox) {
-    for side in Side::BOTH {
-        let vertices = &mut store.sides[side];
-        let mut lap = vertices.queues.idle.lap();
-        while let Some(slot) = vertices.queues.idle.next(&mut lap) {
+    Side::BOTH.into_iter().for_each(|side| forget_along(store, side, outbox));
+}
+
+fn forget_along(store: &mut Store, side: Side, outbox: &mut Outbox) {
+    let vertices = &mut store.sides[side];
+    let (mut lap, mut bunch) = (vertices.queues.idle.lap(), Vec::new());
+    while vertices.queues.idle.next_bunch(&mut lap, &mut bunch) {
+        bunch.iter().for_each(|&slot| vertices.prefetch(slot));
+        bunch.iter().for_each(|&slot| vertices.table.prefetch_entry(slot));
+        for slot in bunch.drain(..) {
             let (vertex, state) = (vertices.table.id(slot), vertices.table.state(slot));
             // The answer, the news of the broken pair or the last farewell will mark it again.
             let is_awaited = state.status() == Status::Asked || state.owner() == Some(store.here[side]);
@@ -120,7 +159,7 @@ pub fn forget_idle(store: &mut Store, outbox: &mut Outbox) {
             }
             let is_registered = state.is_sure() && !state.is_home();
             if is_registered && !outbox.offer(side, store.layout.home_position(side, vertex), Gone { vertex }) {
-                break;
+                return vertices.queues.idle.resume_at(slot);
             }
             vertices.remove(slot);
         }

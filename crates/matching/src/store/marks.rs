@@ -4,7 +4,7 @@
 
 use std::io;
 
-use super::Slot;
+use super::{Slot, refill};
 use crate::checkpoint::{Loader, Saver};
 
 #[derive(Default)]
@@ -91,6 +91,17 @@ impl Marks {
         let slot = found.filter(|&slot| !lap.wrapped || slot < lap.start)?;
         self.cursor = slot + 1;
         Some(slot)
+    }
+
+    /// Fills the empty `bunch` with the next marked slots of `lap`, and says whether there were any.
+    #[inline]
+    pub fn next_bunch(&mut self, lap: &mut Lap, bunch: &mut Vec<Slot>) -> bool {
+        refill(bunch, &mut std::iter::from_fn(|| self.next(lap)))
+    }
+
+    /// Has the next lap begin at `slot`, where work on a bunch had to stop.
+    pub fn resume_at(&mut self, slot: Slot) {
+        self.cursor = slot;
     }
 
     /// Every marked slot, in order.

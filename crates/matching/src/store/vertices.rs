@@ -128,6 +128,12 @@ impl Table {
         self.states.prefetch(slot);
     }
 
+    /// Starts fetching the place of `slot` in the index.
+    #[inline]
+    pub fn prefetch_entry(&self, slot: Slot) {
+        self.index.prefetch(self.hash(self.ids[slot]));
+    }
+
     #[inline]
     fn hash(&self, id: u64) -> u32 {
         self.coin.toss(id) as u32
@@ -204,18 +210,40 @@ impl Vertices {
     #[inline]
     pub fn for_each_sure<T>(
         &mut self,
-        mut items: impl Iterator<Item = T>,
+        items: impl Iterator<Item = T>,
         id: impl Fn(&T) -> u64,
         mut visit: impl FnMut(&mut Self, Slot, T),
     ) {
-        let mut bunch = Vec::new();
-        while refill(&mut bunch, &mut items) {
-            for (slot, item) in self.table.find_bunch(&bunch, &id).into_iter().zip(bunch.drain(..)) {
-                if let Some(slot) = slot.filter(|&slot| self.table.state(slot).is_sure()) {
-                    visit(self, slot, item);
-                }
+        self.for_each(items, id, |vertices, slot, item| {
+            if let Some(slot) = slot.filter(|&slot| vertices.table.state(slot).is_sure()) {
+                visit(vertices, slot, item);
             }
-        }
+        });
+    }
+
+    /// Visits items in order, each with the slot of its vertex. `visit` must keep all records.
+    ///
+    /// The slots are looked up a bunch ahead, so a record that `visit` has only just added may be missed.
+    #[inline]
+    pub fn for_each<T>(
+        &mut self,
+        items: impl Iterator<Item = T>,
+        id: impl Fn(&T) -> u64,
+        mut visit: impl FnMut(&mut Self, Option<Slot>, T),
+    ) {
+        let mut bunch = Vec::new();
+        let mut visit_bunch = |bunch: &mut Vec<T>| {
+            let slots = self.table.find_bunch(bunch, &id);
+            bunch.drain(..).zip(&slots).for_each(|(item, &slot)| visit(self, slot, item));
+        };
+        // The items come through nested adapters, which run far faster in `for_each` than by `next`.
+        items.for_each(|item| {
+            bunch.push(item);
+            if bunch.len() == BUNCH {
+                visit_bunch(&mut bunch);
+            }
+        });
+        visit_bunch(&mut bunch);
     }
 
     /// Makes a record for an id that has none.
