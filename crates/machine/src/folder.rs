@@ -5,7 +5,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -17,6 +17,8 @@ use crate::Identity;
 
 /// The version of everything under a data folder.
 const FORMAT: u32 = 5;
+/// A smaller file is freed in less time than it takes to have another thread do it.
+const SLOW_TO_FREE_BYTES: u64 = 4 << 20;
 
 /// A data folder that this process alone has open.
 pub struct Folder {
@@ -75,7 +77,7 @@ impl Folder {
 
     fn open_file(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn File>> {
         let file = OpenOptions::new().read(true).append(true).create_new(is_new).open(self.files.join(name))?;
-        Ok(Arc::new(OpenFile(file)))
+        Ok(Arc::new(OpenFile(Some(file))))
     }
 }
 
@@ -123,7 +125,7 @@ impl Disk for Folder {
     }
 
     fn scratch(&self) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenFile(tempfile::tempfile_in(&self.root)?)))
+        Ok(Arc::new(OpenFile(Some(tempfile::tempfile_in(&self.root)?))))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -148,23 +150,42 @@ impl Disk for Folder {
     }
 }
 
-struct OpenFile(fs::File);
+struct OpenFile(Option<fs::File>);
+
+impl OpenFile {
+    fn file(&self) -> &fs::File {
+        self.0.as_ref().expect("it is open until it is dropped")
+    }
+}
+
+impl Drop for OpenFile {
+    /// Closing a file that has no name frees it. That can take a tenth of a second, and the caller may be in a round.
+    fn drop(&mut self) {
+        let is_slow_to_close = |file: &mut fs::File| {
+            file.metadata().is_ok_and(|facts| facts.nlink() == 0 && facts.len() >= SLOW_TO_FREE_BYTES)
+        };
+        if let Some(file) = self.0.take_if(is_slow_to_close) {
+            // If there is no thread to be had, the file is closed here after all.
+            let _ = std::thread::Builder::new().spawn(move || drop(file));
+        }
+    }
+}
 
 impl File for OpenFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        (&self.0).write_all(bytes)
+        self.file().write_all(bytes)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file().read_exact_at(buffer, offset)
     }
 
     fn len_bytes(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file().metadata()?.len())
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file().sync_data()
     }
 }
 
