@@ -1,10 +1,11 @@
 //! A cell and its history, between two jobs, in one file.
 //!
-//! The file is a label, the history, the cell, and a CRC-32 of all that. It has the history as well as the cell so that
-//! old results stay readable without keeping the log back to the oldest of them. Every copy of a cell writes the same
-//! bytes, so a checkpoint can be fetched from any node that has it.
+//! The file is a label, the cell, the history, where the history starts, and a CRC-32 of all that. It has the history as
+//! well as the cell so that old results stay readable without keeping the log back to the oldest of them. Every copy of a
+//! cell writes the same bytes, so a checkpoint can be fetched from any node that has it.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::ops::Range;
 use std::sync::Arc;
 
 use roundhouse_host::{Disk, File, FileReader, FileWriter};
@@ -12,12 +13,13 @@ use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::Holding;
 use roundhouse_rounds::{Cell, Measure};
 
-use crate::{History, damaged};
+use crate::{History, Results, damaged};
 
-const FORMAT: &str = "roundhouse checkpoint 1";
+const FORMAT: &str = "roundhouse checkpoint 2";
 const SUFFIX: &str = ".checkpoint";
 const BUFFER_BYTES: usize = 96 << 10;
 const CHECKSUM_BYTES: u64 = 4;
+const OFFSET_BYTES: u64 = 8;
 
 /// The name of a checkpoint's file.
 pub fn name(which: Holding) -> String {
@@ -32,24 +34,49 @@ pub fn parse_name(name: &str) -> Option<Holding> {
     Some(Holding { measure, cell, batch: Batch(batch.parse().ok()?) })
 }
 
-/// Writes a checkpoint into an empty file, without syncing it.
-pub fn write(file: &Arc<dyn File>, which: Holding, cell: &dyn Cell, history: &History) -> io::Result<()> {
-    let mut out = BufWriter::with_capacity(BUFFER_BYTES, Summing::new(FileWriter(file.clone())));
-    out.write_all(label(which).as_bytes())?;
-    history.save(&mut out)?;
-    cell.save(&mut out)?;
-    file.append(&out.into_inner()?.sum.finalize().to_le_bytes())
+/// A checkpoint that has its cell, and still lacks its history.
+///
+/// The history's results never change, so the cell can go on to its next job while they are written.
+pub struct Draft {
+    out: Summing<FileWriter>,
+    results: Results,
+}
+
+impl Draft {
+    /// Begins a checkpoint in an empty file.
+    pub fn begin(file: Arc<dyn File>, which: Holding, cell: &dyn Cell, history: &History) -> io::Result<Self> {
+        let mut out = BufWriter::with_capacity(BUFFER_BYTES, Summing::new(FileWriter(file)));
+        out.write_all(label(which).as_bytes())?;
+        cell.save(&mut out)?;
+        Ok(Self { out: out.into_inner()?, results: history.results() })
+    }
+
+    /// About how long the finished file will be.
+    pub fn expected_bytes(&self) -> u64 {
+        self.out.len_bytes + self.results.len_bytes()
+    }
+
+    /// Writes the rest, and returns the file, which is not synced.
+    pub fn finish(self) -> io::Result<Arc<dyn File>> {
+        let history_start = self.out.len_bytes;
+        let mut out = BufWriter::with_capacity(BUFFER_BYTES, self.out);
+        self.results.save(&mut out)?;
+        out.write_all(&history_start.to_le_bytes())?;
+        let Summing { out: FileWriter(file), sum, .. } = out.into_inner()?;
+        file.append(&sum.finalize().to_le_bytes()).map(|()| file)
+    }
 }
 
 /// Checks that `file` is that checkpoint, whole and undamaged.
 pub fn verify(file: &Arc<dyn File>, which: Holding) -> io::Result<()> {
-    let mut contents = open(file, which)?;
+    let (label, checksum_start) = (label(which), file.len_bytes()?.saturating_sub(CHECKSUM_BYTES));
+    let (mut found, mut expected) = (vec![0; label.len()], [0; CHECKSUM_BYTES as usize]);
+    file.read_at(0, &mut found)?;
+    file.read_at(checksum_start, &mut expected)?;
     let mut summing = Summing::new(io::sink());
-    summing.write_all(label(which).as_bytes())?;
-    io::copy(&mut contents, &mut summing)?;
-    let mut expected = [0; CHECKSUM_BYTES as usize];
-    file.read_at(contents.get_ref().unread.end, &mut expected)?;
-    if summing.sum.finalize().to_le_bytes() == expected { Ok(()) } else { Err(damaged(&name(which))) }
+    io::copy(&mut stretch(file, 0..checksum_start), &mut summing)?;
+    let is_sound = found == label.as_bytes() && summing.sum.finalize().to_le_bytes() == expected;
+    if is_sound { Ok(()) } else { Err(damaged(&name(which))) }
 }
 
 /// The cell and the history in a checkpoint.
@@ -61,39 +88,43 @@ pub fn read(
 ) -> io::Result<(Box<dyn Cell>, History)> {
     // First, because a damaged length could make the cell allocate past the node's cap.
     verify(file, which)?;
-    let mut contents = open(file, which)?;
-    let history = History::load(disk, which.batch, &mut contents)?;
-    Ok((measure.load_cell(which.cell, &mut contents)?, history))
+    let (start, end) = (label(which).len() as u64, file.len_bytes()? - CHECKSUM_BYTES - OFFSET_BYTES);
+    let mut history_start = [0; OFFSET_BYTES as usize];
+    file.read_at(end, &mut history_start)?;
+    let history_start = u64::from_le_bytes(history_start);
+    if !(start..end).contains(&history_start) {
+        return Err(damaged(&name(which)));
+    }
+    let history = History::load(disk, which.batch, &mut stretch(file, history_start..end))?;
+    Ok((measure.load_cell(which.cell, &mut stretch(file, start..history_start))?, history))
 }
 
 fn label(which: Holding) -> String {
     format!("{FORMAT} {}\n", name(which))
 }
 
-/// What lies between the label and the checksum.
-fn open(file: &Arc<dyn File>, which: Holding) -> io::Result<BufReader<FileReader>> {
-    let unread = 0..file.len_bytes()?.saturating_sub(CHECKSUM_BYTES);
-    let mut contents = BufReader::with_capacity(BUFFER_BYTES, FileReader { file: file.clone(), unread });
-    let expected = label(which);
-    let mut found = Vec::new();
-    contents.by_ref().take(expected.len() as u64).read_to_end(&mut found)?;
-    if found == expected.as_bytes() { Ok(contents) } else { Err(damaged(&name(which))) }
+fn stretch(file: &Arc<dyn File>, unread: Range<u64>) -> impl Read + use<> {
+    BufReader::with_capacity(BUFFER_BYTES, FileReader { file: file.clone(), unread })
 }
 
 struct Summing<W> {
     out: W,
     sum: crc32fast::Hasher,
+    len_bytes: u64,
 }
 
 impl<W> Summing<W> {
     fn new(out: W) -> Self {
-        Self { out, sum: crc32fast::Hasher::new() }
+        Self { out, sum: crc32fast::Hasher::new(), len_bytes: 0 }
     }
 }
 
 impl<W: Write> Write for Summing<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.out.write(bytes).inspect(|&count| self.sum.update(&bytes[..count]))
+        let count = self.out.write(bytes)?;
+        self.sum.update(&bytes[..count]);
+        self.len_bytes += count as u64;
+        Ok(count)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -28,7 +28,7 @@ fn run_job(histories: &mut [&mut History], maps: &mut Vec<Map>, coin: Coin, coun
     histories.iter_mut().for_each(|history| history.begin(Batch(maps.len() as u64)));
     for item in 0..count {
         let key = Key { table: coin.with(1).below(item, 2) as u8, id: u64::MAX - coin.with(2).below(item, ids) };
-        let new = coin.with(3).below(item, 4).checked_sub(1);
+        let new = coin.with(3).below(item, 4).checked_sub(1).map(|value| value << coin.with(4).below(item, 63));
         let old = match new {
             Some(value) => map.insert(key, value),
             None => map.remove(&key),
@@ -58,8 +58,8 @@ fn assert_reads_right(results: &Results, maps: &[Map], since: usize, batch: usiz
 }
 
 fn saved(disk: &Arc<dyn Disk>, history: &History, batch: usize) -> (Arc<dyn File>, Vec<u8>) {
-    let file = disk.scratch().unwrap();
-    checkpoint::write(&file, at(batch), &*measure().new_cell(CellId(0)), history).unwrap();
+    let draft = checkpoint::Draft::begin(disk.scratch().unwrap(), at(batch), &*measure().new_cell(CellId(0)), history);
+    let file = draft.unwrap().finish().unwrap();
     let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     (file, bytes)
@@ -117,10 +117,11 @@ fn a_history_stays_the_same_size_when_ids_never_repeat() {
     let disk = SimDisk::new(0).mount();
     let mut history = History::new(disk.clone());
     let mut sizes = Vec::new();
-    for batch in 1..=400 {
+    // From here on, all batch numbers take the same number of bytes.
+    for batch in 300..700 {
         history.begin(Batch(batch));
         history.record(Change { key: Key { table: 0, id: batch }, old: None, new: Some(1) });
-        if batch > 1 {
+        if batch > 300 {
             history.record(Change { key: Key { table: 0, id: batch - 1 }, old: Some(1), new: None });
         }
         history.commit().unwrap();

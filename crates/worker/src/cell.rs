@@ -151,16 +151,15 @@ impl Copy<'_> {
         }
     }
 
-    /// Writes to the page cache now, and syncs in the background. A failure is mended by [`checkpoints::keep`].
+    /// Writes the cell to the page cache now, and the rest later. A failure is mended by [`checkpoints::keep`].
     async fn write_checkpoint(&self, batch: Batch) {
         let which = Holding { measure: self.desk.measure, cell: self.id, batch };
         let Some(claim) = self.site.shelf.claim(which) else { return };
         let written = self.compute(move |state| {
-            let file = claim.create()?;
-            checkpoint::write(&file, which, &*state.cell, &state.history).map(|()| (claim, file))
+            checkpoint::Draft::begin(claim.create()?, which, &*state.cell, &state.history).map(|draft| (claim, draft))
         });
         match written.await {
-            Ok((claim, file)) => drop(tokio::spawn(checkpoints::sync_in_turn(self.site.clone(), claim, file))),
+            Ok((claim, draft)) => drop(tokio::spawn(checkpoints::finish_in_turn(self.site.clone(), claim, draft))),
             Err(error) => self.site.note_disk_error("writing a checkpoint", &error),
         }
     }

@@ -1,14 +1,15 @@
 //! A cell's view at every readable batch.
 //!
-//! Each job's changes become a sorted run, and a run is merged into the one before when it is about as large. So there
+//! Each job's changes become a sorted run, and the newest runs are merged when they outweigh the one before. So there
 //! are O(log n) runs, a change is rewritten O(log n) times, and the recent changes that followers ask for sit in the
 //! small runs. Merging also forgets what lies before the horizon. Runs never change, so readers need no lock.
 
+mod block;
 mod results;
 mod run;
 mod version;
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use roundhouse_host::Disk;
@@ -16,7 +17,7 @@ use roundhouse_model::Batch;
 use roundhouse_rounds::{Change, View};
 
 pub use results::Results;
-use run::Run;
+use run::{Merge, Run};
 use version::{Version, condense};
 
 /// A job's changes are written out whenever there are this many, which is 450 KiB.
@@ -61,28 +62,9 @@ impl History {
         self.results.clone()
     }
 
-    /// Writes the history out. The bytes do not depend on how it happens to be split into runs.
-    pub(crate) fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        out.write_all(&self.results.horizon.0.to_le_bytes())?;
-        let mut versions = condense(run::merge(&self.results.runs, None), self.results.horizon, true);
-        versions.try_for_each(|version| out.write_all(&version?.to_bytes()))?;
-        out.write_all(&version::END)
-    }
-
-    /// The history that [`History::save`] wrote after the job `through`.
+    /// The history whose results [`Results::save`] wrote after the job `through`.
     pub(crate) fn load(disk: Arc<dyn Disk>, through: Batch, saved: &mut dyn Read) -> io::Result<Self> {
-        let mut horizon = [0; 8];
-        saved.read_exact(&mut horizon)?;
-        let versions = std::iter::from_fn(|| {
-            let mut bytes = version::END;
-            saved
-                .read_exact(&mut bytes)
-                .map(|()| (bytes != version::END).then(|| Version::from_bytes(&bytes)))
-                .transpose()
-        });
-        let runs = vec![Arc::new(Run::write(&*disk, versions)?)];
-        let results = Results { runs, horizon: Batch(u64::from_le_bytes(horizon)), through };
-        Ok(Self { results, ..Self::new(disk) })
+        Ok(Self { results: Results::load(&*disk, through, saved)?, ..Self::new(disk) })
     }
 
     fn sort_into_run(&mut self) -> io::Result<()> {
@@ -96,13 +78,13 @@ impl History {
         let versions = changes.into_iter().map(|change| Ok(Version { batch: self.job, change }));
         runs.push(Arc::new(Run::write(&*self.disk, versions)?));
 
-        let (mut first, mut merged_len) = (runs.len() - 1, runs[runs.len() - 1].len());
-        while first > 0 && runs[first - 1].len() <= 2 * merged_len {
+        let (mut first, mut merged_bytes) = (runs.len() - 1, runs[runs.len() - 1].len_bytes());
+        while first > 0 && runs[first - 1].len_bytes() <= merged_bytes + merged_bytes / 4 {
             first -= 1;
-            merged_len += runs[first].len();
+            merged_bytes += runs[first].len_bytes();
         }
         if first < runs.len() - 1 {
-            let merged = Run::write(&*self.disk, condense(run::merge(&runs[first..], None), *horizon, first == 0))?;
+            let merged = Run::write(&*self.disk, condense(Merge::new(&runs[first..], None)?, *horizon, first == 0))?;
             runs.splice(first.., [Arc::new(merged)]);
         }
         Ok(())

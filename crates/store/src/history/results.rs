@@ -1,13 +1,17 @@
 //! Reading a view as of a batch.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
+use roundhouse_host::Disk;
 use roundhouse_model::Batch;
 use roundhouse_protocol::ScanPage;
 use roundhouse_rounds::{Change, Key};
 
-use super::run::{self, Run};
+use super::block::{self, Unpacker};
+use super::run::{Merge, Run};
+use super::version::condense;
+use crate::damaged;
 
 /// A page ends at the next key after this many versions, so that one read never holds up the node for long.
 const VERSIONS_PER_PAGE: usize = 4 * ScanPage::CHANGES_MAX;
@@ -42,6 +46,47 @@ impl Results {
         self.net_changes(since, batch, start, |key| key.table == start.table)
     }
 
+    /// How much its runs take, in memory or on disk.
+    pub(crate) fn len_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.len_bytes()).sum()
+    }
+
+    /// Writes the horizon, and then blocks with their lengths up to an empty one.
+    ///
+    /// The bytes do not depend on how the versions happen to be split into runs.
+    pub(crate) fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        out.write_all(&self.horizon.0.to_le_bytes())?;
+        let (mut versions, mut bytes) =
+            (condense(Merge::new(&self.runs, None)?, self.horizon, true).fuse(), Vec::new());
+        loop {
+            bytes.clear();
+            block::fill(&mut bytes, &mut versions)?;
+            out.write_all(&(bytes.len() as u16).to_le_bytes())?;
+            out.write_all(&bytes)?;
+            if bytes.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    pub(super) fn load(disk: &dyn Disk, through: Batch, saved: &mut dyn Read) -> io::Result<Self> {
+        let (mut horizon, mut unpacker) = ([0; 8], Unpacker::default());
+        saved.read_exact(&mut horizon)?;
+        let mut next_version = || {
+            if let Some(version) = unpacker.next() {
+                return Ok(Some(version));
+            }
+            let mut len = [0; 2];
+            saved.read_exact(&mut len)?;
+            match usize::from(u16::from_le_bytes(len)) {
+                len @ ..=block::BYTES_MAX => saved.read_exact(unpacker.reload(len)).map(|()| unpacker.next()),
+                _ => Err(damaged("a saved history")),
+            }
+        };
+        let run = Run::write(disk, std::iter::from_fn(|| next_version().transpose()))?;
+        Ok(Self { runs: vec![Arc::new(run)], horizon: Batch(u64::from_le_bytes(horizon)), through })
+    }
+
     fn net_changes(
         &self,
         since: Batch,
@@ -58,7 +103,7 @@ impl Results {
         let is_after_since = |dated: Batch| dated > since || since == Batch(0);
         let first_run = self.runs.iter().take_while(|run| !is_after_since(run.newest)).count();
         let mut previous_key = None;
-        for (visited, version) in run::merge(&self.runs[first_run..], Some(start)).enumerate() {
+        for (visited, version) in Merge::new(&self.runs[first_run..], Some(start))?.enumerate() {
             let version = version?;
             let key = version.change.key;
             if !wanted(key) {

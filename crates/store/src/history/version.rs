@@ -1,4 +1,4 @@
-//! One change at one batch, and which of them can be forgotten.
+//! One change at one batch, its bytes, and which changes can be forgotten.
 
 use std::io;
 
@@ -6,9 +6,11 @@ use itertools::Itertools;
 use roundhouse_model::Batch;
 use roundhouse_rounds::{Change, Key};
 
-pub(super) const BYTES: usize = 34;
-/// Ends a saved history. No version has these flags.
-pub(super) const END: [u8; BYTES] = [0xff; BYTES];
+/// A table, four lengths and four words.
+pub(super) const BYTES_MAX: usize = HEAD_BYTES + 4 * 8;
+const HEAD_BYTES: usize = 3;
+/// In place of a word's length: there is no such word.
+const ABSENT: u16 = 15;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Version {
@@ -17,20 +19,38 @@ pub(super) struct Version {
 }
 
 impl Version {
-    pub(super) fn to_bytes(self) -> [u8; BYTES] {
+    /// Appends the table, four bits of length for each word, and the words without their leading zeros.
+    ///
+    /// Most versions lack either the old or the new value, and most are dated batch 0, so this halves them.
+    #[inline]
+    pub(super) fn pack(self, out: &mut Vec<u8>) {
         let Change { key, old, new } = self.change;
-        let mut bytes = [0; BYTES];
-        bytes[0] = key.table;
-        bytes[1] = u8::from(old.is_some()) | u8::from(new.is_some()) << 1;
-        let words = [key.id, self.batch.0, old.unwrap_or(0), new.unwrap_or(0)];
-        bytes[2..].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
-        bytes
+        let (start, mut lens) = (out.len(), 0);
+        out.extend([key.table, 0, 0]);
+        for (shift, word) in [(0, Some(key.id)), (4, Some(self.batch.0)), (8, old), (12, new)] {
+            let value = word.unwrap_or(0);
+            let len = 8 - value.leading_zeros() as usize / 8;
+            out.extend(value.to_le_bytes());
+            out.truncate(out.len() - 8 + len);
+            lens |= word.map_or(ABSENT, |_| len as u16) << shift;
+        }
+        out[start + 1..start + HEAD_BYTES].copy_from_slice(&lens.to_le_bytes());
     }
 
-    pub(super) fn from_bytes(bytes: &[u8; BYTES]) -> Self {
-        let word = |index: usize| u64::from_le_bytes(bytes[2..].as_chunks().0[index]);
-        let (old, new) = ((bytes[1] & 1 != 0).then(|| word(2)), (bytes[1] & 2 != 0).then(|| word(3)));
-        Self { batch: Batch(word(1)), change: Change { key: Key { table: bytes[0], id: word(0) }, old, new } }
+    /// The version at the start of `bytes`, and how many of them it takes. Any bytes make some version.
+    #[inline]
+    pub(super) fn unpack(bytes: &[u8; BYTES_MAX]) -> (Self, usize) {
+        let (lens, mut end) = (u16::from_le_bytes([bytes[1], bytes[2]]), HEAD_BYTES);
+        let mut word = |shift: u32| {
+            let len = usize::from((lens >> shift) & 15);
+            (len <= 8).then(|| {
+                let whole = u64::from_le_bytes(*bytes[end..].first_chunk().expect("four words fit"));
+                end += len;
+                whole & u64::MAX.unbounded_shr(64 - 8 * len as u32)
+            })
+        };
+        let (id, batch, old, new) = (word(0).unwrap_or(0), Batch(word(4).unwrap_or(0)), word(8), word(12));
+        (Self { batch, change: Change { key: Key { table: bytes[0], id }, old, new } }, end)
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use roundhouse_host::File;
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Board, Holding};
+use roundhouse_store::checkpoint::Draft;
 use tokio::time::{sleep, timeout};
 
 use crate::desk::Desk;
@@ -56,22 +57,24 @@ pub(crate) async fn recheck(site: &Site, which: Holding) {
     site.host.blocking(move || shelf.recheck(which)).await;
 }
 
-/// Syncs a newly written checkpoint, when this node's turn comes.
-pub(crate) async fn sync_in_turn(site: Arc<Site>, claim: Claim, file: Arc<dyn File>) {
+/// Finishes and syncs a new checkpoint, when this node's turn comes.
+pub(crate) async fn finish_in_turn(site: Arc<Site>, claim: Claim, draft: Draft) {
     let cell_count = site.measures[claim.which.measure.index()].setup().grid.cell_count() as u64;
-    let spread_ms = (file.len_bytes().unwrap_or(0) * cell_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
+    let spread_ms = (draft.expected_bytes() * cell_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
     // Multiples of the golden ratio fall more evenly than random turns do.
     let turn = site.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
-    if let Err(error) = site.host.blocking(move || claim.commit(&*file)).await {
-        site.note_disk_error("syncing a checkpoint", &error);
+    if let Err(error) = site.host.blocking(move || claim.commit(&*draft.finish()?)).await {
+        site.note_disk_error("finishing a checkpoint", &error);
     }
 }
 
+/// Reads back the checkpoints that outlast a pause. On a busy cluster none does, and each is soon written afresh anyway.
 pub(crate) async fn scrub(site: &Site) {
     loop {
+        let held = site.shelf.held();
         sleep(SCRUB_PAUSE).await;
-        for which in site.shelf.held() {
+        for which in held {
             recheck(site, which).await;
         }
     }
