@@ -122,6 +122,17 @@ fn what_cannot_be_read_gets_an_error_body_even_if_the_client_sends_it_all_first(
     }
 }
 
+/// The kernel charges for a whole packet until its last byte is read, so half a line left there can close the window.
+#[test]
+fn a_body_in_tiny_chunks_never_stalls_on_half_a_line() {
+    let head = "POST /echo HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
+    let chunks = format!("5;{}\r\nhello\r\n", "x".repeat(200)).repeat(20_000);
+    let mut socket = open(start(), head);
+    socket.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket.write_all((chunks + "0\r\n\r\n").as_bytes()).unwrap();
+    assert!(rest(socket).unwrap().ends_with(&"hello".repeat(20_000)));
+}
+
 #[test]
 fn a_broken_stream_never_looks_whole() {
     let address = start();

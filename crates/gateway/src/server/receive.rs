@@ -15,6 +15,9 @@ use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 
 const TRAILERS_MAX: usize = 16;
+/// The longest line before a chunk, and the longest trailers.
+const SYNTAX_BYTES_MAX: usize = 1 << 10;
+const SYNTAX_PEEK_BYTES: usize = 256;
 
 /// Why there is no request for the routes.
 pub(super) enum Failure {
@@ -106,12 +109,20 @@ async fn consume<T>(
     client: &mut Client<'_>,
     parse: impl Fn(&[u8]) -> Option<Status<(usize, T)>>,
 ) -> Result<T, Failure> {
-    let settled = socket::peek(client.socket, |bytes| match parse(bytes) {
-        Some(Status::Complete(piece)) => Some(Ok(piece)),
-        Some(Status::Partial) => None,
-        None => Some(Err(Malformed::Syntax)),
-    });
-    let (count, meaning) = client.wait(settled).await??;
-    client.read(count, |_| Ok::<_, Failure>(())).await?;
-    Ok(meaning)
+    let mut begun = Vec::new();
+    loop {
+        let taken_bytes = begun.len();
+        let wanted = |bytes: &[u8]| (!bytes.is_empty()).then(|| bytes[..bytes.len().min(SYNTAX_PEEK_BYTES)].to_vec());
+        begun.extend(client.wait(socket::peek(client.socket, wanted)).await?);
+        let (end, meaning) = match parse(&begun) {
+            Some(Status::Complete((end, meaning))) => (end, Some(meaning)),
+            // It cannot wait in the kernel, which may take no more until all of a large packet has been read.
+            Some(Status::Partial) if begun.len() < SYNTAX_BYTES_MAX => (begun.len(), None),
+            _ => return Err(Malformed::Syntax.into()),
+        };
+        client.read(end - taken_bytes, |_| Ok::<_, Failure>(())).await?;
+        if let Some(meaning) = meaning {
+            return Ok(meaning);
+        }
+    }
 }
