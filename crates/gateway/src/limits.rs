@@ -33,15 +33,16 @@ pub struct Limits {
     /// Pages of the matching being fetched (6 of up to 192 KiB); another measure has a third as many. More wait their
     /// turn, for a while.
     pub pages_max: usize,
-    /// Connections with TLS, whose buffers cannot be left to the kernel (64 of up to 90 KiB, in the room that the caps
-    /// above then leave unused). At the cap the one that has been idle longest is closed.
+    /// Connections with TLS (1,024 of 5 KiB, and 17 KiB more for as many as `downloads_max`), which have a second
+    /// share of the same size. At the cap the one that has been idle longest is closed.
     pub tls_max: usize,
 }
 
 impl Limits {
-    /// The caps of the gateway on `node`.
+    /// The caps of the gateway on `node`. In a cluster with keys, half of its memory is for TLS.
     pub fn of(plan: &Plan, node: NodeId) -> Self {
-        Self::within(plan.budget(plan.roles(node)).gateway_bytes)
+        let share_count = if plan.cluster().keys.is_some() { 2 } else { 1 };
+        Self::within(plan.budget(plan.roles(node)).gateway_bytes / share_count)
     }
 
     /// The caps that fit in `share_bytes`.
@@ -57,7 +58,7 @@ impl Limits {
             long_polls_max: scaled(384),
             packing_bytes: scaled(3 * MIB),
             pages_max: scaled(6),
-            tls_max: (64 * share_bytes / (8 * MIB)).max(1) as usize,
+            tls_max: scaled(1_024),
         }
     }
 }

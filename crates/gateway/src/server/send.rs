@@ -79,7 +79,7 @@ fn head(mut parts: Parts, body_bytes: Option<u64>, manners: Manners) -> Vec<u8> 
 }
 
 /// Sends `bytes`, and moves what the client does not take at once to a spool before it waits.
-async fn send(client: &mut Client<'_>, spooler: &Spooler, mut bytes: impl Buf) -> io::Result<()> {
+pub(super) async fn send(client: &mut Client<'_>, spooler: &Spooler, mut bytes: impl Buf) -> io::Result<()> {
     client.try_write(&mut bytes)?;
     if !bytes.has_remaining() {
         return Ok(());

@@ -2,30 +2,47 @@
 //!
 //! The server leaves requests in the kernel and peeks at them, which cannot be done with ciphertext. So each client is
 //! decrypted into a connection of its own to a port on loopback, which has the same routes and demands the same tokens.
+//!
+//! Between two requests a client costs its keys and a task, and no buffer. One that has sent part of a record, or has
+//! not taken all that it was sent, also needs one of a few places for the stalled.
+
+mod link;
+mod session;
 
 use std::future::poll_fn;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
 use axum::Router;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use roundhouse_host::Disk;
-use tokio::io::copy_bidirectional_with_sizes;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::sleep;
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
-use super::{ACCEPT_PAUSE, serve};
+use super::spool::Spooler;
+use super::{ACCEPT_PAUSE, BACKLOG, serve, waiting_max};
 use crate::Limits;
 use crate::places::{Place, Places};
 
-/// For each direction, and again for ciphertext that the kernel has not taken.
-const BUFFER_BYTES: usize = 4 << 10;
+/// The client's socket, and both ends of its connection to the server.
+const DESCRIPTORS_PER_CLIENT: usize = 3;
+/// How many clients may hold a piece of 64 KiB that they have just read.
+const TURNS_TO_READ: usize = 4;
+
+/// What all the clients share.
+struct Front {
+    tls: Arc<ServerConfig>,
+    server: SocketAddr,
+    spooler: Spooler,
+    stalled: Places,
+    turns_to_read: Semaphore,
+}
 
 /// Does as [`serve`] does, for clients that speak TLS.
 pub async fn serve_tls(
@@ -35,15 +52,26 @@ pub async fn serve_tls(
     limits: Limits,
     disk: Arc<dyn Disk>,
 ) -> io::Result<()> {
+    rustix::net::listen(&listener, BACKLOG)?;
     let inner = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-    tokio::spawn(accept(listener, tls.into(), inner.local_addr()?, Places::new(limits.tls_max)));
+    let front = Front {
+        tls,
+        server: inner.local_addr()?,
+        spooler: Spooler::new(disk.clone(), limits.spool_bytes),
+        stalled: Places::new(limits.downloads_max),
+        turns_to_read: Semaphore::new(TURNS_TO_READ),
+    };
+    let clients = Places::new(limits.tls_max.min(waiting_max(limits) / DESCRIPTORS_PER_CLIENT));
+    tokio::spawn(accept(listener, Arc::new(front), clients));
     serve(inner, router, limits, disk).await
 }
 
-async fn accept(listener: TcpListener, acceptor: TlsAcceptor, inner: SocketAddr, places: Places) {
+async fn accept(listener: TcpListener, front: Arc<Front>, clients: Places) {
     loop {
         match listener.accept().await {
-            Ok((socket, _)) => drop(tokio::spawn(while_placed(places.take(), carry(socket, acceptor.clone(), inner)))),
+            Ok((client, _)) => {
+                drop(tokio::spawn(while_placed(clients.take(), link::carry(front.clone(), client).boxed())))
+            }
             Err(_out_of_descriptors) => sleep(ACCEPT_PAUSE).await,
         }
         // Lets the one who was displaced go, before there is another.
@@ -52,21 +80,10 @@ async fn accept(listener: TcpListener, acceptor: TlsAcceptor, inner: SocketAddr,
 }
 
 /// Does `work` until the place is lost. Being woken counts as progress.
-async fn while_placed(mut place: Place, work: impl Future<Output = io::Result<()>>) {
-    let mut work = pin!(work);
+async fn while_placed(mut place: Place, mut work: BoxFuture<'static, io::Result<()>>) {
     poll_fn(|context| {
         place.renew();
         if place.lost().poll_unpin(context).is_ready() { Poll::Ready(()) } else { work.poll_unpin(context).map(drop) }
     })
     .await;
-}
-
-/// After an error the client gets no orderly end, and so can tell that an answer was cut off.
-async fn carry(socket: TcpStream, acceptor: TlsAcceptor, inner: SocketAddr) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    let mut client = acceptor.accept(socket).await?;
-    client.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES));
-    let mut server = TcpStream::connect(inner).await?;
-    server.set_nodelay(true)?;
-    copy_bidirectional_with_sizes(&mut client, &mut server, BUFFER_BYTES, BUFFER_BYTES).await.map(drop)
 }

@@ -1,0 +1,103 @@
+//! One client's bytes on their way to the server, and back.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use rustix::net::{Shutdown, shutdown};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+use tokio::task::coop::consume_budget;
+use tokio::task::yield_now;
+
+use super::Front;
+use super::session::{Opened, Session};
+use crate::places::Place;
+use crate::server::send::send;
+use crate::server::socket::{self, Client};
+
+struct Link {
+    front: Arc<Front>,
+    client: TcpStream,
+    server: TcpStream,
+    session: Session,
+    /// Held while the session has the first part of a record.
+    stalled: Option<Place>,
+}
+
+/// Serves one client. After an error it gets no orderly end, and so can tell that an answer was cut off.
+pub(super) async fn carry(front: Arc<Front>, client: TcpStream) -> io::Result<()> {
+    let server = TcpStream::connect(front.server).await?;
+    client.set_nodelay(true).and(server.set_nodelay(true))?;
+    let mut link = Link { session: Session::new(front.tls.clone())?, front, client, server, stalled: None };
+    loop {
+        consume_budget().await;
+        let news = poll_fn(|context| match link.server.poll_read_ready(context) {
+            Poll::Pending if !link.session.has_client_ended() => {
+                link.client.poll_read_ready(context).map_ok(|()| false)
+            }
+            ready => ready.map_ok(|()| true),
+        });
+        let is_answer = unless_displaced(&link.stalled, news).await??;
+        // Boxed, so that an idle client does not pay for their state.
+        if !is_answer {
+            Box::pin(link.pass_request()).await?;
+        } else if Box::pin(link.pass_answer()).await?.is_break() {
+            return Box::pin(Client::new(&link.client, &link.front.stalled).hear_out()).await;
+        }
+    }
+}
+
+impl Link {
+    /// Decrypts some of what the client has sent, if anything.
+    async fn pass_request(&mut self) -> io::Result<()> {
+        let turn = unless_displaced(&self.stalled, self.front.turns_to_read.acquire()).await?;
+        let Opened { plaintext, reply } = match read(&self.client, |records| self.session.open(records)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+            opened => opened?,
+        };
+        self.stalled = None;
+        if self.session.has_unopened_bytes() {
+            self.stalled = Some(self.front.stalled.take());
+            // Lets the one who was displaced go, before others take more memory.
+            yield_now().await;
+        }
+        drop(turn);
+        self.send(&self.server, plaintext).await?;
+        self.send(&self.client, reply).await?;
+        if self.session.has_client_ended() {
+            shutdown(&self.server, Shutdown::Write)?;
+        }
+        Ok(())
+    }
+
+    /// Encrypts some of what the server has sent, if anything, and breaks off after the last of it.
+    async fn pass_answer(&mut self) -> io::Result<ControlFlow<()>> {
+        let (records, flow) = match read(&self.server, |plaintext| self.session.seal(Some(plaintext))) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(ControlFlow::Continue(())),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                (self.session.seal(None)?, ControlFlow::Break(()))
+            }
+            records => (records?, ControlFlow::Continue(())),
+        };
+        self.send(&self.client, records).await.map(|()| flow)
+    }
+
+    async fn send(&self, socket: &TcpStream, bytes: Vec<u8>) -> io::Result<()> {
+        send(&mut Client::new(socket, &self.front.stalled), &self.front.spooler, Bytes::from(bytes)).await
+    }
+}
+
+fn read<T>(socket: &TcpStream, sink: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<T> {
+    socket.try_io(Interest::READABLE, || socket::try_read(socket, usize::MAX, sink))?
+}
+
+async fn unless_displaced<T>(place: &Option<Place>, event: impl Future<Output = T>) -> io::Result<T> {
+    match place {
+        Some(place) => place.during(event).await.ok_or_else(|| ErrorKind::TimedOut.into()),
+        None => Ok(event.await),
+    }
+}

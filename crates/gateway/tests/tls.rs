@@ -1,0 +1,153 @@
+//! The server behind TLS: what passes through it, and what a client costs.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::routing::{get, post};
+use futures::stream;
+use roundhouse_gateway::{BODY_BYTES_MAX, Limits, serve_tls};
+use roundhouse_keys::{Keys, client_tls};
+use roundhouse_sim_machine::SimDisk;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::sync::oneshot;
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, StreamOwned};
+
+const GET: &str = "GET /hello HTTP/1.1\r\n\r\n";
+
+type Client = StreamOwned<ClientConnection, TcpStream>;
+
+/// A server on a thread of its own, whose heap is counted.
+struct Server {
+    address: SocketAddr,
+    tls: ClientConfig,
+    stop: oneshot::Sender<()>,
+    heap_bytes_max: mpsc::Receiver<u64>,
+}
+
+impl Server {
+    fn start(limits: Limits) -> Self {
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let keys = Keys::at(folder.path());
+        keys.make_missing(&["gateway".into()]).unwrap();
+        let certificate = keys.gateway_tls().unwrap().unwrap();
+        let broken = || async { Body::from_stream(stream::iter([Ok("one"), Err(io::Error::other("lost"))])) };
+        let router = axum::Router::new()
+            .route("/hello", get("hello"))
+            .route("/echo", post(|body: Bytes| async { body }))
+            .route("/long", get(|| async { vec![7; 20_000_000] }))
+            .route("/broken", get(broken));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let ((stop, stopped), (report, heap_bytes_max)) = (oneshot::channel(), mpsc::channel());
+        std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            let heap = allocation_counter::measure(|| {
+                runtime.block_on(async {
+                    let disk = SimDisk::new(0).mount();
+                    tokio::spawn(serve_tls(listener.try_into().unwrap(), certificate, router, limits, disk));
+                    let _ = stopped.await;
+                });
+            });
+            report.send(heap.bytes_max)
+        });
+        Self { address, tls: client_tls(Some(&folder.path().join("ca.pem"))).unwrap(), stop, heap_bytes_max }
+    }
+
+    fn open(&self, sent: impl AsRef<[u8]>) -> Client {
+        let socket = TcpStream::connect(self.address).unwrap();
+        socket.set_nodelay(true).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let session = ClientConnection::new(Arc::new(self.tls.clone()), "gateway".try_into().unwrap()).unwrap();
+        let mut client = StreamOwned::new(session, socket);
+        client.write_all(sent.as_ref()).and_then(|()| client.flush()).unwrap();
+        client
+    }
+
+    fn heap_bytes_max(self) -> u64 {
+        self.stop.send(()).unwrap();
+        self.heap_bytes_max.recv().unwrap()
+    }
+}
+
+/// Fails unless the server ends the connection in TLS's orderly way.
+fn rest(mut client: Client) -> io::Result<Vec<u8>> {
+    let mut answer = Vec::new();
+    client.read_to_end(&mut answer).map(|_| answer)
+}
+
+fn hears_hello(client: &mut Client) -> bool {
+    let mut answer = [0; 512];
+    client.read(&mut answer).is_ok_and(|count| answer[..count].ends_with(b"hello"))
+}
+
+#[test]
+fn every_byte_passes_wherever_the_records_end_and_when_the_keys_change() {
+    let mut server = Server::start(Limits::within(8 << 20));
+    let body = Vec::from_iter((0..BODY_BYTES_MAX).map(|at| (at % 251) as u8));
+    for record_bytes_max in [None, Some(100)] {
+        server.tls.max_fragment_size = record_bytes_max;
+        let mut client = server.open(format!("POST /echo HTTP/1.1\r\nContent-Length: {BODY_BYTES_MAX}\r\n\r\n"));
+        client.conn.refresh_traffic_keys().unwrap();
+        client.write_all(&body).unwrap();
+        client.conn.send_close_notify();
+        client.flush().unwrap();
+        assert!(rest(client).unwrap().ends_with(&body));
+    }
+}
+
+#[test]
+fn a_reader_who_falls_behind_gets_every_byte() {
+    let server = Server::start(Limits::within(8 << 20));
+    let slow = server.open("GET /long HTTP/1.0\r\n\r\n");
+    assert!(rest(server.open("GET /long HTTP/1.0\r\n\r\n")).unwrap() == rest(slow).unwrap());
+}
+
+#[test]
+fn a_broken_stream_never_looks_whole() {
+    assert!(rest(Server::start(Limits::within(8 << 20)).open("GET /broken HTTP/1.0\r\n\r\n")).is_err());
+}
+
+#[test]
+fn a_refusal_reaches_a_client_that_sends_it_all_first() {
+    let server = Server::start(Limits::within(8 << 20));
+    let request = [&b"POST /echo HTTP/1.1\r\nContent-Length: 9000000\r\n\r\n"[..], &vec![0; 9_000_000]].concat();
+    assert!(rest(server.open(request)).unwrap().starts_with(b"HTTP/1.1 413"));
+}
+
+#[test]
+fn a_client_without_tls_is_hung_up_on() {
+    let server = Server::start(Limits::within(8 << 20));
+    let mut socket = TcpStream::connect(server.address).unwrap();
+    socket.write_all(GET.as_bytes()).unwrap();
+    assert_eq!(socket.read(&mut [0; 512]).unwrap_or(0), 0);
+}
+
+#[test]
+fn p7_a_full_house_stays_connected_within_its_share_and_the_longest_idle_gives_way() {
+    const SHARE_BYTES: u64 = 4 << 20;
+    let limits = Limits::within(SHARE_BYTES);
+    let server = Server::start(limits);
+    let greeted = || Some(server.open(GET)).and_then(|mut client| hears_hello(&mut client).then_some(client));
+    let mut clients = Vec::from_iter((0..limits.tls_max).map(|_| greeted().unwrap()));
+    for client in &mut clients {
+        client.write_all(GET.as_bytes()).unwrap();
+        assert!(hears_hello(client));
+    }
+    let _newcomer = greeted().unwrap();
+    clients.iter().for_each(|client| client.sock.set_nonblocking(true).unwrap());
+    let is_open = |client: &&Client| client.sock.peek(&mut [0]).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock);
+    assert_eq!(clients.iter().filter(is_open).count(), limits.tls_max - 1);
+
+    let most_of_a_record = [&[23, 3, 3, 0x41, 0][..], &[0; 16_600]].concat();
+    clients.iter_mut().for_each(|client| drop(client.sock.write_all(&most_of_a_record)));
+    let _honest = greeted().unwrap();
+    let heap_bytes = server.heap_bytes_max();
+    println!("{} clients took {} bytes each", limits.tls_max, heap_bytes / limits.tls_max as u64);
+    assert!(heap_bytes < SHARE_BYTES, "{heap_bytes} bytes");
+}
