@@ -53,6 +53,9 @@ pub struct Cluster {
     /// Lets nodes with no keys listen beyond loopback. Whoever can reach them can then read, change and destroy all data.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub insecure: bool,
+    /// Whether nodes write their messages for the operator as lines of JSON.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub json_messages: bool,
     /// The latest forced recovery, if there was one. Nodes that disagree on it refuse each other.
     #[serde(skip_serializing_if = "Generation::is_first")]
     pub generation: Generation,
@@ -94,6 +97,9 @@ pub enum PlanError {
     /// It has no nodes, or two.
     #[error("a cluster has 1 node, or 3 or more, not {0}")]
     Size(usize),
+    /// A node's address has no port.
+    #[error("the address of node {0} is not host:port")]
+    Address(NodeId),
     /// Two nodes share an id or an address.
     #[error("node {0} has the id or the address of another")]
     Repeated(NodeId),
@@ -134,6 +140,7 @@ impl Default for Cluster {
             betweenness_grid: None,
             keys: None,
             insecure: false,
+            json_messages: false,
             generation: Generation::default(),
             nodes: Vec::new(),
         }
@@ -178,6 +185,9 @@ impl Cluster {
         if !grids.flat_map(|grid| [grid.rows, grid.columns]).all(|side| (1..=Grid::SIDE_MAX).contains(&side)) {
             return Err(PlanError::Grid);
         }
+        if let Some(node) = self.nodes.iter().find(|node| node.port().is_none()) {
+            return Err(PlanError::Address(node.id));
+        }
         let (mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new());
         let is_repeated =
             |node: &&NodeConfig| !ids.insert(node.id) || !(node.left || addresses.insert(node.address.clone()));
@@ -187,6 +197,11 @@ impl Cluster {
 }
 
 impl NodeConfig {
+    /// Where nodes listen for each other, unless told otherwise. It is below the ports that Linux hands out by itself.
+    pub const PORT: u16 = 7300;
+    /// A gateway with no `http` address serves clients this far above its own port.
+    pub(crate) const HTTP_PORT_OFFSET: u16 = 100;
+
     /// A founding node with no other settings.
     pub fn new(id: NodeId, address: String) -> Self {
         Self { id, address, http: None, machine: None, roles: None, joined: false, left: false }
@@ -194,7 +209,21 @@ impl NodeConfig {
 
     /// The machine that it runs on.
     pub fn machine(&self) -> &str {
-        let host = self.address.rsplit_once(':').map_or(self.address.as_str(), |(host, _port)| host);
-        self.machine.as_deref().unwrap_or(host)
+        self.machine.as_deref().unwrap_or(self.host())
+    }
+
+    /// The host of its address.
+    pub fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _port)| host)
+    }
+
+    /// Where it serves clients, if it is a gateway.
+    pub fn http_address(&self) -> String {
+        let port = u32::from(self.port().unwrap_or(Self::PORT)) + u32::from(Self::HTTP_PORT_OFFSET);
+        self.http.clone().unwrap_or_else(|| format!("{}:{port}", self.host()))
+    }
+
+    fn port(&self) -> Option<u16> {
+        self.address.rsplit_once(':')?.1.parse().ok()
     }
 }

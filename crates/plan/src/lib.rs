@@ -15,6 +15,7 @@
 
 pub mod budget;
 mod cluster;
+mod hosts;
 mod plan;
 mod seating;
 mod shape;

@@ -5,7 +5,7 @@ use roundhouse_backup::{Archive, Manifest, Source};
 use roundhouse_client::{Client, Options};
 use roundhouse_model::Batch;
 use roundhouse_node::Measures;
-use roundhouse_plan::Plan;
+use roundhouse_plan::{NodeConfig, Plan};
 
 use crate::config;
 use crate::guest::{self, Target};
@@ -52,8 +52,9 @@ impl Restore {
     /// Returns once the cluster gives the backup's digests.
     pub fn run(self) -> Result<()> {
         let plan = Plan::new(&config::read(&self.target.config_path()?)?)?;
-        let gateways = plan.cluster().present().filter(|node| plan.roles(node.id).gateway).map(config::http_address);
-        let client = Client::new(gateways.collect::<Result<Vec<_>>>()?)?;
+        let gateways =
+            plan.cluster().present().filter(|node| plan.roles(node.id).gateway).map(NodeConfig::http_address);
+        let client = Client::new(gateways)?;
         let client = client.with_options(Options { patience: self.target.patience, ..Options::default() });
         let restore =
             roundhouse_backup::Restore { closes_batches: plan.cluster().manual_batches, is_repeat: self.again };

@@ -1,66 +1,17 @@
-//! Reading the configuration file, which is a [`Cluster`] in JSON.
-//!
-//! A list of hosts may stand in for the list of nodes. This is a whole cluster of twelve:
-//!
-//! ```json
-//! {"hosts": ["ash", "birch", "cedar"], "nodes_per_host": 4}
-//! ```
+//! Reading the configuration file, and telling one cluster from another by it.
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use roundhouse_machine::Identity;
 use roundhouse_model::{NodeId, mix};
-use roundhouse_plan::{Cluster, NodeConfig, Plan};
-use serde::Deserialize;
-
-/// Where nodes listen for each other, unless told otherwise. It is below the ports that Linux hands out by itself.
-pub const PORT: u16 = 7300;
-/// A gateway with no `http` address serves clients this far above its own port.
-const HTTP_PORT_OFFSET: u16 = 100;
-
-/// The short form. Each host's nodes take the ports from `port` up.
-#[derive(Deserialize)]
-struct Hosts {
-    #[serde(default)]
-    hosts: Vec<String>,
-    nodes_per_host: Option<u16>,
-    port: Option<u16>,
-}
+use roundhouse_plan::{Cluster, Plan};
 
 /// The cluster that the file at `path` describes.
 pub fn read(path: &Path) -> Result<Cluster> {
-    let text = std::fs::read_to_string(path).map_err(Into::into);
-    text.and_then(|text| parse(&text)).with_context(|| format!("cannot read the configuration {}", path.display()))
-}
-
-fn parse(text: &str) -> Result<Cluster> {
-    let Hosts { hosts, nodes_per_host, port } = serde_json::from_str(text)?;
-    if hosts.is_empty() {
-        return Ok(serde_json::from_str(text)?);
-    }
-    let mut fields: serde_json::Map<_, _> = serde_json::from_str(text)?;
-    fields.retain(|name, _| !["hosts", "nodes_per_host", "port"].contains(&name.as_str()));
-    let mut cluster: Cluster = serde_json::from_value(fields.into())?;
-    let (nodes_per_host, port) = (nodes_per_host.unwrap_or(1), u32::from(port.unwrap_or(PORT)));
-    ensure!(nodes_per_host <= HTTP_PORT_OFFSET, "a host runs at most {HTTP_PORT_OFFSET} nodes");
-    // The hosts take turns, so that the first nodes, which hold the log, are on different machines.
-    let turns = port..port + u32::from(nodes_per_host);
-    let addresses = turns.flat_map(|port| hosts.iter().map(move |host| format!("{host}:{port}")));
-    cluster.nodes.splice(..0, addresses.zip(0..).map(|(address, id)| NodeConfig::new(NodeId(id), address)));
-    Ok(cluster)
-}
-
-/// A node's host and port.
-pub fn host_and_port(node: &NodeConfig) -> Result<(&str, u16)> {
-    let parts = node.address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-    parts.with_context(|| format!("the address of node {} is not host:port", node.id))
-}
-
-/// Where a node serves clients, if it is a gateway.
-pub fn http_address(node: &NodeConfig) -> Result<String> {
-    let (host, port) = host_and_port(node)?;
-    Ok(node.http.clone().unwrap_or_else(|| format!("{host}:{}", u32::from(port) + u32::from(HTTP_PORT_OFFSET))))
+    let text = std::fs::read_to_string(path).map_err(anyhow::Error::from);
+    let cluster = text.and_then(|text| Ok(Cluster::from_json(&text)?));
+    cluster.with_context(|| format!("cannot read the configuration {}", path.display()))
 }
 
 /// A hash of the cluster's id and of the settings that results depend on.
@@ -95,15 +46,6 @@ pub fn identity_on_the_network(plan: &Plan, node: NodeId) -> Identity {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn hosts_take_turns() {
-        let cluster = parse(r#"{"hosts": ["a", "b", "c"], "nodes_per_host": 2, "seed": 9}"#).unwrap();
-        let addresses: Vec<_> = cluster.nodes.iter().map(|node| node.address.as_str()).collect();
-        assert_eq!(addresses, ["a:7300", "b:7300", "c:7300", "a:7301", "b:7301", "c:7301"]);
-        assert_eq!((cluster.seed, http_address(&cluster.nodes[4]).unwrap().as_str()), (9, "b:7401"));
-        assert!(parse(r#"{"hosts": ["a"], "sede": 9}"#).is_err());
-    }
 
     #[test]
     fn the_fingerprint_follows_what_results_depend_on() {

@@ -77,7 +77,7 @@ impl MakeKeys {
         let keys = keys.context(r#"name a folder in the configuration first, as in "keys": "keys""#)?;
         let mut hosts = BTreeSet::from_iter(self.host);
         for node in cluster.present() {
-            for address in [&node.address, &config::http_address(node)?] {
+            for address in [&node.address, &node.http_address()] {
                 hosts.extend(address.rsplit_once(':').map(|(host, _port)| host.trim_matches(['[', ']']).to_owned()));
             }
         }

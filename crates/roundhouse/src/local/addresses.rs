@@ -5,15 +5,14 @@
 
 use std::fs::{self, File, Permissions};
 use std::io;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddrV4, TcpListener};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use roundhouse_plan::Cluster;
+use roundhouse_plan::{Cluster, NodeConfig};
 
 use super::processes;
-use crate::config::{self, PORT};
 
 /// Not the temporary folder that the environment names, which differs from one caller to the next.
 const CLAIMS: &str = "/tmp/roundhouse-addresses";
@@ -44,7 +43,7 @@ impl Block {
 
     /// The block that `cluster` was given.
     pub fn of(cluster: &Cluster) -> Result<Self> {
-        let first: Ipv4Addr = config::host_and_port(cluster.nodes.first().context("there are no nodes")?)?.0.parse()?;
+        let first: Ipv4Addr = cluster.nodes.first().context("there are no nodes")?.host().parse()?;
         Ok(Self { first_subnet: first.to_bits() >> 8 & 0xffff })
     }
 
@@ -65,16 +64,17 @@ impl Block {
     }
 
     /// The address of the node at `place`.
-    pub fn address(self, place: u32) -> Ipv4Addr {
-        Ipv4Addr::from(127 << 24 | (self.first_subnet + place / HOSTS_PER_SUBNET) << 8 | (1 + place % HOSTS_PER_SUBNET))
+    pub fn address(self, place: u32) -> SocketAddrV4 {
+        let (subnet, host) = (self.first_subnet + place / HOSTS_PER_SUBNET, 1 + place % HOSTS_PER_SUBNET);
+        SocketAddrV4::new(Ipv4Addr::from(127 << 24 | subnet << 8 | host), NodeConfig::PORT)
     }
 
     fn is_in_use(self) -> bool {
-        TcpListener::bind((self.address(0), PORT)).is_err()
+        TcpListener::bind(self.address(0)).is_err()
     }
 
     fn claim_path(self) -> PathBuf {
-        Path::new(CLAIMS).join(self.address(0).to_string())
+        Path::new(CLAIMS).join(self.address(0).ip().to_string())
     }
 
     fn link(self, dir: &Path) -> bool {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use roundhouse_client::NodeEntry;
 use roundhouse_plan::{NodeConfig, Plan};
 
-use crate::{config, node};
+use crate::node;
 
 /// The entry of a node that has no process yet.
 pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEntry> {
@@ -17,8 +17,8 @@ pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEn
     Ok(NodeEntry {
         id: node.id,
         pid: 0,
-        host: config::host_and_port(node)?.0.into(),
-        http: roles.gateway.then(|| config::http_address(node)).transpose()?,
+        host: node.host().into(),
+        http: roles.gateway.then(|| node.http_address()),
         data_dir: node::data_dir(dir, node.id),
         roles: roles.names().into_iter().map(String::from).collect(),
         command,

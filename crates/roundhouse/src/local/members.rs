@@ -9,12 +9,11 @@ use roundhouse_plan::{Cluster, NodeConfig, Plan};
 
 use super::addresses::{Block, NODES_MAX};
 use super::{manifest, processes, up};
-use crate::config;
 
 /// The address in the cluster's block that belongs to the node `id`.
 pub fn address(cluster: &Cluster, id: NodeId) -> Result<String> {
     ensure!(id.0 < NODES_MAX, "a cluster on one machine has addresses for {NODES_MAX} nodes");
-    Ok(format!("{}:{}", Block::of(cluster)?.address(id.0), config::PORT))
+    Ok(Block::of(cluster)?.address(id.0).to_string())
 }
 
 /// Starts `node` unless it runs, and lists it in `cluster.json`.

@@ -33,6 +33,9 @@ pub struct Settings {
     /// The size of the log at which writes are told to wait for a checkpoint.
     #[arg(long, value_name = "SIZE")]
     pub log_max: Option<ByteSize>,
+    /// Has the nodes write their messages, which go to DIR/output, as lines of JSON.
+    #[arg(long)]
+    pub json_messages: bool,
 }
 
 impl Settings {
@@ -48,6 +51,7 @@ impl Settings {
             epsilon_thousandths: self.epsilon_thousandths.unwrap_or(cluster.epsilon_thousandths),
             checkpoint_every_bytes: bytes(self.checkpoint_every).or(cluster.checkpoint_every_bytes),
             log_bytes_max: bytes(self.log_max).or(cluster.log_bytes_max),
+            json_messages: self.json_messages || cluster.json_messages,
             ..cluster
         }
     }

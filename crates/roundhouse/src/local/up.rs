@@ -66,7 +66,7 @@ impl Up {
     fn new_plan(&self, dir: &Path) -> Result<Plan> {
         let count = self.nodes.with_context(|| format!("{} has no cluster yet: give --nodes", dir.display()))?;
         let block = Block::claim(dir)?;
-        let node = |id| NodeConfig::new(NodeId(id), format!("{}:{}", block.address(id), config::PORT));
+        let node = |id| NodeConfig::new(NodeId(id), block.address(id).to_string());
         // Tools that read JSON numbers as floats can hold 53 bits.
         let id = roundhouse_machine::random() >> 11;
         let cluster = Cluster { id, nodes: (0..count).map(node).collect(), ..Cluster::default() };

@@ -136,7 +136,6 @@ impl Roster {
             Some(node) => bail!("node {} has the address {address}", node.id),
             None => {
                 let node = NodeConfig { machine, roles: Some(roles), joined: true, ..NodeConfig::new(id, address) };
-                config::host_and_port(&node)?;
                 self.edit(|cluster| cluster.nodes.push(node.clone()))?;
                 node
             }

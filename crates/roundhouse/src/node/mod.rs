@@ -65,13 +65,14 @@ impl Run {
     /// Runs until a signal says to stop.
     pub fn run(self) -> Result<()> {
         system::tune_allocator();
-        output::begin(self.output.as_deref())?;
         let plan = Plan::new(&config::read(&self.config)?)?;
+        let is_json = plan.cluster().json_messages;
+        output::begin(self.output.as_deref(), is_json)?;
         let (mut builder, doze) = (tokio::runtime::Builder::new_current_thread(), Doze::new()?);
         let between_tasks = doze.clone();
         builder.on_thread_park(move || between_tasks.sleep());
         let runtime = builder.enable_all().max_blocking_threads(BLOCKING_THREADS_MAX).build()?;
-        let outcome = runtime.block_on(async {
+        let outcome: Result<()> = runtime.block_on(async {
             let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
             // Once this is caught, a file that reaches the system's limit on size is a failed write like any other.
             drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
@@ -87,9 +88,13 @@ impl Run {
                 _ = interrupt.recv() => Ok(()),
             }
         });
-        tracing::info!("stopped");
         // Dropping the tasks would run code that a crash does not, and wait for any computation under way.
         std::mem::forget(runtime);
+        if let (Err(error), true) = (&outcome, is_json) {
+            tracing::error!("{error:#}");
+            std::process::exit(1);
+        }
+        tracing::info!("stopped");
         outcome
     }
 
@@ -98,7 +103,7 @@ impl Run {
         let roles = plan.roles(id);
         let security = Security::of(plan.cluster(), &self.config);
         let port = security.for_nodes(bind(&config.address).await?)?.dozing(doze);
-        let http = if roles.gateway { Some(bind(&config::http_address(config)?).await?) } else { None };
+        let http = if roles.gateway { Some(bind(&config.http_address()).await?) } else { None };
         let door = http.map(|http| Door::new(http, &security, &plan, id)).transpose()?;
         let (identity, path) = (Identity { cluster: config::fingerprint(&plan), node: id }, data_dir(&self.dir, id));
         let folder = insist(async || Folder::open(&path, identity), |error| matches!(error, FolderError::Locked)).await;

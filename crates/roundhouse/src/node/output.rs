@@ -15,7 +15,7 @@ use tracing_subscriber::prelude::*;
 const FILE_BYTES_MAX: u64 = 1 << 20;
 
 /// Sends messages to `path`, or else to standard error, and has any panic end the process.
-pub fn begin(path: Option<&Path>) -> Result<()> {
+pub fn begin(path: Option<&Path>, is_json: bool) -> Result<()> {
     let writer = match path {
         Some(path) => BoxMakeWriter::new(Arc::new(BoundedFile { file: open(path)?, path: path.into() })),
         None => BoxMakeWriter::new(io::stderr),
@@ -24,6 +24,7 @@ pub fn begin(path: Option<&Path>) -> Result<()> {
     // Raft reports each message that fails to reach a node which is down.
     let usual = Targets::new().with_default(Level::INFO).with_target("openraft", LevelFilter::OFF);
     let lines = tracing_subscriber::fmt::layer().with_writer(writer).log_internal_errors(false);
+    let lines = if is_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
     tracing_subscriber::registry().with(chosen.unwrap_or(usual)).with(lines).init();
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!("{panic}\n{}", std::backtrace::Backtrace::capture());

@@ -10,7 +10,6 @@ use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
 
 use super::Run;
-use crate::config;
 
 /// Also the pause before a restart.
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -52,7 +51,7 @@ pub(super) async fn run(flags: &Run, cluster: &Cluster) -> Result<()> {
 fn nodes_here(cluster: &Cluster) -> Result<Vec<NodeId>> {
     let (mut is_here, mut nodes) = (BTreeMap::new(), Vec::new());
     for node in cluster.present() {
-        let (host, _) = config::host_and_port(node)?;
+        let host = node.host();
         if *is_here.entry(host).or_insert_with(|| UdpSocket::bind(format!("{host}:0")).is_ok()) {
             nodes.push(node.id);
         }

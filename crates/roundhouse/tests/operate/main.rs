@@ -161,6 +161,22 @@ fn one_command_runs_all_the_nodes_of_this_machine() {
     assert!(parent.wait().unwrap().success() && !nodes.iter().map(pid).any(is_running));
 }
 
+#[test]
+fn messages_can_be_json_to_the_last_line() {
+    let dir = Dir::new();
+    let nodes = dir.up("--nodes 1 --json-messages");
+    let second_start = command(&nodes[0]).output().unwrap();
+    assert!(!second_start.status.success() && second_start.stderr.is_empty());
+    dir.run("down");
+    let text = fs::read_to_string(dir.0.path().join("output/node-0.txt")).unwrap();
+    let lines = Vec::from_iter(text.lines().map(|line| serde_json::from_str::<Value>(line).expect(line)));
+    assert!(
+        lines.iter().all(|line| ["timestamp", "level", "target", "message"].iter().all(|key| line[key].is_string()))
+    );
+    assert!(lines[0]["address"].as_str().unwrap().starts_with(nodes[0]["host"].as_str().unwrap()));
+    assert!(lines.iter().any(|line| line["level"] == "ERROR") && lines.last().unwrap()["message"] == "stopped");
+}
+
 /// In the end none of the first three nodes is left, and nothing that they saved is lost.
 #[tokio::test]
 async fn every_node_can_be_replaced_while_the_graph_stays() {
