@@ -26,7 +26,12 @@ pub struct Manifest {
     /// The batch that both graphs are as of.
     pub batch: Batch,
     /// `compat`, and then `routes`.
-    pub graphs: Vec<Contents>,
+    pub graphs: [Contents; 2],
+}
+
+#[derive(Deserialize)]
+struct Versioned {
+    format: u32,
 }
 
 /// One graph of a backup.
@@ -43,7 +48,7 @@ pub struct Contents {
 }
 
 impl Manifest {
-    pub(crate) fn new(batch: Batch, graphs: Vec<Contents>) -> Self {
+    pub(crate) fn new(batch: Batch, graphs: [Contents; 2]) -> Self {
         Self { format: FORMAT, batch, graphs }
     }
 }
@@ -71,25 +76,24 @@ impl Archive {
     }
 
     /// The manifest, if there is a whole backup here.
-    pub(crate) async fn manifest(&self) -> Result<Option<Manifest>> {
+    pub async fn manifest(&self) -> Result<Option<Manifest>> {
         let bytes = match self.store.get(&self.path(MANIFEST)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found?.bytes().await?,
         };
-        let manifest: Manifest = serde_json::from_slice(&bytes).with_context(|| format!("{MANIFEST} is damaged"))?;
-        ensure!(
-            manifest.format == FORMAT,
-            "the backup has format {}, and this program reads {FORMAT}",
-            manifest.format
-        );
-        Ok(Some(manifest))
+        // First the format alone, since another may have other fields.
+        let damaged = || format!("{MANIFEST} is damaged");
+        let Versioned { format } = serde_json::from_slice(&bytes).with_context(damaged)?;
+        ensure!(format == FORMAT, "the backup has format {format}, and this program reads format {FORMAT}");
+        serde_json::from_slice(&bytes).with_context(damaged).map(Some)
     }
 
     pub(crate) async fn seal(&self, manifest: &Manifest) -> Result<()> {
         Ok(self.store.put(&self.path(MANIFEST), serde_json::to_vec_pretty(manifest)?.into()).await.map(drop)?)
     }
 
-    pub(crate) async fn part(&self, graph: Graph, number: u64) -> Result<Body> {
+    /// One request's worth of the updates of `graph`.
+    pub async fn part(&self, graph: Graph, number: u64) -> Result<Body> {
         let (path, mut csv) = (self.part_path(graph, number), Vec::new());
         let packed = self.store.get(&path).await?.bytes().await?;
         let unpacked = GzDecoder::new(&packed[..]).take(PART_BYTES_MAX + 1).read_to_end(&mut csv);

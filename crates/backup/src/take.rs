@@ -87,7 +87,7 @@ impl Source {
         tails: &mut [Tail<'_>],
         wanted: Batch,
         named: Option<Batch>,
-    ) -> Result<(Batch, Vec<Contents>)> {
+    ) -> Result<(Batch, [Contents; 2])> {
         // One that has got there goes on until all have. If it stood still, the log could be cut ahead of it.
         let short_count = &Cell::new(tails.len());
         let keep_up = async |tail: &mut Tail<'_>| {
@@ -108,7 +108,8 @@ impl Source {
             }
             jobs.extend(tail.job_through(batch));
         }
-        Ok((batch, try_join_all((0..).map(MeasureId).zip(jobs).map(|(id, job)| self.describe(id, job))).await?))
+        let describe = |measure: MeasureId| self.describe(measure, jobs[measure.index()]);
+        Ok((batch, try_join(describe(MeasureId(0)), describe(MeasureId(1))).await?.into()))
     }
 
     /// What the cluster says of a graph once `job` is published.

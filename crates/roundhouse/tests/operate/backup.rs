@@ -1,13 +1,12 @@
 //! A backup against what its cluster published, and against another cluster that it is restored into.
+//!
+//! Backups to S3 are tested in `python/tests/test_backups.py`, as pip brings a server for it.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::process::Output;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
 
-use axum::body::Bytes;
-use axum::http::{Method, StatusCode, Uri};
 use roundhouse_client::{At, Batch, Client, Graph, Op, Update};
 use roundhouse_model::mix;
 use serde_json::Value;
@@ -94,40 +93,27 @@ async fn a_backup_under_load_with_a_node_down_restores_into_a_cluster_of_another
     assert!(failed(target.run(&format!("restore {place} --again"))).contains("is damaged"));
 }
 
-/// As much of S3 as a backup uses. Returns its address.
-async fn start_object_store() -> String {
-    let objects = Arc::new(Mutex::new(BTreeMap::new()));
-    let answer = move |method: Method, uri: Uri, body: Bytes| async move {
-        let mut objects = objects.lock().unwrap();
-        if method == Method::PUT {
-            objects.insert(uri.path().to_owned(), body);
-        }
-        let headers = [("etag", "\"1\""), ("last-modified", "Mon, 04 Jan 2027 10:00:00 GMT")];
-        objects.get(uri.path()).map(|object| (headers, object.clone())).ok_or(StatusCode::NOT_FOUND)
-    };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(answer)).await });
-    address
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn a_named_batch_goes_to_an_object_store_and_back() {
-    let (source, target, endpoint) = (Dir::new(), Dir::new(), start_object_store().await);
-    let run = |dir: &Dir, words: &str| {
-        let access = [("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret"), ("AWS_ALLOW_HTTP", "true")];
-        dir.command(words).envs(access).env("AWS_ENDPOINT", &endpoint).env("NO_PROXY", "127.0.0.1").output().unwrap()
-    };
-    let writer = client(&source.up("--nodes 1 --manual-batches"));
+async fn a_named_batch_is_restored_and_another_format_is_refused() {
+    let (source, target, folder) = (Dir::new(), Dir::new(), tempfile::tempdir().unwrap());
+    let (writer, place) = (client(&source.up("--nodes 1 --manual-batches")), folder.path().display());
     for turn in 0..3 {
         write(&writer, turn).await;
         writer.close_batch().await.unwrap();
     }
-    succeeded(run(&source, "backup s3://bucket/second --batch 2"));
-    assert!(failed(run(&source, "backup s3://bucket/ninth --batch 9 --patience 1s")).contains("not been published"));
+    succeeded(source.run(&format!("backup {place}/second --batch 2")));
+    assert!(
+        failed(source.run(&format!("backup {place}/ninth --batch 9 --patience 1s"))).contains("not been published")
+    );
 
     let restored = client(&target.up("--nodes 3 --manual-batches"));
-    assert!(failed(run(&target, "restore s3://bucket/ninth")).contains("no whole backup"));
-    succeeded(run(&target, "restore s3://bucket/second"));
+    assert!(failed(target.run(&format!("restore {place}/ninth"))).contains("no whole backup"));
+    for (manifest, complaint) in
+        [(r#"{"format": 99}"#, "has format 99"), (r#"{"format": 1, "batch": 2, "graphs": []}"#, "is damaged")]
+    {
+        fs::write(folder.path().join("ninth/backup.json"), manifest).unwrap();
+        assert!(failed(target.run(&format!("restore {place}/ninth"))).contains(complaint));
+    }
+    succeeded(target.run(&format!("restore {place}/second")));
     assert_eq!(digests(&restored, At::Latest).await, digests(&writer, At::Exactly(Batch(2))).await);
 }

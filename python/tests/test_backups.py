@@ -1,0 +1,56 @@
+"""Backups against rclone's S3 server, which checks signatures, over HTTPS."""
+
+import json
+import re
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import PROGRAM, Cluster, Start
+
+
+@pytest.fixture
+def bucket(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Path]:
+    """The folder behind s3://bucket. The environment says how to reach it."""
+    monkeypatch.chdir(tmp_path)
+    Path("store/bucket").mkdir(parents=True)
+    Path("config.json").write_text(json.dumps({"hosts": ["127.0.0.1"], "keys": "keys"}))
+    subprocess.run([PROGRAM, "keys", "--config", "config.json"], check=True)
+    words = "serve s3 store --addr 127.0.0.1:0 --auth-key keeper,the-secret"
+    words += " --cert keys/gateway.pem --key keys/gateway.pem"
+    rclone = Path(sys.executable).with_name("rclone")
+    with subprocess.Popen([rclone, *words.split()], stderr=subprocess.PIPE, text=True) as server:
+        assert server.stderr
+        endpoint = next(found[0] for line in server.stderr if (found := re.search(r"https://[\d.:]+", line)))
+        access = {"AWS_ACCESS_KEY_ID": "keeper", "AWS_SECRET_ACCESS_KEY": "the-secret", "AWS_ENDPOINT": endpoint}
+        for name, value in {**access, "SSL_CERT_FILE": "keys/ca.pem", "NO_PROXY": "127.0.0.1"}.items():
+            monkeypatch.setenv(name, value)
+        yield tmp_path / "store/bucket"
+        server.terminate()
+
+
+def test_a_backup_goes_to_s3_and_back(start: Start, bucket: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    source, target = start(1, "--manual-batches"), Cluster(bucket.parents[1] / "target")
+    writer = source.client()
+    writer.insert("compat", [(load, load // 3) for load in range(50_000)])
+    writer.insert("routes", [(1, 2, 30), (2, 3, 40)])
+    batch = writer.close_batch()
+    writer.delete_vertices("routes", [1])
+    writer.matching(min_batch=writer.close_batch())
+
+    source.run("backup", "s3://bucket/every day/monday", "--batch", batch)
+    assert json.loads((bucket / "every day/monday/backup.json").read_text())["batch"] == batch
+    assert b"there already" in source.run("backup", "s3://bucket/every day/monday", fails=True).stderr
+    try:
+        target.run("up", "--nodes", 1)
+        assert b"no whole backup" in target.run("restore", "s3://bucket/tuesday", fails=True).stderr
+        target.run("restore", "s3://bucket/every day/monday")
+        assert target.client().matching().graph_digest == writer.matching(batch=batch).graph_digest
+        assert target.client().betweenness().graph_digest == writer.betweenness(batch=batch).graph_digest
+    finally:
+        target.run("down")
+
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "another")
+    assert b"403" in source.run("backup", "s3://bucket/tuesday", fails=True).stderr
