@@ -2,8 +2,11 @@
 
 import gzip
 import json
+import os
+import pty
 import signal
 import subprocess
+import termios
 from decimal import Decimal
 from pathlib import Path
 
@@ -11,7 +14,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
-from conftest import Cluster, Start
+from conftest import ROOT, Cluster, Start
 
 from roundhouse import Client
 
@@ -62,6 +65,28 @@ def test_bad_parquet_is_named(cluster: Cluster, tmp_path: Path) -> None:
         pq.write_table(pa.table({"a": sources, "b": [7, 8, 9]}), file, store_decimal_as_integer=True)
         report = cluster.json("load", file, fails=True)
         assert report["saved_rows"] == saved_rows and error in report["error"], report
+
+
+def test_a_file_that_makes_the_parquet_library_panic_is_an_error(cluster: Cluster) -> None:
+    report = cluster.json(
+        "load", ROOT / "crates/fuzz/corpus/files/bad-short-page.parquet", "--graph", "routes", fails=True
+    )
+    assert "it is damaged" in report["error"], report
+
+
+def test_a_check_finds_a_bad_row_and_saves_nothing(cluster: Cluster) -> None:
+    assert cluster.json("load", "-", "--check", stdin=b"1,2\n3,4\n") == {"good_rows": 2}
+    assert b"line 2: dst is missing" in cluster.run("load", "-", "--check", stdin=b"1,2\n3,\n", fails=True).stderr
+    assert cluster.saved_updates() == 0
+
+
+def test_a_load_shows_its_progress_on_a_terminal(cluster: Cluster, tmp_path: Path) -> None:
+    FRAME.write_csv(tmp_path / "edges.csv")
+    screen, terminal = pty.openpty()
+    termios.tcsetwinsize(terminal, (24, 80))
+    words = cluster.words("load", tmp_path / "edges.csv", *COLUMNS)
+    subprocess.run(words, stderr=terminal, env={**os.environ, "TERM": "xterm"}, check=True, timeout=120)
+    assert b"%" in os.read(screen, 1 << 16)
 
 
 def test_a_load_outlives_a_node_and_settles_what_a_lost_quorum_left_in_doubt(start: Start) -> None:

@@ -9,19 +9,17 @@ mod input;
 mod parquet;
 mod report;
 mod send;
+mod source;
 
 use std::io::Write;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use indicatif::{ProgressBar, ProgressStyle};
-use roundhouse_client::{At, Body, Graph, Update};
-use tokio::sync::mpsc;
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use roundhouse_client::{At, Graph, Update};
 
-use self::columns::Choice;
-use self::csv::Dialect;
 use self::report::{Doubt, Report};
 use self::send::Sender;
+use self::source::Source;
 use crate::connect::Connect;
 use crate::write_json;
 
@@ -36,6 +34,9 @@ pub struct Load {
     /// Returns only once a published result shows all the rows.
     #[arg(long)]
     wait: bool,
+    /// Only reads the file and counts its rows, to find a bad one before any is saved. It needs no cluster.
+    #[arg(long, conflicts_with_all = ["settle", "wait"])]
+    check: bool,
     /// Prints what was saved as JSON, also after a failure.
     #[arg(long)]
     json: bool,
@@ -43,42 +44,36 @@ pub struct Load {
     connect: Connect,
 }
 
-/// Which updates to make of which file.
-#[derive(Clone, clap::Args)]
-struct Source {
-    /// CSV, gzipped CSV or Parquet, told apart by their first bytes. `-` is standard input.
-    file: PathBuf,
-    /// The graph to change: compat or routes.
-    #[arg(long, default_value = "compat", value_parser = graph_named)]
-    graph: Graph,
-    #[command(flatten)]
-    choice: Choice,
-    #[command(flatten)]
-    dialect: Dialect,
-    /// Leaves out this many rows at the start, such as those that an earlier load saved. A header is not a row.
-    #[arg(long, default_value_t = 0, value_name = "ROWS")]
-    skip: u64,
-}
-
-fn graph_named(name: &str) -> Result<Graph> {
-    [Graph::Compat, Graph::Routes].into_iter().find(|graph| graph.name() == name).context("it is compat or routes")
-}
-
 impl Load {
-    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+    /// Hands the file's updates to `take`, up to the first bad row, and saves nothing.
+    pub fn read(&self, mut take: impl FnMut(Update)) -> Result<()> {
+        self.source.read(&ProgressBar::hidden(), |update| {
+            take(update);
+            true
+        })
+    }
+
+    pub(crate) async fn run(self, out: &mut impl Write) -> Result<()> {
+        if self.check { self.count(out).await } else { self.save(out).await }
+    }
+
+    async fn count(self, out: &mut impl Write) -> Result<()> {
+        let (mut rows, mut count) = (self.source.start(ProgressBar::hidden()), 0);
+        while rows.recv().await.transpose()?.is_some() {
+            count += 1;
+        }
+        Ok(match self.json {
+            true => write_json(out, &serde_json::json!({ "good_rows": count })),
+            false => writeln!(out, "All {} rows are good. None is saved.", HumanCount(count)),
+        }?)
+    }
+
+    async fn save(self, out: &mut impl Write) -> Result<()> {
         let (client, graph) = (self.connect.client()?, self.source.graph);
         let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template("{spinner} {msg}")?);
-        let (queue, rows) = mpsc::channel(2 * Body::UPDATES_MAX);
         let report = Report::new(graph, self.source.skip, self.settle);
         let mut sender = Sender::new(&client, graph, report, progress.clone())?;
-        let (source, bar) = (self.source, progress.clone());
-        // Nothing waits for this thread, since it may be stuck on a quiet pipe.
-        std::thread::spawn(move || {
-            if let Err(error) = source.read(&bar, |update| queue.blocking_send(Ok(update)).is_ok()) {
-                drop(queue.blocking_send(Err(error.context(source.file.display().to_string()))));
-            }
-        });
-        let outcome = sender.send_all(rows).await;
+        let outcome = sender.send_all(self.source.start(progress.clone())).await;
         progress.finish_and_clear();
 
         let mut report = sender.report;
@@ -96,27 +91,6 @@ impl Load {
             sender.stop.unless(shown).await.context("the rows are saved, but no result shows them yet")??;
         }
         Ok(printed?)
-    }
-}
-
-impl Source {
-    /// Hands the updates to `take` in order, until it says no, the file ends or a row is bad.
-    fn read(&self, progress: &ProgressBar, mut take: impl FnMut(Update) -> bool) -> Result<()> {
-        let mut table = input::open(&self.file, &self.dialect, progress)?;
-        if table.heading().is_empty() && self.skip == 0 {
-            return Ok(());
-        }
-        let layout = self.choice.layout(table.heading(), self.graph)?;
-        table.select(&layout)?;
-        for skipped in 0..self.skip {
-            anyhow::ensure!(table.advance()?, "it has only {skipped} rows to skip");
-        }
-        while table.advance()? {
-            if !take(layout.update(&*table).with_context(|| table.place())?) {
-                break;
-            }
-        }
-        Ok(())
     }
 }
 

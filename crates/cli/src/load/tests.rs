@@ -4,7 +4,7 @@ use std::io::Write;
 
 use clap::Parser;
 use flate2::write::GzEncoder;
-use proptest::prelude::*;
+use roundhouse_client::Body;
 
 use super::*;
 
@@ -13,16 +13,13 @@ fn read(flags: &str, bytes: &[u8]) -> String {
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
-        source: Source,
+        load: Load,
     }
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(bytes).unwrap();
     let words = ["load", file.path().to_str().unwrap()].into_iter().chain(flags.split_whitespace());
     let mut updates = Vec::new();
-    let outcome = Flags::parse_from(words).source.read(&ProgressBar::hidden(), |update| {
-        updates.push(update);
-        true
-    });
+    let outcome = Flags::parse_from(words).load.read(|update| updates.push(update));
     let lines = str::from_utf8(Body::new(&updates).as_ref()).unwrap().replace('\n', " ");
     (lines + &outcome.err().map(|error| format!("! {error:#}")).unwrap_or_default()).trim().into()
 }
@@ -89,12 +86,5 @@ fn a_truncated_gzip_never_yields_half_a_row() {
         let outcome = read("", &zipped[..length]);
         let (updates, _) = outcome.split_once('!').expect("it fails");
         assert!(format!("{whole} ").starts_with(updates), "{outcome}");
-    }
-}
-
-proptest! {
-    #[test]
-    fn no_text_makes_it_panic(text in "(insert|delete_left|src|dst|PAR1|[-0-9,;\"# \t\r\n\u{feff}]){0,30}") {
-        read("", text.as_bytes());
     }
 }

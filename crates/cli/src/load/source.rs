@@ -1,0 +1,84 @@
+//! A file as a stream of updates.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow};
+use indicatif::ProgressBar;
+use roundhouse_client::{Body, Graph, Update};
+use tokio::sync::mpsc;
+
+use super::columns::Choice;
+use super::csv::Dialect;
+use super::input;
+
+/// Which updates to make of which file.
+#[derive(Clone, clap::Args)]
+pub struct Source {
+    /// CSV, gzipped CSV or Parquet, told apart by their first bytes. `-` is standard input.
+    file: PathBuf,
+    /// The graph to change: compat or routes.
+    #[arg(long, default_value = "compat", value_parser = graph_named)]
+    pub graph: Graph,
+    #[command(flatten)]
+    choice: Choice,
+    #[command(flatten)]
+    dialect: Dialect,
+    /// Leaves out this many rows at the start, such as those that an earlier load saved. A header is not a row.
+    #[arg(long, default_value_t = 0, value_name = "ROWS")]
+    pub skip: u64,
+}
+
+fn graph_named(name: &str) -> Result<Graph> {
+    [Graph::Compat, Graph::Routes].into_iter().find(|graph| graph.name() == name).context("it is compat or routes")
+}
+
+impl Source {
+    /// Reads on a thread of its own. Nothing waits for that, since it may be stuck on a quiet pipe.
+    pub fn start(self, progress: ProgressBar) -> mpsc::Receiver<Result<Update>> {
+        let (queue, rows) = mpsc::channel(2 * Body::UPDATES_MAX);
+        std::thread::spawn(move || {
+            let (weak_queue, name) = (queue.downgrade(), self.file.display().to_string());
+            let fail = move |error: anyhow::Error| {
+                drop(weak_queue.upgrade().map(|queue| queue.blocking_send(Err(error.context(name.clone())))));
+            };
+            report_panics(fail.clone());
+            self.read(&progress, |update| queue.blocking_send(Ok(update)).is_ok()).unwrap_or_else(fail);
+        });
+        rows
+    }
+
+    /// Hands the updates to `take` in order, until it says no, the file ends or a row is bad.
+    pub fn read(&self, progress: &ProgressBar, mut take: impl FnMut(Update) -> bool) -> Result<()> {
+        let mut table = input::open(&self.file, &self.dialect, progress)?;
+        if table.heading().is_empty() && self.skip == 0 {
+            return Ok(());
+        }
+        let layout = self.choice.layout(table.heading(), self.graph)?;
+        table.select(&layout)?;
+        for skipped in 0..self.skip {
+            anyhow::ensure!(table.advance()?, "it has only {skipped} rows to skip");
+        }
+        while table.advance()? {
+            if !take(layout.update(&*table).with_context(|| table.place())?) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Has a panic of this thread reported to `fail`, and the thread then stand still.
+///
+/// The Parquet library panics on some damaged files. That would end the process before it has said what is saved.
+fn report_panics(fail: impl Fn(anyhow::Error) + Send + Sync + 'static) {
+    let (reader, usual) = (std::thread::current().id(), std::panic::take_hook());
+    std::panic::set_hook(Box::new(move |panic| {
+        if std::thread::current().id() != reader {
+            return usual(panic);
+        }
+        fail(anyhow!("it is damaged: {}", panic.payload_as_str().unwrap_or_default()));
+        loop {
+            std::thread::park();
+        }
+    }));
+}
