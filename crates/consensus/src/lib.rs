@@ -58,6 +58,7 @@ mod timing;
 mod types;
 
 pub use log::{COMMAND_BYTES_MAX, Log, Settings};
+pub use messages::decoders;
 pub use recovery::rule;
 pub use state_machine::StateMachine;
 pub use status::{Failure, Status, Unreadable};

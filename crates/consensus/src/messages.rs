@@ -15,7 +15,16 @@ macro_rules! calls {
             const KIND: u8 = $kind;
             type Reply = $reply;
         }
-    )*};
+    )*
+
+        /// For fuzzing: whether some bytes begin with each kind of call, and of answer. Those hold all that is on disk too.
+        pub fn decoders() -> Vec<fn(&[u8]) -> bool> {
+            vec![$(
+                |wire| postcard::from_bytes::<$call>(wire).is_ok(),
+                |wire| postcard::from_bytes::<$reply>(wire).is_ok(),
+            )*]
+        }
+    };
 }
 
 calls! {
@@ -103,34 +112,4 @@ pub(crate) enum Fetched {
     Entry(Record),
     /// The entry has been cut, and this has taken its place.
     Cut(Saved),
-}
-
-#[cfg(test)]
-mod tests {
-    use fastrand::Rng;
-    use roundhouse_host::Call;
-
-    use super::*;
-
-    /// Most bytes are small, so that they pass for variants and lengths.
-    fn assert_survives_any_bytes<C: Call>() {
-        let (mut rng, mut decoded_count) = (Rng::with_seed(C::KIND.into()), 0);
-        for _ in 0..20_000 {
-            let wire: Vec<_> =
-                (0..rng.usize(..60)).map(|_| if rng.u8(..8) == 0 { rng.u8(..) } else { rng.u8(..3) }).collect();
-            decoded_count += usize::from(postcard::from_bytes::<C>(&wire).is_ok());
-            drop(postcard::from_bytes::<C::Reply>(&wire));
-        }
-        assert!(decoded_count > 0, "no bytes got as far as the end of call {}", C::KIND);
-    }
-
-    #[test]
-    fn any_bytes_are_a_message_or_an_error() {
-        assert_survives_any_bytes::<Append>();
-        assert_survives_any_bytes::<AskVote>();
-        assert_survives_any_bytes::<Install>();
-        assert_survives_any_bytes::<AskReport>();
-        assert_survives_any_bytes::<AskBarrier>();
-        assert_survives_any_bytes::<Fetch>();
-    }
 }

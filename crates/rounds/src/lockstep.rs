@@ -61,11 +61,22 @@ impl Lockstep {
 
     /// Applies `updates` and runs the job that publishes `batch`.
     pub fn run(&mut self, batch: Batch, updates: &[Update]) -> JobReport {
+        self.run_watched(batch, updates, |_, _, _| {})
+    }
+
+    /// The same, and shows `watch` each cell's inbox before its step.
+    pub fn run_watched(
+        &mut self,
+        batch: Batch,
+        updates: &[Update],
+        mut watch: impl FnMut(CellId, Moment, &[Bytes]),
+    ) -> JobReport {
         self.apply(updates);
         let mut inboxes = vec![Vec::new(); self.seats.len()];
         let (mut sent_bytes, mut inbox_bytes_max) = (0, 0);
         let mut at = Moment { batch, round: Round(0) };
         loop {
+            (0..).zip(&inboxes).for_each(|(cell, inbox)| watch(CellId(cell), at, inbox));
             let seats = self.seats.iter_mut().zip(inboxes);
             let steps: Vec<Step> = seats.map(|(seat, inbox)| seat.cell.step(at, inbox, &mut seat.view)).collect();
             if let Step::Done(outcome) = &steps[0] {

@@ -1,0 +1,45 @@
+//! The bodies of requests, and what the Rust client makes of answers.
+
+use roundhouse_client::{Betweenness, Change, Lookup, Matching, Pair, Receipt, Row, Status};
+use roundhouse_gateway::{Format, Shape, parse_updates};
+use serde::de::DeserializeOwned;
+
+use crate::Target;
+
+fn parses(formats: &[Format], body: &[u8]) -> bool {
+    let ways = formats.iter().flat_map(|&format| [(format, Shape::Bipartite), (format, Shape::Undirected)]);
+    ways.filter(|&(format, shape)| parse_updates(format, shape, body, drop).is_ok()).count() > 0
+}
+
+pub(super) fn text_bodies() -> Target {
+    let samples = [
+        "insert,12,40\r\ndelete,18446744073709551615,3\ndelete_left,12\ndelete_right,40",
+        "insert,3,9,4294967295\ndelete_vertex,3\n",
+        r#"{"updates": [{"op": "insert", "src": 3, "dst": "9", "weight": 250}, {"op": "delete_vertex", "src": 3}]}"#,
+    ];
+    Target::new(samples, |body| parses(&[Format::Csv, Format::Json], body))
+}
+
+/// PyArrow wrote its samples.
+pub(super) fn arrow_bodies() -> Target {
+    Target::new([""; 0], |body| parses(&[Format::Arrow], body))
+}
+
+pub(super) fn answers() -> Target {
+    fn is<T: DeserializeOwned>(text: &str) -> bool {
+        serde_json::from_str::<T>(text).is_ok()
+    }
+    let samples = [
+        "12,40",
+        "-,12,40",
+        r#"{"batch": 4, "position": 9, "left": 12, "right": null, "healthy": true, "leader": 2}"#,
+        r#"{"batch": 4, "size": 1, "upper_bound": 1, "edges": 1, "graph_digest": "00ff", "matching_digest": "ab",
+            "rounds": 4, "vertices": 2, "samples": 2, "error_bound": 0.0, "confidence": 0.9,
+            "top": [{"vertex": 3, "score": 1e-3}]}"#,
+    ];
+    Target::new(samples, |answer| {
+        let text = String::from_utf8_lossy(answer);
+        let kinds = [is::<Receipt>, is::<Lookup>, is::<Status>, is::<Matching>, is::<Betweenness>];
+        kinds.map(|is| is(&text)).contains(&true) | Pair::parse(&text).is_some() | Change::parse(&text).is_some()
+    })
+}

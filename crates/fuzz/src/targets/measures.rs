@@ -1,0 +1,124 @@
+//! What is inside the measures' letters, checkpoints and summaries. The samples come from real jobs on a small grid.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roundhouse_betweenness::Betweenness;
+use roundhouse_matching::Matching;
+use roundhouse_model::{Batch, CellId, Grid, MeasureId, Update};
+use roundhouse_plan::{BETWEENNESS, MATCHING};
+use roundhouse_protocol::Holding;
+use roundhouse_rounds::{Cell, Change, Key, Lockstep, Measure, Moment, Setup, View};
+use roundhouse_sim_machine::SimDisk;
+use roundhouse_store::{History, checkpoint};
+use roundhouse_workload::Workload;
+use roundhouse_workload::routes::{Traffic, roads};
+
+use super::disk::{contents, file_with};
+use super::{choose, chosen};
+use crate::Target;
+
+/// The cell whose letters and checkpoints are damaged.
+const VICTIM: CellId = CellId(0);
+
+/// One job, as the victim saw it.
+struct Job {
+    /// Its checkpoint before the job.
+    before: Vec<u8>,
+    updates: Vec<Update>,
+    inboxes: Vec<(Moment, Vec<Bytes>)>,
+    summary: Bytes,
+}
+
+/// A load, and then some changes.
+fn record(id: MeasureId) -> (Arc<dyn Measure>, Vec<Job>) {
+    let setup = Setup { seed: 1, grid: Grid::new(2, 2), cell_bytes_max: 47 << 20, epsilon_thousandths: 100 };
+    let (measure, batches): (Arc<dyn Measure>, _) = if id == MATCHING {
+        let mut graph = Workload::wide(1_000, 1);
+        (Arc::new(Matching::new(setup)), vec![graph.load(usize::MAX), graph.stream(200), graph.stream(10), Vec::new()])
+    } else {
+        let mut graph = Traffic::new(roads(100, 1), 1);
+        (Arc::new(Betweenness::new(setup)), vec![graph.load(usize::MAX), graph.stream(5)])
+    };
+    let (mut grid, lanes) = (Lockstep::new(measure.clone()), measure.lanes_of(VICTIM));
+    let run = |(batch, mut updates): (u64, Vec<Update>)| {
+        let (before, mut inboxes) = (grid.reload(VICTIM), Vec::new());
+        let report = grid.run_watched(Batch(batch), &updates, |cell, at, inbox| {
+            inboxes.extend((cell == VICTIM).then(|| (at, inbox.to_vec())));
+        });
+        updates.retain(|update| lanes.contains(&measure.lane(update)));
+        Job { before, updates, inboxes, summary: report.outcome.summary }
+    };
+    let jobs = (1..).zip(batches).map(run).collect();
+    (measure, jobs)
+}
+
+impl Job {
+    fn load(&self, measure: &dyn Measure) -> Box<dyn Cell> {
+        measure.load_cell(VICTIM, &mut &self.before[..]).expect("a cell loads what it saved")
+    }
+
+    /// Replays the job up to `round`, and has `letter` arrive then in place of the one from `sender`.
+    fn replay(&self, measure: &dyn Measure, round: usize, sender: usize, letter: &[u8]) -> Option<()> {
+        let (at, mut inbox) = self.inboxes.get(round)?.clone();
+        *inbox.get_mut(sender)? = Bytes::copy_from_slice(letter);
+        let (mut cell, mut view) = (self.load(measure), Vec::new());
+        cell.apply(&self.updates);
+        for (at, inbox) in self.inboxes[..round].iter().cloned().chain([(at, inbox)]) {
+            cell.step(at, inbox, &mut view);
+        }
+        Some(())
+    }
+}
+
+/// An input is a job, a round and a sender, a byte each, and then that letter.
+///
+/// A cell may stop at a letter that contradicts what it knows. Such a letter has passed two checksums and comes from a
+/// node of this cluster, so it shows a bug, and going on could publish a wrong result.
+pub(super) fn letters(id: MeasureId) -> Target {
+    let ((measure, jobs), mut samples) = (record(id), Vec::new());
+    for (number, job) in jobs.iter().enumerate() {
+        for (round, (_, inbox)) in job.inboxes.iter().enumerate() {
+            let letters = inbox.iter().enumerate();
+            samples.extend(letters.map(|(sender, letter)| chosen(number, &chosen(round, &chosen(sender, letter)))));
+        }
+    }
+    let target = Target::new(samples, move |input| match choose(&jobs, input) {
+        Some((job, &[round, sender, ref letter @ ..])) => {
+            job.replay(&*measure, round.into(), sender.into(), letter).is_some()
+        }
+        _ => false,
+    });
+    Target { may_stop: |file| !file.starts_with("crates/fuzz"), ..target }
+}
+
+/// An input is a checkpoint's file without its checksum, which is added, so that the damage gets past it.
+pub(super) fn checkpoints(id: MeasureId) -> Target {
+    let ((measure, jobs), disk) = (record(id), SimDisk::new(0).mount());
+    let (which, key) = (Holding { measure: id, cell: VICTIM, batch: Batch(1) }, Key { table: 0, id: 0 });
+    let mut history = History::new(disk.clone());
+    history.begin(which.batch);
+    (0..3).for_each(|id| history.record(Change { key: Key { id, ..key }, old: None, new: Some(id) }));
+    history.commit().expect("the disk works");
+    let sample = |job: &Job| {
+        let draft = checkpoint::Draft::begin(file_with(&*disk, &[]), which, &*job.load(&*measure), &history);
+        let file = draft.and_then(checkpoint::Draft::finish).expect("the disk works");
+        contents(&*file).split_last_chunk::<4>().expect("it has a checksum").0.to_vec()
+    };
+    Target::new(Vec::from_iter(jobs.iter().map(sample)), move |input| {
+        let file = file_with(&*disk, &[input, &crc32fast::hash(input).to_le_bytes()].concat());
+        let Ok((_, history)) = checkpoint::read(&file, which, &*measure, disk.clone()) else { return false };
+        let results = history.results();
+        results.remembers(which.batch) && results.scan(Batch(0), which.batch, key).is_ok()
+    })
+}
+
+/// A summary that decodes must encode to the same bytes.
+pub(super) fn summaries() -> Target {
+    let samples = [MATCHING, BETWEENNESS].into_iter().flat_map(|id| record(id).1).map(|job| job.summary);
+    Target::new(samples, |input| {
+        let matching = roundhouse_matching::Summary::decode(input).map(|summary| summary.encode());
+        let betweenness = roundhouse_betweenness::Summary::decode(input).map(|summary| summary.encode());
+        matching.into_iter().chain(betweenness).inspect(|encoded| assert_eq!(encoded, input)).count() > 0
+    })
+}
