@@ -19,6 +19,15 @@ const RETRY_MAX: Duration = Duration::from_millis(320);
 /// An idle cell asks its relay this often, because the page of a lone update may be lost with none to follow it.
 const PAGE_RETRY_MAX: Duration = Duration::from_millis(1280);
 
+/// What comes on top of the times above.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Delays {
+    /// The network's round trip. A letter is on its way for half of that, and its sender may be as far behind.
+    pub(super) network: Duration,
+    /// How long a request is held before it is sent.
+    pub(super) held: Duration,
+}
+
 /// A request to make.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Ask {
@@ -49,8 +58,9 @@ impl Chase {
     }
 
     /// What to ask for now, and when to look again if nothing comes.
-    pub(super) fn plan(&mut self, mailbox: &Mailbox, now: Instant, delay: Duration) -> (Vec<Ask>, Instant) {
-        let mut due: Vec<Sender> = mailbox.missing().filter(|&from| self.due_at(mailbox, from, delay) <= now).collect();
+    pub(super) fn plan(&mut self, mailbox: &Mailbox, now: Instant, delays: Delays) -> (Vec<Ask>, Instant) {
+        let mut due: Vec<Sender> =
+            mailbox.missing().filter(|&from| self.due_at(mailbox, from, delays) <= now).collect();
         // In a replay, stock up from every sender at once. Otherwise each would run dry, and cost a round trip, in turn.
         if !due.is_empty() && self.asked.is_empty() {
             due.extend(mailbox.far_ahead());
@@ -59,21 +69,21 @@ impl Chase {
         }
         let cell_count = due.iter().filter(|from| matches!(from, Sender::Cell(_))).count();
         let asks = due.into_iter().map(|from| self.ask(from, mailbox.wanted(), cell_count, now)).collect();
-        (asks, mailbox.missing().map(|from| self.due_at(mailbox, from, delay)).min().unwrap_or(now))
+        (asks, mailbox.missing().map(|from| self.due_at(mailbox, from, delays)).min().unwrap_or(now))
     }
 
-    fn due_at(&self, mailbox: &Mailbox, from: Sender, delay: Duration) -> Instant {
+    fn due_at(&self, mailbox: &Mailbox, from: Sender, delays: Delays) -> Instant {
         let since = self.waiting_since.expect("a wait has begun");
         let is_lost = mailbox.has_lost(from);
         let is_idle = !is_lost && matches!(mailbox.wanted().stage, Stage::Page(_));
         match self.asked.get(&from) {
             Some(&(count, at)) => {
                 let pause = RETRY_FIRST * (1 << (count - 1).min(8));
-                at + delay + pause.min(if is_idle { PAGE_RETRY_MAX } else { RETRY_MAX })
+                at + delays.held + delays.network + pause.min(if is_idle { PAGE_RETRY_MAX } else { RETRY_MAX })
             }
             // A new copy has heard nothing, and most likely has letters to catch up on.
             None if is_lost || mailbox.heard(from).is_none() => since,
-            None => since + if is_idle { PAGE_PATIENCE } else { PATIENCE },
+            None => since + delays.network + if is_idle { PAGE_PATIENCE } else { PATIENCE },
         }
     }
 
@@ -96,7 +106,7 @@ mod tests {
     use super::*;
 
     fn plan(chase: &mut Chase, mailbox: &Mailbox, now: Instant) -> (Vec<(Sender, usize)>, Instant) {
-        let (asks, next) = chase.plan(mailbox, now, Duration::ZERO);
+        let (asks, next) = chase.plan(mailbox, now, Delays::default());
         (asks.iter().map(|ask| (ask.from, ask.turn)).collect(), next)
     }
 
@@ -110,6 +120,18 @@ mod tests {
         let (asks, next) = plan(&mut chase, &mailbox, now + PATIENCE);
         assert_eq!(asks, [(PEERS[1], 0)]);
         assert_eq!(plan(&mut chase, &mailbox, next).0, [(PEERS[1], 1)]);
+    }
+
+    #[test]
+    fn on_a_slow_network_both_the_letter_and_the_answer_are_given_a_round_trip() {
+        let (mut mailbox, mut chase, now) = (wanting(5), Chase::default(), Instant::now());
+        let delays = Delays { network: Duration::from_millis(300), held: Duration::ZERO };
+        (0..2).for_each(|peer| put(&mut mailbox, peer, 4, b""));
+        chase.begin(now);
+        let overdue = now + delays.network + PATIENCE;
+        assert_eq!(chase.plan(&mailbox, now + PATIENCE, delays), (vec![], overdue));
+        let (asks, next) = chase.plan(&mailbox, overdue, delays);
+        assert_eq!((asks.len(), next), (2, overdue + delays.network + RETRY_FIRST));
     }
 
     #[test]

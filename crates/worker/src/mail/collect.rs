@@ -14,9 +14,10 @@ use roundhouse_protocol::{Letter, Resend, Route, Sender, Stage, Stamp};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::chase::{Ask, Chase};
+use super::chase::{Ask, Chase, Delays};
 use super::mailbox::Mailbox;
 use super::plane::Plane;
+use super::round_trip::RoundTrip;
 use crate::desk::Desk;
 use crate::site::Site;
 
@@ -28,11 +29,12 @@ pub(crate) struct Inbox {
     mailbox: Mutex<Mailbox>,
     /// The awaited letter has come, or another has turned out to be lost.
     news: Notify,
+    round_trip: Mutex<RoundTrip>,
 }
 
 impl Inbox {
     pub(crate) fn new(first: Stamp) -> Self {
-        Self { mailbox: Mutex::new(Mailbox::new(first)), news: Notify::new() }
+        Self { mailbox: Mutex::new(Mailbox::new(first)), news: Notify::new(), round_trip: Mutex::default() }
     }
 
     /// Takes letters that may be opened at `ready_at`, and word of how far their sender has got.
@@ -101,7 +103,9 @@ impl<'a> Collector<'a> {
 
     /// Asks for the letters that are overdue. Returns when to look again.
     fn chase_missing(&mut self) -> Instant {
-        let (asks, next) = self.chase.plan(&self.desk.inbox.mailbox.lock(), Instant::now(), self.site.round_delay);
+        let inbox = &self.desk.inbox;
+        let delays = Delays { network: inbox.round_trip.lock().estimate(), held: self.site.round_delay };
+        let (asks, next) = self.chase.plan(&inbox.mailbox.lock(), Instant::now(), delays);
         for ask in asks {
             tokio::spawn(ask_again(self.site.clone(), self.desk.clone(), self.cell, ask));
         }
@@ -134,7 +138,9 @@ async fn ask_again(site: Arc<Site>, desk: Arc<Desk>, to: CellId, Ask { from, tur
     });
     let Some(node) = node else { return };
     let call = Resend { route: Route { measure: desk.measure, from, to }, start, bytes_max };
+    let asked_at = Instant::now();
     if let Ok(resent) = site.call(node, &call, RESEND_TIMEOUT).await {
+        desk.inbox.round_trip.lock().note(asked_at.elapsed().saturating_sub(site.round_delay));
         desk.inbox.put(from, resent.newest, resent.letters, Instant::now() + site.round_delay);
     }
 }

@@ -5,6 +5,7 @@ mod collect;
 mod mailbox;
 mod plane;
 mod post;
+mod round_trip;
 
 pub(crate) use collect::{Collector, Inbox};
 pub(crate) use post::{Poster, Twin};
