@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,10 +11,13 @@ use roundhouse_model::NodeId;
 use roundhouse_protocol::{Beacon, BoardNews, DatedPulse, Heartbeats, LogClient};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 
 use crate::BoardSender;
 
 const FORWARD_PAUSE: Duration = Duration::from_millis(100);
+/// With this many calls to the leader under way, pulses wait for one to end.
+const FORWARDS_MAX: usize = 3;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Hands a deputy one pulse.
@@ -46,13 +49,16 @@ pub(crate) struct Deputy {
     beacon: Mutex<Option<Beacon>>,
     gathered: Mutex<BTreeMap<NodeId, DatedPulse>>,
     has_pulses: Notify,
-    is_out_of_touch: AtomicBool,
+    /// Calls to the leader are numbered, as they may end out of order.
+    last_answered: AtomicU64,
+    last_failed: AtomicU64,
 }
 
 impl Deputy {
     pub(crate) fn start(host: Host, log: LogClient, board: BoardSender) -> Arc<Self> {
-        let (beacon, gathered, has_pulses, is_out_of_touch) = Default::default();
-        let deputy = Arc::new(Self { host: host.clone(), log, board, beacon, gathered, has_pulses, is_out_of_touch });
+        let (beacon, gathered, has_pulses, last_answered, last_failed) = Default::default();
+        let deputy =
+            Arc::new(Self { host: host.clone(), log, board, beacon, gathered, has_pulses, last_answered, last_failed });
         let server = deputy.clone();
         host.serve(move |_, call: Gather| std::future::ready(server.gather(call)));
         tokio::spawn(deputy.clone().forward());
@@ -89,22 +95,32 @@ impl Deputy {
         self.gathered.lock().insert(dated.pulse.node, dated);
         self.has_pulses.notify_one();
         let news = self.board.borrow().as_ref().and_then(|board| BoardNews::of(board, board_version));
-        Gathered { news, beacon: self.beacon(), is_in_touch: !self.is_out_of_touch.load(Ordering::Relaxed) }
+        let is_in_touch = self.last_answered.load(Ordering::Relaxed) >= self.last_failed.load(Ordering::Relaxed);
+        Gathered { news, beacon: self.beacon(), is_in_touch }
     }
 
+    /// Does not wait for one answer before the next call. On a slow network that would age every pulse and beacon.
     async fn forward(self: Arc<Self>) {
-        loop {
+        let mut calls = JoinSet::new();
+        for number in 1.. {
             self.has_pulses.notified().await;
-            let pulses = std::mem::take(&mut *self.gathered.lock()).into_values().collect();
-            // Once only: an old pulse would pass for a sign of life.
-            let call = Heartbeats { pulses, board_version: self.board_version() };
-            let answer = self.log.ask_once(&call, FORWARD_TIMEOUT).await;
-            self.is_out_of_touch.store(answer.is_err(), Ordering::Relaxed);
-            if let Ok(bulletin) = answer {
-                self.sight(bulletin.beacon);
-                bulletin.news.into_iter().for_each(|news| self.adopt(news));
+            if calls.len() == FORWARDS_MAX {
+                calls.join_next().await;
             }
+            let pulses = std::mem::take(&mut *self.gathered.lock()).into_values().collect();
+            calls.spawn(self.clone().report(number, Heartbeats { pulses, board_version: self.board_version() }));
             tokio::time::sleep(FORWARD_PAUSE).await;
         }
+    }
+
+    async fn report(self: Arc<Self>, number: u64, call: Heartbeats) {
+        // Once only: an old pulse would pass for a sign of life.
+        let Ok(bulletin) = self.log.ask_once(&call, FORWARD_TIMEOUT).await else {
+            self.last_failed.fetch_max(number, Ordering::Relaxed);
+            return;
+        };
+        self.last_answered.fetch_max(number, Ordering::Relaxed);
+        self.sight(bulletin.beacon);
+        bulletin.news.into_iter().for_each(|news| self.adopt(news));
     }
 }
