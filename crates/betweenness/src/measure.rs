@@ -44,6 +44,10 @@ impl Measure for Betweenness {
         self.setup
     }
 
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
     fn lane(&self, update: &Update) -> Lane {
         if update.op.is_on_edge() {
             Lane(self.layout.store_of(update.src, update.dst) as u16)

@@ -41,11 +41,20 @@ pub enum Threads {
     Real {
         /// The runtime whose spare threads are kept for the log.
         for_log: Handle,
+        /// The runtime whose spare threads give way to all others.
+        for_background: Handle,
         /// Has the event loop look at its tasks, even while it is [hushed](Net::hush).
         wake_loop: Arc<dyn Fn() + Send + Sync>,
     },
     /// None. Work is done in an instant, between two waits that this draws, in which the node may crash.
     Simulated(Box<dyn Fn() -> [Duration; 2] + Send + Sync>),
+}
+
+/// Which of the spare threads.
+enum Crew {
+    Usual,
+    Log,
+    Background,
 }
 
 /// One node's handle on its machine. Clones share everything.
@@ -93,24 +102,33 @@ impl Host {
 
     /// Runs a long computation or a sync without holding up the node's messages. It goes on if the caller gives up.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.on_spare_thread(false, work).await
+        self.on_spare_thread(Crew::Usual, work).await
     }
 
     /// The same on threads of the log's own. Every write waits for its syncs, so they must not queue behind a cell's steps.
     pub async fn blocking_for_log<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.on_spare_thread(true, work).await
+        self.on_spare_thread(Crew::Log, work).await
     }
 
-    async fn on_spare_thread<T: Send + 'static>(&self, is_log: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+    /// The same on threads that give way to all others on the machine.
+    pub async fn blocking_in_background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.on_spare_thread(Crew::Background, work).await
+    }
+
+    async fn on_spare_thread<T: Send + 'static>(&self, crew: Crew, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (done, result) = oneshot::channel();
         let task = match &self.0.machine.threads {
-            Threads::Real { for_log, wake_loop } => {
+            Threads::Real { for_log, for_background, wake_loop } => {
                 let wake_loop = wake_loop.clone();
                 let work = move || {
                     let _caller_may_have_left = done.send(work());
                     wake_loop();
                 };
-                if is_log { for_log.spawn_blocking(work) } else { tokio::task::spawn_blocking(work) }
+                match crew {
+                    Crew::Usual => tokio::task::spawn_blocking(work),
+                    Crew::Log => for_log.spawn_blocking(work),
+                    Crew::Background => for_background.spawn_blocking(work),
+                }
             }
             Threads::Simulated(draw_waits) => {
                 let [before, after] = draw_waits();

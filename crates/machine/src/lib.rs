@@ -36,12 +36,23 @@ pub use tcp::Port;
 /// The log's one writer, its two readers, the saving of a cut and the removal of old entries.
 /// A thread exists only while it has had work lately.
 const LOG_THREADS_MAX: usize = 5;
+/// A node seldom has more cells than this whose measure is not urgent.
+const BACKGROUND_THREADS_MAX: usize = 2;
+/// About a tenth of a contested core. With less, a thread that is put off the core while it holds the allocator's lock
+/// would keep the urgent ones waiting for long.
+const BACKGROUND_NICENESS: i32 = 10;
 
-/// It runs no task, and is there only for its spare threads.
-static LOG_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
-    let runtime = Builder::new_current_thread().max_blocking_threads(LOG_THREADS_MAX).build();
-    runtime.expect("a runtime without I/O needs nothing from the system")
+static LOG_THREADS: LazyLock<Runtime> = LazyLock::new(|| spare_threads(LOG_THREADS_MAX, || ()));
+static BACKGROUND_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    // On Linux this is for the calling thread alone. If it fails, the work merely gets its full share.
+    spare_threads(BACKGROUND_THREADS_MAX, || _ = rustix::process::nice(BACKGROUND_NICENESS))
 });
+
+/// A runtime that runs no task, and is there only for its spare threads.
+fn spare_threads(count_max: usize, prepare: fn()) -> Runtime {
+    let runtime = Builder::new_current_thread().max_blocking_threads(count_max).on_thread_start(prepare).build();
+    runtime.expect("a runtime without I/O needs nothing from the system")
+}
 
 /// Which node of which cluster a folder or a connection belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +77,11 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
     let machine = Machine {
         net: Arc::new(net.clone()),
         disk: Arc::new(folder),
-        threads: Threads::Real { for_log: LOG_THREADS.handle().clone(), wake_loop },
+        threads: Threads::Real {
+            for_log: LOG_THREADS.handle().clone(),
+            for_background: BACKGROUND_THREADS.handle().clone(),
+            wake_loop,
+        },
         incarnation: random(),
         resident_bytes,
     };

@@ -45,6 +45,11 @@ pub trait Measure: Send + Sync {
         self.setup().grid.cross(cell)
     }
 
+    /// Whether readers count the milliseconds. If not, its cells give way to other work on their machines.
+    fn is_urgent(&self) -> bool {
+        true
+    }
+
     /// Adds to `cell_bytes[c]` the most that one request can make cell `c` grow, whatever the graph holds already.
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]);
 

@@ -93,8 +93,12 @@ async fn load(site: &Arc<Site>, from: Holding, lease: Lease) -> io::Result<State
 
 impl Copy<'_> {
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
-        let state = self.state.clone();
-        self.site.host.blocking(move || work(&mut state.lock())).await
+        let (host, state) = (&self.site.host, self.state.clone());
+        let work = move || work(&mut state.lock());
+        match self.site.measures[self.desk.measure.index()].is_urgent() {
+            true => host.blocking(work).await,
+            false => host.blocking_in_background(work).await,
+        }
     }
 
     /// Applies all but the last of a job's pages. The last goes to the other thread together with the first step.
