@@ -24,7 +24,8 @@ const RECORD_BYTES: u64 = 24;
 /// What a vertex with several edges needs beyond their slack, for the word that names it in its list.
 const LIST_BYTES: u64 = 2;
 
-const WORKING_LINES: u64 = 8;
+/// Working memory is this many lines.
+pub const WORKING_LINES: u64 = 8;
 /// The working memory of an empty graph on a grid of one row, where a node may have to take on all the cells.
 const WORKING_BYTES_FIRST: u64 = 768 << 10;
 /// Past this, larger messages only make a round slower.

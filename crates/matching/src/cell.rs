@@ -1,58 +1,31 @@
-//! A cell, and the order of a job's steps.
+//! A cell, and what it does in each step of a job.
 
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, Coin, Round, Update};
+use roundhouse_model::{CellId, Coin, Update};
 use roundhouse_rounds::{Cell, Moment, Step, View};
 
-use crate::budget::news_bytes;
 use crate::checkpoint::{Loader, Saver};
 use crate::gather::{self, Seating, Sent};
 use crate::homes::{self, Lookups};
 use crate::mail::{Inbox, Outbox};
+use crate::schedule::{Schedule, Stage};
 use crate::search::{Forest, forest, nearby};
 use crate::solver::{Solved, solve};
 use crate::store::{Store, Vertices};
+use crate::storm::{self, Diagonal, Guests};
 use crate::tally::{Heard, Tally};
 use crate::verdict::Agreed;
 use crate::{Matching, news};
 
-/// What a step is for. After the first, they go round in *passes* of four.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
-    /// Announce the broken pairs, and ask about new vertices.
-    Open,
-    /// Send a sample of the edges that need work to the relays.
-    Sample,
-    /// Send them on to the solvers.
-    Relay,
-    /// Solve, and send the changes across to their lines.
-    Solve,
-    /// Broadcast them along those lines.
-    Scatter,
-}
-
-impl Stage {
-    /// The stage of a step, and the number of its pass.
-    fn of(round: Round) -> (Self, u32) {
-        let Some(step) = round.0.checked_sub(1) else { return (Self::Open, 0) };
-        ([Self::Sample, Self::Relay, Self::Solve, Self::Scatter][step as usize % 4], step / 4)
-    }
-
-    /// The most that a cell may hear from one line after this stage, the solvers' news apart.
-    fn cap_bytes(self, line_bytes: usize) -> usize {
-        match self {
-            Self::Open => news_bytes(line_bytes),
-            Self::Sample | Self::Relay | Self::Solve => line_bytes,
-            Self::Scatter => 2 * line_bytes - news_bytes(line_bytes),
-        }
-    }
-}
+/// The key of a job's coin that places the diagonal. The passes have the keys from 0 up.
+const DIAGONAL: u64 = u64::MAX;
 
 /// What a cell keeps for the length of one job.
 #[derive(Default)]
 struct Job {
+    schedule: Schedule,
     inserted: u64,
     /// The most edges that any cell is known to have added. From the third step on, all cells know the same.
     inserted_max: u64,
@@ -85,10 +58,15 @@ impl MatchingCell {
 
     /// One step: hear, end the job if it may end, do the stage's work, and fill the room that is left.
     fn exchange(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
-        let ((stage, pass), coin) = (Stage::of(at.round), self.measure.job_coin(at.batch));
+        let coin = self.measure.job_coin(at.batch);
         let inbox = Inbox::new(&self.store.layout, self.store.here, messages);
         let heard = Heard::of(&inbox);
         self.job.inserted_max = self.job.inserted_max.max(self.job.inserted).max(heard.grid.inserted_max);
+        if at.round.0 > 0 {
+            let forecast = self.agreed.forecast(&self.measure, self.line_bytes());
+            self.job.schedule.advance(|| forecast.is_storm(&heard.grid));
+        }
+        let stage = self.job.schedule.stage;
         let mut outbox = Outbox::new(&self.store.layout, stage.cap_bytes(self.line_bytes()));
         if stage == Stage::Open {
             self.open(coin);
@@ -97,16 +75,21 @@ impl MatchingCell {
         self.job.lookups.serve(&mut self.store, &inbox, &mut outbox);
 
         let is_idle = stage == Stage::Solve && self.agreed.has_nothing_under_way(&heard.grid);
-        if (is_idle || (stage == Stage::Sample && pass > 0))
+        if (is_idle || self.job.schedule.may_end())
             && let Some(outcome) = self.agreed.verdict(&self.measure, &heard.grid)
         {
             self.job = Job::default();
             return Step::Done(outcome);
         }
 
-        let (sent, solved) = self.work(stage, pass, coin, &heard.grid, &inbox, &mut outbox);
-        let own = self.tally(sent, solved);
-        self.fill_spare_room(stage, coin, &mut outbox);
+        let own = if stage.is_stormy() {
+            self.weather_storm(coin, &inbox, &mut outbox)
+        } else {
+            let (sent, solved) = self.work(coin, &heard, &inbox, &mut outbox);
+            let own = self.tally(sent, solved);
+            self.fill_spare_room(coin, &mut outbox);
+            own
+        };
         if stage == Stage::Scatter {
             news::scatter(&inbox, &mut outbox);
         }
@@ -141,22 +124,15 @@ impl MatchingCell {
         nearby::hear(&mut self.store, inbox);
     }
 
-    fn work(
-        &mut self,
-        stage: Stage,
-        pass: u32,
-        coin: Coin,
-        grid: &Tally,
-        inbox: &Inbox,
-        outbox: &mut Outbox,
-    ) -> (Sent, Solved) {
+    /// The work of an ordinary pass.
+    fn work(&mut self, coin: Coin, heard: &Heard, inbox: &Inbox, outbox: &mut Outbox) -> (Sent, Solved) {
+        let (Schedule { stage, pass, .. }, grid) = (self.job.schedule, &heard.grid);
         let (mut sent, mut solved, line_bytes) = (Sent::default(), Solved::default(), self.line_bytes());
         let seating: Seating = self.agreed.seating(&self.measure, coin, pass);
         match stage {
             Stage::Open => homes::declare_asks(&self.store, outbox),
-            Stage::Sample => {
-                sent = gather::sample(&mut self.store, seating, self.agreed.density(&self.measure), inbox, outbox);
-            }
+            Stage::Sample if pass == 0 && self.foresees_storm(&heard.row) => {}
+            Stage::Sample => sent = gather::sample(&mut self.store, seating, inbox, outbox),
             Stage::Relay => {
                 gather::relay(&seating, grid.edges, line_bytes, inbox, outbox);
                 if pass == 0 {
@@ -168,22 +144,63 @@ impl MatchingCell {
                 self.job.flipped += solved.flipped;
                 self.job.guests += nearby::accept(&self.store, inbox, outbox);
             }
-            Stage::Scatter => {}
+            _ => {}
         }
         (sent, solved)
     }
 
+    /// Whether this row's share of the broken pairs leaves no real doubt that a sample would be dropped.
+    fn foresees_storm(&self, row: &Tally) -> bool {
+        let broken = row.broken * u64::from(self.store.layout.grid.rows);
+        self.agreed.forecast(&self.measure, self.line_bytes()).is_swamped_by(broken - broken / 8)
+    }
+
+    /// The work of a storm's step. The chores go first, since a vertex is of no use until its state is known.
+    fn weather_storm(&mut self, coin: Coin, inbox: &Inbox, outbox: &mut Outbox) -> Tally {
+        let (stage, line_bytes) = (self.job.schedule.stage, self.line_bytes());
+        let diagonal = Diagonal::new(&self.store.layout, self.store.here, coin.with(DIAGONAL));
+        let mut solved = Solved::default();
+        match stage {
+            Stage::Settle => {
+                self.do_chores(outbox);
+                solved = storm::solve_in_place(&self.store, &diagonal, Guests::Residents, line_bytes, inbox, outbox);
+            }
+            Stage::Offer => {
+                news::announce_broken(&mut self.store, outbox);
+                storm::offer(&mut self.store, &diagonal, outbox);
+                self.do_chores(outbox);
+            }
+            Stage::Visit => {
+                news::announce_broken(&mut self.store, outbox);
+                storm::visit(&self.store, &diagonal, inbox, outbox);
+                self.do_chores(outbox);
+                self.agreed.party.invite(&self.measure, &mut self.store, self.agreed.is_small(), outbox);
+            }
+            Stage::Host => {
+                news::announce_broken(&mut self.store, outbox);
+                self.job.guests += nearby::accept(&self.store, inbox, outbox);
+                solved = storm::solve_in_place(&self.store, &diagonal, Guests::Visitors, line_bytes, inbox, outbox);
+            }
+            _ => news::forward(&self.store, inbox, outbox),
+        }
+        self.tally(Sent::default(), solved)
+    }
+
+    fn do_chores(&mut self, outbox: &mut Outbox) {
+        news::announce_broken(&mut self.store, outbox);
+        if self.job.schedule.may_ask() {
+            self.job.lookups.ask(&mut self.store, outbox);
+        }
+        homes::forget_idle(&mut self.store, outbox);
+    }
+
     /// Does the work that can wait, most urgent first, in the room that the stage has left.
-    fn fill_spare_room(&mut self, stage: Stage, coin: Coin, outbox: &mut Outbox) {
+    fn fill_spare_room(&mut self, coin: Coin, outbox: &mut Outbox) {
         // A scatter's messages are large, and fit only because the peers share them. So none may have a part of its own,
         // such as the answer to an ask of the step before.
-        let is_scatter = stage == Stage::Scatter;
+        let is_scatter = self.job.schedule.stage == Stage::Scatter;
         if !is_scatter {
-            news::announce_broken(&mut self.store, outbox);
-            if stage != Stage::Solve {
-                self.job.lookups.ask(&mut self.store, outbox);
-            }
-            homes::forget_idle(&mut self.store, outbox);
+            self.do_chores(outbox);
         }
         self.forest.announce(&mut self.store, outbox);
         if self.agreed.pace.is_growing() {

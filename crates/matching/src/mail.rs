@@ -1,7 +1,8 @@
 //! Messages as runs of fixed-size records, with a cap on every channel.
 //!
 //! A *channel* joins a cell to one cell of its row or column, itself included. A message is the records broadcast to the
-//! line followed by those addressed to the peer, in runs of one kind: a tag, a length, and the records.
+//! line followed by those addressed to the peer, in runs of one kind: a tag, a length, and the records. A broadcast
+//! that is too large to copy for each peer takes the addressed runs along in *envelopes*, which only their peer opens.
 
 use bytes::Bytes;
 
@@ -9,10 +10,16 @@ use crate::layout::{Layout, Position, Side};
 use crate::word::Word;
 
 const RUN_HEAD_BYTES: usize = 5;
+/// The kind of a run that holds a position, and then the runs for the cell there.
+const ENVELOPE: u8 = 127;
+/// What a step still adds to its last broadcast: a tally, and the heads of a few runs.
+const TAIL_BYTES: usize = 512;
+/// A broadcast is copied for each peer only up to this many times a channel's cap.
+const COPIED_CHANNELS_MAX: usize = 4;
 
 /// Something that travels in messages.
 pub(crate) trait Record: Word {
-    /// Tells it from the other records. Below 128.
+    /// Tells it from the other records. Below 127.
     const KIND: u8;
 }
 
@@ -53,6 +60,26 @@ struct LineOutbox {
     addressed: Vec<Runs>,
     addressed_bytes_max: usize,
     channel_bytes: usize,
+}
+
+impl LineOutbox {
+    /// One message for each cell of the line. Peers that get the same share their bytes.
+    fn finish(mut self, side: Side) -> Vec<Bytes> {
+        if self.broadcast.bytes.len() > COPIED_CHANNELS_MAX * self.channel_bytes {
+            let bytes = &mut self.broadcast.bytes;
+            bytes.reserve_exact(self.addressed.iter().map(|runs| RUN_HEAD_BYTES + 1 + runs.bytes.len()).sum());
+            for (to, runs) in (0..).zip(&mut self.addressed).filter(|(_, runs)| !runs.bytes.is_empty()) {
+                bytes.push((ENVELOPE << 1) | side as u8);
+                bytes.extend((1 + runs.bytes.len() as u32).to_le_bytes());
+                bytes.push(to);
+                bytes.extend(std::mem::take(&mut runs.bytes));
+            }
+        }
+        let broadcast = Bytes::from(self.broadcast.bytes.into_boxed_slice());
+        let message =
+            |runs: Runs| if runs.bytes.is_empty() { broadcast.clone() } else { join(&broadcast, &runs.bytes) };
+        self.addressed.into_iter().map(message).collect()
+    }
 }
 
 /// The messages of one step, in the making.
@@ -116,14 +143,21 @@ impl Outbox {
         self.lines[side].broadcast.push(side, record);
     }
 
-    /// One message for each cell of the cross, in order. Peers that get only broadcasts share their bytes.
+    /// Makes room for a great broadcast at once, as growing bit by bit would need the room twice.
+    pub fn reserve_broadcast(&mut self, side: Side, bytes: usize) {
+        self.lines[side].broadcast.bytes.reserve_exact(bytes + TAIL_BYTES);
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let runs = self.lines.iter().flat_map(|line| line.addressed.iter().chain([&line.broadcast]));
+        runs.map(|runs| runs.bytes.capacity()).sum()
+    }
+
+    /// One message for each cell of the cross, in order.
     pub fn finish(self, here: [Position; 2]) -> Vec<Bytes> {
-        let [mut row, mut column] = self.lines.map(|line| {
-            let broadcast = Bytes::from(line.broadcast.bytes.into_boxed_slice());
-            let message =
-                |runs: Runs| if runs.bytes.is_empty() { broadcast.clone() } else { join(&broadcast, &runs.bytes) };
-            line.addressed.into_iter().map(message).collect::<Vec<_>>()
-        });
+        let [row, column] = self.lines;
+        let [mut row, mut column] = [row.finish(Side::Left), column.finish(Side::Right)];
         let [in_row, in_column] = here.map(usize::from);
         row[in_row] = join(&row[in_row], &column[in_column]);
         column.splice(in_column..=in_column, row);
@@ -138,18 +172,25 @@ fn join(first: &[u8], second: &[u8]) -> Bytes {
 /// The messages of one exchange.
 pub struct Inbox {
     lines: [Vec<Bytes>; 2],
+    here: [Position; 2],
 }
 
 impl Inbox {
     /// Sorts the messages of the cross into lines. Before the first exchange there are none.
     pub fn new(layout: &Layout, here: [Position; 2], mut messages: Vec<Bytes>) -> Self {
         if messages.is_empty() {
-            return Self { lines: Default::default() };
+            return Self { lines: Default::default(), here };
         }
         let [in_row, in_column] = here.map(usize::from);
         let own = messages[in_column + in_row].clone();
         let row = messages.splice(in_column..in_column + layout.line_len(Side::Left), [own]).collect();
-        Self { lines: [row, messages] }
+        Self { lines: [row, messages], here }
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let own_bytes = self.lines[Side::Left].get(usize::from(self.here[Side::Left])).map_or(0, Bytes::len);
+        self.lines.iter().flatten().map(Bytes::len).sum::<usize>() - own_bytes
     }
 
     /// The records of one kind from one line, with their senders, in the senders' order.
@@ -179,7 +220,8 @@ impl Inbox {
             let mut rest = &message[..];
             let runs = std::iter::from_fn(move || {
                 let head = rest.split_off(..RUN_HEAD_BYTES)?;
-                Some((head[0], rest.split_off(..u32::read(&head[1..]) as usize)?))
+                let is_opened = head[0] == (ENVELOPE << 1) | side as u8 && rest[0] == self.here[side];
+                Some((head[0], rest.split_off(..if is_opened { 1 } else { u32::read(&head[1..]) as usize })?))
             });
             runs.filter(move |&(found, _)| found == tag::<T>(side)).map(move |(_, run)| (sender, run))
         })

@@ -34,6 +34,18 @@ pub fn scatter(inbox: &Inbox, outbox: &mut Outbox) {
     }
 }
 
+/// Tells a visitor's line of its new pair, which a solver in the line of its mate has just broadcast.
+pub fn forward(store: &Store, inbox: &Inbox, outbox: &mut Outbox) {
+    for side in Side::BOTH {
+        let here = store.here[side];
+        for (solver, Paired { vertex, mate }) in inbox.with_senders(side) {
+            if solver != here && store.layout.line(side.other(), mate) == here {
+                outbox.broadcast(side.other(), Paired { vertex: mate, mate: vertex });
+            }
+        }
+    }
+}
+
 /// Takes in one exchange's news.
 pub fn hear(store: &mut Store, inbox: &Inbox, view: &mut dyn View) {
     for side in Side::BOTH {

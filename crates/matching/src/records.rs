@@ -56,6 +56,11 @@ records! {
     16 => Invite { vertex: u64, tag: u8, weight: u8 }
     /// This vertex's pair has accepted.
     17 => Joined { vertex: u64, tag: u8 }
+
+    /// The sender has neighbours of this free vertex that are at one solver of the diagonal. The highest score wins.
+    30 => Offer { vertex: u64, solver: Position, score: u8 }
+    /// To a solver of the diagonal: an edge of a free vertex whose other end is there too.
+    31 => Visit { left: u64, right: u64 }
 }
 
 /// Why an edge is gathered.

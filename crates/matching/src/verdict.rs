@@ -4,8 +4,9 @@ use roundhouse_model::Coin;
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::gather::{Density, Extra, Seating};
+use crate::gather::{Extra, Seating};
 use crate::search::{Pace, Party};
+use crate::storm::Forecast;
 use crate::tally::Tally;
 use crate::{Matching, Summary};
 
@@ -27,8 +28,9 @@ impl Agreed {
         self.edges <= SMALL_EDGES_MAX
     }
 
-    pub fn density(&self, measure: &Matching) -> Density {
-        Density { edges: self.edges, pairs: self.pairs, line_bytes: measure.budget.line_bytes(self.edges, 0) }
+    /// What tells a storm from an ordinary job, whose lines have this size.
+    pub fn forecast(&self, measure: &Matching, line_bytes: usize) -> Forecast {
+        Forecast { layout: measure.layout, edges: self.edges, pairs: self.pairs, line_bytes }
     }
 
     /// The seating of one pass of the job with this `coin`. Passes after the first are only there to prove the bound.

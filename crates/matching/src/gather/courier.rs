@@ -7,7 +7,7 @@ use super::{Extra, Seating};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Ask, End, Load, Role, Sampled, VetoAll, VetoChooser, VetoChosen};
-use crate::store::{Slot, State, Status, Store, Table};
+use crate::store::{Slot, State, Status, Store};
 use crate::word::Word;
 
 /// What one cell sent in one pass.
@@ -21,10 +21,8 @@ pub struct Sent {
 pub struct Courier<'a> {
     outbox: &'a mut Outbox,
     pub seating: Seating,
-    /// How many tables this cell's row and column spread their free vertices over.
-    spread: [u32; 2],
     /// Whether edges may go out while their ends are being asked about.
-    speculates: [bool; 2],
+    speculates: bool,
     edges: u64,
     /// The bytes for which the relays must find seats.
     load_bytes: usize,
@@ -34,14 +32,13 @@ impl<'a> Courier<'a> {
     /// Begins with this cell's vetoes, as a home, on the asks in `inbox`.
     ///
     /// A new edge does not wait for the answers about its ends, which would cost every job a round. It goes out at once,
-    /// and the home of an end that is not free sends a veto the same way. Vetoes go to the first table only, so a line
-    /// that uses several does wait.
-    pub fn new(store: &Store, seating: Seating, spread: [u32; 2], inbox: &Inbox, outbox: &'a mut Outbox) -> Self {
+    /// and the home of an end that is not free sends a veto the same way.
+    pub fn new(store: &Store, seating: Seating, inbox: &Inbox, outbox: &'a mut Outbox) -> Self {
         let (chooser, table) = (seating.chooser, seating.table(0));
         let vetoes_max = outbox.room::<VetoChosen>(chooser, table) / 2;
         let vetoed = |side: Side| -> Vec<u64> {
             let is_spoken_for = |(_, state): (Slot, State)| state.is_matched() || seating.harvested(state).is_some();
-            let asked = inbox.records(side).map(|Ask { vertex }| vertex).filter(|_| spread[side] == 1);
+            let asked = inbox.records(side).map(|Ask { vertex }| vertex);
             let vetoed = asked.filter(|&vertex| store.sides[side].table.find_sure(vertex).is_some_and(is_spoken_for));
             vetoed.take(vetoes_max + 1).collect()
         };
@@ -54,8 +51,7 @@ impl<'a> Courier<'a> {
         } else {
             outbox.send(chooser, table, VetoAll::default());
         }
-        let speculates = spread.map(|tables| vetoes_fit && tables == 1);
-        Self { outbox, seating, spread, speculates, edges: 0, load_bytes }
+        Self { outbox, seating, speculates: vetoes_fit, edges: 0, load_bytes }
     }
 
     /// How many more edges one table takes.
@@ -63,26 +59,16 @@ impl<'a> Courier<'a> {
         self.outbox.room::<Sampled>(self.seating.chooser, table)
     }
 
-    /// How many more edges the tables of free vertices take.
-    pub fn residual_room(&self) -> usize {
-        (0..self.spread[0].min(self.spread[1])).map(|number| self.room(self.seating.table(number))).sum()
-    }
-
     /// The table of a vertex, unless too little is known of it for this pass.
     #[inline]
-    pub fn table_of(&self, side: Side, vertices: &Table, slot: Slot) -> Option<Position> {
-        let state = vertices.state(slot);
-        let is_known = state.is_sure() || (self.speculates[side] && state.status() == Status::Asked);
-        is_known.then(|| match self.seating.harvested(state) {
-            Some((table, _)) => table,
-            None if self.spread[side] == 1 || state.is_matched() => self.seating.table(0),
-            None => self.seating.hashed_table(vertices.id(slot), self.spread[side]),
-        })
+    pub fn table_of(&self, state: State) -> Option<Position> {
+        let is_known = state.is_sure() || (self.speculates && state.status() == Status::Asked);
+        is_known.then(|| self.seating.harvested(state).map_or(self.seating.table(0), |(table, _)| table))
     }
 
     /// Sends an edge if its ends have the same table and there is room, and says whether it did.
     pub fn offer(&mut self, store: &Store, slots: [Slot; 2], role: Role) -> bool {
-        let tables = Side::BOTH.map(|side| self.table_of(side, &store.sides[side].table, slots[side]));
+        let tables = store.states(slots).map(|state| self.table_of(state));
         let Some(table) = tables[0].filter(|&table| tables[1] == Some(table) && self.room(table) > 0) else {
             return false;
         };
@@ -111,9 +97,8 @@ impl<'a> Courier<'a> {
 
     /// Tells the relays how much is coming to a table.
     pub fn finish(self) -> Sent {
-        let bytes = self.load_bytes as u32 / self.spread[0].min(self.spread[1]);
-        self.outbox.broadcast(self.seating.chooser.other(), Load { bytes });
-        let harvest_tables = if let Extra::Forest(harvest) = self.seating.extra { harvest.tables } else { 1 };
-        Sent { edges: self.edges, tables: harvest_tables.max(self.spread[0]).max(self.spread[1]).into() }
+        self.outbox.broadcast(self.seating.chooser.other(), Load { bytes: self.load_bytes as u32 });
+        let tables = if let Extra::Forest(harvest) = self.seating.extra { harvest.tables } else { 1 };
+        Sent { edges: self.edges, tables: tables.into() }
     }
 }

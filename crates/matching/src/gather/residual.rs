@@ -85,7 +85,7 @@ fn find_options(
     options: &mut Vec<(u32, Slot)>,
 ) -> bool {
     let (near, far) = (&store.sides[side], &store.sides[side.other()]);
-    let table = courier.table_of(side, &near.table, slot);
+    let table = courier.table_of(near.table.state(slot));
     let mut stays_dirty = false;
     for other in near.adjacency.links(slot).map(|link| link.neighbour()) {
         // The choosers went first, and those that are still dirty answer for their edges.
@@ -93,7 +93,7 @@ fn find_options(
             continue;
         }
         stays_dirty = true;
-        if table.is_some() && is_open(other) && courier.table_of(side.other(), &far.table, other) == table {
+        if table.is_some() && is_open(other) && courier.table_of(far.table.state(other)) == table {
             options.push((0, other));
         }
         if table.is_none() || options.len() == OPTIONS_MAX {

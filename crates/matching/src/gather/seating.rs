@@ -84,12 +84,6 @@ impl Seating {
         Self { coin, ..self }
     }
 
-    /// The table of a vertex that is not being harvested, when its line spreads them over so many `tables`.
-    #[inline]
-    pub fn hashed_table(&self, vertex: u64, tables: u32) -> Position {
-        self.table(((self.coin.toss(vertex) & 0xffff) as u32 * tables) >> 16)
-    }
-
     /// The seat of a chosen vertex that is free and is not being harvested, when its table uses so many `seats`.
     #[inline]
     pub fn hashed_seat(&self, vertex: u64, seats: u32) -> Position {

@@ -9,7 +9,7 @@ use super::subgraph::{NONE, Subgraph};
 /// No path undoes more pairs than this for the one that it gains. Leaving all longer ones costs under 1.6%.
 pub const PATH_PAIRS_MAX: u32 = 64;
 /// A bound on the work. The paper's analysis leaves at most one pair in this many unfound.
-const PHASES_MAX: u32 = 64;
+pub const PHASES_MAX: usize = 64;
 
 pub struct Augmented {
     /// Each chooser's new mate.
@@ -26,15 +26,15 @@ struct Phases<'a> {
     layers: Vec<u32>,
 }
 
-/// Enlarges the subgraph's matching.
-pub fn augment(graph: &Subgraph) -> Augmented {
+/// Enlarges the subgraph's matching, in up to `phases_max` phases.
+pub fn augment(graph: &Subgraph, phases_max: usize) -> Augmented {
     let (mates, mates_of_chosen) = (graph.choosers.mates.clone(), graph.chosen.mates.clone());
     let mut queue = Vec::with_capacity(mates.len());
     queue.extend((0..mates.len() as u32).filter(|&chooser| mates[chooser as usize] == NONE));
     queue.sort_unstable_by_key(|&chooser| (graph.choosers.plenty[chooser as usize], chooser));
     let mut phases = Phases { graph, layers: vec![NONE; mates.len()], mates, mates_of_chosen };
     let mut is_maximum = false;
-    for _ in 0..PHASES_MAX {
+    for _ in 0..phases_max.min(PHASES_MAX) {
         let roots = queue.len();
         is_maximum = !phases.lay_out(&mut queue);
         queue.truncate(roots);

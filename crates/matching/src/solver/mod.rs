@@ -6,12 +6,12 @@
 mod augment;
 mod subgraph;
 
-use augment::{PATH_PAIRS_MAX, augment};
-use subgraph::{NONE, Subgraph};
+use augment::{PATH_PAIRS_MAX, PHASES_MAX, augment};
+pub use subgraph::{NONE, Numbering, Subgraph};
 
 use crate::budget::news_bytes;
 use crate::gather::Seating;
-use crate::layout::{Layout, Side};
+use crate::layout::{Layout, Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{ToPair, ToUnpair};
 use crate::store::Digested;
@@ -28,7 +28,41 @@ pub struct Solved {
     pub solved_edges: u64,
 }
 
-/// Solves the subgraph in `inbox`. A path is left out whole if any of its lines has no room for more news.
+/// How many more changes one solver may make in each line of the grid.
+pub struct NewsRoom {
+    layout: Layout,
+    records: [[isize; 32]; 2],
+}
+
+impl NewsRoom {
+    /// Room for so many `bytes` of news in every row, and in every column.
+    pub fn new(layout: Layout, bytes: [usize; 2]) -> Self {
+        Self { layout, records: bytes.map(|bytes| [(bytes / ToPair::BYTES) as isize; 32]) }
+    }
+
+    pub fn set(&mut self, side: Side, line: Position, bytes: usize) {
+        self.records[side][usize::from(line)] = (bytes / ToPair::BYTES) as isize;
+    }
+
+    /// Takes the room for all of a path's edges, or none, and says which.
+    fn take(&mut self, path: &[[u64; 2]]) -> bool {
+        let fits = self.charge(path, 1);
+        if !fits {
+            self.charge(path, -1);
+        }
+        fits
+    }
+
+    fn charge(&mut self, path: &[[u64; 2]], records: isize) -> bool {
+        let ends = path.iter().flat_map(|ids| Side::BOTH.map(|side| (side, self.layout.line(side, ids[side]))));
+        ends.fold(true, |fits, (side, line)| {
+            self.records[side][usize::from(line)] -= records;
+            fits && self.records[side][usize::from(line)] >= 0
+        })
+    }
+}
+
+/// Solves the subgraph in `inbox`, and sends the changes across to their lines.
 pub fn solve(
     layout: &Layout,
     seating: &Seating,
@@ -38,32 +72,48 @@ pub fn solve(
     outbox: &mut Outbox,
 ) -> Solved {
     let graph = Subgraph::gathered(inbox, seating.chooser.other(), seating.coin);
-    let augmented = augment(&graph);
     // All solvers together must keep each line's news within its cap.
     let share_bytes = news_bytes(line_bytes) / (seating.seats_max as usize * tables as usize);
     let quota = |side: Side| share_bytes.min(line_bytes / layout.line_len(side.other()));
-    let mut room = Side::BOTH.map(|side| [(quota(side) / ToPair::BYTES) as isize; 32]);
-    let mut charge = |path: &[[u64; 2]], records: isize| {
-        let ends = path.iter().flat_map(|ids| Side::BOTH.map(|side| (side, layout.line(side, ids[side]))));
-        ends.fold(true, |fits, (side, line)| {
-            room[side][usize::from(line)] -= records;
-            fits && room[side][usize::from(line)] >= 0
-        })
-    };
+    let room = NewsRoom::new(*layout, Side::BOTH.map(quota));
+    flip_paths(&graph, seating.chooser, PHASES_MAX, room, |ids, paired| {
+        for side in Side::BOTH {
+            let (vertex, mate, line) = (ids[side], ids[side.other()], layout.line(side, ids[side]));
+            if paired {
+                outbox.send(side.other(), line, ToPair { vertex, mate });
+            } else {
+                outbox.send(side.other(), line, ToUnpair { vertex, mate });
+            }
+        }
+    })
+}
 
+/// Finds augmenting paths, and calls `flip` with the ends of each of their edges and whether it becomes a pair.
+///
+/// A path is left out whole if any of its lines has no room for more news.
+pub fn flip_paths(
+    graph: &Subgraph,
+    chooser: Side,
+    phases_max: usize,
+    mut room: NewsRoom,
+    mut flip: impl FnMut([u64; 2], bool),
+) -> Solved {
+    let augmented = augment(graph, phases_max);
     let (mut solved, mut is_maximum, mut path) = (Solved::default(), augmented.is_maximum, Vec::new());
     // New pairs that undo nothing go first, since they gain the most for their room.
     for undoing in [false, true] {
         for root in (0..graph.choosers.ids.len()).filter(|&root| graph.choosers.mates[root] == NONE) {
-            let is_whole = trace(&graph, &augmented.mates, root, seating.chooser, &mut path);
+            let is_whole = trace(graph, &augmented.mates, root, chooser, &mut path);
             if path.is_empty() || (path.len() > 1) != undoing {
                 continue;
             }
-            if charge(&path, 1) && is_whole {
-                send(layout, &path, outbox, &mut solved.gain);
+            if is_whole && room.take(&path) {
+                for (at, &ids) in path.iter().enumerate() {
+                    solved.gain.note(ids, at.is_multiple_of(2));
+                    flip(ids, at.is_multiple_of(2));
+                }
                 solved.flipped += u64::from(undoing);
             } else {
-                charge(&path, -1);
                 is_maximum = false;
             }
         }
@@ -85,19 +135,4 @@ fn trace(graph: &Subgraph, new_mates: &[u32], root: usize, side: Side, path: &mu
         path.push(side.arrange(graph.choosers.ids[chooser], graph.chosen.ids[chosen]));
     }
     false
-}
-
-fn send(layout: &Layout, path: &[[u64; 2]], outbox: &mut Outbox, gain: &mut Digested) {
-    for (at, &ids) in path.iter().enumerate() {
-        let paired = at.is_multiple_of(2);
-        gain.note(ids, paired);
-        for side in Side::BOTH {
-            let (vertex, mate, line) = (ids[side], ids[side.other()], layout.line(side, ids[side]));
-            if paired {
-                outbox.send(side.other(), line, ToPair { vertex, mate });
-            } else {
-                outbox.send(side.other(), line, ToUnpair { vertex, mate });
-            }
-        }
-    }
 }

@@ -23,26 +23,42 @@ pub struct Subgraph {
     pub choosers: Part,
     pub chosen: Part,
     /// Chooser `c` has the edges `starts[c]..starts[c + 1]`.
-    starts: Vec<u32>,
+    pub starts: Vec<u32>,
     /// Each edge's chosen end. A chooser's scarcest neighbour comes first.
-    ends: Vec<u32>,
+    pub ends: Vec<u32>,
 }
 
-struct Numbering {
-    part: Part,
+/// Numbers up to so many vertices of one side, as they come.
+pub struct Numbering {
+    pub part: Part,
+    len_max: usize,
     index: Index,
     coin: Coin,
 }
 
 impl Numbering {
-    fn new(len_max: usize, coin: Coin) -> Self {
+    pub fn new(len_max: usize, coin: Coin) -> Self {
         let (ids, mates, plenty) =
             (Vec::with_capacity(len_max), Vec::with_capacity(len_max), Vec::with_capacity(len_max));
-        Self { part: Part { ids, mates, plenty }, index: Index::with_room(len_max), coin }
+        Self { part: Part { ids, mates, plenty }, len_max, index: Index::with_room(len_max), coin }
     }
 
-    fn find(&self, id: u64) -> Option<u32> {
+    #[inline]
+    pub fn find(&self, id: u64) -> Option<u32> {
         self.index.find(self.coin.toss(id) as u32, |number| self.part.ids[number as usize] == id)
+    }
+
+    pub fn len(&self) -> u32 {
+        self.part.ids.len() as u32
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.part.ids.len() == self.len_max
+    }
+
+    /// Numbers a new vertex, if there is room.
+    pub fn try_add(&mut self, id: u64, mate: u32, plenty: u8) -> Option<u32> {
+        (!self.is_full()).then(|| self.add(id, mate, plenty))
     }
 
     fn add(&mut self, id: u64, mate: u32, plenty: u8) -> u32 {

@@ -1,0 +1,94 @@
+//! Which cells solve in place, and whose vertices they have.
+
+use roundhouse_model::Coin;
+
+use crate::layout::{Layout, Position, Side};
+use crate::store::State;
+
+/// A solver's number, which is that of its line on the chosen side.
+pub type Solver = Position;
+
+/// One cell in each of the grid's shorter lines, as one cell sees them. A longer line has one or more.
+#[derive(Clone, Copy)]
+pub struct Diagonal {
+    /// The side that has the longer lines. Where a visitor has a free neighbour, the end on this side does the moving.
+    pub chooser: Side,
+    pub coin: Coin,
+    /// How many solvers there are, and over how many of the choosers' lines.
+    pub solvers: u8,
+    lines: u8,
+    /// It moves from job to job, so that all cells share the work.
+    shift: u8,
+    here: [Position; 2],
+}
+
+impl Diagonal {
+    /// The diagonal of the job whose shared randomness is `coin`.
+    pub fn new(layout: &Layout, here: [Position; 2], coin: Coin) -> Self {
+        let chooser = if layout.grid.rows <= layout.grid.columns { Side::Left } else { Side::Right };
+        let [solvers, lines] = [chooser, chooser.other()].map(|side| layout.line_len(side) as u8);
+        Self { chooser, coin: coin.with(0), solvers, lines, shift: coin.below(0, lines.into()) as u8, here }
+    }
+
+    /// The one solver in this cell's line on the chosen side.
+    #[inline]
+    pub fn across(&self) -> Solver {
+        self.here[self.chooser]
+    }
+
+    /// Whether this cell is a solver.
+    pub fn is_here(&self) -> bool {
+        self.is_along(self.across())
+    }
+
+    /// How many solvers this cell's line of `side` has.
+    pub fn solvers_in_line(&self, side: Side) -> usize {
+        if side == self.chooser { (self.solvers - self.first_along()).div_ceil(self.lines).into() } else { 1 }
+    }
+
+    /// The solver of a free vertex of this cell's lines, unless it visits another.
+    #[inline]
+    pub fn residence(&self, side: Side, vertex: u64) -> Solver {
+        match self.solvers_in_line(side) {
+            _ if side != self.chooser => self.across(),
+            1 => self.first_along(),
+            solvers => self.first_along() + self.lines * self.coin.below(vertex, solvers as u64) as u8,
+        }
+    }
+
+    /// The solver that owns the pair of a vertex of this cell's lines, if any does.
+    #[inline]
+    pub fn owner(&self, side: Side, state: State) -> Option<Solver> {
+        let owner = state.owner()?;
+        match side == self.chooser {
+            true => self.is_along(owner).then_some(owner),
+            false => (owner == self.line_of(self.across())).then_some(self.across()),
+        }
+    }
+
+    /// The channel from this cell to `solver`, if it has one.
+    #[inline]
+    pub fn route(&self, solver: Solver) -> Option<(Side, Position)> {
+        match solver == self.across() {
+            true => Some((self.chooser.other(), self.line_of(solver))),
+            false => self.is_along(solver).then_some((self.chooser, solver)),
+        }
+    }
+
+    /// Which of the choosers' lines `solver` is in.
+    #[inline]
+    fn line_of(&self, solver: Solver) -> Position {
+        (solver + self.shift) % self.lines
+    }
+
+    /// Whether `solver` is in this cell's line on the choosers' side.
+    #[inline]
+    fn is_along(&self, solver: Solver) -> bool {
+        self.line_of(solver) == self.here[self.chooser.other()]
+    }
+
+    #[inline]
+    fn first_along(&self) -> Solver {
+        (self.here[self.chooser.other()] + self.lines - self.shift) % self.lines
+    }
+}

@@ -1,0 +1,211 @@
+//! A cell of the diagonal as a solver: it reads its subgraph from its own store, and broadcasts what it finds.
+
+use super::Diagonal;
+use crate::budget::{WORKING_LINES, news_bytes};
+use crate::layout::Side;
+use crate::mail::{Inbox, Outbox};
+use crate::records::{Paired, Unpaired, Visit};
+use crate::solver::{NONE, NewsRoom, Numbering, Solved, Subgraph, flip_paths};
+use crate::store::{Slot, State, Status, Store};
+use crate::word::Word;
+
+/// What a solver needs for a chooser and a chosen vertex together, for an edge of its own, and for a visitor's.
+const VERTICES_BYTES: usize = 48;
+const EDGE_BYTES: usize = 4;
+const VISIT_BYTES: usize = 12;
+/// It has a chooser for so many bytes of a line at most, which is about as many as it could announce pairs for.
+const LINE_BYTES_PER_CHOOSER: usize = 11;
+/// It keeps a chooser's scarcest neighbours among this many.
+const OPTIONS_MAX: usize = 256;
+/// Everybody waits for it, so it stops after about this many looks at an edge. The first few phases find nearly all.
+const LOOKS_MAX: usize = 1 << 22;
+const PHASES_MIN: usize = 4;
+
+/// Whom a solver takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Guests {
+    /// The free vertices that reside with it.
+    Residents,
+    /// Its own pairs, and the free vertices whose edges it was sent.
+    Visitors,
+}
+
+/// Enlarges the matching among this cell's `guests`, if it is on the diagonal.
+pub fn solve_in_place(
+    store: &Store,
+    diagonal: &Diagonal,
+    guests: Guests,
+    line_bytes: usize,
+    inbox: &Inbox,
+    outbox: &mut Outbox,
+) -> Solved {
+    if !diagonal.is_here() {
+        return Solved::default();
+    }
+    let spare_bytes = (WORKING_LINES as usize * line_bytes * 15 / 16).saturating_sub(inbox.bytes() + outbox.bytes());
+    let graph = Roll::new(store, diagonal, guests, inbox, line_bytes, spare_bytes).into_subgraph();
+
+    // The news goes to both lines, and once more into the message to this cell itself.
+    let own_bytes = news_bytes(line_bytes).min(spare_bytes / 4);
+    let mut room = NewsRoom::new(store.layout, [own_bytes / usize::from(diagonal.solvers); 2]);
+    for side in Side::BOTH {
+        room.set(side, store.here[side.other()], own_bytes / diagonal.solvers_in_line(side));
+    }
+    let phases = (LOOKS_MAX / graph.edge_count().max(1)).max(PHASES_MIN);
+    let (mut made, mut undone) = (Vec::new(), Vec::new());
+    let note = |ids, paired| push_sparingly(if paired { &mut made } else { &mut undone }, ids);
+    let solved = flip_paths(&graph, diagonal.chooser, phases, room, note);
+    drop(graph);
+
+    for side in Side::BOTH {
+        // The owner of a visitor's pair hears of it from the other end, and tells the visitor's line.
+        let is_along = |ids: &&[u64; 2]| store.layout.line(side, ids[side]) == store.here[side.other()];
+        outbox.reserve_broadcast(side, (undone.len() + made.iter().filter(is_along).count()) * Paired::BYTES);
+        for ids in &undone {
+            outbox.broadcast(side, Unpaired { vertex: ids[side], mate: ids[side.other()] });
+        }
+        for ids in made.iter().filter(is_along) {
+            outbox.broadcast(side, Paired { vertex: ids[side], mate: ids[side.other()] });
+        }
+    }
+    Solved { solved_edges: 0, ..solved }
+}
+
+/// Doubling would need twice the room.
+fn push_sparingly(edges: &mut Vec<[u64; 2]>, ids: [u64; 2]) {
+    if edges.len() == edges.capacity() {
+        edges.reserve_exact(edges.len() / 4 + 16);
+    }
+    edges.push(ids);
+}
+
+/// The guests that there is room for, numbered.
+struct Roll<'a> {
+    store: &'a Store,
+    diagonal: &'a Diagonal,
+    guests: Guests,
+    numberings: [Numbering; 2],
+    /// The visitors' edges, as a chooser's number and a chosen vertex's.
+    visits: Vec<[u32; 2]>,
+    /// How many of the cell's own edges there is room for.
+    edges_max: usize,
+}
+
+impl<'a> Roll<'a> {
+    fn new(
+        store: &'a Store,
+        diagonal: &'a Diagonal,
+        guests: Guests,
+        inbox: &Inbox,
+        line_bytes: usize,
+        spare_bytes: usize,
+    ) -> Self {
+        let visit_count = Side::BOTH.into_iter().map(|side| inbox.count::<Visit>(side)).sum::<usize>();
+        let spare_bytes = spare_bytes.saturating_sub(visit_count * VISIT_BYTES);
+        let wanted = store.sides.iter().map(|side| side.table.slots() as usize).max().unwrap_or(0) + visit_count;
+        let len_max = wanted.min(line_bytes / LINE_BYTES_PER_CHOOSER).min(spare_bytes * 3 / 4 / VERTICES_BYTES);
+        let numberings = [0, 1].map(|at| Numbering::new(len_max, diagonal.coin.with(at)));
+        let edges_max = (spare_bytes - len_max * VERTICES_BYTES) / EDGE_BYTES;
+        let mut roll = Self { store, diagonal, guests, numberings, visits: Vec::with_capacity(visit_count), edges_max };
+
+        let sides = [diagonal.chooser, diagonal.chooser.other()];
+        for Visit { left, right } in Side::BOTH.into_iter().flat_map(|side| inbox.records(side)) {
+            if let [Some(from), Some(to)] = sides.map(|side| roll.admit_visited(side, [left, right][side])) {
+                roll.visits.push([from, to]);
+            }
+        }
+        roll.visits.sort_unstable();
+        let near = &store.sides[diagonal.chooser];
+        for slot in 0..near.table.slots() {
+            if roll.is_guest(diagonal.chooser, slot) && roll.neighbours(slot).next().is_some() {
+                roll.admit(diagonal.chooser, slot);
+            }
+        }
+        roll
+    }
+
+    /// Whether the solver may have a vertex that it did not hear of in a visit.
+    #[inline]
+    fn is_guest(&self, side: Side, slot: Slot) -> bool {
+        let table = &self.store.sides[side].table;
+        match self.guests {
+            Guests::Residents => {
+                table.state(slot).status() == Status::Free
+                    && self.diagonal.residence(side, table.id(slot)) == self.diagonal.across()
+            }
+            Guests::Visitors => table.state(slot).owner() == Some(self.store.here[side]),
+        }
+    }
+
+    /// The guests among a chooser's neighbours in this cell.
+    fn neighbours(&self, slot: Slot) -> impl Iterator<Item = Slot> + use<'a, '_> {
+        let links = self.store.sides[self.diagonal.chooser].adjacency.links(slot);
+        links.map(|link| link.neighbour()).filter(|&other| self.is_guest(self.diagonal.chooser.other(), other))
+    }
+
+    /// The number of an end of a visit. The sender was sure that it is free, unless this cell owns its pair.
+    fn admit_visited(&mut self, side: Side, id: u64) -> Option<u32> {
+        let table = &self.store.sides[side].table;
+        match table.find(id).filter(|&slot| State::is_matched(table.state(slot))) {
+            Some(slot) => self.admit(side, slot),
+            None => self.numberings[side].find(id).or_else(|| self.numberings[side].try_add(id, NONE, 0)),
+        }
+    }
+
+    /// The number of a guest, if there is room for it and for its mate.
+    #[inline]
+    fn admit(&mut self, side: Side, slot: Slot) -> Option<u32> {
+        let (near, far) = (&self.store.sides[side], &self.store.sides[side.other()]);
+        let (own, others) = side.split(&mut self.numberings);
+        let id = near.table.id(slot);
+        if let Some(number) = own.find(id) {
+            return Some(number);
+        }
+        if own.is_full() {
+            return None;
+        }
+        if !near.table.state(slot).is_matched() {
+            return own.try_add(id, NONE, near.adjacency.degree(slot, u8::MAX.into()) as u8);
+        }
+        // A broken pair that is not announced yet has no mate here, and so is left alone.
+        let mate = others.try_add(far.table.id(self.store.mate(side, slot)?), own.len(), u8::MAX)?;
+        own.try_add(id, mate, u8::MAX)
+    }
+
+    fn into_subgraph(mut self) -> Subgraph {
+        let (chooser, chosen) = (self.diagonal.chooser, self.diagonal.chooser.other());
+        let (near, choosers) = (&self.store.sides[chooser], self.numberings[chooser].len());
+        let own_edges = self.edges_max.min(self.store.edges.count as usize);
+        let mut ends = Vec::with_capacity(own_edges + self.visits.len());
+        let mut starts = Vec::with_capacity(choosers as usize + 1);
+        let (visits, mut slots, mut options) = (std::mem::take(&mut self.visits), Vec::new(), Vec::new());
+        let (mut visits_left, mut edges_left) = (visits.iter().peekable(), self.edges_max);
+        for number in 0..choosers {
+            starts.push(ends.len() as u32);
+            while let Some(&[_, to]) = visits_left.next_if(|&&[from, _]| from == number) {
+                ends.push(to);
+            }
+            let slot = near.table.find(self.numberings[chooser].part.ids[number as usize]);
+            let Some(slot) = slot.filter(|&slot| self.is_guest(chooser, slot)) else { continue };
+            slots.extend(self.neighbours(slot).take(OPTIONS_MAX));
+            for other in slots.drain(..) {
+                // A pair that came in now would bring a chooser too late for its edges.
+                let id = self.store.sides[chosen].table.id(other);
+                let is_pair = self.guests == Guests::Visitors;
+                let found = if is_pair { self.numberings[chosen].find(id) } else { self.admit(chosen, other) };
+                let luck = |to: u32| (to ^ number).wrapping_mul(0x9e37_79b9) >> 8;
+                let plenty = |to: u32| u32::from(self.numberings[chosen].part.plenty[to as usize]);
+                options.extend(found.map(|to| ((plenty(to) << 24) | luck(to), to)));
+            }
+            options.sort_unstable();
+            // Those with few edges leave room for those with many.
+            let kept = options.len().min((2 * edges_left).div_ceil((choosers - number) as usize + 1));
+            edges_left -= kept;
+            ends.extend(options.drain(..).take(kept).map(|(_, to)| to));
+        }
+        starts.push(ends.len() as u32);
+        let [left, right] = self.numberings.map(|numbering| numbering.part);
+        let [choosers, chosen] = chooser.arrange(left, right);
+        Subgraph { choosers, chosen, starts, ends }
+    }
+}

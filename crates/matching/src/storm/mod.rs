@@ -1,0 +1,71 @@
+//! After a storm or a great batch: solving where the edges already are.
+//!
+//! A gather carries a few edges for each free vertex at most, and when most vertices are free that is far too few. But
+//! the grid is itself a random partition. The cells of a *diagonal* share no vertex, and each has one in √N of the edges
+//! of its vertices. So they can all solve at once, with nothing gathered, and their pairs reach both lines in one exchange.
+//!
+//! That leaves out the scarce vertices, which have no edge in their own solver. Each of those then *visits* the solver
+//! where it has the most neighbours, which solves again and makes room for it along augmenting paths.
+//!
+//! | stage | what happens | module |
+//! |---|---|---|
+//! | settle | the diagonal matches its own free vertices | `hosting` |
+//! | offer | each cell tells the line what it has for a vertex that is still free | `visits` |
+//! | visit | the cell with the best offer sends its edges to the solver | `visits` |
+//! | host | the solver takes its own pairs and the visitors | `hosting` |
+//! | forward | the owner of a visitor's pair tells the visitor's line | `news` |
+//!
+//! A vertex has one solver at a time: a pair has its owner, and a free vertex follows offers that its whole line heard.
+
+mod diagonal;
+mod hosting;
+mod visits;
+
+pub use diagonal::Diagonal;
+pub use hosting::{Guests, solve_in_place};
+pub use visits::{offer, visit};
+
+use crate::layout::{Layout, Side};
+use crate::records::{Paired, Sampled};
+use crate::tally::Tally;
+use crate::word::Word;
+
+/// The edges that a gather should bring for each freed pair, to do as well as solving in place.
+const EDGES_PER_FREED: u64 = 4;
+/// A batch is great if it adds this share of the graph, and one vertex for so many pairs may have residual edges.
+const EDGES_PER_INSERT: u64 = 8;
+const PAIRS_PER_DIRTY: u64 = 32;
+/// Hubs alone make no more vertices dirty than this.
+const DIRTY_MIN: u64 = 64;
+
+/// The graph as all cells knew it before the job, and what one pass of this job can carry.
+#[derive(Clone, Copy)]
+pub struct Forecast {
+    pub layout: Layout,
+    pub edges: u64,
+    pub pairs: u64,
+    pub line_bytes: usize,
+}
+
+impl Forecast {
+    /// Whether the job whose first step had this tally is too much for a gather.
+    pub fn is_storm(&self, opening: &Tally) -> bool {
+        let is_great = opening.inserted > self.solver_edges().max(self.edges / EDGES_PER_INSERT)
+            && opening.dirty > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
+        is_great || self.is_swamped_by(opening.broken)
+    }
+
+    /// Whether so many `broken` pairs leave more edges than a table takes, or need more news than a pass can spread.
+    pub fn is_swamped_by(&self, broken: u64) -> bool {
+        let [columns, rows] = Side::BOTH.map(|side| self.layout.line_len(side) as u64);
+        let table_edges = rows.max(columns) * self.solver_edges();
+        let share = broken as f64 / self.pairs.max(1) as f64;
+        let residual_edges = (self.edges as f64 * share * share) as u64;
+        let news_pairs = rows.min(columns) * (crate::budget::news_bytes(self.line_bytes) / Paired::BYTES) as u64;
+        (broken * EDGES_PER_FREED).min(residual_edges) > table_edges || broken > news_pairs
+    }
+
+    fn solver_edges(&self) -> u64 {
+        (self.line_bytes / Sampled::BYTES) as u64
+    }
+}
