@@ -73,7 +73,7 @@ impl Needs {
     pub fn settle(&mut self, &Outcome { cell_bytes, ramp, .. }: &Outcome, is_checkpoint: bool) {
         let job_bytes = self.jobs_bytes.pop_front().expect("a published job was closed");
 
-        let during_bytes = cell_bytes.max(self.settled_bytes + job_bytes);
+        let during_bytes = cell_bytes.max(self.settled_bytes + job_bytes + self.ramp.bytes(job_bytes));
         self.peak_bytes = self.peak_bytes.max(during_bytes);
         self.recent_peak_bytes = if is_checkpoint { cell_bytes } else { self.recent_peak_bytes.max(during_bytes) };
         (self.settled_bytes, self.ramp) = (cell_bytes, ramp);

@@ -26,15 +26,12 @@ const LIST_BYTES: u64 = 2;
 
 /// Working memory is this many lines.
 pub const WORKING_LINES: u64 = 8;
-/// The working memory of an empty graph on a grid of one row, where a node may have to take on all the cells.
+/// The working memory of an empty graph. It is small, as a node may have to take on all the cells of a small grid.
 const WORKING_BYTES_FIRST: u64 = 768 << 10;
 /// Past this, larger messages only make a round slower.
 const WORKING_BYTES_MAX: u64 = 16 << 20;
-/// What each edge of the whole graph adds to the working memory of later jobs, until that is at its cap.
+/// What each edge of the whole graph adds to the working memory, until that is at its cap.
 const WORKING_BYTES_PER_EDGE: u64 = 320;
-/// What each insert of the busiest cell adds to the working memory of its own job, so that a first batch of any size
-/// needs few passes.
-const WORKING_BYTES_PER_INSERT: u64 = 24;
 /// With less, a solver could not hold one tree of the search.
 const LINE_BYTES_MIN: u64 = 4096;
 /// What a cell may always send to one peer. A solver's share of the news is 1.5 / 32 of this, and must hold a pair.
@@ -53,12 +50,10 @@ impl Budget {
     pub fn new(setup: Setup) -> Self {
         let line_bytes_min = LINE_BYTES_MIN.max(CHANNEL_BYTES_MIN * u64::from(setup.grid.rows.max(setup.grid.columns)));
         let working_bytes_max = (setup.cell_bytes_max / 6).clamp(WORKING_LINES * line_bytes_min, WORKING_BYTES_MAX);
-        // On a wider grid one cell's inserts say less about the job, so a first batch cannot pay for its own passes.
-        let width = u64::from(setup.grid.rows.min(setup.grid.columns));
         Self {
             // A cell of gigabytes must be full before its slots run out.
             record_bytes: RECORD_BYTES.max(setup.cell_bytes_max.div_ceil(SLOTS_MAX.into())),
-            working_bytes_min: working_bytes_max.min(WORKING_BYTES_FIRST * width * width),
+            working_bytes_min: working_bytes_max.min(WORKING_BYTES_FIRST.max(WORKING_LINES * line_bytes_min)),
             working_bytes_max,
             cell_count: setup.grid.cell_count() as u64,
         }
@@ -76,20 +71,16 @@ impl Budget {
 
     /// The working memory of a job that starts from `edges` in all, and adds up to `inserted` to some one cell.
     pub fn working_bytes(&self, edges: u64, inserted: u64) -> u64 {
-        self.working_bytes_max.min(self.working_bytes_min + edges * WORKING_BYTES_PER_EDGE + self.ramp_bytes(inserted))
-    }
-
-    /// The most that `inserted` edges in one cell add to the working memory of every cell.
-    pub fn ramp_bytes(&self, inserted: u64) -> u64 {
-        (inserted * WORKING_BYTES_PER_INSERT).min(self.working_bytes_max - self.working_bytes_min)
+        let edges_max = edges + inserted * self.cell_count;
+        self.working_bytes_max.min(self.working_bytes_min + edges_max * WORKING_BYTES_PER_EDGE)
     }
 
     /// What further edges can add to the working memory of a graph that has `edges`.
     ///
-    /// The busiest cell has its share of them at least, and [`Budget::ramp_bytes`] is reserved for each of its own.
+    /// The busiest cell has its share of them at least, and [`EDGE_BYTES`] are reserved for each of its own.
     pub fn ramp(&self, edges: u64) -> Ramp {
         Ramp {
-            steepness: (WORKING_BYTES_PER_EDGE * self.cell_count).div_ceil(WORKING_BYTES_PER_INSERT),
+            steepness: (WORKING_BYTES_PER_EDGE * self.cell_count).div_ceil(EDGE_BYTES),
             bytes_max: self.working_bytes_max - self.working_bytes(edges, 0),
         }
     }

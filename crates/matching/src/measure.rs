@@ -90,8 +90,7 @@ impl Measure for Matching {
                 }
             }
         }
-        let ramp_bytes = self.budget.ramp_bytes(inserted.iter().copied().max().unwrap_or(0));
-        cell_bytes.iter_mut().zip(inserted).for_each(|(bytes, edges)| *bytes += edges * EDGE_BYTES + ramp_bytes);
+        cell_bytes.iter_mut().zip(inserted).for_each(|(bytes, edges)| *bytes += edges * EDGE_BYTES);
     }
 
     fn empty(&self) -> Outcome {

@@ -60,6 +60,8 @@ impl Weighed {
         let before = self.outcome.clone();
         let mut rooms = vec![before.cell_bytes; self.cells.len()];
         updates.chunks(4096).for_each(|request| self.measure.reserve(request, &mut rooms));
+        let ramp_bytes = before.ramp.bytes(rooms.iter().max().unwrap() - before.cell_bytes);
+        rooms.iter_mut().for_each(|room_bytes| *room_bytes += ramp_bytes);
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
             let lanes = self.measure.lanes_of(id);
             let own: Vec<_> = updates.iter().copied().filter(|u| lanes.contains(&self.measure.lane(u))).collect();
@@ -72,8 +74,7 @@ impl Weighed {
             (inboxes, round) = (next, round.next());
         }
         let room_bytes = rooms.into_iter().max().unwrap();
-        let allowed_bytes = room_bytes + before.ramp.bytes(room_bytes - before.cell_bytes);
-        assert!(self.outcome.cell_bytes <= allowed_bytes, "{:?} asks for room that was not reserved", self.outcome);
+        assert!(self.outcome.cell_bytes <= room_bytes, "{:?} asks for room that was not reserved", self.outcome);
         room_bytes
     }
 

@@ -28,8 +28,8 @@ pub struct Setup {
 /// An acknowledged update can never be refused, and a cell that outgrew its node would do so again on every replay. So
 /// the log reserves room before it acknowledges, and the measure promises this: at every moment, a cell's heap, with
 /// its inbox and its outbox, is at most the last [`Outcome::cell_bytes`] (at first [`Measure::empty`]'s) plus what
-/// [`Measure::reserve`] has charged that cell since. Deletions are charged nothing, so that a full cluster takes them.
-/// The next outcome asks for no more than that either, apart from its [`Ramp`].
+/// [`Measure::reserve`] has charged that cell since, plus the [`Ramp`] on the busiest cell's charges. Deletions are
+/// charged nothing, so that a full cluster takes them. The next outcome asks for no more than that either.
 pub trait Measure: Send + Sync {
     /// What it was built from.
     fn setup(&self) -> Setup;
@@ -104,7 +104,7 @@ pub struct Outcome {
     pub summary: Bytes,
     /// The most room that any one cell can need from now on if nothing more is inserted, working memory included.
     pub cell_bytes: u64,
-    /// How much more than was reserved a later outcome may ask for.
+    /// How much more than was reserved a later job may take, and its outcome ask for.
     pub ramp: Ramp,
     /// Whether a further job would do useful work even with no updates. It must turn false in the end.
     pub unfinished: bool,
