@@ -24,8 +24,7 @@ const RECORD_BYTES: u64 = 24;
 /// What a vertex with several edges needs beyond their slack, for the word that names it in its list.
 const LIST_BYTES: u64 = 2;
 
-/// Working memory is this many lines.
-pub const WORKING_LINES: u64 = 8;
+const WORKING_LINES: u64 = 8;
 /// The working memory of an empty graph. It is small, as a node may have to take on all the cells of a small grid.
 const WORKING_BYTES_FIRST: u64 = 768 << 10;
 /// Past this, larger messages only make a round slower.
@@ -89,6 +88,16 @@ impl Budget {
     pub fn line_bytes(&self, edges: u64, inserted: u64) -> usize {
         (self.working_bytes(edges, inserted) / WORKING_LINES) as usize
     }
+}
+
+/// The working memory that a step may plan to fill when it holds `held_bytes` already. The rest is for odds and ends.
+pub fn spare_bytes(line_bytes: usize, held_bytes: usize) -> usize {
+    (WORKING_LINES as usize * line_bytes * 15 / 16).saturating_sub(held_bytes)
+}
+
+/// The most news that fits in `spare_bytes`: it goes to both lines, and both again into the cell's message to itself.
+pub fn news_bytes_within(spare_bytes: usize) -> usize {
+    spare_bytes / 4
 }
 
 /// The most news that a cell hears from one line in one exchange. No solver runs then, so there is room for more.

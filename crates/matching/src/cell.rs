@@ -6,10 +6,14 @@ use bytes::Bytes;
 use roundhouse_model::{CellId, Coin, Update};
 use roundhouse_rounds::{Cell, Moment, Step, View};
 
+use crate::budget::{self, news_bytes};
 use crate::checkpoint::{Loader, Saver};
 use crate::gather::{self, Seating, Sent};
 use crate::homes::{self, Lookups};
+use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
+use crate::news::LinePairs;
+use crate::records::Unpaired;
 use crate::schedule::{Schedule, Stage};
 use crate::search::{Forest, forest, nearby};
 use crate::solver::{Solved, solve};
@@ -17,6 +21,7 @@ use crate::store::{Store, Vertices};
 use crate::storm::{self, Diagonal, Guests};
 use crate::tally::{Heard, Tally};
 use crate::verdict::Agreed;
+use crate::word::Word;
 use crate::{Matching, news};
 
 /// The key of a job's coin that places the diagonal. The passes have the keys from 0 up.
@@ -40,18 +45,19 @@ pub struct MatchingCell {
     store: Store,
     forest: Forest,
     agreed: Agreed,
+    line_pairs: LinePairs,
     job: Job,
 }
 
 impl MatchingCell {
     pub fn new(measure: Matching, cell: CellId) -> Self {
-        let (forest, agreed, job) = Default::default();
-        Self { store: Store::new(measure.layout, cell), measure, forest, agreed, job }
+        let (forest, agreed, line_pairs, job) = Default::default();
+        Self { store: Store::new(measure.layout, cell), measure, forest, agreed, line_pairs, job }
     }
 
     pub fn load(measure: Matching, cell: CellId, saved: &mut dyn Read) -> io::Result<Self> {
         let (mut cell, mut loader) = (Self::new(measure, cell), Loader::new(saved)?);
-        (cell.agreed, cell.forest) = loader.small()?;
+        (cell.agreed, cell.forest, cell.line_pairs) = loader.small()?;
         cell.store.load(&mut loader)?;
         loader.finish().map(|()| cell)
     }
@@ -64,24 +70,25 @@ impl MatchingCell {
         self.job.inserted_max = self.job.inserted_max.max(self.job.inserted).max(heard.grid.inserted_max);
         if at.round.0 > 0 {
             let forecast = self.agreed.forecast(&self.measure, self.line_bytes());
-            self.job.schedule.advance(|| forecast.is_storm(&heard.grid));
+            self.job.schedule.advance(|| forecast.storm(&heard.grid));
         }
         let stage = self.job.schedule.stage;
-        let mut outbox = Outbox::new(&self.store.layout, stage.cap_bytes(self.line_bytes()));
         if stage == Stage::Open {
             self.open(coin);
         }
         self.hear(&inbox, coin, view);
+        let mut outbox = self.outbox();
         self.job.lookups.serve(&mut self.store, &inbox, &mut outbox);
 
         let is_idle = stage == Stage::Solve && self.agreed.has_nothing_under_way(&heard.grid);
-        if (is_idle || self.job.schedule.may_end())
+        if (is_idle || self.job.schedule.may_end(&heard.grid))
             && let Some(outcome) = self.agreed.verdict(&self.measure, &heard.grid)
         {
             self.job = Job::default();
             return Step::Done(outcome);
         }
 
+        self.announce_backlog(&inbox, &mut outbox);
         let own = if stage.is_stormy() {
             self.weather_storm(coin, &inbox, &mut outbox)
         } else {
@@ -102,6 +109,32 @@ impl MatchingCell {
         self.measure.budget.line_bytes(self.agreed.edges, self.job.inserted_max)
     }
 
+    fn outbox(&self) -> Outbox {
+        let (layout, stage, line_bytes) = (&self.store.layout, self.job.schedule.stage, self.line_bytes());
+        let equal_bytes = |side, bytes| bytes / layout.line_len(side);
+        // In the first step, asks may have what the broken pairs leave of this cell's share of the news.
+        let news =
+            self.line_pairs.share_bytes(&self.store, if stage == Stage::Open { news_bytes(line_bytes) } else { 0 });
+        let channel_bytes = |side| equal_bytes(side, stage.cap_bytes(line_bytes)) + news[side];
+        Outbox::with_channels(layout, Side::BOTH.map(|side| channel_bytes(side).min(equal_bytes(side, 2 * line_bytes))))
+    }
+
+    /// Announces broken pairs beyond the channels' caps, in the steps that no gather can follow if there are that many.
+    fn announce_backlog(&mut self, inbox: &Inbox, outbox: &mut Outbox) {
+        let (Schedule { stage, pass, .. }, line_bytes) = (self.job.schedule, self.line_bytes());
+        if pass > 0 || !matches!(stage, Stage::Open | Stage::Sample | Stage::Drain) {
+            return;
+        }
+        let shares = self.line_pairs.share_bytes(&self.store, 2 * line_bytes - stage.cap_bytes(line_bytes));
+        let [in_row, in_column] = Side::BOTH.map(|side| {
+            let channel_bytes = outbox.broadcast_room::<Unpaired>(side) * Unpaired::BYTES;
+            if stage == Stage::Open { channel_bytes.max(shares[side]) } else { channel_bytes + shares[side] }
+        });
+        let spare_bytes = budget::spare_bytes(line_bytes, inbox.bytes() + outbox.bytes());
+        let bytes = in_row.min(in_column).min(budget::news_bytes_within(spare_bytes));
+        news::announce_broken_within(&mut self.store, bytes, outbox);
+    }
+
     fn open(&mut self, coin: Coin) {
         self.store.heal();
         self.job.broken = self.store.broken_count();
@@ -119,6 +152,7 @@ impl MatchingCell {
 
     fn hear(&mut self, inbox: &Inbox, coin: Coin, view: &mut dyn View) {
         self.job.lookups.hear_answers(&mut self.store, inbox);
+        self.line_pairs.hear(inbox);
         news::hear(&mut self.store, inbox, view);
         forest::hear(&mut self.store, inbox, coin);
         nearby::hear(&mut self.store, inbox);
@@ -152,7 +186,8 @@ impl MatchingCell {
     /// Whether this row's share of the broken pairs leaves no real doubt that a sample would be dropped.
     fn foresees_storm(&self, row: &Tally) -> bool {
         let broken = row.broken * u64::from(self.store.layout.grid.rows);
-        self.agreed.forecast(&self.measure, self.line_bytes()).is_swamped_by(broken - broken / 8)
+        let forecast = self.agreed.forecast(&self.measure, self.line_bytes());
+        row.unannounced > 0 || forecast.is_swamped_by(broken - broken / 8)
     }
 
     /// The work of a storm's step. The chores go first, since a vertex is of no use until its state is known.
@@ -161,6 +196,7 @@ impl MatchingCell {
         let diagonal = Diagonal::new(&self.store.layout, self.store.here, coin.with(DIAGONAL));
         let mut solved = Solved::default();
         match stage {
+            Stage::Drain => self.do_chores(outbox),
             Stage::Settle => {
                 self.do_chores(outbox);
                 solved = storm::solve_in_place(&self.store, &diagonal, Guests::Residents, line_bytes, inbox, outbox);
@@ -266,7 +302,7 @@ impl Cell for MatchingCell {
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out)?;
-        saver.small(&(&self.agreed, &self.forest))?;
+        saver.small(&(&self.agreed, &self.forest, &self.line_pairs))?;
         self.store.save(&mut saver)?;
         saver.finish()
     }

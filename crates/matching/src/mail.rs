@@ -14,8 +14,6 @@ const RUN_HEAD_BYTES: usize = 5;
 const ENVELOPE: u8 = 127;
 /// What a step still adds to its last broadcast: a tally, and the heads of a few runs.
 const TAIL_BYTES: usize = 512;
-/// A broadcast is copied for each peer only up to this many times a channel's cap.
-const COPIED_CHANNELS_MAX: usize = 4;
 
 /// Something that travels in messages.
 pub(crate) trait Record: Word {
@@ -65,7 +63,7 @@ struct LineOutbox {
 impl LineOutbox {
     /// One message for each cell of the line. Peers that get the same share their bytes.
     fn finish(mut self, side: Side) -> Vec<Bytes> {
-        if self.broadcast.bytes.len() > COPIED_CHANNELS_MAX * self.channel_bytes {
+        if self.broadcast.bytes.len() > self.channel_bytes {
             let bytes = &mut self.broadcast.bytes;
             bytes.reserve_exact(self.addressed.iter().map(|runs| RUN_HEAD_BYTES + 1 + runs.bytes.len()).sum());
             for (to, runs) in (0..).zip(&mut self.addressed).filter(|(_, runs)| !runs.bytes.is_empty()) {
@@ -90,11 +88,16 @@ pub struct Outbox {
 impl Outbox {
     /// An outbox with which no peer hears more than `line_bytes` from either of its lines.
     pub fn new(layout: &Layout, line_bytes: usize) -> Self {
+        Self::with_channels(layout, Side::BOTH.map(|side| line_bytes / layout.line_len(side)))
+    }
+
+    /// An outbox whose channels take so much in the row, and so much in the column.
+    pub fn with_channels(layout: &Layout, channel_bytes: [usize; 2]) -> Self {
         let line = |side| LineOutbox {
             broadcast: Runs::default(),
             addressed: (0..layout.line_len(side)).map(|_| Runs::default()).collect(),
             addressed_bytes_max: 0,
-            channel_bytes: line_bytes / layout.line_len(side),
+            channel_bytes: channel_bytes[side],
         };
         Self { lines: Side::BOTH.map(line) }
     }
@@ -111,11 +114,18 @@ impl Outbox {
         line.channel_bytes.saturating_sub(used + RUN_HEAD_BYTES) / T::BYTES
     }
 
+    /// How many more records of type `T` every channel of the line takes.
+    #[inline]
+    pub fn broadcast_room<T: Record>(&self, side: Side) -> usize {
+        let line = &self.lines[side];
+        let used = line.broadcast.bytes.len() + line.addressed_bytes_max;
+        line.channel_bytes.saturating_sub(used + RUN_HEAD_BYTES) / T::BYTES
+    }
+
     /// Whether every channel of the line takes one more `T`.
     #[inline]
     pub fn can_broadcast<T: Record>(&self, side: Side) -> bool {
-        let line = &self.lines[side];
-        line.broadcast.bytes.len() + line.addressed_bytes_max + RUN_HEAD_BYTES + T::BYTES <= line.channel_bytes
+        self.broadcast_room::<T>(side) > 0
     }
 
     /// Sends `record` if its channel has room, and says whether it had.

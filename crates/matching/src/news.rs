@@ -4,17 +4,52 @@
 //! and no solver can get the pair, so no solver touches them. A job does not end until all are announced.
 
 use roundhouse_rounds::{Change, Key, View};
+use serde::{Deserialize, Serialize};
 
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Paired, ToPair, ToUnpair, Unpaired};
 use crate::store::{Slot, Status, Store, Vertices};
+use crate::word::Word;
 
-/// Announces as many broken pairs as there is room for.
+/// How many pairs this cell's row has, and its column, counting the broken ones that are not announced yet.
+///
+/// A storm leaves most pairs with the cells of one diagonal, and the next storm then finds them there. So the room for
+/// announcing broken pairs is shared out by who owns the pairs, and not equally.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LinePairs([u64; 2]);
+
+impl LinePairs {
+    pub fn hear(&mut self, inbox: &Inbox) {
+        for side in Side::BOTH {
+            self.0[side] = self.0[side] + inbox.count::<Paired>(side) as u64 - inbox.count::<Unpaired>(side) as u64;
+        }
+    }
+
+    /// This cell's part of `line_bytes` in each of its lines. The parts of a line's cells add up to the whole.
+    pub fn share_bytes(&self, store: &Store, line_bytes: usize) -> [usize; 2] {
+        Side::BOTH.map(|side| match self.0[side] {
+            0 => line_bytes / store.layout.line_len(side),
+            pairs => (line_bytes as u64 * (store.pairs.count + store.broken_count()) / pairs) as usize,
+        })
+    }
+}
+
+/// Announces as many broken pairs as the channels have room for.
 pub fn announce_broken(store: &mut Store, outbox: &mut Outbox) {
-    while let Some(ids) = store.next_broken()
-        && Side::BOTH.into_iter().all(|side| outbox.can_broadcast::<Unpaired>(side))
-    {
+    let [in_row, in_column] = Side::BOTH.map(|side| outbox.broadcast_room::<Unpaired>(side));
+    announce_broken_within(store, in_row.min(in_column) * Unpaired::BYTES, outbox);
+}
+
+/// Announces broken pairs in up to `bytes` of each line, whatever the channels' caps.
+pub fn announce_broken_within(store: &mut Store, bytes: usize, outbox: &mut Outbox) {
+    let count = (bytes / Unpaired::BYTES).min(store.broken_count() as usize);
+    if count == 0 {
+        return;
+    }
+    Side::BOTH.into_iter().for_each(|side| outbox.reserve_broadcast(side, count * Unpaired::BYTES));
+    for _ in 0..count {
+        let ids = store.next_broken().expect("they were counted");
         for side in Side::BOTH {
             outbox.broadcast(side, Unpaired { vertex: ids[side], mate: ids[side.other()] });
         }

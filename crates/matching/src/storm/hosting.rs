@@ -1,7 +1,7 @@
 //! A cell of the diagonal as a solver: it reads its subgraph from its own store, and broadcasts what it finds.
 
 use super::Diagonal;
-use crate::budget::{WORKING_LINES, news_bytes};
+use crate::budget::{self, news_bytes, news_bytes_within};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Paired, Unpaired, Visit};
@@ -42,11 +42,10 @@ pub fn solve_in_place(
     if !diagonal.is_here() {
         return Solved::default();
     }
-    let spare_bytes = (WORKING_LINES as usize * line_bytes * 15 / 16).saturating_sub(inbox.bytes() + outbox.bytes());
+    let spare_bytes = budget::spare_bytes(line_bytes, inbox.bytes() + outbox.bytes());
     let graph = Roll::new(store, diagonal, guests, inbox, line_bytes, spare_bytes).into_subgraph();
 
-    // The news goes to both lines, and once more into the message to this cell itself.
-    let own_bytes = news_bytes(line_bytes).min(spare_bytes / 4);
+    let own_bytes = news_bytes(line_bytes).min(news_bytes_within(spare_bytes));
     let mut room = NewsRoom::new(store.layout, [own_bytes / usize::from(diagonal.solvers); 2]);
     for side in Side::BOTH {
         room.set(side, store.here[side.other()], own_bytes / diagonal.solvers_in_line(side));

@@ -25,7 +25,8 @@ pub use diagonal::Diagonal;
 pub use hosting::{Guests, solve_in_place};
 pub use visits::{offer, visit};
 
-use crate::layout::{Layout, Side};
+use crate::budget::news_bytes;
+use crate::layout::Layout;
 use crate::records::{Paired, Sampled};
 use crate::tally::Tally;
 use crate::word::Word;
@@ -48,21 +49,27 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    /// Whether the job whose first step had this tally is too much for a gather.
-    pub fn is_storm(&self, opening: &Tally) -> bool {
+    /// If the job whose first step had this tally is too much for a gather, how many steps its broken pairs still need.
+    pub fn storm(&self, opening: &Tally) -> Option<u64> {
         let is_great = opening.inserted > self.solver_edges().max(self.edges / EDGES_PER_INSERT)
             && opening.dirty > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
-        is_great || self.is_swamped_by(opening.broken)
+        // The second step has taken its part of them, and the first of the storm's own will take a few.
+        let drains = opening.unannounced.saturating_sub(self.news_pairs() * 5 / 4).div_ceil(self.news_pairs());
+        (is_great || opening.unannounced > 0 || self.is_swamped_by(opening.broken)).then_some(drains)
     }
 
     /// Whether so many `broken` pairs leave more edges than a table takes, or need more news than a pass can spread.
     pub fn is_swamped_by(&self, broken: u64) -> bool {
-        let [columns, rows] = Side::BOTH.map(|side| self.layout.line_len(side) as u64);
-        let table_edges = rows.max(columns) * self.solver_edges();
+        let table_edges = u64::from(self.layout.grid.rows.max(self.layout.grid.columns)) * self.solver_edges();
         let share = broken as f64 / self.pairs.max(1) as f64;
         let residual_edges = (self.edges as f64 * share * share) as u64;
-        let news_pairs = rows.min(columns) * (crate::budget::news_bytes(self.line_bytes) / Paired::BYTES) as u64;
-        (broken * EDGES_PER_FREED).min(residual_edges) > table_edges || broken > news_pairs
+        (broken * EDGES_PER_FREED).min(residual_edges) > table_edges || broken > self.news_pairs()
+    }
+
+    /// How many pairs one exchange can tell of, in the whole grid.
+    fn news_pairs(&self) -> u64 {
+        let lines = self.layout.grid.rows.min(self.layout.grid.columns);
+        u64::from(lines) * (news_bytes(self.line_bytes) / Paired::BYTES) as u64
     }
 
     fn solver_edges(&self) -> u64 {
