@@ -165,7 +165,9 @@ impl MatchingCell {
         let seating: Seating = self.agreed.seating(&self.measure, coin, pass);
         match stage {
             Stage::Open => homes::declare_asks(&self.store, outbox),
-            Stage::Sample if pass == 0 && self.foresees_storm(&heard.row) => {}
+            Stage::Sample if pass == 0 && self.foresees_storm(&heard.row) => {
+                sent = gather::abstain(&self.store, seating, inbox, outbox)
+            }
             Stage::Sample => sent = gather::sample(&mut self.store, seating, inbox, outbox),
             Stage::Relay => {
                 gather::relay(&seating, grid.edges, line_bytes, inbox, outbox);

@@ -30,3 +30,8 @@ pub fn sample(store: &mut Store, seating: Seating, inbox: &Inbox, outbox: &mut O
     }
     courier.finish()
 }
+
+/// Sends no edges. The vetoes must still go out, or else another cell's edges could match a vertex twice.
+pub fn abstain(store: &Store, seating: Seating, inbox: &Inbox, outbox: &mut Outbox) -> Sent {
+    Courier::new(store, seating, inbox, outbox).finish()
+}

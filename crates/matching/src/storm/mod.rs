@@ -31,9 +31,9 @@ use crate::records::{Paired, Sampled};
 use crate::tally::Tally;
 use crate::word::Word;
 
-/// The edges that a gather should bring for each freed pair, to do as well as solving in place.
+/// The edges that a gather should bring for each free vertex, to do as well as solving in place.
 const EDGES_PER_FREED: u64 = 4;
-/// A batch is great if it adds this share of the graph, and one vertex for so many pairs may have residual edges.
+/// A batch matters if it adds this share of the graph, and one vertex for so many pairs may have residual edges.
 const EDGES_PER_INSERT: u64 = 8;
 const PAIRS_PER_DIRTY: u64 = 32;
 /// Hubs alone make no more vertices dirty than this.
@@ -51,19 +51,23 @@ pub struct Forecast {
 impl Forecast {
     /// If the job whose first step had this tally is too much for a gather, how many steps its broken pairs still need.
     pub fn storm(&self, opening: &Tally) -> Option<u64> {
-        let is_great = opening.inserted > self.solver_edges().max(self.edges / EDGES_PER_INSERT)
-            && opening.dirty > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
         // The second step has taken its part of them, and the first of the storm's own will take a few.
         let drains = opening.unannounced.saturating_sub(self.news_pairs() * 5 / 4).div_ceil(self.news_pairs());
-        (is_great || opening.unannounced > 0 || self.is_swamped_by(opening.broken)).then_some(drains)
+        (self.is_great(opening) || opening.unannounced > 0 || self.is_swamped_by(opening.broken)).then_some(drains)
     }
 
     /// Whether so many `broken` pairs leave more edges than a table takes, or need more news than a pass can spread.
     pub fn is_swamped_by(&self, broken: u64) -> bool {
-        let table_edges = u64::from(self.layout.grid.rows.max(self.layout.grid.columns)) * self.solver_edges();
         let share = broken as f64 / self.pairs.max(1) as f64;
         let residual_edges = (self.edges as f64 * share * share) as u64;
-        (broken * EDGES_PER_FREED).min(residual_edges) > table_edges || broken > self.news_pairs()
+        (broken * EDGES_PER_FREED).min(residual_edges) > self.table_edges() || broken > self.news_pairs()
+    }
+
+    /// Whether a batch has inserted so much that a table would see less of it than the diagonal does.
+    fn is_great(&self, &Tally { inserted, dirty, .. }: &Tally) -> bool {
+        let matters = inserted > self.edges / EDGES_PER_INSERT && dirty > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
+        let seen_in_place = inserted / u64::from(self.layout.grid.rows.min(self.layout.grid.columns));
+        matters && seen_in_place.max(inserted.min(dirty * EDGES_PER_FREED)) > self.table_edges()
     }
 
     /// How many pairs one exchange can tell of, in the whole grid.
@@ -72,7 +76,7 @@ impl Forecast {
         u64::from(lines) * (news_bytes(self.line_bytes) / Paired::BYTES) as u64
     }
 
-    fn solver_edges(&self) -> u64 {
-        (self.line_bytes / Sampled::BYTES) as u64
+    fn table_edges(&self) -> u64 {
+        u64::from(self.layout.grid.rows.max(self.layout.grid.columns)) * (self.line_bytes / Sampled::BYTES) as u64
     }
 }
