@@ -5,6 +5,9 @@ use roundhouse_workload::Edge;
 use roundhouse_workload::reference::Indexed;
 use rustc_hash::FxHashMap;
 
+/// An edge or a pair, by the numbers of its ends.
+pub type Link = (u32, u32);
+
 #[derive(Default)]
 struct Side {
     numbers: FxHashMap<u64, u32>,
@@ -27,12 +30,12 @@ impl Side {
         neighbours.iter().position(|&other| other == neighbour).map(|at| neighbours.swap_remove(at)).is_some()
     }
 
-    /// Removes a vertex's edges, and shows `removed` the id at the other end of each.
-    fn clear(&mut self, id: u64, others: &mut Side, mut removed: impl FnMut(u64)) {
+    /// Removes a vertex's edges, and shows `removed` the vertex and the other end of each.
+    fn clear(&mut self, id: u64, others: &mut Side, mut removed: impl FnMut(u32, u32)) {
         let vertex = self.number(id);
         for neighbour in std::mem::take(&mut self.neighbours[vertex as usize]) {
             others.unlink(neighbour, vertex);
-            removed(others.ids[neighbour as usize]);
+            removed(vertex, neighbour);
         }
     }
 }
@@ -45,23 +48,27 @@ pub struct Store {
 
 impl Store {
     /// Applies an update, and shows `changed` each edge that it adds (+1) or removes (-1).
-    pub fn apply(&mut self, Update { op, src, dst, .. }: Update, mut changed: impl FnMut(Edge, isize)) {
+    pub fn apply(&mut self, Update { op, src, dst, .. }: Update, mut changed: impl FnMut(Link, i32)) {
         let Self { lefts, rights } = self;
         match op {
-            Op::DeleteLeft => lefts.clear(src, rights, |right| changed((src, right), -1)),
-            Op::DeleteRight => rights.clear(src, lefts, |left| changed((left, src), -1)),
+            Op::DeleteLeft => lefts.clear(src, rights, |left, right| changed((left, right), -1)),
+            Op::DeleteRight => rights.clear(src, lefts, |right, left| changed((left, right), -1)),
             _ => {
                 let (left, right) = (lefts.number(src), rights.number(dst));
                 if op == Op::Insert && !lefts.neighbours[left as usize].contains(&right) {
                     lefts.neighbours[left as usize].push(right);
                     rights.neighbours[right as usize].push(left);
-                    changed((src, dst), 1);
+                    changed((left, right), 1);
                 } else if op == Op::Delete && lefts.unlink(left, right) {
                     rights.unlink(right, left);
-                    changed((src, dst), -1);
+                    changed((left, right), -1);
                 }
             }
         }
+    }
+
+    pub fn ids(&self, (left, right): Link) -> Edge {
+        (self.lefts.ids[left as usize], self.rights.ids[right as usize])
     }
 
     pub fn contains(&self, (left, right): Edge) -> bool {
