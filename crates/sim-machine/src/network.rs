@@ -36,6 +36,8 @@ pub(crate) struct Network {
     pub(crate) weather: Weather,
     /// The (from, to) pairs between which everything is lost.
     pub(crate) cuts: BTreeSet<(NodeId, NodeId)>,
+    /// The nodes that are far away, with the extra delay of all that they send and receive.
+    pub(crate) distances_ms: BTreeMap<NodeId, u64>,
     /// A hash of every packet so far and of its time.
     pub(crate) trace: u64,
     pub(crate) sent_count: u64,
@@ -46,7 +48,8 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn new(rng: Rng) -> Self {
-        Self { weather: Weather::CALM, cuts: BTreeSet::new(), trace: 0, sent_count: 0, rng, in_flight: BTreeMap::new() }
+        let (cuts, distances_ms, in_flight) = Default::default();
+        Self { weather: Weather::CALM, cuts, distances_ms, trace: 0, sent_count: 0, rng, in_flight }
     }
 
     pub(crate) fn send(&mut self, now_ms: u64, packet: Packet) {
@@ -57,7 +60,8 @@ impl Network {
         if self.cuts.contains(&(packet.from, packet.to)) || self.rng.f64() < self.weather.loss {
             return;
         }
-        let mut arrival_ms = now_ms + self.rng.u64(self.weather.delay_ms.clone());
+        let distance_ms = self.distances_ms.get(&packet.from).max(self.distances_ms.get(&packet.to)).unwrap_or(&0);
+        let mut arrival_ms = now_ms + distance_ms + self.rng.u64(self.weather.delay_ms.clone());
         if self.rng.f64() < self.weather.stragglers {
             arrival_ms += self.rng.u64(..Weather::STRAGGLE_MS_MAX);
         }

@@ -108,6 +108,11 @@ impl World {
         self.network.weather = weather;
     }
 
+    /// Adds `ms` to the delay of all frames from `node` and to it. Between two such nodes, the larger is added.
+    pub fn set_distance(&mut self, node: NodeId, ms: u64) {
+        self.network.distances_ms.insert(node, ms);
+    }
+
     /// The true time since the world began.
     pub fn now(&self) -> Duration {
         Duration::from_millis(self.now_ms)
