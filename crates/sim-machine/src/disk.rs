@@ -20,7 +20,7 @@ struct State {
     trouble: Option<Trouble>,
     /// Counts mounts. A dead process must not reach the disk, not even from its destructors.
     mount: u64,
-    /// How many more changes the disk makes before its power goes.
+    /// Counts changes down. The one that takes it to zero fails, and the power is then gone.
     changes_left: Option<u64>,
 }
 

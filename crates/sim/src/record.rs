@@ -139,45 +139,61 @@ pub enum Content {
 
 /// A matching's figures, as the contract names them.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[allow(missing_docs)]
 pub struct Summary {
+    /// Its label.
     pub batch: u64,
+    /// How many pairs it has.
     pub size: u64,
+    /// No matching of its graph is larger.
     pub upper_bound: u64,
+    /// The size of its graph.
     pub edges: u64,
+    /// The digest of its graph.
     pub graph_digest: String,
+    /// The digest of its pairs.
     pub matching_digest: String,
+    /// The exchanges that it waited for.
     pub rounds: u32,
 }
 
 /// A result of betweenness, as the contract names its parts.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
-#[allow(missing_docs)]
 pub struct Top {
+    /// Its label.
     pub batch: u64,
+    /// How many vertices its graph has.
     pub vertices: u64,
+    /// How many edges.
     pub edges: u64,
+    /// The digest of its graph.
     pub graph_digest: String,
+    /// The exchanges that it waited for.
     pub rounds: u32,
+    /// The best first.
     pub top: Vec<Score>,
 }
 
 /// One vertex of a [`Top`].
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-#[allow(missing_docs)]
 pub struct Score {
+    /// Its id.
     pub vertex: u64,
+    /// Its betweenness.
     pub score: f64,
 }
 
 /// The body of `/v1/status`.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
-#[allow(missing_docs)]
 pub struct Health {
+    /// All saved data has its replicas, and results are being published.
     pub healthy: bool,
+    /// Why not, if not.
     pub problems: Vec<String>,
+    /// The log's leader. This and the rest are known only while it is within reach.
     pub leader: Option<NodeId>,
+    /// The share of its room that the fullest node has given out.
     pub fullness: Option<f64>,
+    /// The size of the log since it was last cut.
     pub log_bytes: Option<u64>,
 }
 

@@ -10,6 +10,7 @@ use roundhouse_model::mix;
 use roundhouse_node::Measures;
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_protocol::Roles;
+use strum::VariantArray;
 
 use crate::clients::{Load, Planner, Producer, Reader};
 use crate::faults::{Fault, Mischief, Nemesis};
@@ -31,7 +32,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// The scenario of `seed`.
+    /// The scenario of `seed`. One seed in a hundred has a large cluster, and one in ten a cramped one.
     pub fn new(seed: u64) -> Self {
         let roomy = Self::roomy(seed);
         match seed % 100 {
@@ -54,7 +55,8 @@ impl Scenario {
         let with_room = |bytes| Cluster { room_bytes_max: Some(bytes), ..self.cluster.clone() };
         let least_bytes = (1..).map(|steps| steps << 14).find(|&bytes| holds_empty_cells(&with_room(bytes)));
         self.cluster = with_room(least_bytes.expect("the cells fit some room") + SPARE_ROOM_BYTES);
-        self.load = Load { vertices: 3000, depots: None, updates_max: (120, 120), rest_ms_max: 100 };
+        self.load =
+            Load { vertices: 3000, depots: None, usual_updates_max: 120, rare_updates_max: 120, rest_ms_max: 100 };
         self.mischief.has_operator = false;
         self.mischief.faults.retain(|&fault| fault != Fault::LoseForGood);
         self
@@ -66,11 +68,12 @@ impl Scenario {
         let load = Load {
             vertices: pick(rng, &[6, 40, 40, 300, 3000]),
             depots: pick(&mut Rng::with_seed(!seed), &[None, None, Some(8), Some(60)]),
-            updates_max: (8, pick(rng, &[10, 100, 100, 100, 1000])),
+            usual_updates_max: 8,
+            rare_updates_max: pick(rng, &[10, 100, 100, 100, 1000]),
             rest_ms_max: pick(rng, &[100, 400, 400, 3000]),
         };
         let mischief = Mischief {
-            faults: Fault::ALL.into_iter().filter(|_| rng.bool()).collect(),
+            faults: Fault::VARIANTS.iter().copied().filter(|_| rng.bool()).collect(),
             gap_ms_max: pick(rng, &[1000, 3000, 6000]),
             has_ambushes: rng.u8(..3) == 0,
             has_operator: rng.u8(..5) == 0 && cluster.nodes.len() > 1,
@@ -100,7 +103,9 @@ impl Scenario {
         tamper(&mut sim);
         (1..=self.producer_count).for_each(|name| sim.clients.add(Producer::new(name, self.load)));
         (0..2).for_each(|_| sim.clients.add(Reader { load: self.load, seen_batch: 0 }));
-        self.load.depots.into_iter().for_each(|_| sim.clients.add(Planner::default()));
+        if self.load.depots.is_some() {
+            sim.clients.add(Planner::default());
+        }
         if self.cluster.room_bytes_max.is_some() {
             sim.clients.add(Producer::janitor(self.producer_count + 1, self.load));
         }

@@ -77,7 +77,7 @@ impl Simulation {
         self.operation.get_or_insert_with(|| Operation::begin(change, &mut self.machines));
     }
 
-    /// Runs them for at least `duration`.
+    /// Runs the nodes and the clients for at least `duration`.
     pub fn run_for(&mut self, duration: Duration) {
         let end = self.machines.world.now() + duration;
         while self.machines.world.now() < end {

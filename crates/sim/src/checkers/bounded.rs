@@ -8,8 +8,8 @@ use super::{Verdict, require};
 use crate::{Answer, Record};
 
 pub(super) fn check(record: &Record) -> Verdict {
-    for (exchange, request) in record.writes().filter(|(exchange, _)| matches!(exchange.answer, Answer::Error(507, _)))
-    {
+    let refused_as_full = record.writes().filter(|(exchange, _)| matches!(exchange.answer, Answer::Error(507, _)));
+    for (exchange, request) in refused_as_full {
         let has_insert = record.requests[request].updates.iter().any(|update| update.op == Op::Insert);
         require!(has_insert, "a request that only deletes was refused as too much: {exchange:?}");
     }

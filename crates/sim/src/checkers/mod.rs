@@ -1,7 +1,7 @@
 //! One checker for each promise of the contract.
 
+mod betweenness;
 mod bounded;
-mod central;
 mod forward;
 mod good;
 mod honest;
@@ -66,7 +66,7 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
     let (record, plan) = (sim.record(), &*sim.machines.plan);
     saved::check_receipts(record).map_err(of(Promise::Saved))?;
     forward::check(record).map_err(of(Promise::Forward))?;
-    central::check_forward(record).map_err(of(Promise::Forward))?;
+    betweenness::check_forward(record).map_err(of(Promise::Forward))?;
     honest::check(record).map_err(of(Promise::Honest))?;
     bounded::check(record).map_err(of(Promise::Bounded))?;
     // While a request is unsettled, no one knows which graph a result should reflect. The cluster is then not live.
@@ -74,7 +74,7 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
         let truth = Truth::new(record);
         saved::check_last_graph(&truth).map_err(of(Promise::Saved))?;
         labelled::check(record, &truth).map_err(of(Promise::Labelled))?;
-        central::check_labelled(record, &truth).map_err(of(Promise::Labelled))?;
+        betweenness::check_labelled(record, &truth).map_err(of(Promise::Labelled))?;
         good::check(&truth, plan).map_err(of(Promise::Good))?;
         repeatable::check(&truth, plan).map_err(of(Promise::Repeatable))?;
     }

@@ -27,9 +27,11 @@ pub(super) fn check_receipts(record: &Record) -> Verdict {
             require!(batch < Some(receipt.batch), "{receipt:?} is in a batch already shown: {exchange:?}");
         }
         let was_acknowledged = was_acknowledged.entry(request).or_insert(false);
-        // Producers number their requests properly, so a conflict means that the log has forgotten or invented one.
-        let is_wrongly_refused = matches!(exchange.answer, Answer::Error(status, _) if status == 409 || (status != 503 && *was_acknowledged));
-        require!(!is_wrongly_refused, "{exchange:?}");
+        if let Answer::Error(status, _) = exchange.answer {
+            // Producers number their requests properly, so a conflict means that the log has forgotten or invented one.
+            require!(status != 409, "a request in its turn met a conflict: {exchange:?}");
+            require!(status == 503 || !*was_acknowledged, "the repeat of a saved request was refused: {exchange:?}");
+        }
         *was_acknowledged |= matches!(exchange.answer, Answer::Saved(_));
     }
     Ok(())

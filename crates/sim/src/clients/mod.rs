@@ -1,6 +1,7 @@
 //! The clients. Each has one request in flight, and chooses the next from what came back.
 
 mod readers;
+mod shared;
 mod writers;
 
 use std::time::Duration;
@@ -8,51 +9,22 @@ use std::time::Duration;
 use fastrand::Rng;
 use roundhouse_model::NodeId;
 use roundhouse_sim_machine::Task;
-use roundhouse_workload::Edge;
 
-use crate::{Answer, Ask, Content, Exchange, Health, Machines, Moment, Record};
+use crate::{Answer, Ask, Exchange, Machines, Moment};
 pub(crate) use readers::{Auditor, Planner, Reader, Watcher};
+pub(crate) use shared::Shared;
 pub(crate) use writers::{Closer, Load, Producer};
 
 /// A client gives up after a time in this range. Its request may still be carried out, long after the retry.
 const PATIENCE_MS: std::ops::Range<u64> = 400..6000;
 
+/// One client's behaviour. [`Clients`] does its sending and waiting.
 pub(crate) trait Client {
     /// The next request, or `None` if it has none just now.
     fn next(&mut self, shared: &mut Shared) -> Option<Ask>;
 
     /// Takes the answer to the last request, and says how many milliseconds to rest.
     fn hear(&mut self, answer: &Answer, shared: &mut Shared) -> u64;
-}
-
-/// What the clients tell each other.
-pub(crate) struct Shared {
-    pub(crate) record: Record,
-    pub(crate) rng: Rng,
-    /// Whether producers make up new requests.
-    pub(crate) is_loading: bool,
-    /// How many requests are neither saved nor surely refused.
-    pub(crate) unsettled_count: usize,
-    /// How often the cluster has said that it is full, since it was last emptied.
-    pub(crate) refusal_count: usize,
-    pub(crate) saved_batch: u64,
-    /// The last batch that a client has closed.
-    pub(crate) closed_batch: u64,
-    pub(crate) shown_batch: u64,
-    /// When that last grew.
-    pub(crate) progress_at: Duration,
-    /// Every batch before this one has been read.
-    pub(crate) audited_batch: u64,
-    /// Some recently published pairs.
-    pub(crate) pairs: Vec<Edge>,
-    /// The latest status, and when it was asked for.
-    pub(crate) health: Option<(Duration, Health)>,
-}
-
-impl Shared {
-    pub(crate) fn is_audited(&self) -> bool {
-        self.audited_batch > self.shown_batch
-    }
 }
 
 /// A request on its way.
@@ -68,6 +40,7 @@ struct Seat {
     rests_until: Duration,
 }
 
+/// All clients, and the only way by which a request reaches a gateway and the record.
 pub(crate) struct Clients {
     pub(crate) shared: Shared,
     seats: Vec<Seat>,
@@ -76,21 +49,7 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub(crate) fn new(rng: Rng) -> Self {
-        let shared = Shared {
-            record: Record::default(),
-            rng,
-            is_loading: true,
-            unsettled_count: 0,
-            refusal_count: 0,
-            saved_batch: 0,
-            closed_batch: 0,
-            shown_batch: 0,
-            progress_at: Duration::ZERO,
-            audited_batch: 0,
-            pairs: Vec::new(),
-            health: None,
-        };
-        Self { shared, seats: Vec::new(), event_count: 0 }
+        Self { shared: Shared::new(rng), seats: Vec::new(), event_count: 0 }
     }
 
     pub(crate) fn add(&mut self, client: impl Client + 'static) {
@@ -139,20 +98,7 @@ impl Clients {
             ended => ended.flatten().unwrap_or(Answer::Silence),
         };
         let (ended, shared) = (self.moment(machines), &mut self.shared);
-        match &answer {
-            Answer::Saved(receipt) => shared.saved_batch = shared.saved_batch.max(receipt.batch),
-            Answer::Error(507, _) => shared.refusal_count += 1,
-            Answer::Health(health) => shared.health = Some((asked_at, health.clone())),
-            Answer::Result(batch, content) => {
-                if *batch > shared.shown_batch {
-                    (shared.shown_batch, shared.progress_at) = (*batch, ended.time);
-                }
-                if let Content::Pairs(pairs) = content {
-                    shared.pairs.clone_from(pairs);
-                }
-            }
-            _ => {}
-        }
+        shared.learn(&answer, asked_at, ended.time);
         let exchange = &mut shared.record.exchanges[flight.exchange];
         (exchange.ended, exchange.answer) = (ended, answer.clone());
         tracing::debug!(ms = ended.time.as_millis(), "{exchange:?}");

@@ -13,8 +13,11 @@ pub(crate) struct Load {
     pub(crate) vertices: u64,
     /// The number of vertices of the routes, if a third of the requests are to change those.
     pub(crate) depots: Option<u64>,
-    /// The most updates in a request: in seven of eight, and in the eighth.
-    pub(crate) updates_max: (usize, usize),
+    /// The most updates in seven requests of eight.
+    pub(crate) usual_updates_max: usize,
+    /// The most in the eighth.
+    pub(crate) rare_updates_max: usize,
+    /// The longest pause between two requests of one producer.
     pub(crate) rest_ms_max: u64,
 }
 
@@ -27,8 +30,8 @@ impl Load {
 
     fn updates(self, shared: &mut Shared) -> Vec<Update> {
         let Shared { rng, pairs, .. } = shared;
-        let count =
-            if rng.u8(..8) == 0 { rng.usize(1..=self.updates_max.1) } else { rng.usize(1..=self.updates_max.0) };
+        let count_max = if rng.u8(..8) == 0 { self.rare_updates_max } else { self.usual_updates_max };
+        let count = rng.usize(1..=count_max);
         let is_storm = rng.u8(..8) == 0;
         let update = |_| match (rng.u8(..100), rng.choice(pairs.iter())) {
             (roll, Some(&(left, right))) if roll < 15 || is_storm => Update::delete(left, right),
@@ -63,13 +66,20 @@ pub(crate) struct Producer {
     is_janitor: bool,
     saved_count: u64,
     last_saved: Option<usize>,
-    /// The request that is not settled, and whether an attempt at it may have been applied.
-    current: Option<(usize, bool)>,
+    unsettled: Option<Unsettled>,
+}
+
+/// A request that is neither saved nor surely refused.
+#[derive(Clone, Copy)]
+struct Unsettled {
+    request: usize,
+    /// An attempt at it may have been applied, so no later refusal settles it.
+    is_in_doubt: bool,
 }
 
 impl Producer {
     pub(crate) fn new(name: usize, load: Load) -> Self {
-        Self { name, load, is_janitor: false, saved_count: 0, last_saved: None, current: None }
+        Self { name, load, is_janitor: false, saved_count: 0, last_saved: None, unsettled: None }
     }
 
     /// One that only empties the graph when it is full: now and then under load, and at once afterwards.
@@ -84,7 +94,7 @@ impl Client for Producer {
             true => shared.refusal_count >= if shared.is_loading { 50 } else { 1 },
             false => shared.is_loading,
         };
-        if self.current.is_none() && has_work {
+        if self.unsettled.is_none() && has_work {
             if let Some(saved) = self.last_saved.filter(|_| shared.rng.u8(..8) == 0) {
                 return Some(Ask::Write(saved));
             }
@@ -98,19 +108,19 @@ impl Client for Producer {
                 None => self.load.updates(shared),
             };
             let (producer, seq, is_routes) = (self.name, self.saved_count + 1, depots.is_some());
-            self.current = Some((shared.record.requests.len(), false));
+            self.unsettled = Some(Unsettled { request: shared.record.requests.len(), is_in_doubt: false });
             shared.record.requests.push(Request { producer, seq, is_routes, updates });
             shared.unsettled_count += 1;
         }
-        self.current.map(|(request, _)| Ask::Write(request))
+        self.unsettled.map(|unsettled| Ask::Write(unsettled.request))
     }
 
     fn hear(&mut self, answer: &Answer, shared: &mut Shared) -> u64 {
-        let Some((request, is_in_doubt)) = self.current.take() else { return 0 };
+        let Some(Unsettled { request, is_in_doubt }) = self.unsettled.take() else { return 0 };
         if let Answer::Saved(_) = answer {
             (self.saved_count, self.last_saved) = (self.saved_count + 1, Some(request));
         } else if is_in_doubt || answer.is_unknown() {
-            self.current = Some((request, true));
+            self.unsettled = Some(Unsettled { request, is_in_doubt: true });
             return shared.rng.u64(5..200);
         }
         shared.unsettled_count -= 1;

@@ -6,9 +6,12 @@ use roundhouse_sim_machine::{DiskCopy, Trouble, Weather};
 
 use crate::Machines;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A seed picks faults by their place in this list, so a new one goes at its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub(crate) enum Fault {
+    /// The process ends, and its peers are told. The disk keeps even what was not synced.
     Kill,
+    /// The machine goes silent, and loses some of what it had not synced.
     CutPower,
     /// The power goes between two of the node's next writes.
     CutPowerMidWrite,
@@ -25,8 +28,11 @@ pub(crate) enum Fault {
     BadWeather,
     FullDisk,
     SyncsFail,
+    /// It returns with an empty disk.
     Wipe,
+    /// It returns with an earlier copy of its disk.
     RollBack,
+    /// It returns with a few bits flipped.
     Corrupt,
     /// Its files are damaged while it runs.
     Rot,
@@ -38,28 +44,6 @@ pub(crate) enum Fault {
 use Fault::*;
 
 impl Fault {
-    pub(crate) const ALL: [Self; 19] = [
-        Kill,
-        CutPower,
-        CutPowerMidWrite,
-        CutAllPower,
-        Pause,
-        FastClock,
-        SlowWork,
-        Isolate,
-        Partition,
-        OneWayCut,
-        BadWeather,
-        FullDisk,
-        SyncsFail,
-        Wipe,
-        RollBack,
-        Corrupt,
-        Rot,
-        Mangle,
-        LoseForGood,
-    ];
-
     pub(super) fn loses_disk(self) -> bool {
         self.is_hidden() || matches!(self, Wipe | RollBack | Corrupt | Mangle | LoseForGood)
     }

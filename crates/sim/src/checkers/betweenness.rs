@@ -34,8 +34,8 @@ pub(super) fn check_labelled(record: &Record, truth: &Truth) -> Verdict {
         require!(top == first, "another client was shown {first:?}: {exchange:?}");
     }
     for exchange in record.exchanges.iter().filter(|exchange| matches!(exchange.answer, Answer::Error(404, _))) {
-        let is_published = matches!(exchange.ask, Ask::Top(When::Exactly(batch)) if results(record)
-            .any(|(earlier, _, top)| top.batch == batch && earlier.ended < exchange.sent));
+        let Ask::Top(When::Exactly(batch)) = exchange.ask else { continue };
+        let is_published = results(record).any(|(earlier, _, top)| top.batch == batch && earlier.ended < exchange.sent);
         require!(!is_published, "the batch had been published: {exchange:?}");
     }
     let (mut network, mut unapplied) = (Network::default(), truth.batches.iter().peekable());
