@@ -27,6 +27,13 @@ enum Stage {
     Away { updates: usize },
 }
 
+impl Stage {
+    /// The start of a visit to `side`, with the places that the hub will get edges to.
+    fn arriving(side: Side, degree: usize, market: &dyn Market, dice: &mut Dice) -> Self {
+        Self::Arriving(dice.tour(market.place_count(side.other()), true).take(degree))
+    }
+}
+
 pub struct Hub {
     /// The same on every return: a node that kept anything of the last visit then gives a wrong answer.
     id: u64,
@@ -41,9 +48,9 @@ pub struct Hub {
 impl Hub {
     pub fn new(side: HubSide, degree: usize, market: &dyn Market, seed: u64) -> Self {
         let mut dice = Dice::new(seed, "hub");
-        let (changes_side, side) =
-            (side == HubSide::Both, if side == HubSide::Left { Side::Left } else { Side::Right });
-        let stage = Stage::Arriving(dice.tour(market.place_count(side.other()), true).take(degree));
+        let changes_side = side == HubSide::Both;
+        let side = if side == HubSide::Left { Side::Left } else { Side::Right };
+        let stage = Stage::arriving(side, degree, market, &mut dice);
         Self { id: dice.bits(), side, changes_side, degree, stage, pair: None, dice }
     }
 
@@ -84,8 +91,7 @@ impl Hub {
                 if self.changes_side {
                     self.side = self.side.other();
                 }
-                self.stage =
-                    Stage::Arriving(self.dice.tour(market.place_count(self.side.other()), true).take(self.degree));
+                self.stage = Stage::arriving(self.side, self.degree, market, &mut self.dice);
             }
         }
     }

@@ -108,9 +108,8 @@ fn add_dependencies(neighbours: &[Vec<(usize, u64)>], source: usize, sums: &mut 
     }
     let mut dependencies = vec![0.0; neighbours.len()];
     for &vertex in order[1..].iter().rev() {
-        for &(before, _) in
-            neighbours[vertex].iter().filter(|(before, weight)| distances[*before] + weight == distances[vertex])
-        {
+        let is_on_shortest_path = |&&(before, weight): &&(usize, u64)| distances[before] + weight == distances[vertex];
+        for &(before, _) in neighbours[vertex].iter().filter(is_on_shortest_path) {
             dependencies[before] += (log_counts[before] - log_counts[vertex]).exp() * (1.0 + dependencies[vertex]);
         }
         sums[vertex] += dependencies[vertex];

@@ -18,8 +18,8 @@ use roundhouse_model::{Coin, Op, Update};
 
 pub use shapes::{grid, hub_and_spoke, roads, small_world};
 
-use crate::BadLine;
 use crate::dice::{Dice, Tour};
+pub use crate::edge_file::parse_routes as parse;
 
 /// An edge, as (one end, the other, weight).
 pub type Route = (u64, u64, u32);
@@ -28,17 +28,6 @@ pub type Route = (u64, u64, u32);
 const ROUTES_PER_CLOSURE: usize = 200;
 /// Half of the events happen in one of this many busy stretches, each a thousandth of the routes.
 const BUSY_STRETCHES: u64 = 20;
-
-/// The lines `u,v,weight` of a file, or `u,v` for a weight of 1. The first line may be a header.
-pub fn parse(text: &str) -> Result<Vec<Route>, BadLine> {
-    let route = |line: &str| {
-        let mut fields = line.split(',').map(str::trim);
-        Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next().unwrap_or("1").parse().ok()?))
-    };
-    let lines =
-        text.lines().enumerate().filter(|&(at, line)| !line.trim().is_empty() && (at > 0 || route(line).is_some()));
-    lines.map(|(at, line)| route(line).ok_or(BadLine { number: at + 1 })).collect()
-}
 
 /// A route graph to load, and an endless stream of changes that keeps its size steady.
 ///
@@ -55,6 +44,8 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    /// The traffic on `routes`.
+    ///
     /// # Panics
     /// If there are no routes.
     pub fn new(routes: Vec<Route>, seed: u64) -> Self {
@@ -66,11 +57,6 @@ impl Traffic {
     /// The id under which a vertex of the routes is sent.
     pub fn id(&self, vertex: u64) -> u64 {
         self.ids.toss(vertex)
-    }
-
-    /// How many routes the first load has.
-    pub fn route_count(&self) -> usize {
-        self.routes.len()
     }
 
     fn insert(&self, (a, b, weight): Route) -> Update {
