@@ -1,21 +1,20 @@
 //! One run of the benchmark, from start to finish.
 
 use std::fmt::Display;
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use roundhouse_client::{ClusterFile, Graph};
+use roundhouse_client::Graph;
 use roundhouse_workload::Workload;
 use serde::Serialize;
 
-use crate::drive::{Background, Load, Pace, Session};
-use crate::local::{Processes, Started, Usage, inject_faults};
+use crate::drive::{Load, Pace};
 use crate::record::{Milestones, Record};
 use crate::report::{Census, Readings, Report, RoutesAlone, Traffic, choose_samples};
 use crate::routes::{Planners, Routes, RoutesShape};
+use crate::target::Target;
 use crate::verify::verify;
-use crate::{Args, ClusterArgs, runtime, writes};
+use crate::{Args, runtime, writes};
 
 /// Runs the benchmark and prints its report. A run with a wrong answer is an error, and has no report.
 pub fn run(args: Args) -> Result<()> {
@@ -79,73 +78,12 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     tokio::task::spawn_blocking(check).await?
 }
 
-/// The cluster under test.
-struct Target {
-    gateways: Vec<String>,
-    /// None if they are on other machines.
-    processes: Option<Arc<Processes>>,
-    _started: Option<Started>,
-}
-
-impl Target {
-    async fn find_or_start(args: &ClusterArgs, seed: u64) -> Result<Self> {
-        if !args.gateways.is_empty() {
-            return Ok(Self { gateways: args.gateways.clone(), processes: None, _started: None });
-        }
-        let (file, started) = match &args.cluster {
-            Some(path) => (ClusterFile::read(path)?, None),
-            None => {
-                eprintln!("starting {} nodes", args.nodes);
-                let settings = [("memory", &args.memory), ("round-delay", &args.round_delay), ("twins", &args.twins)];
-                let mut flags = vec![
-                    format!("--nodes={}", args.nodes),
-                    format!("--seed={seed}"),
-                    format!("--epsilon={}", args.epsilon),
-                ];
-                flags.extend(settings.iter().filter_map(|(name, value)| Some(format!("--{name}={}", value.as_ref()?))));
-                flags.extend_from_slice(&args.up_arg);
-                let started = Started::up(&flags, args.dir.as_deref(), args.keep).await?;
-                (ClusterFile::read(started.dir())?, Some(started))
-            }
-        };
-        let gateways = file.gateways().map(String::from).collect();
-        Ok(Self { gateways, processes: Some(Processes::new(file, args.nice).await?), _started: started })
-    }
-
-    /// Opens a session, and starts watching the nodes.
-    async fn open(&self) -> Result<(Session, Background)> {
-        let mut background = Background::default();
-        let session = Session::open(self.gateways.clone(), &mut background).await?;
-        if let Some(processes) = &self.processes {
-            background.spawn(processes.clone().watch());
-        }
-        Ok((session, background))
-    }
-
-    async fn inject_faults(&self, args: &Args, session: &Session, pace: Pace) -> Result<()> {
-        let Some(processes) = &self.processes else { return Ok(()) };
-        inject_faults(&args.faults, session, processes, pace, args.seed).await
-    }
-
-    /// Takes the last of a run's three readings.
-    async fn readings(&self, before_load: Usage, before_stream: Usage) -> Result<Option<Readings>> {
-        let (nodes, after_stream) =
-            (self.processes.as_ref().map(|processes| processes.nodes.len()), self.usage().await?);
-        Ok(nodes.map(|nodes| Readings { nodes, before_load, before_stream, after_stream }))
-    }
-
-    async fn usage(&self) -> Result<Usage> {
-        let Some(processes) = &self.processes else { return Ok(Usage::default()) };
-        processes.measure().await
-    }
-}
-
 /// What a run of the matching leaves to be checked and reported.
 struct Measured {
     record: Record,
     milestones: Milestones,
     readings: Option<Readings>,
-    traffic: Traffic,
+    traffic: Option<Traffic>,
     planners: Option<Planners>,
 }
 
@@ -166,7 +104,7 @@ async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Worklo
 
     eprintln!("streaming for {:?}", args.duration);
     let (before_stream, client) = (target.usage().await?, session.client(false)?);
-    let first_census = Census::take(&client).await?;
+    let first_census = Census::take(&client).await;
     let (storm_every, storm_pairs) = (args.graph.storm_period(), args.graph.storm_pairs);
     let pace = Pace { storm_every, storm_pairs, ..Pace::steady(args.rate, args.duration) };
     let writes = async {
@@ -183,7 +121,7 @@ async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Worklo
     let reads = session.read(&args.readers, &markets.loads, pace);
     background.during(async { tokio::try_join!(writes, route_writes, faults, reads) }).await?;
 
-    let traffic = Traffic::between(&first_census, &Census::take(&client).await?);
+    let traffic = first_census.zip(Census::take(&client).await).map(|(first, last)| Traffic::between(&first, &last));
     let readings = target.readings(before_load, before_stream).await?;
     let record = std::mem::take(&mut *session.record.lock());
     let milestones = Milestones { load_start, loaded, stream_start: pace.start };

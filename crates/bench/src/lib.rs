@@ -23,6 +23,7 @@ mod record;
 mod report;
 mod routes;
 mod runtime;
+mod target;
 mod verify;
 mod writes;
 

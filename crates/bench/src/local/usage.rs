@@ -21,8 +21,10 @@ pub struct Usage {
     pub resident_bytes: u64,
     pub disk_bytes: u64,
     pub disk_peak_bytes: u64,
-    /// The highest `VmHWM` of any process, and whose it was.
-    pub node_peak: (u64, NodeId),
+    /// The highest `VmHWM` of any process.
+    pub node_peak_bytes: u64,
+    /// Whose that was.
+    pub peak_node: NodeId,
     /// Nodes that ended although no fault was meant for them.
     pub crashed: BTreeSet<NodeId>,
 }
@@ -37,7 +39,13 @@ struct Watched {
 pub struct Processes {
     pub nodes: Vec<NodeEntry>,
     pub(super) niceness: u8,
-    state: Mutex<(Vec<Watched>, Usage)>,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// One for each node.
+    watched: Vec<Watched>,
+    usage: Usage,
 }
 
 impl Processes {
@@ -51,17 +59,17 @@ impl Processes {
         for node in &nodes {
             super::priority::lower(node.pid as i32, niceness).await?;
         }
-        Ok(Arc::new(Self { nodes, niceness, state: Mutex::new((watched, Usage::default())) }))
+        Ok(Arc::new(Self { nodes, niceness, state: Mutex::new(State { watched, usage: Usage::default() }) }))
     }
 
     /// The process id of the node at `index`, if it is running.
     pub(super) fn pid(&self, index: usize) -> Option<i32> {
-        self.state.lock().0[index].process.as_ref().filter(|process| process.is_alive()).map(Process::pid)
+        self.state.lock().watched[index].process.as_ref().filter(|process| process.is_alive()).map(Process::pid)
     }
 
     /// Takes a last reading of the node at `index`, and from then on watches `process` in its place.
     pub(super) fn replace(&self, index: usize, process: Option<Process>) {
-        let (watched, usage) = &mut *self.state.lock();
+        let State { watched, usage } = &mut *self.state.lock();
         watched[index].read(self.nodes[index].id, usage);
         watched[index] = Watched { process, cpu_ticks: 0 };
     }
@@ -84,7 +92,7 @@ impl Processes {
         // Files come and go during the walk.
         let files = self.nodes.iter().flat_map(|node| walkdir::WalkDir::new(&node.data_dir)).flatten();
         let disk_bytes = files.filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum();
-        let (watched, usage) = &mut *self.state.lock();
+        let State { watched, usage } = &mut *self.state.lock();
         (usage.disk_bytes, usage.disk_peak_bytes) = (disk_bytes, usage.disk_peak_bytes.max(disk_bytes));
         usage.resident_bytes =
             watched.iter_mut().zip(&self.nodes).map(|(watched, node)| watched.read(node.id, usage)).sum();
@@ -106,7 +114,9 @@ impl Watched {
         let cpu_ticks = self.cpu_ticks.max(stat.utime + stat.stime);
         usage.cpu_s += (cpu_ticks - self.cpu_ticks) as f64 / procfs::ticks_per_second() as f64;
         self.cpu_ticks = cpu_ticks;
-        usage.node_peak = usage.node_peak.max((peak_kib * 1024, node));
+        if peak_kib * 1024 > usage.node_peak_bytes {
+            (usage.node_peak_bytes, usage.peak_node) = (peak_kib * 1024, node);
+        }
         resident_kib * 1024
     }
 }

@@ -31,9 +31,9 @@ pub struct Report {
     matchings_checked: usize,
     /// The first is of the loaded graph, and the others are from the stream.
     quality: Vec<Quality>,
-    load: Load,
+    load: Loading,
     resources: Option<Resources>,
-    traffic: Traffic,
+    traffic: Option<Traffic>,
     stream: Option<Stream>,
     /// Of the route graph, if there was one beside the matching.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -65,7 +65,7 @@ struct Quality {
 }
 
 #[derive(Serialize)]
-struct Load {
+struct Loading {
     /// From the first request until a result had all of them.
     published_s: f64,
     /// Of that result.
@@ -120,7 +120,7 @@ impl Report {
         milestones: Milestones,
         verified: &Verified,
         readings: Option<Readings>,
-        traffic: Traffic,
+        traffic: Option<Traffic>,
     ) -> Self {
         let quality = verified.maxima.iter().map(|&(batch, maximum)| {
             let result = record.result(batch).expect("samples were seen");
@@ -135,7 +135,7 @@ impl Report {
             edges: milestones.loaded.matching.edges,
             results_checked: record.seen.len(),
             matchings_checked: record.steps.len(),
-            load: Load::new(record, milestones, quality[0].maximum),
+            load: Loading::new(record, milestones, quality[0].maximum),
             resources: readings.map(|readings| Resources::new(readings, stream.as_ref())),
             quality,
             traffic,
@@ -149,7 +149,7 @@ impl Report {
     }
 }
 
-impl Load {
+impl Loading {
     fn new(record: &Record, Milestones { load_start, loaded, stream_start }: Milestones, maximum: u64) -> Self {
         let settling = record.seen.iter().filter(|seen| (loaded.at..stream_start).contains(&seen.at));
         let reached = |quality| {
@@ -170,8 +170,8 @@ impl Resources {
         let mib = |bytes: u64| (bytes as f64 / f64::from(1 << 20) * 10.0).round() / 10.0;
         let stream_cpu_s = after_stream.cpu_s - before_stream.cpu_s;
         Self {
-            node_peak_mib: mib(after_stream.node_peak.0),
-            node_peak_node: after_stream.node_peak.1,
+            node_peak_mib: mib(after_stream.node_peak_bytes),
+            node_peak_node: after_stream.peak_node,
             resident_mib: [before_stream.resident_bytes, after_stream.resident_bytes].map(mib),
             disk_mib: [before_stream.disk_bytes, after_stream.disk_bytes].map(mib),
             disk_peak_mib: mib(after_stream.disk_peak_bytes),

@@ -137,11 +137,10 @@ impl Stream {
         let updates = timed.sent.iter().map(|sent| sent.updates.len()).sum();
         let last_saved = timed.sent.iter().map(|sent| sent.saved).max()?;
         let churn = timed.churn_percents(&verified.unforced);
+        let saved_ms = timed.sent.iter().map(|sent| (millis(sent.saved - sent.due), sent.updates.len()));
+        let since_1970 = (SystemTime::now() - start.elapsed()).duration_since(UNIX_EPOCH).unwrap_or_default();
         Some(Self {
-            start_unix_s: (SystemTime::now() - start.elapsed())
-                .duration_since(UNIX_EPOCH)
-                .unwrap_or_default()
-                .as_secs_f64(),
+            start_unix_s: since_1970.as_secs_f64(),
             freshness_max_by_second_ms: timed.freshness_max_by_second_ms(),
             updates,
             saved_per_s: (updates as f64 / (last_saved - start).as_secs_f64()).round(),
@@ -149,9 +148,7 @@ impl Stream {
             generator_lag_max_ms: millis(record.generator_lag),
             results: timed.seen.len(),
             rounds: Spread::of(timed.seen.iter().map(|seen| seen.matching.rounds.into())),
-            saved_ms: Spread::weighted(
-                timed.sent.iter().map(|sent| (millis(sent.saved - sent.due), sent.updates.len())),
-            )?,
+            saved_ms: Spread::weighted(saved_ms)?,
             readers: Readers::new(record, verified),
             faults: timed.around_faults(end),
             churn_percent: churn.iter().sum::<f64>() / churn.len().max(1) as f64,

@@ -5,11 +5,12 @@ use std::fmt::{Display, Formatter, Result};
 use indicatif::HumanCount;
 
 use super::stream::{Around, Readers, Stream};
-use super::{Load, Quality, Report, Resources, RoutesAlone, Spread};
+use super::{Loading, Quality, Report, Resources, RoutesAlone, Spread};
 
 /// A generator that was later than this has made the cluster look worse than it is.
 const GENERATOR_LAG_OK_MS: f64 = 50.0;
 
+/// One line of a report, with its label in a column.
 pub fn line(f: &mut Formatter, label: &str, text: impl Display) -> Result {
     writeln!(f, "{label:<12}{text}")
 }
@@ -32,15 +33,16 @@ impl Display for Report {
         let (results, matchings) = (self.results_checked, self.matchings_checked);
         line(f, "checked", format_args!("{results} results, {matchings} of them pair by pair: all correct"))?;
         for &Quality { batch, size, maximum, quality, bound_tightness } in &self.quality {
-            let sizes = format_args!("{} of {} pairs", HumanCount(size), HumanCount(maximum)).to_string();
-            let text =
-                format!("batch {batch}: {sizes}, {quality:.4}; upper_bound is {bound_tightness:.3} of the maximum");
-            line(f, "exact", text)?;
+            let sizes = format!("{} of {} pairs, {quality:.4}", HumanCount(size), HumanCount(maximum));
+            let bound = format!("upper_bound is {bound_tightness:.3} of the maximum");
+            line(f, "exact", format_args!("batch {batch}: {sizes}; {bound}"))?;
         }
         if let Some(stream) = &self.stream {
             stream.write_details(f)?;
         }
-        self.traffic.fmt(f)?;
+        if let Some(traffic) = &self.traffic {
+            traffic.fmt(f)?;
+        }
         if let Some(resources) = &self.resources {
             resources.fmt(f)?;
         }
@@ -59,7 +61,7 @@ impl Display for RoutesAlone {
     }
 }
 
-impl Display for Load {
+impl Display for Loading {
     fn fmt(&self, f: &mut Formatter) -> Result {
         let Self { published_s, first_quality, .. } = self;
         let [to_95, to_98] = [self.quality_95_after_s, self.quality_98_after_s].map(|s| or_dash(s, 1, " s"));
@@ -108,12 +110,8 @@ impl Stream {
             line(f, "WARNING", "the cluster did not keep up, and the rest of the stream was dropped")?;
         }
         if self.generator_lag_max_ms > GENERATOR_LAG_OK_MS {
-            let lag_ms = self.generator_lag_max_ms;
-            line(
-                f,
-                "WARNING",
-                format_args!("the generator itself was up to {lag_ms:.0} ms late: see --markets and --nice"),
-            )?;
+            let lag = format!("up to {:.0} ms late", self.generator_lag_max_ms);
+            line(f, "WARNING", format_args!("the generator itself was {lag}: see --markets and --nice"))?;
         }
         let (rate, updates) = (HumanCount(self.saved_per_s as u64), HumanCount(self.updates as u64));
         line(f, "rate", format_args!("{rate} updates/s saved, {updates} in all"))?;

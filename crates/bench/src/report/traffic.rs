@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::Result;
 use roundhouse_client::{At, Batch, Client, Member};
 use roundhouse_model::NodeId;
 use serde::Serialize;
@@ -18,10 +17,11 @@ pub struct Census {
 }
 
 impl Census {
-    pub async fn take(client: &Client) -> Result<Self> {
+    /// `None` for a cluster that does not list its nodes, as the baseline commit does not.
+    pub async fn take(client: &Client) -> Option<Self> {
         let (matching, status, members) =
-            tokio::try_join!(client.matching(At::Latest), client.status(), client.members())?;
-        Ok(Self { batch: matching.batch, leader: status.leader, members })
+            tokio::try_join!(client.matching(At::Latest), client.status(), client.members()).ok()?;
+        Some(Self { batch: matching.batch, leader: status.leader, members })
     }
 
     /// The role that a node is listed under: the first that it has.

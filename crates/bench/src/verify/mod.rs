@@ -8,7 +8,7 @@ mod replay;
 #[cfg(test)]
 mod tests;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{Batch, Change, Matching};
 use roundhouse_workload::reference::{Indexed, Pairs};
 use rustc_hash::FxHashMap;
@@ -34,8 +34,8 @@ pub struct Verified {
 pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verified> {
     let mut requests: Vec<&Sent> = record.sent.iter().collect();
     requests.sort_by_key(|sent| sent.receipt);
-    if let Some(twins) = requests.windows(2).find(|two| two[0].receipt == two[1].receipt) {
-        anyhow::bail!("two requests got the same receipt: {:?}", twins[0].receipt);
+    if let Some(both) = requests.windows(2).find(|two| two[0].receipt == two[1].receipt) {
+        bail!("two requests got the same receipt: {:?}", both[0].receipt);
     }
     record.seen.iter().try_for_each(|seen| check_bound(&seen.matching, epsilon))?;
     check_fetches(record)?;
@@ -43,13 +43,13 @@ pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verifi
     let count = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
     let (reads_checked, shares) = std::thread::scope(|scope| {
         let pairs = scope.spawn(|| check_pairs(record));
-        let shares = in_parallel(0..count, |index| replay(record, &requests, samples, (index, count)));
+        let shares = in_parallel(0..count, |index| replay(record, &requests, samples, index, count));
         (pairs.join().expect("checking does not panic"), shares)
     });
     check_graphs(record, &shares)?;
     let reads_checked = reads_checked?;
     if let Some((batch, pair)) = shares.iter().filter_map(|share| share.first_phantom).min() {
-        anyhow::bail!("batch {batch} has the pair {pair:?}, which is not an edge of its graph");
+        bail!("batch {batch} has the pair {pair:?}, which is not an edge of its graph");
     }
 
     let solve =

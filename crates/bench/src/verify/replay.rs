@@ -34,7 +34,7 @@ struct Replay {
 }
 
 /// Replays share `index` of `count`. `requests` are in the order of their receipts.
-pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], (index, count): (usize, usize)) -> Share {
+pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], index: usize, count: usize) -> Share {
     // The multiplication spreads ids that count up, or that step by the number of shares.
     let is_own = |left: u64| ((left.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * count as u64) >> 32 == index as u64;
     let (mut requests, mut steps) = (requests.iter().peekable(), record.steps.iter().peekable());

@@ -1,0 +1,55 @@
+//! The flags that make nodes fail.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use humantime::parse_duration;
+use serde::Serialize;
+
+/// Failures while the stream runs, one node at a time.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Faults")]
+pub struct FaultArgs {
+    /// What happens to a node. A list is taken in turn.
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub fault: Vec<Fault>,
+    /// Which node. Each of a list suffers every fault in turn.
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "any")]
+    pub victim: Vec<Victim>,
+    /// The time between faults. Before and after a wipe, the cluster is also given time to become healthy.
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    pub fault_every: Duration,
+    /// How long the node is away.
+    #[arg(long, default_value = "3s", value_parser = parse_duration)]
+    pub fault_for: Duration,
+}
+
+/// What happens to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fault {
+    /// It is killed, and started again.
+    Kill,
+    /// It is stopped, and continued.
+    Pause,
+    /// It is killed, and started again with an empty disk.
+    Wipe,
+}
+
+/// Which node fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Victim {
+    /// A worker, and if possible one that holds no log.
+    Worker,
+    /// A worker that runs a cell of betweenness.
+    Routes,
+    /// A log node other than the leader.
+    Log,
+    /// The log's leader.
+    Leader,
+    /// A node that serves clients.
+    Gateway,
+    /// Any node.
+    Any,
+}
