@@ -50,6 +50,11 @@ enum Kind {
 }
 
 impl Kind {
+    /// The size of batch in which it loads fastest. Feedback must take each batch out of its fixed point again.
+    fn load_batch_edges(self) -> usize {
+        if matches!(self, Self::Feedback) { 500_000 } else { usize::MAX }
+    }
+
     fn start(self, threads: usize) -> Box<dyn Peer> {
         match self {
             Self::Differential => Box::new(Differential::start(differential::fixed_point, threads)),
@@ -82,7 +87,8 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
-    let (mut trial, load_s) = trial::Trial::load(args.peer.start(args.threads), args.edges, args.seed)?;
+    let (mut trial, load_s) =
+        trial::Trial::load(args.peer.start(args.threads), args.edges, args.peer.load_batch_edges(), args.seed)?;
     println!("{:?} on {} edges: loaded in {load_s:.1} s", args.peer, args.edges);
     for rate in args.rates {
         trial.settle()?;
@@ -102,7 +108,7 @@ fn main() -> anyhow::Result<()> {
 #[test]
 fn every_peer_keeps_a_maximal_matching_and_only_the_exact_one_a_maximum() {
     for &kind in Kind::value_variants() {
-        let (mut trial, _) = trial::Trial::load(kind.start(2), 50_000, 1).unwrap();
+        let (mut trial, _) = trial::Trial::load(kind.start(2), 50_000, kind.load_batch_edges(), 1).unwrap();
         trial.stream(100_000.0, 0.2).unwrap();
         let qualities = if matches!(kind, Kind::Exact) { 1.0..1.1 } else { 0.5..0.97 };
         assert!(qualities.contains(&trial.quality()), "{kind:?}");

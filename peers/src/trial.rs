@@ -36,12 +36,14 @@ pub struct Figures {
 }
 
 impl Trial {
-    /// Gives the peer the whole graph as one batch, and says how many seconds that took.
-    pub fn load(peer: Box<dyn Peer>, edges: usize, seed: u64) -> Result<(Self, f64)> {
+    /// Gives the peer the graph in batches of `batch_edges`, and says how many seconds that took.
+    pub fn load(peer: Box<dyn Peer>, edges: usize, batch_edges: usize, seed: u64) -> Result<(Self, f64)> {
         let (pairs, left_of) = Default::default();
         let mut trial = Self { peer, workload: Workload::dense(edges, seed), pairs, left_of };
-        let load = trial.workload.load(usize::MAX);
-        let (seconds, _) = trial.batch(&load)?;
+        let mut seconds = 0.0;
+        while let load @ [_, ..] = &trial.workload.load(batch_edges)[..] {
+            seconds += trial.batch(load)?.0;
+        }
         Ok((trial, seconds))
     }
 
