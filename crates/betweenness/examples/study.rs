@@ -6,22 +6,31 @@
 mod support;
 
 use std::collections::BTreeMap;
-use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use roundhouse_betweenness::Effort;
 use roundhouse_workload::reference::{Network, recall};
 use roundhouse_workload::routes::{self, Route, Traffic};
+use rustix::time::{ClockId, clock_gettime};
 
 use self::support::{Published, Rig};
 
 #[derive(Parser)]
 struct Arguments {
-    /// roads, hubs, grid, weighted-grid, small-world, or a file of lines `u,v,weight`.
+    /// roads, airports, hubs, grid, small-world, ring, complete, or a file of lines `u,v,weight`.
     graph: String,
     #[arg(long, default_value_t = 100_000)]
     vertices: usize,
+    /// The greatest weight in a grid, a small world, a ring or a complete graph.
+    #[arg(long, default_value_t = 1)]
+    weights: u32,
+    /// Join a path of this many edges to vertex 0.
+    #[arg(long, default_value_t = 0)]
+    tail: u64,
+    /// Give the cells the room of nodes that do nothing else, as from 96 workers up.
+    #[arg(long)]
+    own_nodes: bool,
     /// The cells, as ROWSxCOLUMNS.
     #[arg(long, default_value = "1x3")]
     grid: String,
@@ -45,15 +54,19 @@ struct Arguments {
 }
 
 fn graph(arguments: &Arguments) -> Result<Vec<Route>> {
-    let vertices = arguments.vertices;
-    Ok(match arguments.graph.as_str() {
+    let &Arguments { vertices, weights, tail, .. } = arguments;
+    let mut routes = match arguments.graph.as_str() {
         "roads" => routes::roads(vertices, 1),
+        "airports" => routes::roads_and_airports(vertices, 1),
         "hubs" => routes::hub_and_spoke(vertices, 1),
-        "grid" => routes::grid(vertices, 1, 1),
-        "weighted-grid" => routes::grid(vertices, 1_000, 1),
-        "small-world" => routes::small_world(vertices, 2, 100, 1),
+        "grid" => routes::grid(vertices, weights, 1),
+        "small-world" => routes::small_world(vertices, 2, weights, 1),
+        "ring" => routes::ring(vertices, 2, weights, 1),
+        "complete" => support::complete(vertices as u64, weights),
         path => routes::parse(&std::fs::read_to_string(path).with_context(|| format!("reading {path}"))?)?,
-    })
+    };
+    routes.extend(support::tail(vertices as u64, tail));
+    Ok(routes)
 }
 
 fn truth(source: &str, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
@@ -78,12 +91,17 @@ fn judge(result: &Published, truth: &BTreeMap<u64, f64>) {
     );
 }
 
+fn cpu_s() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
 fn run(rig: &mut Rig, updates: &[roundhouse_model::Update]) -> Published {
-    let (start, result) = (Instant::now(), rig.run(updates));
+    let (start, result) = (cpu_s(), rig.run(updates));
     let ((peak, room), summary) = (rig.peak_and_room_bytes(), result.summary);
     let megabytes = |bytes: u64| bytes as f64 / 1e6;
     eprintln!(
-        "{} updates: {} vertices, {} edges, core {}, {} samples, bound {:.5}, work {}, {} rounds, {:.1} s, \
+        "{} updates: {} vertices, {} edges, core {}, {} samples, bound {:.5}, work {}, {} rounds, {:.1} CPU-s, \
          sent {:.0} MB, peak {:.1} of {:.1} MB",
         updates.len(),
         summary.vertices,
@@ -93,7 +111,7 @@ fn run(rig: &mut Rig, updates: &[roundhouse_model::Update]) -> Published {
         summary.error_bound,
         summary.contraction_work,
         result.rounds,
-        start.elapsed().as_secs_f64(),
+        cpu_s() - start,
         megabytes(result.sent_bytes),
         megabytes(peak),
         megabytes(room),
@@ -112,6 +130,9 @@ fn main() -> Result<()> {
     let truth = arguments.truth.as_ref().map(|source| truth(source, Traffic::new(routes.clone(), 1))).transpose()?;
     for seed in (arguments.first_seed..).take(arguments.seeds as usize) {
         let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
+        if arguments.own_nodes {
+            measure = measure.on_own_nodes();
+        }
         if let Some(samples) = arguments.make_truth {
             measure = measure.with_effort(Effort::of_samples(samples));
         }

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use roundhouse_model::Update;
 use roundhouse_rounds::{Cell, Moment, Step, View};
 
-use crate::job::Share;
+use crate::job;
 use crate::link::{Link, Mailbox, Rounds};
 use crate::ranking::{self, Ranked};
+use crate::share::Share;
 
 /// A job owns the cell's share while it runs. It gives it back with the ranking that it replaced, if any.
 type Job = Rounds<'static, (Share, Option<Vec<Ranked>>)>;
@@ -38,7 +39,7 @@ impl Cell for RoutesCell {
         if let Some(mut share) = self.resting.take() {
             let mut link = Link::new(share.layout.me, share.layout.cells, self.mailbox.clone());
             self.running = Some(Box::pin(async move {
-                let replaced = share.refresh(&mut link, at.batch).await;
+                let replaced = job::run(&mut share, &mut link, at.batch).await;
                 (share, replaced)
             }));
         } else {
@@ -51,7 +52,7 @@ impl Cell for RoutesCell {
         if let Some(old) = replaced {
             ranking::publish(&old, &share.ranking, view);
         }
-        let outcome = share.layout.room.outcome(&share.summary);
+        let outcome = share.layout.room.outcome(&share.summary, share.shape);
         (self.resting, self.running) = (Some(share), None);
         Step::Done(outcome)
     }

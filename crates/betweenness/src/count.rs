@@ -33,6 +33,12 @@ impl Count {
         }
     }
 
+    /// A number that is known to be between 2^-128 and 2^128.
+    #[inline]
+    pub fn of(number: f64) -> Self {
+        Self { mantissa: number, scale: 0 }
+    }
+
     #[inline]
     pub fn inverse(self) -> Self {
         Self::new(1.0 / self.mantissa, -self.scale)

@@ -52,7 +52,11 @@ pub(crate) struct Ends<T> {
 
 impl<T: Copy> Ends<T> {
     /// What they take for each edge, at most.
-    pub const EDGE_BYTES: usize = 2 * (size_of::<u64>() + size_of::<T>());
+    pub const EDGE_BYTES: usize = Self::bytes(2);
+
+    pub const fn bytes(vertices: usize) -> usize {
+        vertices * (size_of::<u64>() + size_of::<T>())
+    }
 
     pub fn of(&self, edge: &Stored) -> [T; 2] {
         [edge.a, edge.b].map(|end| self.answers[self.ids.binary_search(&end).expect("every end was asked about")])
@@ -130,12 +134,12 @@ impl Directory {
         }
     }
 
-    /// Asks the homes about the ends of `edges`.
+    /// Asks the homes about the ends of `edges`. Each home has its `answer` for the id of a resident.
     pub fn look_up<'a, 'e, T: Record>(
         &'a self,
         link: &'a mut Link,
         edges: impl Iterator<Item = &'e Stored> + Clone,
-        answer: fn(&Resident) -> T,
+        answer: impl Fn(u64) -> T + Send + 'a,
     ) -> Rounds<'a, Ends<T>> {
         let mut ids = Vec::with_capacity(2 * edges.clone().count());
         edges.for_each(|edge| ids.extend([edge.a, edge.b]));
@@ -144,7 +148,7 @@ impl Directory {
         ids.shrink_to_fit();
         Box::pin(async move {
             let questions = ids.iter().map(|&id| (self.layout.home(id), id));
-            let answers = link.ask(questions, |id| answer(self.get(id))).await;
+            let answers = link.ask(questions, answer).await;
             Ends { ids, answers }
         })
     }

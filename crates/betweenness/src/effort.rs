@@ -2,6 +2,8 @@
 
 /// More cells have no more room for the core, so they make a job faster and not its sample larger.
 const CELLS_COUNTED_MAX: u64 = 20;
+/// A search from both ends keeps its labels in a table, so crossing an edge costs it as much as this many visits.
+pub(crate) const VISITS_PER_STEP: u64 = 3;
 
 /// How hard a job tries on a graph that is too large for exact scores. It counts operations, never time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,15 +14,39 @@ pub struct Effort {
     pub samples_max: u64,
     /// How many vertices and edges one cell's searches may visit in a job. Sources are left out to keep to it.
     pub visits_per_cell: u64,
+    /// The most pairs that are drawn in a small world.
+    pub pairs_max: u64,
+    /// A graph of more edges is not gathered even if there is room. It lets the slower ways be tried on graphs whose exact
+    /// scores are known.
+    pub gathered_edges_max: u64,
+    /// About how much a cell may send to search a graph that none can gather. It stays on disk until the next checkpoint.
+    pub sent_bytes_per_cell: u64,
+    /// The most rounds that waves may take. The log cannot be cut meanwhile.
+    pub rounds_max: u32,
 }
 
 impl Effort {
     /// A job takes a few seconds at most.
-    pub const USUAL: Self = Self { samples: 4_096, samples_max: 32_768, visits_per_cell: 100_000_000 };
+    pub const USUAL: Self = Self {
+        samples: 4_096,
+        samples_max: 32_768,
+        visits_per_cell: 100_000_000,
+        pairs_max: 1_000_000,
+        gathered_edges_max: u64::MAX,
+        sent_bytes_per_cell: 128 << 20,
+        rounds_max: 10_000,
+    };
+
+    /// The usual effort, with no more rounds than make three minutes when each is held for `round_delay_ms`. The log has
+    /// room for two such jobs beside the matching's full rate.
+    pub fn with_delay(round_delay_ms: u64) -> Self {
+        let rounds_max = (180_000 / round_delay_ms.max(1)).clamp(256, Self::USUAL.rounds_max.into()) as u32;
+        Self { rounds_max, ..Self::USUAL }
+    }
 
     /// As many samples as there is room for, up to `samples`, however long they take.
     pub fn of_samples(samples: u64) -> Self {
-        Self { samples, samples_max: samples, visits_per_cell: 1 << 40 }
+        Self { samples, samples_max: samples, visits_per_cell: 1 << 40, pairs_max: 64 * samples, ..Self::USUAL }
     }
 
     /// How many samples to try first. A graph of middling size has the room and the time for half as many again.

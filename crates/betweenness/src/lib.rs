@@ -9,8 +9,8 @@
 //! 4. Every cell gathers the small core that is left, and follows the paths from its share of the samples to all others.
 //! 5. The flows go back through the eliminations, which gives every vertex a score, and one cell picks the best.
 //!
-//! Up to 4,096 vertices all are samples, and the scores are exact. A graph that does not contract is searched as it is,
-//! from fewer sources and under a wider bound, in the same room.
+//! Up to 4,096 vertices all are sources, and the scores are exact. A graph that does not contract is searched as it is, in
+//! the same room: a small world between random pairs, and a grid from fewer sources and under a wider bound.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -31,20 +31,25 @@
 //! ```
 
 mod cell;
+mod census;
 mod count;
 mod directory;
 mod effort;
+mod estimate;
 mod flow;
+mod gathered;
 mod job;
 mod layout;
 mod link;
 mod measure;
 mod order;
+mod plain;
+mod queue;
 mod ranking;
 mod regions;
 mod room;
 mod saved;
-mod solve;
+mod share;
 mod store;
 mod summary;
 mod table;

@@ -46,6 +46,7 @@ pub(crate) struct Link {
     posted: Vec<u8>,
     notices: Vec<u8>,
     exchanges: u32,
+    sent_bytes: u64,
 }
 
 /// The messages of one exchange, in the making.
@@ -60,21 +61,27 @@ pub(crate) struct Outbox {
 pub(crate) struct Inbox {
     messages: Vec<Bytes>,
     /// Whether any cell has more to send.
-    pub more: bool,
+    more: bool,
 }
 
 impl Outbox {
-    /// Whether the message for cell `to` can take another record. If not, there is more to send.
+    /// Whether the message for cell `to` can take `count` more records. If not, there is more to send.
     #[inline]
-    pub fn has_room<T>(&mut self, to: usize) -> bool {
-        let has_room = self.messages[to].len() + size_of::<T>() <= self.message_bytes_max;
+    pub fn has_room<T>(&mut self, to: usize, count: usize) -> bool {
+        let has_room = self.messages[to].len() + count * size_of::<T>() <= self.message_bytes_max;
         self.more |= !has_room;
         has_room
     }
 
+    /// Adds `records` to the message for cell `to` if it has room for them all, and returns whether it had.
+    #[inline]
+    pub fn offer<T: Pod>(&mut self, to: usize, records: &[T]) -> bool {
+        self.has_room::<T>(to, records.len()).then(|| records.iter().for_each(|record| self.push(to, record))).is_some()
+    }
+
     /// Adds a record to a message that has room for it.
     #[inline]
-    pub fn push<T: Pod>(&mut self, to: usize, record: &T) {
+    fn push<T: Pod>(&mut self, to: usize, record: &T) {
         let message = &mut self.messages[to];
         if message.capacity() - message.len() < size_of::<T>() {
             message.reserve_exact((message.len() + 64).min(self.message_bytes_max - message.len()));
@@ -89,7 +96,7 @@ impl Outbox {
         me: Option<usize>,
         mut keep: impl FnMut(usize, T),
     ) {
-        while let Some((to, record)) = records.next_if(|&(to, _)| Some(to) == me || self.has_room::<T>(to)) {
+        while let Some((to, record)) = records.next_if(|&(to, _)| Some(to) == me || self.has_room::<T>(to, 1)) {
             if Some(to) == me { keep(to, record) } else { self.push(to, &record) }
         }
     }
@@ -106,6 +113,10 @@ impl Inbox {
         (0..self.messages.len()).flat_map(move |sender| self.from(sender).map(move |record| (sender, record)))
     }
 
+    pub fn count<T>(&self) -> usize {
+        self.messages.iter().map(Bytes::len).sum::<usize>() / size_of::<T>()
+    }
+
     /// Hands over every record, and returns whether more are coming.
     fn deliver<T: Pod>(self, mut receive: impl FnMut(usize, T)) -> bool {
         self.records().for_each(|(sender, record)| receive(sender, record));
@@ -116,7 +127,7 @@ impl Inbox {
 impl Link {
     pub fn new(me: usize, cells: usize, mailbox: Arc<Mutex<Mailbox>>) -> Self {
         let (posted, notices) = Default::default();
-        Self { me, cells, mailbox, message_bytes_max: MESSAGE_BYTES.0, posted, notices, exchanges: 0 }
+        Self { me, cells, mailbox, message_bytes_max: MESSAGE_BYTES.0, posted, notices, exchanges: 0, sent_bytes: 0 }
     }
 
     /// Caps every outbox, and so every inbox if all cells do the same.
@@ -127,6 +138,11 @@ impl Link {
     /// How many exchanges the job has had.
     pub fn exchanges(&self) -> u32 {
         self.exchanges
+    }
+
+    /// How much this cell has sent in the job, counting once what went to all. The runtime keeps that much on disk.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
     }
 
     /// An empty outbox.
@@ -167,14 +183,18 @@ impl Link {
         self.pump(vec![records.peekable()], receive)
     }
 
-    /// Like [`Link::shuffle`], from a separate stream of records for each cell.
+    /// Like [`Link::shuffle`], from a separate stream for each cell. `receive` is told each record's place in its stream.
     pub fn scatter<'a, T: Record, S: Iterator<Item = T> + Send + 'a>(
         &'a mut self,
         stream_for: impl Fn(usize) -> S,
-        receive: impl FnMut(usize, T) + Send + 'a,
+        mut receive: impl FnMut(usize, T) + Send + 'a,
     ) -> Rounds<'a, ()> {
         let addressed = |to| stream_for(to).map(move |record| (to, record)).peekable();
-        self.pump((0..self.cells).map(addressed).collect(), receive)
+        let mut counts = vec![0; self.cells];
+        self.pump((0..self.cells).map(addressed).collect(), move |sender, record| {
+            receive(counts[sender], record);
+            counts[sender] += 1;
+        })
     }
 
     /// Sends every record to every cell. The copies share their bytes.
@@ -247,7 +267,8 @@ impl Link {
         })
     }
 
-    fn seal(&self, mut message: Vec<u8>, more: bool) -> Bytes {
+    fn seal(&mut self, mut message: Vec<u8>, more: bool) -> Bytes {
+        self.sent_bytes += message.len() as u64;
         if !message.is_empty() || !self.posted.is_empty() || more {
             message.reserve_exact(self.posted.len() + TRAILER_BYTES);
             message.extend_from_slice(&self.posted);

@@ -6,9 +6,9 @@ use roundhouse_model::{CellId, Lane, Op, Update};
 use roundhouse_rounds::{Cell, Measure, Outcome, Setup};
 
 use crate::cell::RoutesCell;
-use crate::job::Share;
 use crate::layout::Layout;
-use crate::room::Room;
+use crate::room::{Room, Shape};
+use crate::share::Share;
 use crate::{Effort, Summary};
 
 /// The measure of the `routes` graph.
@@ -27,6 +27,16 @@ impl Betweenness {
     /// The same measure with another balance of time and accuracy.
     pub fn with_effort(self, effort: Effort) -> Self {
         Self { layout: Layout { effort, ..self.layout }, ..self }
+    }
+
+    /// The same measure for cells that have their nodes to themselves, and so take their room sooner.
+    pub fn on_own_nodes(self) -> Self {
+        Self { layout: Layout { room: self.layout.room.on_own_nodes(), ..self.layout }, ..self }
+    }
+
+    /// The same measure for cells on nodes that have only `room_bytes` for all measures.
+    pub fn on_shared_nodes(self, room_bytes: u64) -> Self {
+        Self { layout: Layout { room: self.layout.room.within(room_bytes), ..self.layout }, ..self }
     }
 
     /// Any cell may have edges of a vertex, so its deletion goes to all.
@@ -72,7 +82,7 @@ impl Measure for Betweenness {
     }
 
     fn empty(&self) -> Outcome {
-        self.layout.room.outcome(&Summary::default())
+        self.layout.room.outcome(&Summary::default(), Shape::default())
     }
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {

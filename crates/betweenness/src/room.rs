@@ -1,44 +1,85 @@
 //! What a cell may take: the promise behind P7.
 //!
-//! Room follows the number of edges alone, so that an insert's cost is known before it is acknowledged. It is enough for
-//! what must always be possible, in the worst shape (every edge has two vertices of its own):
+//! An insert's cost must be known before it is acknowledged, and a deletion may cost nothing. So the room is the largest
+//! of three figures, none of which grows by more than [`Room::growth_bytes`] for an insert, or at all for a deletion.
 //!
-//! | | bytes an edge, over all cells |
-//! |---|--:|
-//! | the store | 26 |
-//! | the directory | 34 |
-//! | searching by waves, one source at a time | 120 |
-//! | messages, in the narrowest windows | 13 |
-//! | slack for the unevenness of the hash | 15 |
+//! 1. What *waves* need, as they are the one search that works on every graph. Over all cells, that is:
 //!
-//! All that is faster than waves is optional. Each such stage works out what it needs before it allocates, and is
+//!    | bytes | an edge | a vertex |
+//!    |---|--:|--:|
+//!    | the store and the directory | 26 | 17 |
+//!    | lists of hops, and messages in the narrowest windows | 40 | 4 |
+//!    | one source at a time, or the numbers of the ends before that | 24 | 46 |
+//!
+//!    A graph has at most two vertices for an edge, so the room may charge more for edges and less for vertices.
+//! 2. What *exact scores* need, if deletions should leave only 4,096 vertices: every cell gathers their edges.
+//! 3. What is *comfortable*: enough to contract a road network. It stops short of the node's size, which leaves the rest
+//!    for larger graphs that are searched more slowly.
+//!
+//! All but waves and exact scores is optional. Each such stage works out what it needs before it allocates, and is
 //! skipped or given up if that is more than is free. The figures come from lengths, never from the allocator, so every
 //! replay decides alike. Edges and vertices are spread by a keyed hash, and the promise relies on its being even.
 
-use roundhouse_rounds::{Outcome, Setup};
+use bytemuck::{Pod, Zeroable};
+use roundhouse_rounds::{Outcome, Ramp, Setup};
 
 use crate::Summary;
+use crate::estimate::EXACT_VERTICES_MAX;
 
-/// The table above.
-const EDGE_BYTES: u64 = 208;
-/// With few cells, room is as wide as this instead. They hold small graphs, of which the core is a larger part.
-const EDGE_BYTES_OF_FEW_CELLS: u64 = 400;
-/// What the core of a large road network takes on each cell, for an edge of the graph. The table covers twenty cells.
+/// What waves are given for an edge and for a vertex, over all cells.
+const WAVES_BYTES: (u64, u64) = (100, 54);
+/// What exact scores are given for an edge: on every cell, and over all cells besides.
+const EXACT_BYTES: (u64, u64) = (18, 32);
+/// What is comfortable for an edge, over all cells. It is also what waves need if the edge has two vertices of its own.
+const EDGE_BYTES: u64 = WAVES_BYTES.0 + 2 * WAVES_BYTES.1;
+/// Few cells hold small graphs, of which the core is a larger part. They get this over all cells, or if it is more,
+/// enough on each to gather a grid.
+const FEW_CELLS_BYTES: (u64, u64) = (400, 48);
+/// What the core of a large road network takes on each cell, for an edge of the graph. `EDGE_BYTES` covers twenty cells.
 const CORE_BYTES: u64 = 3;
 /// What an empty cell promises: its empty tables, the top vertices, and a search of a small graph.
 const EMPTY_BYTES: u64 = 704 << 10;
 /// Every cell gathers the whole core, however many cells there are. So where there are more, each starts with more.
 const START_BYTES_PER_CELL: u64 = 300 << 10;
+/// On nodes of their own, cells take this many times an insert's cost on top of it, until they are comfortable no more.
+const STEEPNESS: u64 = 4;
+/// A degree up to this is not counted in [`Shape::excess_degree`].
+const USUAL_DEGREE: u64 = 32;
 
 /// No inbox or outbox is larger, however much room there is.
 const WINDOW_BYTES_MAX: usize = 7 << 20;
 
-/// The room of one cell, as a function of the graph's edges.
+/// What the room depends on.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Shape {
+    pub vertices: u64,
+    pub edges: u64,
+    /// The sum of [`Shape::excess`] over the vertices.
+    pub excess_degree: u64,
+}
+
+impl Shape {
+    /// How many unusual edges a vertex of `degree` could keep in a graph that is small enough for exact scores.
+    pub fn excess(degree: u32) -> u64 {
+        u64::from(degree).min(EXACT_VERTICES_MAX).saturating_sub(USUAL_DEGREE)
+    }
+
+    /// The most edges that such a graph could have, if deletions made it of this one.
+    fn exact_edges_max(self) -> u64 {
+        self.edges.min((EXACT_VERTICES_MAX * USUAL_DEGREE + self.excess_degree) / 2)
+    }
+}
+
+/// The room of one cell, as a function of the graph.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Room {
     cells: u64,
-    edge_bytes: u64,
+    /// What is comfortable: at first, for an edge over all cells, and at most.
     base_bytes: u64,
+    edge_bytes: u64,
+    comfortable_bytes_max: u64,
+    steepness: u64,
 }
 
 impl Room {
@@ -46,30 +87,47 @@ impl Room {
         let cells = setup.grid.cell_count() as u64;
         let edge_bytes = match cells {
             ..2 => EDGE_BYTES,
-            2..16 => EDGE_BYTES_OF_FEW_CELLS,
+            2..16 => FEW_CELLS_BYTES.0.max(cells * FEW_CELLS_BYTES.1),
             16.. => EDGE_BYTES + cells.saturating_sub(20) * CORE_BYTES,
         };
         let base_bytes = ((cells - 1) * START_BYTES_PER_CELL).min(setup.cell_bytes_max / 8).max(EMPTY_BYTES);
-        Self { cells, edge_bytes, base_bytes }
+        Self { cells, base_bytes, edge_bytes, comfortable_bytes_max: 0, steepness: 0 }.within(setup.cell_bytes_max)
     }
 
-    /// How much more room every cell may need after `inserts`.
+    /// Comfort leaves an eighth of `node_bytes` for the reservations of changing weights, which are inserts too.
+    pub fn within(self, node_bytes: u64) -> Self {
+        Self { comfortable_bytes_max: (node_bytes / 8 * 7).max(self.base_bytes), ..self }
+    }
+
+    pub fn on_own_nodes(self) -> Self {
+        Self { steepness: STEEPNESS, ..self }
+    }
+
+    /// How much more room every cell may need after `inserts`, apart from the ramp.
     pub fn growth_bytes(&self, inserts: u64) -> u64 {
-        (inserts * self.edge_bytes).div_ceil(self.cells)
+        (inserts * self.edge_bytes).div_ceil(self.cells).max(self.exact_bytes(inserts))
     }
 
-    /// The room of every cell when the graph has `edges`.
-    pub fn bytes(&self, edges: u64) -> usize {
-        (self.base_bytes + self.growth_bytes(edges)) as usize
+    fn exact_bytes(&self, edges: u64) -> u64 {
+        edges * EXACT_BYTES.0 + (edges * EXACT_BYTES.1).div_ceil(self.cells)
     }
 
-    pub fn outcome(&self, summary: &Summary) -> Outcome {
-        Outcome {
-            summary: summary.encode(),
-            cell_bytes: self.bytes(summary.edges) as u64,
-            ramp: Default::default(),
-            unfinished: false,
-        }
+    /// The least that the room is when the graph has `edges`. It is all that contraction counts on.
+    pub fn comfortable_bytes(&self, edges: u64) -> usize {
+        let bytes = (edges * self.edge_bytes).div_ceil(self.cells) + self.steepness * self.growth_bytes(edges);
+        (self.base_bytes + bytes).min(self.comfortable_bytes_max) as usize
+    }
+
+    pub fn bytes(&self, shape: Shape) -> usize {
+        let waves_bytes = (shape.edges * WAVES_BYTES.0 + shape.vertices * WAVES_BYTES.1).div_ceil(self.cells);
+        let needed_bytes = EMPTY_BYTES + waves_bytes.max(self.exact_bytes(shape.exact_edges_max()));
+        self.comfortable_bytes(shape.edges).max(needed_bytes as usize)
+    }
+
+    pub fn outcome(&self, summary: &Summary, shape: Shape) -> Outcome {
+        let cell_bytes = self.bytes(shape) as u64;
+        let ramp = Ramp { steepness: self.steepness, bytes_max: self.comfortable_bytes_max.saturating_sub(cell_bytes) };
+        Outcome { summary: summary.encode(), cell_bytes, ramp, unfinished: false }
     }
 }
 
@@ -95,6 +153,11 @@ impl Allowance {
 
     pub fn free_bytes(self) -> usize {
         self.free_bytes
+    }
+
+    /// Whether `bytes` fit while no messages are about.
+    pub fn fits(self, bytes: usize) -> bool {
+        bytes <= self.free_bytes && self.free_bytes > 0
     }
 
     /// The least that an inbox or an outbox is given. A narrower window would cost too many rounds.

@@ -51,7 +51,7 @@ impl Stored {
 }
 
 /// What one store holds, or several together.
-#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Tally {
     pub edges: u64,
@@ -60,6 +60,14 @@ pub(crate) struct Tally {
     pub removed: u64,
     /// The added, the removed, and those with another weight.
     pub changed: u64,
+    /// The least weight.
+    pub lightest: u64,
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self { lightest: u64::MAX, ..Self::zeroed() }
+    }
 }
 
 impl std::ops::Add for Tally {
@@ -72,6 +80,7 @@ impl std::ops::Add for Tally {
             added: self.added + other.added,
             removed: self.removed + other.removed,
             changed: self.changed + other.changed,
+            lightest: self.lightest.min(other.lightest),
         }
     }
 }
@@ -141,6 +150,7 @@ impl Store {
             added: u64::from(edge.degree_change() > 0),
             removed: u64::from(edge.degree_change() < 0),
             changed: u64::from(edge.changed),
+            lightest: if edge.weight > 0 { edge.weight.into() } else { u64::MAX },
         };
         self.table.iter().fold(Tally::default(), |sum, edge| sum + tally(edge))
     }

@@ -6,7 +6,7 @@ use roundhouse_model::{Coin, Op, Update};
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Route};
 
-use self::support::{Published, Rig, inserts, measure};
+use self::support::{HASTY, Published, Rig, complete, cramped, inserts, measure, tail};
 
 fn assert_exact(result: &Published, network: &Network) {
     let (truth, summary) = (network.betweenness(), result.summary);
@@ -76,17 +76,17 @@ fn equal_scores_go_by_id() {
     assert!(top.iter().map(|ranked| ranked.vertex).eq(0..101));
 }
 
+/// Deletions reserve nothing, so the room must have been enough to gather the dense part all along.
 #[test]
-fn a_dense_graph_that_no_cell_can_gather_is_exact_by_waves() {
-    let coin = Coin::new(1);
-    let pairs = (0..400).flat_map(|a| (0..a).map(move |b| (a, b, 1 + coin.below(a << 32 | b, 12) as u32)));
-    let tail = (400..410).map(|at| (at - 1, at, 1));
-    // The nodes are small, so the cells start with little room.
-    let (updates, mut network) = (inserts(pairs.chain(tail).collect()), Network::default());
-    let result = Rig::new(support::cramped(4, 5, 1)).run(&updates);
-    network.extend(updates);
+fn a_dense_graph_is_gathered_in_the_least_room_even_if_deletions_made_it_small() {
+    let updates = inserts(complete(520, 12).into_iter().chain(tail(520, 3_600)).collect());
+    let (mut rig, mut network) = (Rig::new(cramped(4, 5, 1).with_effort(HASTY)), Network::default());
+    assert!(rig.run(&updates).summary.error_bound > 0.0);
+    let deletions: Vec<Update> = (530..4_120).map(|vertex| Update::on_vertex(Op::DeleteVertex, vertex)).collect();
+    let result = rig.run(&deletions);
+    network.extend(updates.into_iter().chain(deletions));
     assert_exact(&result, &network);
-    assert!(result.rounds > 50, "it was gathered after all");
+    assert!(result.rounds <= 20 && result.sent_bytes < 50_000_000, "{} rounds", result.rounds);
 }
 
 #[test]

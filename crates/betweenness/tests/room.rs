@@ -2,19 +2,17 @@
 
 mod support;
 
-use roundhouse_betweenness::Effort;
 use roundhouse_model::{Op, Update};
 use roundhouse_rounds::Measure;
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Route, Traffic};
 
-use self::support::{Rig, cramped, measure};
+use self::support::{HASTY, Rig, complete, cramped, measure};
 
-/// Loads the graph in two jobs, changes it, and deletes it in two: on the grids where room is tightest.
+/// Loads the graph in two jobs, changes it, and deletes it in two: where room is tightest, and where it ramps up.
 fn survive(routes: Vec<Route>) {
-    for measure in [measure(1, 1, 1), cramped(4, 4, 1)] {
-        let (mut rig, mut network) =
-            (Rig::new(measure.with_effort(Effort { visits_per_cell: 1, ..Effort::USUAL })), Network::default());
+    for measure in [measure(1, 1, 1), cramped(1, 3, 1), cramped(4, 4, 1), measure(4, 4, 1).on_own_nodes()] {
+        let (mut rig, mut network) = (Rig::new(measure.with_effort(HASTY)), Network::default());
         let mut traffic = Traffic::new(routes.clone(), 1);
         let mut run = |network: &mut Network, updates: Vec<Update>| {
             let summary = rig.run(&updates).summary;
@@ -33,7 +31,7 @@ fn survive(routes: Vec<Route>) {
     }
 }
 
-const EDGES: u64 = 160_000;
+const EDGES: u64 = 120_000;
 
 #[test]
 fn an_empty_cell_promises_little() {
@@ -77,10 +75,16 @@ fn roads() {
 
 #[test]
 fn a_small_world() {
-    survive(routes::small_world(EDGES as usize / 6, 3, 1, 1));
+    survive(routes::small_world(EDGES as usize / 2, 2, 5, 1));
 }
 
 #[test]
 fn a_grid_of_equal_weights() {
-    survive(routes::grid(EDGES as usize / 8, 1, 1));
+    survive(routes::grid(EDGES as usize / 2, 1, 1));
+}
+
+#[test]
+fn a_dense_graph_beside_lone_edges() {
+    let lone = (0..EDGES / 20).map(|at| (1_000 + 2 * at, 1_001 + 2 * at, 1));
+    survive(complete(450, 1_000).into_iter().chain(lone).collect());
 }

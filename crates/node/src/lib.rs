@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use roundhouse_betweenness::Betweenness;
+use roundhouse_betweenness::{Betweenness, Effort};
 use roundhouse_host::Host;
 use roundhouse_matching::Matching;
 use roundhouse_plan::{BETWEENNESS, MATCHING, Plan};
@@ -40,7 +40,12 @@ pub struct Measures {
 impl Measures {
     /// The measures that `plan` calls for.
     pub fn new(plan: &Plan) -> Self {
-        let betweenness = Arc::new(Betweenness::new(plan.setup(BETWEENNESS)));
+        let effort = Effort::with_delay(plan.cluster().round_delay_ms);
+        let betweenness = Betweenness::new(plan.setup(BETWEENNESS)).with_effort(effort);
+        let betweenness = Arc::new(match plan.shared_room_bytes() {
+            Some(room_bytes) => betweenness.on_shared_nodes(room_bytes),
+            None => betweenness.on_own_nodes(),
+        });
         Self { matching: Arc::new(Matching::new(plan.setup(MATCHING))), betweenness: Some(betweenness) }
     }
 

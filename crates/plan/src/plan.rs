@@ -112,6 +112,15 @@ impl Plan {
         self.policies[measure.index()]
     }
 
+    /// The room of the smallest worker when it has a cell and a relay of each measure. `None` if there are workers
+    /// enough for every cell to have its own.
+    pub fn shared_room_bytes(&self) -> Option<u64> {
+        let copies: usize = self.policies.iter().map(|policy| policy.grid.cell_count() * policy.copies).sum();
+        let (workers, measures) = (self.founders.iter().filter(|node| node.roles.worker), self.policies.len() as u64);
+        let rooms_bytes = workers.clone().map(|node| self.budget(node.roles).room_bytes(measures, measures));
+        rooms_bytes.min().filter(|_| copies > workers.count())
+    }
+
     /// What `measure` is built from.
     pub fn setup(&self, measure: MeasureId) -> Setup {
         let workers = self.founders.iter().filter(|node| node.roles.worker);

@@ -146,7 +146,7 @@ impl Level {
         let mut arcs = Vec::new();
 
         let hubs =
-            directory.look_up(link, store.table().iter(), |resident| u8::from(resident.degree > DEGREE_MAX)).await;
+            directory.look_up(link, store.table().iter(), |id| u8::from(directory.get(id).degree > DEGREE_MAX)).await;
         let notes = store.table().iter().flat_map(|edge| {
             let [a_is_hub, b_is_hub] = hubs.of(edge).map(|flag| flag == 1);
             [(edge.a, a_is_hub, edge.b, b_is_hub), (edge.b, b_is_hub, edge.a, a_is_hub)].map(|way| match way {

@@ -143,7 +143,7 @@ impl Regions {
     pub async fn catch_up(&mut self, link: &mut Link, store: &Store, directory: &Directory, bytes_max: usize) {
         let (layout, is_new) = (self.layout, std::mem::take(&mut self.is_new));
         let edges = || store.table().iter().filter(move |edge| is_new || edge.has_changed());
-        let ends: Ends<Place> = directory.look_up(link, edges(), |resident| resident.place).await;
+        let ends: Ends<Place> = directory.look_up(link, edges(), |id| directory.get(id).place).await;
         let of_edges = edges().flat_map(|edge| {
             let news = News { road: Road { ends: [edge.a, edge.b], weight: edge.weight }, places: ends.of(edge) };
             let holder = Place::of_edge(news.places, layout.edge_key(edge.a, edge.b)).cell(layout.cells);

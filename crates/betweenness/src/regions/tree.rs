@@ -7,8 +7,8 @@ use super::contraction::{Contraction, Shortcut};
 use super::eliminate::Standing;
 use crate::flow::Flow;
 
-/// A region has up to 2^2 parts.
-const FAN_BITS: usize = 2;
+/// A region has up to two parts. With four, a small batch redoes a quarter more, as the top regions are larger.
+const FAN_BITS: usize = 1;
 
 pub(super) struct Tree {
     /// The leaves come first, and the last level is the whole cell.

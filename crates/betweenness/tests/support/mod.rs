@@ -3,15 +3,21 @@
 
 mod metered;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use roundhouse_betweenness::{Betweenness, RANKING_CELL, Ranked, Summary};
-use roundhouse_model::{Batch, Grid, Update};
-use roundhouse_rounds::{Lockstep, Measure, Setup};
+use roundhouse_betweenness::{Betweenness, Effort, RANKING_CELL, Ranked, Summary};
+use roundhouse_model::{Batch, Coin, Grid, Update};
+use roundhouse_rounds::{Lockstep, Measure, Ramp, Setup};
+use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::Route;
 
 use self::metered::{Meter, Metered};
+
+/// For tests of anything but accuracy.
+pub const HASTY: Effort =
+    Effort { visits_per_cell: 20_000, sent_bytes_per_cell: 1 << 20, rounds_max: 400, ..Effort::USUAL };
 
 /// What one job came to, and what it cost.
 #[derive(Debug, PartialEq)]
@@ -27,13 +33,14 @@ pub struct Rig {
     cells: Lockstep,
     meter: Arc<Meter>,
     batch: Batch,
+    ramp: Ramp,
 }
 
 pub fn measure(rows: u16, columns: u16, seed: u64) -> Betweenness {
     Betweenness::new(Setup { seed, grid: Grid::new(rows, columns), cell_bytes_max: 47 << 20, epsilon_thousandths: 100 })
 }
 
-/// Cells that start with the least room that any can. They may still grow as far as their graph needs.
+/// Cells that never get more room than their graph needs for waves or for exact scores.
 pub fn cramped(rows: u16, columns: u16, seed: u64) -> Betweenness {
     Betweenness::new(Setup { cell_bytes_max: 1 << 20, ..measure(rows, columns, seed).setup() })
 }
@@ -42,12 +49,54 @@ pub fn inserts(routes: Vec<Route>) -> Vec<Update> {
     routes.into_iter().map(|(a, b, weight)| Update { weight, ..Update::insert(a, b) }).collect()
 }
 
+/// Every two of `vertices` are joined.
+pub fn complete(vertices: u64, weight_max: u32) -> Vec<Route> {
+    let weight = |a: u64, b: u64| 1 + Coin::new(a).below(b, weight_max.into()) as u32;
+    (0..vertices).flat_map(|a| (0..a).map(move |b| (a, b, weight(a, b)))).collect()
+}
+
+/// A path of `edges` from vertex 0, through new vertices from `first` on.
+pub fn tail(first: u64, edges: u64) -> impl Iterator<Item = Route> {
+    (first..first + edges).map(move |vertex| (if vertex == first { 0 } else { vertex - 1 }, vertex, 1))
+}
+
+pub fn true_scores(routes: &[Route]) -> BTreeMap<u64, f64> {
+    let mut network = Network::default();
+    network.extend(inserts(routes.to_vec()));
+    network.betweenness()
+}
+
+/// Runs `routes` under 24 seeds, and checks that the bound holds and is below `bound_max`. Returns the first result.
+///
+/// The claim is 90%. At that rate, more than 6 misses in 24 would have a chance of under 1%.
+pub fn assert_covered(
+    (routes, truth): (&[Route], &BTreeMap<u64, f64>),
+    measure: impl Fn(u64) -> Betweenness,
+    bound_max: f64,
+) -> Published {
+    let updates = inserts(routes.to_vec());
+    let mut results: Vec<Published> = (0..24).map(|seed| Rig::new(measure(seed)).run(&updates)).collect();
+    let misses = results.iter().filter(|result| result.error(truth) > result.summary.error_bound).count();
+    assert!(misses <= 6, "{misses} misses");
+    for Published { summary, .. } in &results {
+        assert!((1e-9..bound_max).contains(&summary.error_bound), "{summary:?}");
+    }
+    results.swap_remove(0)
+}
+
+impl Published {
+    /// The largest error of any listed score.
+    pub fn error(&self, truth: &BTreeMap<u64, f64>) -> f64 {
+        self.top.iter().map(|ranked| (ranked.score - truth[&ranked.vertex]).abs()).fold(0.0, f64::max)
+    }
+}
+
 impl Rig {
     pub fn new(measure: Betweenness) -> Self {
         let meter = Arc::new(Meter::default());
         meter.room_bytes.store(measure.empty().cell_bytes, Ordering::Relaxed);
         let measure = Arc::new(Metered { inner: Arc::new(measure), meter: meter.clone() });
-        Self { cells: Lockstep::new(measure.clone()), measure, meter, batch: Batch(0) }
+        Self { cells: Lockstep::new(measure.clone()), ramp: measure.empty().ramp, measure, meter, batch: Batch(0) }
     }
 
     /// Reserves room as the log does, and runs one job.
@@ -55,11 +104,13 @@ impl Rig {
         let mut charges = vec![0; self.measure.setup().grid.cell_count()];
         self.measure.reserve(updates, &mut charges);
         let charge = charges.into_iter().min().unwrap();
+        let charge = charge + self.ramp.bytes(charge);
         let granted = self.meter.room_bytes.fetch_add(charge, Ordering::Relaxed) + charge;
         self.batch = self.batch.next();
         let report = self.cells.run(self.batch, updates);
         assert!(report.outcome.cell_bytes <= granted + 1, "the room grew by more than was reserved");
         self.meter.room_bytes.store(report.outcome.cell_bytes, Ordering::Relaxed);
+        self.ramp = report.outcome.ramp;
         let values: Vec<u64> = self.cells.view(RANKING_CELL).values().copied().collect();
         let (summary, top) = (Summary::decode(&report.outcome.summary).unwrap(), Ranked::from_view(&values).collect());
         Published { summary, top, rounds: report.exchanges + 1, sent_bytes: report.sent_bytes }

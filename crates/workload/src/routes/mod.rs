@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 
 use roundhouse_model::{Coin, Op, Update};
 
-pub use shapes::{grid, hub_and_spoke, roads, small_world};
+pub use shapes::{grid, hub_and_spoke, ring, roads, roads_and_airports, small_world};
 
 use crate::dice::{Dice, Tour};
 pub use crate::edge_file::parse_routes as parse;

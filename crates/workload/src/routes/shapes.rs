@@ -105,3 +105,24 @@ pub fn small_world(vertices: usize, degree: usize, weight_max: u32, seed: u64) -
     }
     routes
 }
+
+/// Watts and Strogatz's small world, which has no hubs: a ring on which each vertex joins the next `degree`, except that
+/// one edge in ten goes anywhere instead.
+pub fn ring(vertices: usize, degree: usize, weight_max: u32, seed: u64) -> Vec<Route> {
+    let (mut dice, mut routes) = (Dice::new(seed, "ring"), Vec::new());
+    for (vertex, step) in (0..vertices).flat_map(|vertex| (1..=degree).map(move |step| (vertex, step))) {
+        let step = if dice.chance(0.1) { degree + 1 + dice.below(vertices / 2 - degree - 1) } else { step };
+        routes.push((vertex as u64, ((vertex + step) % vertices) as u64, 1 + dice.below(weight_max as usize) as u32));
+    }
+    routes
+}
+
+/// [`roads`] with an airport for each thousand vertices. Flights form a [`small_world`], and take as long as some streets.
+pub fn roads_and_airports(vertices: usize, seed: u64) -> Vec<Route> {
+    let (mut dice, mut routes) = (Dice::new(seed, "airports"), roads(vertices, seed));
+    let junctions = (vertices as f64 / VERTICES_PER_JUNCTION) as usize;
+    let airports: Vec<usize> = dice.tour(junctions, true).take((vertices / 1_000).max(3)).collect();
+    let flight = |(a, b, time): Route| (airports[a as usize] as u64, airports[b as usize] as u64, 200_000 + time);
+    routes.extend(small_world(airports.len(), 4, 400_000, seed).into_iter().map(flight));
+    routes
+}

@@ -1,9 +1,4 @@
-//! Following shortest paths from sample vertices: on a graph that every cell has gathered, or else where it lies.
-
-mod brandes;
-pub(crate) mod gathered;
-mod graph;
-pub(crate) mod waves;
+//! What every way of searching comes to.
 
 use crate::ranking::Ranked;
 
@@ -14,7 +9,8 @@ pub(crate) const EXACT_VERTICES_MAX: u64 = 4_096;
 /// However large the graph, this many sources are wanted.
 const SOURCES_MIN: u64 = 16;
 
-/// What a search came to. All cells have the same figures, and one has the ranking.
+/// The result of a search. All cells have the same figures, and one has the ranking.
+#[derive(Default)]
 pub(crate) struct Estimate {
     pub ranking: Vec<Ranked>,
     pub samples: u64,
@@ -23,11 +19,6 @@ pub(crate) struct Estimate {
 }
 
 /// How many sources to take when `affordable` is what there is time for.
-fn source_count(vertices: u64, affordable: u64) -> u64 {
+pub(crate) fn source_count(vertices: u64, affordable: u64) -> u64 {
     if vertices <= EXACT_VERTICES_MAX { vertices } else { affordable.clamp(SOURCES_MIN, vertices) }
-}
-
-/// The number of ordered pairs, which scores are divided by.
-fn pair_count(vertices: u64) -> f64 {
-    vertices as f64 * (vertices as f64 - 1.0)
 }

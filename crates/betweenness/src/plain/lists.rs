@@ -1,0 +1,91 @@
+//! A graph that no cell can gather, with each vertex's hops at its home.
+//!
+//! The hash evens that out only if no list is long. So the hops of a *giant* stay where its edges are stored, in pieces,
+//! and whoever needs them has to ask all cells.
+
+use super::numbering::End;
+use super::{Hop, Plain};
+use crate::directory::Ends;
+use crate::link::Link;
+use crate::room::Allowance;
+use crate::table::grow;
+
+/// A list that is no giant's has at most one in this many of an average home's hops, unless it is short.
+const LISTS_PER_HOME_MIN: usize = 64;
+const SHORT_LIST_HOPS: usize = 16;
+
+/// A giant, with one of its hops.
+pub(super) type Piece = [u32; 3];
+
+pub(super) struct Lists {
+    /// The number of this cell's first vertex.
+    pub first: u32,
+    /// No home has a longer list.
+    pub degree_max: usize,
+    /// How many hops all giants have.
+    pub giant_hops: usize,
+    /// The hops of giants along the edges that this cell stores, as giant, weight and neighbour, in order.
+    pub pieces: Vec<Piece>,
+    starts: Vec<u32>,
+    hops: Vec<Hop>,
+}
+
+impl Lists {
+    /// Sends each hop to its home, in four rounds and more for a narrow window. Also returns what is still free.
+    pub async fn spread(plain: &Plain<'_>, link: &mut Link, allowance: Allowance) -> (Self, Allowance) {
+        // A list must also fit one message of the narrowest window, with room for others.
+        let message_hops = allowance.narrowest_window_bytes() / link.cells / size_of::<Hop>();
+        let degree_max = (2 * plain.edges / link.cells / LISTS_PER_HOME_MIN).min(message_hops / 2).max(SHORT_LIST_HOPS);
+        let ends_bytes = plain.stored_max() * Ends::<End>::EDGE_BYTES;
+        link.set_window(allowance.window_beside_vital(ends_bytes));
+        let ends = plain.numbering.look_up(link, plain.store, degree_max as u32).await;
+
+        let (own, mut end) = (plain.numbering.of(link.me), 0);
+        let mut starts = Vec::with_capacity(own.len() + 1);
+        starts.extend(plain.numbering.residents().map(|resident| {
+            end += if resident.degree as usize > degree_max { 0 } else { resident.degree };
+            end
+        }));
+        starts.push(end);
+        let ways = plain.store.table().iter().flat_map(|edge| {
+            let [a, b] = ends.of(edge);
+            [(a, b), (b, a)].map(|(from, to)| (from.is_giant(), [from.number(), edge.weight, to.number()]))
+        });
+        let mut pieces = Vec::new();
+        if plain.censuses.max(|cell| cell.degree_max) > degree_max {
+            ways.clone().filter(|&(is_giant, _)| is_giant).for_each(|(_, piece)| grow(&mut pieces).push(piece));
+            pieces.shrink_to_fit();
+            pieces.sort_unstable();
+        }
+        let bytes = size_of_val(&starts[..]) + size_of_val(&pieces[..]) + end as usize * size_of::<Hop>();
+        let sizes = link.share([bytes as u64, pieces.len() as u64]).await;
+        let allowance = allowance.less(sizes.iter().map(|size| size[0] as usize).max().unwrap_or(0));
+
+        // Each start is the end of its list so far, and the lists fill backwards.
+        let mut hops = vec![Hop::default(); end as usize];
+        let records = ways.filter(|&(is_giant, _)| !is_giant).map(|(_, way)| (plain.numbering.home(way[0]), way));
+        link.set_window(allowance.window_beside_vital(ends_bytes));
+        link.shuffle(records, |_, [from, weight, to]| {
+            let start = &mut starts[from as usize - own.start];
+            *start -= 1;
+            hops[*start as usize] = Hop { weight, to };
+        })
+        .await;
+        starts.windows(2).for_each(|list| hops[list[0] as usize..list[1] as usize].sort_unstable());
+        let giant_hops = sizes.iter().map(|size| size[1] as usize).sum();
+        (Self { first: own.start as u32, degree_max, giant_hops, pieces, starts, hops }, allowance)
+    }
+
+    /// The hops of one of this cell's vertices. A giant has none here, and any other vertex has some.
+    #[inline]
+    pub fn of(&self, vertex: u32) -> &[Hop] {
+        let own = (vertex - self.first) as usize;
+        &self.hops[self.starts[own] as usize..self.starts[own + 1] as usize]
+    }
+
+    /// This cell's piece of the hops of any giant.
+    pub fn piece_of(&self, giant: u32) -> impl Iterator<Item = Hop> {
+        let pieces = self.pieces[self.pieces.partition_point(|piece| piece[0] < giant)..].iter();
+        pieces.take_while(move |piece| piece[0] == giant).map(|&[_, weight, to]| Hop { weight, to })
+    }
+}

@@ -1,0 +1,69 @@
+//! Numbers from 0 for the vertices of one job: home after home, each in the order of its directory.
+
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::census::Censuses;
+use crate::directory::{Directory, Ends, Resident};
+use crate::layout::Layout;
+use crate::link::{Link, Rounds};
+use crate::store::Store;
+use crate::table::HASHED_SHELVES;
+
+/// The number of a vertex, and whether it has too many edges for one cell to hold.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub(super) struct End(u32);
+
+impl End {
+    pub fn number(self) -> u32 {
+        self.0 >> 1
+    }
+
+    pub fn is_giant(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+pub(super) struct Numbering<'a> {
+    layout: Layout,
+    directory: &'a Directory,
+    /// The first number of each home, and then the count of all.
+    home_starts: Vec<u32>,
+    /// The first number on each shelf of this cell's directory.
+    shelf_starts: Vec<u32>,
+}
+
+impl<'a> Numbering<'a> {
+    pub fn new(layout: Layout, directory: &'a Directory, censuses: &Censuses) -> Self {
+        let home_starts: Vec<u32> = censuses.starts(|cell| cell.stored).iter().map(|it| it.vertices as u32).collect();
+        let lengths = (0..HASHED_SHELVES).map(|shelf| directory.table().shelf(shelf).len() as u32);
+        let advance = |start: &mut u32, length| Some(std::mem::replace(start, *start + length));
+        Self { layout, directory, shelf_starts: lengths.scan(home_starts[layout.me], advance).collect(), home_starts }
+    }
+
+    /// The numbers of the vertices that `home` is the home of.
+    pub fn of(&self, home: usize) -> Range<usize> {
+        self.home_starts[home] as usize..self.home_starts[home + 1] as usize
+    }
+
+    #[inline]
+    pub fn home(&self, vertex: u32) -> usize {
+        self.home_starts.partition_point(|&start| start <= vertex) - 1
+    }
+
+    /// This cell's own vertices, in the order of their numbers.
+    pub fn residents(&self) -> impl Iterator<Item = &'a Resident> + Send + use<'a> {
+        self.directory.table().iter()
+    }
+
+    /// Asks the homes for the numbers of all ends in `store`. Those of a degree above `degree_max` are giants.
+    pub fn look_up<'l>(&'l self, link: &'l mut Link, store: &Store, degree_max: u32) -> Rounds<'l, Ends<End>> {
+        self.directory.look_up(link, store.table().iter(), move |id| {
+            let (table, shelf) = (self.directory.table(), self.layout.shelf(id));
+            let at = table.search(shelf, id).expect("a vertex is known at its home");
+            End((self.shelf_starts[shelf] + at as u32) << 1 | u32::from(table.shelf(shelf)[at].degree > degree_max))
+        })
+    }
+}

@@ -1,0 +1,199 @@
+//! Random pairs of a small world that no cell can gather.
+//!
+//! Each cell searches its own pairs on the lists that it has fetched, and asks the homes for those that it missed. That
+//! is a *turn*, of two rounds. Searches keep no state: each turn runs them again, as far as the lists go and a guess
+//! further, so that they cross many hops at once wherever others have been. New pairs join in every turn.
+//!
+//! Long searches are the ones that get abandoned, and leaving them out would bias the scores. So they count as drawn, and
+//! their share widens the bound.
+
+use bytemuck::{Pod, Zeroable};
+
+use super::atlas::{Atlas, heading};
+use super::lists::{Lists, Piece};
+use super::meet::{Ending, Meeting};
+use super::moments::{self, Drawn, Moments};
+use super::{Hop, Plain};
+use crate::effort::VISITS_PER_STEP;
+use crate::estimate::Estimate;
+use crate::layout::Layout;
+use crate::link::Link;
+use crate::room::Allowance;
+
+/// No pair joins after the first of these turns, a few stragglers are abandoned after the second, and all after the last.
+const TURNS: [u32; 3] = [32, 56, 128];
+/// That is, one pair in this many.
+const PAIRS_PER_STRAGGLER: u64 = 4_000;
+/// If more than one pair in this many is abandoned, the graph is no small world.
+const PAIRS_PER_FAILURE: u64 = 8;
+const JOINING_PRESSURE_MAX: f64 = 0.8;
+const WAITING_MAX: usize = 8_192;
+const ATLAS_BYTES_MIN: usize = 128 << 10;
+
+/// A share for a vertex, or, with a share of zero, a request for its list.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Errand {
+    vertex: u32,
+    share: f32,
+}
+
+/// What has become of the pairs of one cell, or of all.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+struct Progress {
+    drawn: u64,
+    met: u64,
+    waiting: u64,
+    /// How many cells would still draw more.
+    drawing: u64,
+}
+
+struct Waiting {
+    ends: [u32; 2],
+    guessed_steps: usize,
+}
+
+/// One cell's searches.
+struct Searches<'a> {
+    plain: &'a Plain<'a>,
+    atlas: Atlas,
+    meeting: Meeting,
+    /// The oldest first. They go first in a turn, so that some finish however tight the room is.
+    waiting: Vec<Waiting>,
+    credits: Vec<Errand>,
+    progress: Progress,
+    visits: u64,
+    /// How many pairs may join in a turn.
+    pace: usize,
+}
+
+/// Returns `None` if there is no room to try, or too many searches do not meet.
+pub(super) async fn search(
+    plain: &Plain<'_>,
+    lists: &Lists,
+    link: &mut Link,
+    allowance: Allowance,
+) -> Option<Estimate> {
+    let mut searches = Searches::new(plain, lists, link, allowance).await?;
+    let mut own = vec![Moments::default(); plain.numbering.of(link.me).len()];
+    let mut credit = |errand: Errand| own[(errand.vertex - lists.first) as usize].note(errand.share.into());
+    let mut total = Progress::default();
+    for turn in 0..TURNS[2] {
+        searches.advance(turn < TURNS[0] && link.sent_bytes() < plain.layout.effort.sent_bytes_per_cell);
+        total = searches.fetch(lists, link, &mut credit).await;
+        let is_late = turn >= TURNS[1];
+        let stragglers_max = if is_late { total.drawn / PAIRS_PER_STRAGGLER } else { 0 };
+        if (total.drawing == 0 && total.waiting <= stragglers_max) || (is_late && total.met < total.drawn / 4) {
+            break;
+        }
+    }
+    let abandoned = total.drawn - total.met;
+    (abandoned * PAIRS_PER_FAILURE < total.drawn).then_some(())?;
+    let credits = { searches }.credits.into_iter().map(|errand| (plain.numbering.home(errand.vertex), errand));
+    link.shuffle(credits, |_, errand| credit(errand)).await;
+    let drawn = Drawn { count: total.drawn, coverage: 0.0, abandoned: abandoned as f64 / total.drawn as f64 };
+    Some(moments::conclude(plain, link, allowance, own, drawn).await)
+}
+
+impl<'a> Searches<'a> {
+    /// Divides the room, and fetches the giants if they fit.
+    async fn new(plain: &'a Plain<'a>, lists: &Lists, link: &mut Link, allowance: Allowance) -> Option<Self> {
+        let free_bytes = allowance.less(plain.residents_max() * size_of::<Moments>()).free_bytes();
+        let window_bytes = (free_bytes / 7).max(allowance.narrowest_window_bytes());
+        let meeting_bytes = Meeting::bytes(free_bytes / 6);
+        // The credits of two pairs take less than an eighth of what their search does.
+        let waiting_max = (free_bytes / 512).min(WAITING_MAX);
+        let others_bytes = 2 * window_bytes + meeting_bytes + meeting_bytes / 8 + waiting_max * size_of::<Waiting>();
+        let atlas_bytes = free_bytes.checked_sub(others_bytes).filter(|&bytes| bytes >= ATLAS_BYTES_MIN)?;
+        (lists.giant_hops * size_of::<Piece>() <= window_bytes.min(atlas_bytes / 4)).then_some(())?;
+
+        // A search asks for the neighbours of others, which have more hops than the average vertex.
+        let list_bytes = (1 + 3 * plain.edges / plain.vertices).min(lists.degree_max) * size_of::<Hop>();
+        let mut pieces = Vec::with_capacity(lists.giant_hops);
+        link.set_window(window_bytes);
+        if lists.giant_hops > 0 {
+            link.broadcast(lists.pieces.iter().copied(), |_, piece| pieces.push(piece)).await;
+        }
+        let mut atlas = Atlas::new(atlas_bytes, window_bytes / list_bytes);
+        atlas.keep(pieces);
+        let meeting = Meeting::new(meeting_bytes, plain.lightest);
+        Some(Self {
+            plain,
+            atlas,
+            waiting: Vec::with_capacity(waiting_max),
+            credits: Vec::with_capacity(2 * meeting.credits_max()),
+            meeting,
+            progress: Progress::default(),
+            visits: 0,
+
+            // In a small world, a search needs a number of lists that is about the root of the edges.
+            pace: (atlas_bytes / (list_bytes + 16) / plain.edges.isqrt()).max(1),
+        })
+    }
+
+    /// Lets new pairs join if `may_draw`, and runs as many searches as there is room for.
+    fn advance(&mut self, may_draw: bool) {
+        let Layout { me, cells, effort, .. } = self.plain.layout;
+        let pairs_max = effort.pairs_max.div_ceil(cells as u64);
+        let is_drawing = may_draw && self.visits < effort.visits_per_cell && self.progress.drawn < pairs_max;
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain_mut(|pair| !self.has_room() || self.run(pair));
+        let joining = if is_drawing { self.pace.min(waiting.capacity() - waiting.len()) } else { 0 };
+        // A search needs more as it goes on, so young ones must find slack.
+        for _ in 0..if self.atlas.pressure() < JOINING_PRESSURE_MAX { joining } else { 0 } {
+            let mut pair = Waiting { ends: self.plain.pair(me, self.progress.drawn), guessed_steps: 8 };
+            self.progress.drawn += 1;
+            waiting.extend((!self.has_room() || self.run(&mut pair)).then_some(pair));
+        }
+        (self.progress.waiting, self.progress.drawing) = (waiting.len() as u64, is_drawing.into());
+        self.waiting = waiting;
+    }
+
+    fn has_room(&self) -> bool {
+        self.atlas.pressure() < 1.0 && self.credits.len() <= self.meeting.credits_max()
+    }
+
+    /// Returns whether the pair must wait for more lists.
+    fn run(&mut self, pair: &mut Waiting) -> bool {
+        let ending = self.meeting.run(&mut self.atlas, pair.ends, pair.guessed_steps);
+        self.visits += self.meeting.steps() * VISITS_PER_STEP;
+        pair.guessed_steps = (pair.guessed_steps * 3 / 2).min(self.meeting.credits_max());
+        if ending == Ending::Met {
+            self.progress.met += 1;
+            let errand = |vertex, share: f64| Some(Errand { vertex, share: share as f32 }).filter(|it| it.share > 0.0);
+            self.meeting.credit(|vertex, share| self.credits.extend(errand(vertex, share)));
+        }
+        ending == Ending::Missing
+    }
+
+    /// Two rounds: errands out, and lists back. What does not fit is left for the next turn. Returns all cells' progress.
+    async fn fetch(&mut self, lists: &Lists, link: &mut Link, credit: &mut impl FnMut(Errand)) -> Progress {
+        let (mut outbox, mut replies, numbering) = (link.outbox(), link.outbox(), &self.plain.numbering);
+        self.atlas.wanted.sort_unstable();
+        self.atlas.wanted.dedup();
+        self.credits.retain(|&errand| !outbox.offer(numbering.home(errand.vertex), &[errand]));
+        for &vertex in &self.atlas.wanted {
+            outbox.offer(numbering.home(vertex), &[Errand { vertex, share: 0.0 }]);
+        }
+        link.post(self.progress);
+        for (asker, errand) in link.exchange(outbox).await.records::<Errand>() {
+            if errand.share > 0.0 {
+                credit(errand);
+            } else if let hops = lists.of(errand.vertex)
+                && replies.has_room::<Hop>(asker, 1 + hops.len())
+            {
+                replies.offer(asker, &[heading(errand.vertex, hops.len())]);
+                replies.offer(asker, hops);
+            }
+        }
+        let inbox = link.exchange(replies).await;
+        self.atlas.receive(inbox.records().map(|(_, hop)| hop), inbox.count::<Hop>());
+        link.notices().into_iter().fold(Progress::default(), |sum, cell: Progress| Progress {
+            drawn: sum.drawn + cell.drawn,
+            met: sum.met + cell.met,
+            waiting: sum.waiting + cell.waiting,
+            drawing: sum.drawing + cell.drawing,
+        })
+    }
+}

@@ -1,0 +1,79 @@
+//! Graphs that do not contract: each way of searching them is unbiased and honest, and ends in bounded rounds.
+
+mod support;
+
+use roundhouse_betweenness::{Betweenness, Effort};
+use roundhouse_workload::reference::recall;
+use roundhouse_workload::routes::{self, Route};
+
+use self::support::{Rig, assert_covered, inserts, measure, tail, true_scores};
+
+const GATHERED: Effort = Effort { samples: 256, samples_max: 256, visits_per_cell: 500_000, ..Effort::USUAL };
+const FETCHED: Effort = Effort { gathered_edges_max: 0, ..GATHERED };
+const WAVES: Effort = Effort { pairs_max: 0, sent_bytes_per_cell: 2 << 20, ..FETCHED };
+
+fn with(effort: Effort) -> impl Fn(u64) -> Betweenness {
+    move |seed| measure(2, 2, seed).with_effort(effort)
+}
+
+/// A small world with many ties, a hub too large for one home, and a few vertices apart from the rest.
+fn small_world() -> Vec<Route> {
+    let spokes = (0..4_200).step_by(14).map(|vertex| (5_000, vertex, 2));
+    let apart = (6_000..6_020).map(|vertex| (vertex, vertex + 1, 1));
+    routes::small_world(4_200, 2, 30, 1).into_iter().chain(spokes).chain(apart).collect()
+}
+
+#[test]
+fn a_small_world_is_covered_by_pairs_and_by_waves() {
+    let routes = small_world();
+    let graph = (&routes[..], &true_scores(&routes));
+    let gathered = assert_covered(graph, with(GATHERED), 0.05);
+    assert!(gathered.summary.samples > 2_000 && gathered.rounds <= 40, "{:?}", gathered.summary);
+    let fetched = assert_covered(graph, with(FETCHED), 0.08);
+    assert!(fetched.summary.samples > 500 && (40..150).contains(&fetched.rounds), "{:?}", fetched.summary);
+    assert!(assert_covered(graph, with(WAVES), 1.0).summary.samples < 20);
+}
+
+/// With this many pairs, a bias of a twentieth of the best score would pass the bound.
+#[test]
+fn many_pairs_find_the_best_vertices() {
+    let routes = small_world();
+    let truth = true_scores(&routes);
+    for effort in [GATHERED, FETCHED] {
+        let effort = Effort { visits_per_cell: 8_000_000, ..effort };
+        let result = Rig::new(measure(2, 2, 1).on_own_nodes().with_effort(effort)).run(&inserts(routes.clone()));
+        assert!(result.error(&truth) <= result.summary.error_bound, "{:?}", result.summary);
+        assert!(recall(result.top.iter().map(|ranked| ranked.vertex), &truth, 100) >= 0.8, "{:?}", result.summary);
+    }
+}
+
+#[test]
+fn a_grid_is_covered_by_sources() {
+    let routes = routes::grid(4_300, 1, 1);
+    let result = assert_covered((&routes, &true_scores(&routes)), with(GATHERED), 0.05);
+    assert!(result.summary.core_edges == 0 && result.summary.samples < 200, "{:?}", result.summary);
+}
+
+/// All vertices of a torus are alike, so any one source must give the scores their true sum, however ties are shared.
+#[test]
+fn every_source_of_a_torus_gives_the_true_sum() {
+    const SIDE: u64 = 66;
+    let steps = |at: u64| [(at, at / SIDE * SIDE + (at + 1) % SIDE, 7), (at, (at + SIDE) % (SIDE * SIDE), 7)];
+    let updates = inserts((0..SIDE * SIDE).flat_map(steps).collect());
+    let mean_hops = (SIDE * SIDE * SIDE / 2) as f64 / (SIDE * SIDE - 1) as f64;
+    for effort in [GATHERED, WAVES] {
+        let result = Rig::new(with(effort)(1)).run(&updates);
+        let sum: f64 = result.top.iter().map(|ranked| ranked.score).sum();
+        assert!(result.summary.core_edges == 0 && (sum - (mean_hops - 1.0)).abs() < 1e-9, "{sum}");
+    }
+}
+
+#[test]
+fn waves_turn_back_on_a_long_path_and_say_how_much_they_missed() {
+    let routes: Vec<Route> = routes::small_world(4_000, 4, 3, 1).into_iter().chain(tail(4_000, 1_500)).collect();
+    let effort = Effort { rounds_max: 200, sent_bytes_per_cell: 16 << 20, ..WAVES };
+    let result = Rig::new(with(effort)(1)).run(&inserts(routes.clone()));
+    let error = result.error(&true_scores(&routes));
+    assert!(result.rounds < 260, "{} rounds", result.rounds);
+    assert!(0.3 < error && error <= result.summary.error_bound, "{error}, {:?}", result.summary);
+}
