@@ -15,8 +15,8 @@ use roundhouse_workload::Edge;
 
 use differential::Differential;
 
-/// No higher rate is tried after one whose freshness p99 was over this.
-const FRESHNESS_S_MAX: f64 = 2.0;
+/// No higher rate is tried after one whose median freshness was over this. A high p99 alone may be one hiccup.
+const MEDIAN_FRESHNESS_S_MAX: f64 = 1.5;
 
 /// Differential dataflow allocates a great deal, and its own benchmarks use this allocator.
 #[global_allocator]
@@ -94,7 +94,7 @@ fn main() -> anyhow::Result<()> {
         trial.settle()?;
         let figures = trial.stream(rate.into(), args.seconds)?;
         println!("{}k/s: {figures}", f64::from(rate) / 1e3);
-        if figures.freshness_s(99) > FRESHNESS_S_MAX {
+        if figures.freshness_s(50) > MEDIAN_FRESHNESS_S_MAX {
             break;
         }
     }
