@@ -19,8 +19,8 @@ use crate::store::SLOTS_MAX;
 const FIXED_BYTES: u64 = 160 << 10;
 /// Two links of 4 bytes, each with a byte for the slack in its list or leaf.
 pub const EDGE_BYTES: u64 = 10;
-/// An id (8), a state (4), a head (4), the index at its emptiest (6.7), seven marks (0.9) and a share of their pages.
-const RECORD_BYTES: u64 = 24;
+/// An id (8), a state (4), prices (2), a head (4), the index at its emptiest (6.7), ten marks (1.25) and their pages.
+const RECORD_BYTES: u64 = 27;
 /// What a vertex with several edges needs beyond their slack, for the word that names it in its list.
 const LIST_BYTES: u64 = 2;
 

@@ -15,7 +15,7 @@ use crate::mail::{Inbox, Outbox};
 use crate::news::LinePairs;
 use crate::records::Unpaired;
 use crate::schedule::{Schedule, Stage};
-use crate::search::{Forest, forest, nearby};
+use crate::search::{self, Forest, forest};
 use crate::solver::{Solved, solve};
 use crate::store::{Store, Vertices};
 use crate::storm::{self, Diagonal, Guests};
@@ -94,7 +94,7 @@ impl MatchingCell {
         } else {
             let (sent, solved) = self.work(coin, &heard, &inbox, &mut outbox);
             let own = self.tally(sent, solved);
-            self.fill_spare_room(coin, &mut outbox);
+            self.fill_spare_room(coin, &inbox, &mut outbox);
             own
         };
         if stage == Stage::Scatter {
@@ -141,10 +141,10 @@ impl MatchingCell {
         if self.store.is_sparse() {
             self.store.compact();
         }
-        if let Some(planting) = self.agreed.pace.planting() {
+        if let Some(planting) = self.agreed.agenda.pace.planting() {
             self.forest = Forest::plant(&mut self.store, planting, coin);
         }
-        if self.store.layout.grid.cell_count() == 1 && self.agreed.pace.is_growing() {
+        if self.store.layout.grid.cell_count() == 1 && self.agreed.agenda.pace.is_growing() {
             let line_bytes = self.line_bytes();
             self.forest.grow_alone(&mut self.store, line_bytes, coin);
         }
@@ -154,8 +154,7 @@ impl MatchingCell {
         self.job.lookups.hear_answers(&mut self.store, inbox);
         self.line_pairs.hear(inbox);
         news::hear(&mut self.store, inbox, view);
-        forest::hear(&mut self.store, inbox, coin);
-        nearby::hear(&mut self.store, inbox);
+        search::hear(&mut self.store, inbox, coin);
     }
 
     /// The work of an ordinary pass.
@@ -169,16 +168,10 @@ impl MatchingCell {
                 sent = gather::abstain(&self.store, seating, inbox, outbox)
             }
             Stage::Sample => sent = gather::sample(&mut self.store, seating, inbox, outbox),
-            Stage::Relay => {
-                gather::relay(&seating, grid.edges, line_bytes, inbox, outbox);
-                if pass == 0 {
-                    self.agreed.party.invite(&self.measure, &mut self.store, self.agreed.is_small(), outbox);
-                }
-            }
+            Stage::Relay => gather::relay(&seating, grid.edges, line_bytes, inbox, outbox),
             Stage::Solve => {
                 solved = solve(&self.store.layout, &seating, grid.tables, line_bytes, inbox, outbox);
                 self.job.flipped += solved.flipped;
-                self.job.guests += nearby::accept(&self.store, inbox, outbox);
             }
             _ => {}
         }
@@ -212,11 +205,9 @@ impl MatchingCell {
                 news::announce_broken(&mut self.store, outbox);
                 storm::visit(&self.store, &diagonal, inbox, outbox);
                 self.do_chores(outbox);
-                self.agreed.party.invite(&self.measure, &mut self.store, self.agreed.is_small(), outbox);
             }
             Stage::Host => {
                 news::announce_broken(&mut self.store, outbox);
-                self.job.guests += nearby::accept(&self.store, inbox, outbox);
                 solved = storm::solve_in_place(&self.store, &diagonal, Guests::Visitors, line_bytes, inbox, outbox);
             }
             _ => news::forward(&self.store, inbox, outbox),
@@ -233,15 +224,18 @@ impl MatchingCell {
     }
 
     /// Does the work that can wait, most urgent first, in the room that the stage has left.
-    fn fill_spare_room(&mut self, coin: Coin, outbox: &mut Outbox) {
+    fn fill_spare_room(&mut self, coin: Coin, inbox: &Inbox, outbox: &mut Outbox) {
         // A scatter's messages are large, and fit only because the peers share them. So none may have a part of its own,
         // such as the answer to an ask of the step before.
         let is_scatter = self.job.schedule.stage == Stage::Scatter;
         if !is_scatter {
             self.do_chores(outbox);
         }
+        if let Schedule { stage, pass: 0, .. } = self.job.schedule {
+            self.job.guests += self.agreed.agenda.walk(&self.measure, (stage, coin), &mut self.store, inbox, outbox);
+        }
         self.forest.announce(&mut self.store, outbox);
-        if self.agreed.pace.is_growing() {
+        if self.agreed.agenda.pace.is_growing() {
             self.forest.grow(&mut self.store, is_scatter, coin, outbox);
         }
     }

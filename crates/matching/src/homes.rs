@@ -31,8 +31,9 @@ impl Lookups {
             let (vertices, mut answers) = (&mut store.sides[side], inbox.records::<Answer>(side));
             for bunch in slots.iter().flat_map(|slots| slots.chunks(BUNCH)) {
                 bunch.iter().for_each(|&slot| vertices.prefetch(slot));
-                for (&slot, Answer { state }) in bunch.iter().zip(&mut answers) {
+                for (&slot, Answer { state, prices }) in bunch.iter().zip(&mut answers) {
                     learn(vertices, slot, state);
+                    *vertices.table.prices_mut(slot) = prices;
                     if side == store.source && state.colour().is_some() {
                         vertices.queues.frontier.set(slot);
                     }
@@ -41,7 +42,7 @@ impl Lookups {
         }
     }
 
-    /// Does a home's work, once the news is in. Answers are half the size of asks, so there is room for them.
+    /// Does a home's work, once the news is in. Answers are smaller than asks, so there is room for them.
     pub fn serve(&mut self, store: &mut Store, inbox: &Inbox, outbox: &mut Outbox) {
         for side in Side::BOTH {
             let vertices = &mut store.sides[side];
@@ -93,7 +94,7 @@ fn answer(vertices: &mut Vertices, slot: Option<Slot>, vertex: u64) -> Answer {
     let slot = slot.unwrap_or_else(|| vertices.add(vertex, State::new_at_home()));
     let state = vertices.table.state(slot);
     vertices.table.set_state(slot, state.with_holders(state.holders() + 1));
-    Answer { state: state.shared() }
+    Answer { state: state.shared(), prices: vertices.table.prices(slot) }
 }
 
 #[inline]

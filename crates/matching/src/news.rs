@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Paired, ToPair, ToUnpair, Unpaired};
-use crate::store::{Slot, Status, Store, Vertices};
+use crate::store::{Price, Slot, Status, Store, Vertices};
 use crate::word::Word;
 
 /// How many pairs this cell's row has, and its column, counting the broken ones that are not announced yet.
@@ -118,7 +118,7 @@ fn news(inbox: &Inbox, side: Side) -> impl Iterator<Item = (u64, u64, bool)> {
 fn pair(vertices: &mut Vertices, slot: Slot, owner: Position) {
     vertices.table.set_state(slot, vertices.table.state(slot).matched_at(owner));
     vertices.queues.dirty.clear(slot);
-    vertices.queues.young.clear(slot);
+    vertices.table.prices_mut(slot).mate = Price::default();
 }
 
 fn free(vertices: &mut Vertices, slot: Slot) {

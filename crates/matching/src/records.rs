@@ -4,7 +4,7 @@
 
 use crate::layout::Position;
 use crate::mail::Record;
-use crate::store::{Colour, State};
+use crate::store::{Colour, Price, Prices, State};
 use crate::word::packed;
 
 macro_rules! records {
@@ -30,7 +30,7 @@ records! {
     /// To a home: the sender now has a record of this vertex, and needs its state.
     5 => Ask { vertex: u64 }
     /// From a home: the shared state for each [`Ask`], in their order.
-    6 => Answer { state: State }
+    6 => Answer { state: State, prices: Prices }
     /// To a home: the sender has dropped its record.
     7 => Gone { vertex: u64 }
     /// To a home: the sender will ask about this many vertices, in this job or later, so keep room for them.
@@ -52,10 +52,14 @@ records! {
     /// A tree of the search has this vertex.
     15 => Reached { vertex: u64, colour: Colour }
 
-    /// To the owner of a pair: a young neighbour of this end would like it gathered.
-    16 => Invite { vertex: u64, tag: u8, weight: u8 }
-    /// This vertex's pair has accepted.
-    17 => Joined { vertex: u64, tag: u8 }
+    /// A walk has come to this matched vertex.
+    16 => Joined { vertex: u64, tag: u8 }
+    /// To a home: the weights of the vertex's neighbours in the sender add up to the `f32` with these bits.
+    17 => Share { vertex: u64, sum_bits: u32 }
+    /// From a home: the vertex's new price.
+    18 => Priced { vertex: u64, price: Price }
+    /// From the owner of the vertex's pair: its mate's price.
+    19 => MatePriced { vertex: u64, price: Price }
 
     /// The sender has neighbours of this free vertex that are at one solver of the diagonal. The highest score wins.
     30 => Offer { vertex: u64, solver: Position, score: u8 }

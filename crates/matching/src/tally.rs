@@ -67,7 +67,7 @@ tally! {
     hits by wrapping_add,
     /// The work that it has taken, in links looked at.
     forest_work by wrapping_add,
-    /// Pairs that have accepted an invitation in this job.
+    /// Moves that the walks have made in this job.
     guests by wrapping_add,
     /// Augmenting paths through at least one pair that this job has flipped.
     flipped by wrapping_add,

@@ -5,13 +5,15 @@ use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::gather::{Extra, Seating};
-use crate::search::{Pace, Party};
+use crate::search::{Agenda, Standing};
 use crate::storm::Forecast;
 use crate::tally::Tally;
 use crate::{Matching, Summary};
 
 /// A graph this small is one sample: gathering it costs less than a round does, and gives the exact maximum at once.
 const SMALL_EDGES_MAX: u64 = 1 << 14;
+/// A graph is being loaded if so many jobs like the last would double it.
+const LOADING_JOBS_MAX: u64 = 512;
 
 /// What all cells know alike between two jobs.
 #[derive(Default, Serialize, Deserialize)]
@@ -19,8 +21,7 @@ pub struct Agreed {
     pub edges: u64,
     pairs: u64,
     upper_bound: u64,
-    pub pace: Pace,
-    pub party: Party,
+    pub agenda: Agenda,
 }
 
 impl Agreed {
@@ -36,18 +37,18 @@ impl Agreed {
     /// The seating of one pass of the job with this `coin`. Passes after the first are only there to prove the bound.
     pub fn seating(&self, measure: &Matching, coin: Coin, pass: u32) -> Seating {
         let seating = |extra| Seating::new(&measure.layout, coin.with(pass.into()), extra);
-        match (self.pace.harvest(), self.party.seats()) {
+        match (self.agenda.pace.harvest(), self.agenda.party.seats()) {
             _ if pass > 0 => seating(Extra::Nothing),
             (Some(harvest), _) => seating(Extra::Forest(harvest)),
             _ if self.is_small() => seating(Extra::Everything),
-            (_, Some(seats)) => seating(Extra::Party(seats)).with_coin(self.party.coin(measure)),
+            (_, Some(seats)) => seating(Extra::Party(seats)).with_coin(self.agenda.party.coin(measure)),
             (None, None) => seating(Extra::Nothing),
         }
     }
 
     /// Whether the tally of a sampling step shows that the rest of the pass would carry nothing.
     pub fn has_nothing_under_way(&self, grid: &Tally) -> bool {
-        grid.sampled + grid.chores + grid.broken == 0 && self.pace.is_resting()
+        grid.sampled + grid.chores + grid.broken == 0 && self.agenda.is_idle()
     }
 
     /// Ends the job if `grid` shows that its result is whole and provably good. Late is allowed; wrong is not.
@@ -61,15 +62,17 @@ impl Agreed {
         if !is_proved || grid.unannounced > 0 {
             return None;
         }
+        let is_loading = edges > self.edges + edges / LOADING_JOBS_MAX;
         (self.edges, self.pairs, self.upper_bound) = (edges, size, upper_bound);
-        let (gap, line_bytes) = (upper_bound - size, measure.budget.line_bytes(edges, 0));
-        let wants_forest = self.pace.advance(&measure.layout, grid, gap, line_bytes);
-        let wants_party = self.party.advance(grid, self.pace.harvest().is_some(), line_bytes);
+        let (gap, line_bytes) = (upper_bound - size, measure.budget.line_bytes(edges, 0) as u64);
+        let standing =
+            Standing { layout: &measure.layout, grid, gap, line_bytes, is_small: self.is_small(), is_loading };
+        let is_searching = self.agenda.advance(&standing);
         Some(Outcome {
             summary: Summary { size, upper_bound, edges, graph_digest, matching_digest }.encode(),
             cell_bytes: grid.stored_bytes + measure.budget.working_bytes(edges, 0),
             ramp: measure.budget.ramp(edges),
-            unfinished: grid.chores > 0 || (gap > 0 && (grid.dirty > 0 || wants_forest || wants_party)),
+            unfinished: grid.chores > 0 || (gap > 0 && (grid.dirty > 0 || is_searching)),
         })
     }
 }

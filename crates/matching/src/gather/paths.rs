@@ -5,10 +5,11 @@ use super::shortlist::Shortlist;
 use super::{Harvest, Seating};
 use crate::layout::{Position, Side};
 use crate::records::Role;
-use crate::store::{BUNCH, Flag, Slot, State, Store, Vertices, refill};
+use crate::search::LINKS_PER_HOLE_MAX;
+use crate::store::{BUNCH, Flag, Slot, State, Store, Tag, Vertices, refill};
 
-/// A hub is worth having as a guest, but not worth reading to its end.
-const LINKS_PER_GUEST_MAX: usize = 1024;
+/// An edge of a party has its rank above this bit of its key, and its luck below.
+const RANK_SHIFT: u32 = 20;
 
 /// Sends all the cell's edges.
 pub fn send_everything(store: &Store, courier: &mut Courier) {
@@ -60,39 +61,62 @@ pub fn send_forest(store: &Store, courier: &mut Courier, harvest: Harvest) {
     }
 }
 
-/// Sends the neighbourhoods of young vertices: their pairs first, and then the edges that stay within one solver.
+/// Sends the party: its pairs, then the edges along its walks, and then each hole's ways out of them by turns.
 pub fn send_party(store: &Store, courier: &mut Courier) {
-    const ROLES: [Role; 3] = [Role::Pair, Role::Branch, Role::Spare];
-    let (seating, mut list) = (courier.seating, Shortlist::new(courier.room(courier.seating.table(0))));
+    let seating = courier.seating;
+    let room = courier.room(seating.table(0)) * seating.seats_min() as usize / seating.seats_max as usize;
+    let mut list = Shortlist::new(room);
+    for side in Side::BOTH {
+        let near = &store.sides[side];
+        // Paths lead away from the root, and so on from one end of a pair only.
+        let leads_on = |state: State| !state.is_matched() || is_hole(state, side);
+        let mut holes = near.queues.party.iter().filter(|&slot| leads_on(near.table.state(slot)));
+        let mut bunch = Vec::with_capacity(BUNCH);
+        while refill(&mut bunch, &mut holes) {
+            near.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
+            bunch.drain(..).for_each(|hole| consider_hole(store, &seating, side, hole, &mut list));
+        }
+    }
+    for (key, slots) in list.finish().take(room) {
+        let role = [Role::Pair, Role::Branch].get((key >> RANK_SHIFT) as usize).copied();
+        courier.offer(store, slots, role.unwrap_or(Role::Spare));
+    }
+}
+
+/// Ranks the edges of one hole that stay within its solver.
+fn consider_hole(store: &Store, seating: &Seating, side: Side, hole: Slot, list: &mut Shortlist) {
+    let (near, far) = (&store.sides[side], &store.sides[side.other()]);
     let seat_of = |vertices: &Vertices, slot| match vertices.table.state(slot) {
         state if state.is_matched() => seating.guest_seat(state),
         _ => Some(seating.hashed_seat(vertices.table.id(slot), seating.seats_min())),
     };
-    let has_tag_of = |state: State, side| state.tag().is_some_and(|tag| tag.side() == side);
-    for side in Side::BOTH {
-        let (near, far) = (&store.sides[side], &store.sides[side.other()]);
-        // Paths lead away from the young vertex, and so on from one end of a pair only.
-        let leads_on = |state: State| !state.is_matched() || has_tag_of(state, side);
-        let mut slots = near.queues.nearby.iter().filter(|&slot| leads_on(near.table.state(slot)));
-        let mut bunch = Vec::with_capacity(BUNCH);
-        while refill(&mut bunch, &mut slots) {
-            near.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
-            for slot in bunch.drain(..) {
-                let (is_guest, seat) = (near.table.state(slot).is_matched(), seat_of(near, slot));
-                for link in near.adjacency.links(slot).take(LINKS_PER_GUEST_MAX) {
-                    let other = far.table.state(link.neighbour());
-                    let is_useful = if other.is_matched() { other.tag().is_some() } else { is_guest };
-                    let is_sent = is_guest && side == Side::Right && has_tag_of(other, Side::Left);
-                    if is_useful && !is_sent && seat_of(far, link.neighbour()) == seat {
-                        let slots = side.arrange(slot, link.neighbour());
-                        let role = if link.is(Flag::Paired) { 0 } else { 1 + u32::from(is_guest) };
-                        list.consider((role << 30) | (luck(&seating, slots) >> 2), slots);
-                    }
-                }
-            }
+    let (own, seat) = (near.table.state(hole), seat_of(near, hole));
+    let tag = own.tag().unwrap_or(Tag::new(side, seating.coin.toss(near.table.id(hole))));
+    let mut exits = [0, 1];
+    for link in near.adjacency.links(hole).take(LINKS_PER_HOLE_MAX) {
+        let other = far.table.state(link.neighbour());
+        let is_useful = if other.is_matched() { other.tag().is_some() } else { own.is_matched() };
+        let is_sent = own.is_matched() && side == Side::Right && is_hole(other, Side::Left);
+        if !is_useful || is_sent || seat_of(far, link.neighbour()) != seat {
+            continue;
         }
+        let rank = if link.is(Flag::Paired) {
+            0
+        } else if other.tag() == Some(tag) {
+            1
+        } else {
+            // Another walk of the same side is the least likely to lead to a free vertex.
+            let exits = &mut exits[usize::from(other.tag().is_some_and(|tag| tag.side() == side))];
+            *exits += 1;
+            1 + *exits
+        };
+        let slots = side.arrange(hole, link.neighbour());
+        list.consider((rank << RANK_SHIFT) | (luck(seating, slots) >> (32 - RANK_SHIFT)), slots);
     }
-    list.finish().for_each(|(key, slots)| _ = courier.offer(store, slots, ROLES[key as usize >> 30]));
+}
+
+fn is_hole(state: State, side: Side) -> bool {
+    state.tag().is_some_and(|tag| tag.side() == side)
 }
 
 #[inline]

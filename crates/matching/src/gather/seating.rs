@@ -49,7 +49,7 @@ pub enum Extra {
     /// The whole of a small graph.
     Everything,
     Forest(Harvest),
-    /// The neighbourhoods of young vertices, at so many seats of the first table.
+    /// The guests of the walks, at so many seats of the first table.
     Party(u32),
 }
 
@@ -99,14 +99,14 @@ impl Seating {
         (solver < solvers).then(|| (self.table(solver / harvest.seats), self.seat(solver % harvest.seats)))
     }
 
-    /// The seat of a vertex whose pair has accepted an invitation, if the pass gathers those.
+    /// The seat of a vertex whose pair is a guest, if the pass gathers those.
     #[inline]
     pub fn guest_seat(&self, state: State) -> Option<Position> {
         let Extra::Party(_) = self.extra else { return None };
         state.tag().map(|tag| self.seat(tag.part(self.seats_min())))
     }
 
-    /// The fewest seats that free vertices are spread over, so that the young ones sit with their guests.
+    /// The fewest seats that free vertices are spread over, so that the roots of walks sit with their guests.
     #[inline]
     pub fn seats_min(&self) -> u32 {
         if let Extra::Party(seats) = self.extra { seats.min(self.seats_max) } else { 1 }

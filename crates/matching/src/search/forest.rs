@@ -41,6 +41,8 @@ pub struct Planting {
     pub is_hurried: bool,
     /// Whether large trees must wait for the others. It finds more paths then, but may never be full grown.
     pub is_rationed: bool,
+    /// The size of the matching.
+    pub pairs: u64,
 }
 
 /// What this cell has done for the present forest.
@@ -162,8 +164,9 @@ impl Forest {
 
     /// How many claims this cell may have sent for one colour by now.
     fn ration(&self, store: &Store, line_bytes: usize) -> u64 {
-        let least = line_bytes as u64 / LINE_BYTES_PER_RATIONED / store.layout.grid.cell_count() as u64;
-        let first = (RATION_PER_MEAN * store.pairs.count / u64::from(COLOURS)).max(least).max(1);
+        let in_grid = (RATION_PER_MEAN * self.planting.pairs / u64::from(COLOURS))
+            .max(line_bytes as u64 / LINE_BYTES_PER_RATIONED);
+        let first = (in_grid / store.layout.grid.cell_count() as u64).max(1);
         if self.planting.is_rationed { first << (self.steps / RATION_STEPS).min(32) } else { u64::MAX }
     }
 

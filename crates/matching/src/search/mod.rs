@@ -5,14 +5,104 @@
 //! go on from job to job. Neither changes the matching: a path is flipped by a solver, which sees all of it within one
 //! job. So a mark that has gone stale costs a chance, and never a valid result.
 //!
-//! - [`nearby`] is cheap and follows the updates. It repairs most of what they break.
+//! - [`walks`] are cheap and follow the updates. [`prices`] steer them, and [`party`] sets their number. They repair
+//!   nearly all that the updates break.
 //! - [`forest`] visits all that can be reached from a free vertex, finds long paths, and proves a tight bound.
 //!   [`pace`] runs it only as often as it is needed.
 
 pub mod forest;
-pub mod nearby;
 mod pace;
+mod party;
+mod prices;
+mod walks;
 
 pub use forest::Forest;
-pub use nearby::Party;
-pub use pace::Pace;
+use pace::Pace;
+use party::Party;
+use prices::Pricing;
+use roundhouse_model::Coin;
+use serde::{Deserialize, Serialize};
+pub use walks::LINKS_PER_HOLE_MAX;
+use walks::{Roots, Stride};
+
+use crate::Matching;
+use crate::layout::Layout;
+use crate::mail::{Inbox, Outbox};
+use crate::schedule::Stage;
+use crate::store::Store;
+use crate::tally::Tally;
+
+/// Under load we let the matching be short by one pair in this many. Closing that gap would cost churn and work.
+const PAIRS_PER_TOLERATED: u64 = 60;
+
+/// How things stand at the end of a job.
+pub struct Standing<'a> {
+    pub layout: &'a Layout,
+    pub grid: &'a Tally,
+    /// How far the bound is above the size.
+    pub gap: u64,
+    pub line_bytes: u64,
+    /// Whether the graph is gathered whole, and so needs no search.
+    pub is_small: bool,
+    /// Whether it grows so fast that what a search learns is soon out of date.
+    pub is_loading: bool,
+}
+
+/// What the searches do in the next job. Every cell decides this alike.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Agenda {
+    pub pace: Pace,
+    pub party: Party,
+    pricing: Pricing,
+}
+
+impl Agenda {
+    /// Moves on at the end of a job, and says whether there is work for another.
+    pub fn advance(&mut self, standing: &Standing) -> bool {
+        let wants_forest = self.pace.advance(standing);
+        let wants_party = self.party.advance(standing, self.pace.harvest().is_some());
+        self.pricing.advance(standing) | wants_party | wants_forest
+    }
+
+    /// Whether the searches need none of the job's later exchanges.
+    pub fn is_idle(&self) -> bool {
+        self.pace.is_resting() && !self.party.is_walking() && !self.pricing.is_sweeping()
+    }
+
+    /// Does the part of the walks and the prices in one step of a job's first pass. Returns the moves that it made.
+    pub fn walk(
+        &self,
+        measure: &Matching,
+        (stage, coin): (Stage, Coin),
+        store: &mut Store,
+        inbox: &Inbox,
+        outbox: &mut Outbox,
+    ) -> u64 {
+        walks::hand_over(store, outbox);
+        let roots = match stage {
+            Stage::Open => Some(Roots::Any),
+            Stage::Relay => Some(Roots::Young),
+            Stage::Scatter => Some(Roots::None),
+            _ => None,
+        };
+        let moves = roots.zip(self.party.width(&measure.layout)).map_or(0, |(roots, width)| {
+            let (is_priced, tags, luck) = (self.pricing.is_on, self.party.coin(measure), coin.with(stage as u64));
+            walks::stride(store, Stride { width, roots, is_priced, tags, luck }, outbox)
+        });
+        match stage {
+            Stage::Sample if self.party.seats().is_some() => walks::dismiss(store),
+            Stage::Relay => self.pricing.send_shares(store, outbox),
+            Stage::Solve => prices::settle(store, inbox, coin, outbox),
+            _ => {}
+        }
+        prices::tell_mates(store, outbox);
+        moves
+    }
+}
+
+/// Takes in what the searches said in the last exchange.
+pub fn hear(store: &mut Store, inbox: &Inbox, coin: Coin) {
+    forest::hear(store, inbox, coin);
+    walks::hear(store, inbox);
+    prices::hear(store, inbox);
+}

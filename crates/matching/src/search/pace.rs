@@ -7,14 +7,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::forest::Planting;
+use super::{PAIRS_PER_TOLERATED, Standing};
 use crate::gather::Harvest;
 use crate::layout::Layout;
 use crate::records::Sampled;
 use crate::tally::Tally;
 use crate::word::Word;
 
-/// Under load we let the matching be short by one pair in this many. Halving that would more than double the work.
-const PAIRS_PER_TOLERATED: u64 = 60;
 /// At rest we stop searching at one in this many.
 const PAIRS_PER_NEGLIGIBLE: u64 = 500;
 /// The better of two harvests finds at least about one in this many of the pairs that are missing.
@@ -83,8 +82,6 @@ pub struct Pace {
     lean: u64,
     /// Whether a storm has struck since the last forest was planted.
     is_shaken: bool,
-    /// How many edges the graph had after the last job.
-    edges: u64,
 }
 
 impl Pace {
@@ -105,11 +102,10 @@ impl Pace {
         if let Phase::Harvesting(harvest) = self.phase { Some(harvest) } else { None }
     }
 
-    /// Moves on at the end of a job whose bound is `gap` above its size, and says whether there is work for another.
-    pub fn advance(&mut self, layout: &Layout, grid: &Tally, gap: u64, line_bytes: usize) -> bool {
-        let is_loading = grid.edges > std::mem::replace(&mut self.edges, grid.edges) + grid.edges / 512;
+    /// Moves on at the end of a job, and says whether there is work for another.
+    pub fn advance(&mut self, &Standing { layout, grid, gap, line_bytes, is_loading, .. }: &Standing) -> bool {
         if gap == 0 {
-            *self = Self { planting: self.planting, edges: self.edges, ..Self::default() };
+            *self = Self { planting: self.planting, ..Self::default() };
             return false;
         }
         let changes = grid.inserted + grid.broken;
@@ -151,17 +147,18 @@ impl Pace {
                 source: self.planting.source.other(),
                 is_hurried: gap > 2 * size / PAIRS_PER_TOLERATED,
                 is_rationed: self.lean == 0 || self.quiet == 0,
+                pairs: size,
             };
             (self.debt_due, self.debt, self.last, self.is_shaken) = (self.debt, 0, Yield::default(), false);
         }
         true
     }
 
-    fn after_growing(&mut self, before: Growth, layout: &Layout, grid: &Tally, gap: u64, line_bytes: usize) -> Phase {
+    fn after_growing(&mut self, before: Growth, layout: &Layout, grid: &Tally, gap: u64, line_bytes: u64) -> Phase {
         let now = Growth { jobs: before.jobs + 1, reached: grid.reached, hits: grid.hits, work: grid.forest_work };
         let (more_reached, more_hits) = (now.reached - before.reached, now.hits - before.hits);
         // A forest that is held back by the cap on a step's work says nothing about how much is left to reach.
-        let is_busy = now.work - before.work > 2 * (line_bytes * layout.grid.cell_count()) as u64;
+        let is_busy = now.work - before.work > 2 * line_bytes * layout.grid.cell_count() as u64;
         // Under load the frontier is never empty, since inserts keep adding to it.
         let is_trickling = now.jobs > 1 && !is_busy && more_reached < (grid.inserted / 4).min(grid.pairs / 200);
         let is_grown = grid.frontier == 0 || is_trickling || now.jobs >= GROWING_JOBS_MAX;
@@ -181,7 +178,7 @@ impl Pace {
         // Trees fill at most half of each solver, and a third if that takes no further job. The rest is for their
         // unevenness, and for the edges between them.
         let forest_bytes = (2 * now.reached + now.hits) * Sampled::BYTES as u64;
-        let [least, most] = [2, 3].map(|parts| (parts * forest_bytes).div_ceil(line_bytes as u64));
+        let [least, most] = [2, 3].map(|parts| (parts * forest_bytes).div_ceil(line_bytes));
         let solvers = most.min(least.next_multiple_of(layout.grid.cell_count() as u64));
         Phase::Harvesting(Harvest::over(layout, solvers as u32))
     }

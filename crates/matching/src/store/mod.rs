@@ -7,6 +7,7 @@ mod apply;
 mod index;
 mod marks;
 mod paged;
+mod price;
 mod state;
 mod vertices;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use adjacency::{Adjacency, Flag, Link};
 pub use index::Index;
 use paged::Paged;
+pub use price::{Price, Prices};
 pub(crate) use state::State;
 pub use state::{COLOURS, Colour, Status, Tag};
 pub use vertices::{Table, Vertices};
@@ -108,6 +110,9 @@ impl Store {
                 return true;
             }
             link.set(Flag::Paired, paired);
+            if paired {
+                self.sides[side].queues.repriced.set(slots[side]);
+            }
         }
         self.pairs.note(self.ids(slots), paired);
         true

@@ -10,7 +10,7 @@ use crate::word::packed;
 pub type Colour = u16;
 pub const COLOURS: u32 = 1 << 11;
 
-/// Says of a matched vertex which young vertex has invited its pair: its side, and which 31st of all hashes it is in.
+/// Says of a matched vertex which free vertex has walked to it: its side, and which 31st of all hashes it is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tag(u8);
 

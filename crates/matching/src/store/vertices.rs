@@ -7,7 +7,7 @@ use roundhouse_model::Coin;
 use super::index::Index;
 use super::marks::Marks;
 use super::paged::{PAGE_LEN, Paged};
-use super::{Adjacency, BUNCH, Link, SLOTS_MAX, Slot, State, refill};
+use super::{Adjacency, BUNCH, Link, Prices, SLOTS_MAX, Slot, State, refill};
 use crate::checkpoint::{Loader, Saver, ensure};
 
 /// The work that is waiting on one side's vertices.
@@ -21,15 +21,22 @@ pub struct Queues {
     pub frontier: Marks,
     /// These may have lost the last reason to keep their records.
     pub idle: Marks,
-    /// These have become free, or new to this cell, since the last invitations went out.
+    /// These have become free, or new to this cell, and have not started a walk since.
     pub young: Marks,
-    /// These have sent or accepted an invitation.
-    pub nearby: Marks,
+    /// These are on a walk, as its root or as an end of a guest.
+    pub party: Marks,
+    /// The walks go on from these.
+    pub holes: Marks,
+    /// A walk has taken these, whose pairs this cell owns and has yet to follow.
+    pub taken: Marks,
+    /// This cell owns the pairs of these, and has yet to tell the mates' lines their prices.
+    pub repriced: Marks,
 }
 
 impl Queues {
-    fn all(&mut self) -> [&mut Marks; 6] {
-        [&mut self.dirty, &mut self.unasked, &mut self.frontier, &mut self.idle, &mut self.young, &mut self.nearby]
+    fn all(&mut self) -> [&mut Marks; 9] {
+        let Self { dirty, unasked, frontier, idle, young, party, holes, taken, repriced } = self;
+        [dirty, unasked, frontier, idle, young, party, holes, taken, repriced]
     }
 }
 
@@ -59,6 +66,7 @@ pub struct Table {
     coin: Coin,
     ids: Paged<u64>,
     states: Paged<State>,
+    prices: Paged<Prices>,
     index: Index,
     census: Census,
 }
@@ -162,6 +170,16 @@ impl Table {
         self.states[slot] = state;
     }
 
+    #[inline]
+    pub fn prices(&self, slot: Slot) -> Prices {
+        self.prices[slot]
+    }
+
+    #[inline]
+    pub fn prices_mut(&mut self, slot: Slot) -> &mut Prices {
+        &mut self.prices[slot]
+    }
+
     pub fn census(&self) -> Census {
         self.census
     }
@@ -176,8 +194,8 @@ pub struct Vertices {
 
 impl Vertices {
     pub fn new(coin: Coin) -> Self {
-        let (ids, states) = Default::default();
-        let table = Table { coin, ids, states, index: Index::default(), census: Census::default() };
+        let (ids, states, prices) = Default::default();
+        let table = Table { coin, ids, states, prices, index: Index::default(), census: Census::default() };
         Self { table, adjacency: Adjacency::default(), queues: Queues::default(), vacant: Marks::default() }
     }
 
@@ -262,7 +280,7 @@ impl Vertices {
         let table = &mut self.table;
         table.index.remove(table.hash(table.ids[slot]), slot);
         table.census.count(table.states[slot], -1);
-        (table.ids[slot], table.states[slot]) = Default::default();
+        (table.ids[slot], table.states[slot], table.prices[slot]) = Default::default();
         self.queues.all().into_iter().for_each(|queue| queue.clear(slot));
         self.vacant.set(slot);
     }
@@ -279,6 +297,7 @@ impl Vertices {
             let (own, other) = (&gaps[at], &gaps[1 - at]);
             side.table.ids.retain(|slot, _| !own.has(slot));
             side.table.states.retain(|slot, _| !own.has(slot));
+            side.table.prices.retain(|slot, _| !own.has(slot));
             side.adjacency.renumber(|slot| own.has(slot), |slot| own.lower(slot), |slot| other.lower(slot));
             side.queues.all().into_iter().for_each(|queue| queue.renumber(|slot| own.lower(slot)));
             side.resize();
@@ -292,6 +311,7 @@ impl Vertices {
         assert!(slot < SLOTS_MAX, "room is reserved so that slots cannot run out");
         self.table.ids.push(0);
         self.table.states.push(State::default());
+        self.table.prices.push(Prices::default());
         self.adjacency.add_slot();
         if (slot as usize).is_multiple_of(PAGE_LEN) {
             self.resize();
@@ -323,8 +343,9 @@ impl Vertices {
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         self.table.ids.save(saver)?;
         self.table.states.save(saver)?;
-        let Queues { dirty, unasked, frontier, idle, young, nearby } = &self.queues;
-        [dirty, unasked, frontier, idle, young, nearby, &self.vacant]
+        self.table.prices.save(saver)?;
+        let Queues { dirty, unasked, frontier, idle, young, party, holes, taken, repriced } = &self.queues;
+        [dirty, unasked, frontier, idle, young, party, holes, taken, repriced, &self.vacant]
             .into_iter()
             .try_for_each(|marks| marks.save(saver))?;
         self.adjacency.save(saver)
@@ -333,8 +354,12 @@ impl Vertices {
     /// Reads what [`Vertices::save`] wrote into these, which must be new.
     pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
         (self.table.ids, self.table.states) = (Paged::load(loader)?, Paged::load(loader)?);
+        self.table.prices = Paged::load(loader)?;
         let slots = self.table.slots();
-        ensure(slots == self.table.states.len() && slots <= SLOTS_MAX, "its vertices do not add up")?;
+        ensure(
+            [self.table.states.len(), self.table.prices.len()] == [slots; 2] && slots <= SLOTS_MAX,
+            "its vertices do not add up",
+        )?;
         self.resize();
         self.queues.all().into_iter().chain([&mut self.vacant]).try_for_each(|marks| marks.load(loader))?;
         self.adjacency = Adjacency::load(loader)?;

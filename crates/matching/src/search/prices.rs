@@ -1,0 +1,164 @@
+//! Prices, which say how hard a vertex is to please. They steer the [walks](super::walks).
+//!
+//! Give each vertex a weight, and each edge the product of its ends' weights. Setting a vertex's weight to one over the
+//! sum of its neighbours' makes its edges add up to one, and doing so to each side in turn (Sinkhorn and Knopp, 1967)
+//! tends to a fractional maximum matching. A [`Price`](crate::store::Price) is the logarithm of such a weight. It begins as the degree, and
+//! comes to reflect who competes for whom across the whole graph.
+//!
+//! Prices belong to the graph and not to the matching, so neither bookings nor storms make them stale. A newcomer is
+//! priced once from its neighbours, and a slow *sweep* goes round the rest. Each cell sends its share of the sum to the
+//! vertex's home, which broadcasts the price. The pair's owner passes it on to the mate's line.
+//!
+//! They are only hints: whatever does not fit in a message is dropped.
+
+use roundhouse_model::Coin;
+use serde::{Deserialize, Serialize};
+
+use super::Standing;
+use crate::layout::Side;
+use crate::mail::{Inbox, Outbox};
+use crate::records::{MatePriced, Priced, Share};
+use crate::store::{Slot, Store};
+use crate::word::Word;
+
+/// With fewer edges to a vertex a walk has no choice to make, and prices would cost more than the edges do.
+const EDGES_PER_VERTEX_MIN: u64 = 3;
+/// A sweep moves a price this many times as far as the sum says, which about halves the sweeps that it takes.
+const OVERSHOOT: f32 = 1.5;
+/// The vertices of one side, by hash, as a range that a sweep goes through.
+const HASHES: u64 = 1 << 16;
+/// Inserting as many edges as the graph has pays for sweeping this many sides.
+const SIDES_PER_TURNOVER: u64 = 12;
+/// The most sides that may be owed. After as many, prices have settled as far as matters.
+const SIDES_OWED_MAX: u64 = 32;
+/// Finding a slice's vertices takes a look at them all, so a slice is at least this share of what would fit.
+const SLICES_PER_FULL_MAX: u64 = 16;
+
+/// What all cells know alike about prices.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pricing {
+    /// Whether the graph is dense enough to have them.
+    pub is_on: bool,
+    /// How many hashes have been swept before this job. The sides take turns.
+    swept: u64,
+    /// How many this job sweeps.
+    slice: u64,
+    /// How many are owed after that.
+    owed: u64,
+}
+
+impl Pricing {
+    /// Moves on at the end of a job, and says whether there is work for another.
+    pub fn advance(&mut self, &Standing { layout, grid, line_bytes, is_small, is_loading, .. }: &Standing) -> bool {
+        let (vertices, was_on) = ([grid.cover_by_lefts, grid.cover_by_rights], self.is_on);
+        // Until most of a graph is there, one side is far in surplus. Its prices pile up at the top, and are slow to part.
+        self.is_on =
+            (was_on || !is_loading) && !is_small && grid.edges >= EDGES_PER_VERTEX_MIN * (vertices[0] + vertices[1]);
+        let earned = match (was_on, self.is_on) {
+            (true, true) => (HASHES * SIDES_PER_TURNOVER * grid.inserted).div_ceil(grid.edges),
+            (false, true) => HASHES * SIDES_OWED_MAX,
+            (_, false) => {
+                *self = Self::default();
+                return false;
+            }
+        };
+        self.swept += self.slice;
+        self.owed = (self.owed + earned).min(HASHES * SIDES_OWED_MAX);
+        let side = self.side();
+        let fitting = layout.line_len(side.other()) as u64 * line_bytes / 2 / Priced::BYTES as u64;
+        let full = (HASHES * fitting).div_ceil(vertices[side]).min(HASHES);
+        let is_due = !is_loading && self.owed * SLICES_PER_FULL_MAX >= full;
+        self.slice = if is_due { self.owed.min(full).min(HASHES - self.swept % HASHES) } else { 0 };
+        self.owed -= self.slice;
+        is_due
+    }
+
+    pub fn is_sweeping(&self) -> bool {
+        self.slice > 0
+    }
+
+    fn side(&self) -> Side {
+        Side::BOTH[(self.swept / HASHES % 2) as usize]
+    }
+
+    /// Sends this cell's shares for the newcomers and for the job's slice, which the homes get all in one exchange.
+    pub fn send_shares(&self, store: &Store, outbox: &mut Outbox) {
+        for side in Side::BOTH.into_iter().filter(|_| self.is_on) {
+            let (vertices, coin) = (&store.sides[side], store.layout.coin(side));
+            let slice = if side == self.side() { self.slice } else { 0 };
+            let is_swept =
+                |slot: &Slot| (coin.toss(vertices.table.id(*slot)) % HASHES).wrapping_sub(self.swept % HASHES) < slice;
+            let newcomers = vertices.queues.young.iter().filter(|&slot| !vertices.table.prices(slot).own.is_known());
+            let swept = (0..if slice > 0 { vertices.table.slots() } else { 0 }).filter(is_swept);
+            for slot in newcomers.filter(|slot| !is_swept(slot)).chain(swept) {
+                send_share(store, side, slot, outbox);
+            }
+        }
+    }
+}
+
+fn send_share(store: &Store, side: Side, slot: Slot, outbox: &mut Outbox) {
+    let (near, far) = (&store.sides[side], &store.sides[side.other()]);
+    if near.table.state(slot).is_sure() && !near.adjacency.is_bare(slot) {
+        let sum: f32 = near.adjacency.links(slot).map(|link| far.table.prices(link.neighbour()).own.weight()).sum();
+        let vertex = near.table.id(slot);
+        outbox.offer(side, store.layout.home_position(side, vertex), Share { vertex, sum_bits: sum.to_bits() });
+    }
+}
+
+/// Does a home's work: adds up the shares, and broadcasts the prices that have changed.
+pub fn settle(store: &Store, inbox: &Inbox, coin: Coin, outbox: &mut Outbox) {
+    for side in Side::BOTH {
+        let mut shares: Vec<Share> = inbox.collect(side);
+        // The sum's bits are part of the key, so that floats are added in one order whatever the library's sort.
+        shares.sort_unstable_by_key(|share| (share.vertex, share.sum_bits));
+        let table = &store.sides[side].table;
+        for shares in shares.chunk_by(|a, b| a.vertex == b.vertex) {
+            let (vertex, sum) = (shares[0].vertex, shares.iter().map(|share| f32::from_bits(share.sum_bits)).sum());
+            let Some(old) = table.find(vertex).map(|slot| table.prices(slot).own) else { continue };
+            let price = old.moved_towards(sum, OVERSHOOT, coin.toss(vertex) as u8);
+            if price != old && outbox.can_broadcast::<Priced>(side) {
+                outbox.broadcast(side, Priced { vertex, price });
+            }
+        }
+    }
+}
+
+/// Tells the lines of the pairs that this cell owns what the mates' prices are, where that may be news to them.
+pub fn tell_mates(store: &mut Store, outbox: &mut Outbox) {
+    for side in Side::BOTH {
+        let mut lap = store.sides[side].queues.repriced.lap();
+        while outbox.can_broadcast::<MatePriced>(side.other())
+            && let Some(slot) = store.sides[side].queues.repriced.next(&mut lap)
+        {
+            store.sides[side].queues.repriced.clear(slot);
+            let price = store.sides[side].table.prices(slot).own;
+            if let Some(mate) = price.is_known().then(|| store.mate(side, slot)).flatten() {
+                let vertex = store.sides[side.other()].table.id(mate);
+                outbox.broadcast(side.other(), MatePriced { vertex, price });
+            }
+        }
+    }
+}
+
+/// Takes in the prices that were broadcast.
+pub fn hear(store: &mut Store, inbox: &Inbox) {
+    for side in Side::BOTH {
+        let here = store.here[side];
+        store.sides[side].for_each_sure(
+            inbox.records::<Priced>(side),
+            |priced| priced.vertex,
+            |vertices, slot, Priced { price, .. }| {
+                vertices.table.prices_mut(slot).own = price;
+                if vertices.table.state(slot).owner() == Some(here) {
+                    vertices.queues.repriced.set(slot);
+                }
+            },
+        );
+        store.sides[side].for_each_sure(
+            inbox.records::<MatePriced>(side),
+            |priced| priced.vertex,
+            |vertices, slot, MatePriced { price, .. }| vertices.table.prices_mut(slot).mate = price,
+        );
+    }
+}
