@@ -9,7 +9,7 @@ One entry for each design decision: the problem, the options with their figures,
 | [own-rounds](own-rounds.md) | why no existing runtime does the rounds, and why there is one way to recover |
 | [baseline](baseline.md) | the first version's figures, against which later ones are measured |
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
-| [thousand-nodes](thousand-nodes.md) | what broke at a thousand nodes |
+| [thousand-nodes](thousand-nodes.md) | what broke at a thousand nodes, and what grew faster than √N |
 
 | the measures | |
 |---|---|

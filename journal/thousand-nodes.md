@@ -16,3 +16,81 @@ call held up to half a megabyte, and there are 2√N relays. The memory of a log
 A call now waits first, holding nothing, and then reads in one of two turns. That brought the leader to 54 MiB and the followers to 25. The rest
 was the leader's requests in hand, which it also holds once for each of four followers, so those are now capped at 8 MiB instead of 16.
 The highest peak of any node was then 36 MiB. Each of these figures is one run.
+
+`crates/sim/tests/feed_memory.rs` guards it: the 42 relays of 1,000 nodes wait on one log node, which may hold 1 MiB for them. With the old feed it holds 13 MB.
+
+## Counting against √N
+
+Every `Host` counts its peers of the last ten seconds, and its messages and bytes. Reads are left out. The counts ride on the pulses to `/metrics` and
+`/v1/nodes`, and `bench` prints the busiest node of each role:
+
+```sh
+for nodes in 64 256 1000; do roundhouse bench dense --edges 2M --nodes $nodes --rate 50k --duration 20s --settle 3s --quality-samples 1; done
+```
+
+One run each, on the engine of 9efc1c1 and 32 cores that had other work. A thousand nodes fill them, so **their batches are 2.8 times as long**, and hold that many more
+updates and heartbeats. √N grows 3.95 times from the first column to the last, and the grid's side 4.2 times.
+
+| the busiest | 64 nodes | 256 | 1,000 | growth a batch | a second |
+|---|--:|--:|--:|--:|--:|
+| batches a second | 10 | 10 | 3.6 | | |
+| leader: peers | 25 | 47 | 148 | 5.9 | |
+| messages a batch | 149 | 275 | 979 | 6.6 | 2.4 |
+| kB out, kB in | 192, 98 | 390, 107 | 1,041, 363 | 5.4, 3.7 | 2.0, 1.3 |
+| follower: peers | 11 | 14 | 52 | 4.7 | |
+| messages a batch | 87 | 122 | 228 | 2.6 | 0.9 |
+| kB out, kB in | 95, 96 | 97, 98 | 134, 263 | 1.4, 2.7 | 0.5, 1.0 |
+| worker: peers | 33 | 61 | 134 | 4.1 | |
+| messages a batch | 112 | 223 | 548 | 4.9 | 1.8 |
+| kB out, kB in | 40, 51 | 38, 46 | 82, 96 | 2.1, 1.9 | 0.7, 0.7 |
+| gateway: peers, messages a batch | 3, 7 | 3, 6 | 9, 16 | 3.0, 2.3 | 0.8 |
+| peak memory of any node, MiB | 30 | 23 | 27 | | |
+
+The leader's 148 peers were 86 in an earlier run. On a starved machine more nodes doubt who leads, and ask.
+
+Real runs mix growth with overload, and these had no faults. So `crates/sim/tests/scale.rs` counts in the simulation, where two sizes live through the same rest,
+checkpoints, election, loss of quorum and replacement of a worker. It allows 1.5 times the root. Reading the code with it in hand found four things:
+
+| what grew | why | now |
+|---|---|---|
+| bytes of the leader and the deputies, as N^1.5 | the whole board went to every node, twice for each checkpoint and once for each move | the board notes the version at which each cell last moved, and a node is sent only what is newer than its own |
+| the log's peers, towards N, while it had no leader | a node passed over each deputy that could not reach a leader, until it called the log itself | it passes over two at most |
+| the leader's peers, towards N, during a slow checkpoint | every keeper that waited asked the leader who else had the file | they ask only its runners, who will make it |
+| bytes of every status, as N | it listed each node's memory, and relays ask for it when they start | that is a call of its own, for `/metrics` and `/v1/nodes` |
+
+| simulated: the busiest node | 64 nodes | 256 | 1,000 |
+|---|--:|--:|--:|
+| a worker's kB in 4 s of batches and checkpoints, before (af25385) | 151 | 519 | 4,122 |
+| after (10798e8) | 121 | 226 | 482 |
+| a worker's kB while another is replaced, before | 47 | 255 | 1,944 |
+| after | 29 | 56 | 116 |
+| a log node's peers without a quorum, before | 63 | 168 | 331 |
+| after | 49 | 117 | 217 |
+
+I first let a node pass over four deputies. The test then failed, as a large squad still crowded onto its fifth. For the board I considered keeping a list of recent
+differences on each node. Versions in the board need no list, no cap and no agreement on where one difference ends.
+
+## What still grows with N
+
+- **The bytes that the leader receives as pulses.** Its calls grow with √N, but each brings a squad's pulses: 260 bytes a second for each member in the simulation,
+  or 0.26 MB/s at 1,000 nodes, beside about 9 MB/s of updates at the brief's rate. This is a miss. Deputies could merge the pulses that say the same, but a merged pulse must quote
+  its oldest beacon, and that spends the slack on which `healthy` rests over a slow network. We did not build it. The test holds this count to linear growth. From 256 to 1,000
+  nodes it is a little over even that (up to 4.4 times for 3.9), so that size, which runs only on request, fails.
+- A node that starts is sent the whole board once, as it also reads the whole configuration once. So is every node when the members change.
+
+## A tenth of the nodes at once
+
+Single runs on one busy machine, with `dense` at 10M edges and 50k updates a second. A tenth of the workers, drawn at random, went away for 25 s. All answers were correct.
+
+| | cells that lost both twins | longest gap | healthy again, without them | peak memory |
+|---|--:|--:|--:|--:|
+| 400 nodes, killed | 3 | 2.0 s | after 18 s | 33 MiB |
+| 600 nodes, paused | 4 | 2.6 s | after 20 s | 28 MiB |
+
+Their return did not make the cluster unhealthy, and the work had moved back within 10 s. Two things came of thinking it through:
+
+- Twins sat on neighbours in the list of hosts, so losing one rack would have taken both twins of its cells. They now sit half the list apart.
+- Three copies do not survive every tenth. Of 320 cells, one loses all its keepers in about a quarter of random draws, and results then wait for one of the three to return.
+
+A test with workers 150 ms away also showed `healthy` flickering. Raft takes a message that was overtaken for a follower's lost disk, and forgets how far that follower had got.
+The status now remembers, and relies on the follower's own word that it has recovered.

@@ -107,7 +107,7 @@ fn from_64_nodes_to_576() {
 }
 
 #[test]
-#[ignore = "it takes a minute or two"]
+#[ignore = "slow, and the pulses fail it: the leader receives up to 4.4 times as much for 3.9 times the nodes"]
 fn from_256_nodes_to_1000() {
     assert_growth_within_the_root(256, 1000);
 }
