@@ -2,11 +2,12 @@
 //!
 //! | of 64 MiB | |
 //! |---|--:|
-//! | the process: code, stacks, the allocator's waste | 8 |
+//! | the process: code, stacks, the allocator's waste | 9 |
+//! | the code of the log and the gateway, on a node that has either | 3 |
 //! | connections, and a worker's buffers | 6 |
 //! | the log, where it shares its node; alone, it has all the rest | 10 |
 //! | the gateway, where it shares its node; alone, it has all the rest | 8 |
-//! | each copy of a cell, beyond its own heap: its view and its kept messages | 2 |
+//! | each copy of a cell, beyond its own heap: its view and its kept messages | 1 |
 //! | each relay | 1 |
 //!
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. With more memory only
@@ -20,7 +21,9 @@ pub const MIB: u64 = 1 << 20;
 /// The least memory that a node can be given.
 pub const MEMORY_BYTES_MIN: u64 = 24 * MIB;
 
-const PROCESS_BYTES: u64 = 8 * MIB;
+/// Most of it is the program's own file, whose pages count as resident once they are near code that has run.
+const WORKER_PROCESS_BYTES: u64 = 9 * MIB;
+const SERVER_PROCESS_BYTES: u64 = 12 * MIB;
 const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
 
 /// One node's memory, by use. A part that the node has no role for is zero.
@@ -45,17 +48,16 @@ pub struct Budget {
 impl Budget {
     /// Divides `memory_bytes` for a node with `roles`.
     pub(crate) fn new(memory_bytes: u64, room_bytes_max: Option<u64>, roles: Roles) -> Self {
-        let share = |usual_mib: u64| {
-            usual_mib * MIB * (memory_bytes.min(USUAL_MEMORY_BYTES) - PROCESS_BYTES)
-                / (USUAL_MEMORY_BYTES - PROCESS_BYTES)
-        };
+        let process_bytes = if roles.log || roles.gateway { SERVER_PROCESS_BYTES } else { WORKER_PROCESS_BYTES };
+        let (heap_bytes, usual_heap_bytes) = (memory_bytes - process_bytes, USUAL_MEMORY_BYTES - process_bytes);
+        let share = |usual_mib: u64| usual_mib * MIB * heap_bytes.min(usual_heap_bytes) / usual_heap_bytes;
         let network_bytes = share(6);
         let log_bytes = match roles {
             Roles { log: false, .. } => 0,
-            Roles { gateway: false, worker: false, .. } => memory_bytes - PROCESS_BYTES - network_bytes,
+            Roles { gateway: false, worker: false, .. } => heap_bytes - network_bytes,
             _ => share(10),
         };
-        let rest_bytes = memory_bytes - PROCESS_BYTES - network_bytes - log_bytes;
+        let rest_bytes = heap_bytes - network_bytes - log_bytes;
         let gateway_bytes = match roles {
             Roles { gateway: false, .. } => 0,
             Roles { worker: true, .. } => share(8),
@@ -66,7 +68,7 @@ impl Budget {
             log_bytes,
             gateway_bytes,
             work_bytes: if roles.worker { rest_bytes - gateway_bytes } else { 0 },
-            cell_overhead_bytes: share(2),
+            cell_overhead_bytes: share(1),
             relay_bytes: share(1),
             room_bytes_max: room_bytes_max.unwrap_or(u64::MAX),
         }

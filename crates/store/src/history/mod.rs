@@ -20,8 +20,8 @@ pub use results::Results;
 use run::{Merge, Run};
 use version::{Version, condense};
 
-/// A job's changes are written out whenever there are this many, which is 450 KiB.
-const UNSORTED_MAX: usize = 8192;
+/// A job's changes are written out whenever there are this many, which is 224 KiB, and as much to sort them.
+const UNSORTED_MAX: usize = 4096;
 
 /// The writing end of a view.
 pub struct History {

@@ -12,7 +12,7 @@ use super::version::Version;
 use crate::damaged;
 
 /// A smaller run stays in memory: most jobs change little, and making a file for each would cost more than the job.
-const MEMORY_BYTES_MAX: usize = 96 << 10;
+const MEMORY_BYTES_MAX: usize = 64 << 10;
 
 pub(super) struct Run {
     body: Body,
