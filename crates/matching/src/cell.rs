@@ -36,7 +36,7 @@ struct Job {
     inserted_max: u64,
     broken: u64,
     flipped: u64,
-    guests: u64,
+    moves: u64,
     lookups: Lookups,
 }
 
@@ -231,8 +231,9 @@ impl MatchingCell {
         if !is_scatter {
             self.do_chores(outbox);
         }
-        if let Schedule { stage, pass: 0, .. } = self.job.schedule {
-            self.job.guests += self.agreed.agenda.walk(&self.measure, (stage, coin), &mut self.store, inbox, outbox);
+        if let Schedule { exchanges, pass: 0, .. } = self.job.schedule {
+            let moves = self.agreed.agenda.walk(&self.measure, (exchanges, coin), &mut self.store, inbox, outbox);
+            self.job.moves += if exchanges == 0 { moves } else { 0 };
         }
         self.forest.announce(&mut self.store, outbox);
         if self.agreed.agenda.pace.is_growing() {
@@ -273,7 +274,7 @@ impl MatchingCell {
             reached: self.forest.reached,
             hits: self.forest.hits,
             forest_work: self.forest.work,
-            guests: job.guests,
+            moves: job.moves,
             flipped: job.flipped,
         }
     }

@@ -65,7 +65,7 @@ pub struct Schedule {
     pub stage: Stage,
     /// How many times its solvers' news has gone out in full.
     pub pass: u32,
-    exchanges: u32,
+    pub exchanges: u32,
     /// How many steps of [`Stage::Drain`] are still to come.
     drains: u64,
 }

@@ -41,7 +41,7 @@ impl Agreed {
             _ if pass > 0 => seating(Extra::Nothing),
             (Some(harvest), _) => seating(Extra::Forest(harvest)),
             _ if self.is_small() => seating(Extra::Everything),
-            (_, Some(seats)) => seating(Extra::Party(seats)).with_coin(self.agenda.party.coin(measure)),
+            (_, Some(seats)) => seating(Extra::Party(seats)).with_coin(self.agenda.party.gathered_tags(measure)),
             (None, None) => seating(Extra::Nothing),
         }
     }

@@ -23,17 +23,19 @@ use prices::Pricing;
 use roundhouse_model::Coin;
 use serde::{Deserialize, Serialize};
 pub use walks::LINKS_PER_HOLE_MAX;
-use walks::{Roots, Stride};
+use walks::Stride;
 
 use crate::Matching;
 use crate::layout::Layout;
 use crate::mail::{Inbox, Outbox};
-use crate::schedule::Stage;
 use crate::store::Store;
 use crate::tally::Tally;
 
 /// Under load we let the matching be short by one pair in this many. Closing that gap would cost churn and work.
 const PAIRS_PER_TOLERATED: u64 = 60;
+
+/// By this step of any job its sample is taken, and the answers about its new vertices are in.
+const SETTLED_STEP: u32 = 2;
 
 /// How things stand at the end of a job.
 pub struct Standing<'a> {
@@ -73,28 +75,24 @@ impl Agenda {
     pub fn walk(
         &self,
         measure: &Matching,
-        (stage, coin): (Stage, Coin),
+        (step, coin): (u32, Coin),
         store: &mut Store,
         inbox: &Inbox,
         outbox: &mut Outbox,
     ) -> u64 {
         walks::hand_over(store, outbox);
-        let roots = match stage {
-            Stage::Open => Some(Roots::Any),
-            Stage::Relay => Some(Roots::Young),
-            Stage::Scatter => Some(Roots::None),
-            _ => None,
-        };
-        let moves = roots.zip(self.party.width(&measure.layout)).map_or(0, |(roots, width)| {
-            let (is_priced, tags, luck) = (self.pricing.is_on, self.party.coin(measure), coin.with(stage as u64));
-            walks::stride(store, Stride { width, roots, is_priced, tags, luck }, outbox)
-        });
-        match stage {
-            Stage::Sample if self.party.seats().is_some() => walks::dismiss(store),
-            Stage::Relay => self.pricing.send_shares(store, outbox),
-            Stage::Solve => prices::settle(store, inbox, coin, outbox),
-            _ => {}
+        let is_first = step == SETTLED_STEP && self.party.seats().is_some();
+        let mut moves = 0;
+        if is_first || (self.party.is_walking() && step.is_multiple_of(2)) {
+            let (takes_roots, is_priced) = (is_first || step == 0, self.pricing.is_on);
+            let (width, tags, luck) =
+                (self.party.width(&measure.layout), self.party.tags(measure), coin.with(step.into()));
+            moves = walks::stride(store, Stride { width, is_first, takes_roots, is_priced, tags, luck }, outbox);
         }
+        if step == SETTLED_STEP {
+            self.pricing.send_shares(store, outbox);
+        }
+        prices::settle(store, inbox, coin, outbox);
         prices::tell_mates(store, outbox);
         moves
     }

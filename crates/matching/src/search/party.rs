@@ -1,8 +1,8 @@
 //! How many pairs the [walks](super::walks) may visit, and when they are gathered.
 //!
-//! Jobs take turns: one walks, and the next gathers the party. Walking in that one too gains nothing, since its solvers
-//! are just then flipping the steepest moves. A party's size follows the updates and what the last one gained, so the
-//! search grows while it pays and fades when it does not.
+//! Jobs take turns: one walks, and the next gathers the party and makes the first stride of another. That stride keeps
+//! clear of the old guests, whose pairs the solvers are just then flipping. A party's size follows the updates and what
+//! the last one gained, so the search grows while it pays and fades when it does not.
 
 use roundhouse_model::Coin;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use crate::layout::Layout;
 use crate::records::Sampled;
 use crate::word::Word;
 
-/// How many moves a walk makes.
+/// How many moves a walk makes, or one more if the job has a step for it.
 const STRIDES: u64 = 3;
 /// What a guest takes of a solver: its pair, the edge that leads to it and about two onward.
 const GUEST_BYTES: u64 = 4 * Sampled::BYTES as u64;
@@ -32,8 +32,7 @@ const PAIRS_PER_LEAST_GAIN: u64 = 2000;
 enum Phase {
     #[default]
     Resting,
-    /// Walk to at most so many guests.
-    Walking(u64),
+    Walking,
     /// Nothing, as a forest has the solvers. The party needs so many of them.
     Waiting(u32),
     Gathering(u32),
@@ -43,65 +42,71 @@ enum Phase {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Party {
     phase: Phase,
-    /// How many there have been.
+    /// How many have been planned, and how many guests the last of them may have.
     number: u64,
-    /// The guests that the updates since the last one began have earned.
+    guests_max: u64,
+    /// The guests that the updates since then have earned.
     earned: u64,
-    /// The pairs that the last one gained.
+    /// The pairs that the last one to be gathered gained.
     gain: u64,
 }
 
 impl Party {
     pub fn is_walking(&self) -> bool {
-        matches!(self.phase, Phase::Walking(_))
+        self.phase == Phase::Walking
     }
 
-    /// How many solvers the party goes to, if this job gathers it.
+    /// How many solvers a party goes to, if this job gathers one.
     pub fn seats(&self) -> Option<u32> {
         if let Phase::Gathering(seats) = self.phase { Some(seats) } else { None }
     }
 
-    /// The coin that tags the guests, and later seats the roots with them.
-    pub fn coin(&self, measure: &Matching) -> Coin {
+    /// The coin that tags the guests.
+    pub fn tags(&self, measure: &Matching) -> Coin {
         measure.party_coin(self.number)
     }
 
-    /// How many moves each cell makes for each side in one stride, if this job walks.
-    pub fn width(&self, layout: &Layout) -> Option<usize> {
-        let Phase::Walking(guests) = self.phase else { return None };
-        Some(guests.div_ceil(2 * STRIDES * layout.grid.cell_count() as u64) as usize)
+    /// The coin that tagged the guests who are being gathered, and now seats the roots with them.
+    pub fn gathered_tags(&self, measure: &Matching) -> Coin {
+        measure.party_coin(self.number - 1)
+    }
+
+    /// How many moves each cell makes for each side in one stride.
+    pub fn width(&self, layout: &Layout) -> usize {
+        self.guests_max.div_ceil(2 * STRIDES * layout.grid.cell_count() as u64) as usize
     }
 
     /// Moves on at the end of a job, and says whether there is work for another.
     pub fn advance(&mut self, standing: &Standing, must_wait: bool) -> bool {
         let grid = standing.grid;
         self.earned += GUESTS_PER_BROKEN * grid.broken + grid.inserted.div_ceil(INSERTS_PER_GUEST);
-        let seated = |seats| if must_wait { Phase::Waiting(seats) } else { Phase::Gathering(seats) };
-        self.phase = match self.phase {
-            // The tally is too old to have the last stride.
-            Phase::Walking(_) => {
-                let bytes = grid.guests * STRIDES / (STRIDES - 1) * GUEST_BYTES;
-                seated(bytes.div_ceil(standing.line_bytes).max(1) as u32)
+        let seats = match self.phase {
+            Phase::Walking => (grid.moves * STRIDES * GUEST_BYTES).div_ceil(standing.line_bytes).max(1) as u32,
+            Phase::Waiting(seats) => seats,
+            Phase::Gathering(_) | Phase::Resting => {
+                self.gain = if self.phase == Phase::Resting { 0 } else { grid.flipped };
+                if self.guests_max == 0 {
+                    self.plan(standing);
+                }
+                self.phase = if self.guests_max > 0 { Phase::Walking } else { Phase::Resting };
+                return self.is_walking();
             }
-            Phase::Waiting(seats) => seated(seats),
-            Phase::Gathering(_) => {
-                self.gain = grid.flipped;
-                self.begin(standing)
-            }
-            Phase::Resting => self.begin(standing),
         };
-        self.phase != Phase::Resting
+        self.phase = if must_wait { Phase::Waiting(seats) } else { Phase::Gathering(seats) };
+        if !must_wait {
+            self.plan(standing);
+        }
+        true
     }
 
-    fn begin(&mut self, &Standing { layout, grid, gap, line_bytes, is_small, .. }: &Standing) -> Phase {
+    /// Decides on the size of the next party.
+    fn plan(&mut self, &Standing { layout, grid, gap, line_bytes, is_small, .. }: &Standing) {
         let earned = std::mem::take(&mut self.earned);
-        if is_small || gap == 0 || (earned == 0 && self.gain <= grid.pairs / PAIRS_PER_LEAST_GAIN) {
-            return Phase::Resting;
-        }
+        let is_paying = earned > 0 || self.gain > grid.pairs / PAIRS_PER_LEAST_GAIN;
         let table_guests = u64::from(layout.grid.rows.max(layout.grid.columns)) * line_bytes / GUEST_BYTES;
         let is_calm = gap <= grid.pairs / PAIRS_PER_TOLERATED;
-        let guests_max = if is_calm { table_guests.min(grid.pairs / PAIRS_PER_CALM_GUEST) } else { table_guests };
-        self.number += 1;
-        Phase::Walking(earned.max(self.gain * GUESTS_PER_GAIN).min(gap * GUESTS_PER_GAIN).min(guests_max))
+        let most = if is_calm { table_guests.min(grid.pairs / PAIRS_PER_CALM_GUEST) } else { table_guests };
+        let wanted = earned.max(self.gain * GUESTS_PER_GAIN).min(gap * GUESTS_PER_GAIN);
+        (self.number, self.guests_max) = (self.number + 1, if is_paying && !is_small { wanted.min(most) } else { 0 });
     }
 }

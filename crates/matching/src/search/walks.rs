@@ -36,7 +36,10 @@ const SLOTS_PER_ROOT_MAX: usize = 128;
 pub struct Stride {
     /// How many moves a cell picks for each side.
     pub width: usize,
-    pub roots: Roots,
+    /// Whether it begins a party. The last one has been gathered then, but is still marked.
+    pub is_first: bool,
+    /// Whether free vertices start new walks.
+    pub takes_roots: bool,
     /// Whether a vertex with no price will get one.
     pub is_priced: bool,
     /// The party's coin, which tags the walks.
@@ -44,25 +47,27 @@ pub struct Stride {
     pub luck: Coin,
 }
 
-/// Which free vertices start new walks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Roots {
-    None,
-    /// Those that have just become free.
-    Young,
-    /// Those, and some of the others.
-    Any,
-}
-
 /// Picks and broadcasts the next moves, and returns how many there were.
 pub fn stride(store: &mut Store, stride: Stride, outbox: &mut Outbox) -> u64 {
-    let mut moved = 0;
-    for side in Side::BOTH {
+    let moves = Side::BOTH.map(|side| {
         let line_len = store.layout.line_len(side);
         let (near, far) = side.split(&mut store.sides);
-        add_roots(near, stride, stride.width * line_len);
+        if stride.is_first {
+            near.queues.holes.clear_all();
+        }
+        if stride.takes_roots {
+            add_roots(near, stride, stride.width * line_len);
+        }
         let moves = steepest(near, far, stride, MOVES_PER_HOLE.div_ceil(line_len));
         near.queues.holes.clear_all();
+        moves
+    });
+    if stride.is_first {
+        dismiss(store);
+    }
+    let mut moved = 0;
+    for (side, moves) in Side::BOTH.into_iter().zip(moves) {
+        let (near, far) = side.split(&mut store.sides);
         for (_, [hole, taken]) in moves.finish().take(stride.width) {
             if !outbox.can_broadcast::<Joined>(side.other()) {
                 break;
@@ -80,9 +85,7 @@ pub fn stride(store: &mut Store, stride: Stride, outbox: &mut Outbox) -> u64 {
 fn add_roots(vertices: &mut Vertices, stride: Stride, wanted: usize) {
     let Vertices { table, queues, .. } = vertices;
     let (mut lap, mut added) = (queues.young.lap(), 0);
-    while stride.roots != Roots::None
-        && let Some(slot) = queues.young.next(&mut lap)
-    {
+    while let Some(slot) = queues.young.next(&mut lap) {
         if !stride.is_priced || table.prices(slot).own.is_known() {
             queues.young.clear(slot);
             if table.state(slot).status() == Status::Free && added < YOUNG_PER_MOVE_MAX * wanted {
@@ -91,13 +94,11 @@ fn add_roots(vertices: &mut Vertices, stride: Stride, wanted: usize) {
             }
         }
     }
-    if stride.roots == Roots::Any {
-        let wanted = wanted * ROOTS_PER_MOVE;
-        let first = stride.luck.below(0, table.slots().into()) as Slot;
-        let slots = (first..table.slots()).chain(0..first).take(wanted * SLOTS_PER_ROOT_MAX);
-        let is_root = |&slot: &Slot| table.state(slot).status() == Status::Free && !queues.young.has(slot);
-        slots.filter(is_root).take(wanted.saturating_sub(added)).for_each(|slot| queues.holes.set(slot));
-    }
+    let (wanted, first) = (wanted * ROOTS_PER_MOVE, stride.luck.below(0, table.slots().into()) as Slot);
+    let slots = (first..table.slots()).chain(0..first).take(wanted * SLOTS_PER_ROOT_MAX);
+    let is_idle = |slot| !queues.young.has(slot) && !queues.party.has(slot);
+    let roots = slots.filter(|&slot| table.state(slot).status() == Status::Free && is_idle(slot));
+    roots.take(wanted.saturating_sub(added)).for_each(|slot| queues.holes.set(slot));
 }
 
 /// The moves that lower the price of a hole the most, as `[hole, taken]`, with up to `per_hole` of each hole.
@@ -171,9 +172,9 @@ pub fn hear(store: &mut Store, inbox: &Inbox) {
 }
 
 /// Forgets the walks, once they have been gathered.
-pub fn dismiss(store: &mut Store) {
+fn dismiss(store: &mut Store) {
     for Vertices { table, queues, .. } in &mut store.sides {
         queues.party.iter().for_each(|slot| table.set_state(slot, table.state(slot).with_tag(None)));
-        [&mut queues.party, &mut queues.holes, &mut queues.taken].into_iter().for_each(|queue| queue.clear_all());
+        queues.party.clear_all();
     }
 }
