@@ -33,7 +33,7 @@ impl<'a> Tail<'a> {
         Ok(Self {
             source,
             log_nodes: board.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect(),
-            call: Follow { measure, lanes, after: stable.closed_at },
+            call: Follow { measure, lanes, after: stable.closed_at, pipe: None },
             file: source.host.disk().scratch()?,
             runs: Vec::new(),
             jobs: vec![(stable.batch, 0)],

@@ -67,10 +67,15 @@ impl Drop for Waiting<'_> {
 }
 
 impl Host {
+    /// A number that no node is likely to have drawn before, in this life or another.
+    pub fn fresh_number(&self) -> u64 {
+        self.0.rpc.next_call.fetch_add(1, Ordering::Relaxed)
+    }
+
     /// Sends `call` once, and waits for its answer.
     pub async fn call<C: Call>(&self, to: NodeId, call: &C, timeout: Duration) -> Result<C::Reply, NoAnswer> {
         let rpc = &self.0.rpc;
-        let number = rpc.next_call.fetch_add(1, Ordering::Relaxed);
+        let number = self.fresh_number();
         let (sender, receiver) = oneshot::channel();
         rpc.waiting.lock().insert((to, number), sender);
         let _waiting = Waiting(rpc, (to, number));

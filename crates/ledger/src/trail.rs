@@ -36,6 +36,13 @@ pub struct Stretch {
     pub through: LogIndex,
 }
 
+impl Stretch {
+    /// Whether waiting could not make it longer.
+    pub fn is_full(&self) -> bool {
+        self.marks.len() == STRETCH_MARKS_MAX
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Trail {
     /// Marks up to here have been dropped.

@@ -19,6 +19,9 @@ pub struct Follow {
     pub lanes: LaneSet,
     /// The last entry already seen: an earlier [`Feed::through`], or a [`Checkpoint::closed_at`](crate::Checkpoint).
     pub after: LogIndex,
+    /// Calls that name the same pipe are answered in turn, each from where the answer before ended. So an asker that is
+    /// far from the log can keep several calls waiting there, and need not spend a round trip on each answer.
+    pub pipe: Option<u64>,
 }
 call!(22, Follow => Result<Feed, FeedError>);
 
@@ -27,8 +30,12 @@ call!(22, Follow => Result<Feed, FeedError>);
 pub struct Feed {
     /// What was applied, in order. Refused and repeated requests are not here.
     pub items: Vec<FeedItem>,
+    /// The entry before the first that was looked at. In a pipe it is not the one asked for, and shows if an answer is lost.
+    pub after: LogIndex,
     /// The last entry looked at.
     pub through: LogIndex,
+    /// How long the log node kept the call. The rest of its time was the network's.
+    pub held_ms: u32,
 }
 
 /// One thing that the cells must act on.

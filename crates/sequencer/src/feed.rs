@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::entries::Entries;
 use crate::office::Office;
+use crate::pipes::Pipes;
 
 /// A feed ends with the entry that takes it past this size.
 const FEED_BYTES: usize = 256 << 10;
@@ -22,9 +23,7 @@ const READ_TIME: Duration = Duration::from_millis(20);
 /// The most feeds that are being read at once. Each may hold an entry of 2 MiB, and as much again of its own.
 const READS_MAX: usize = 2;
 /// How long a few updates wait for more before they are sent without a close. No job waits for that: a close ends it.
-const GATHER: Duration = Duration::from_millis(25);
-/// This many entries are sent at once.
-const GATHER_ENTRIES: usize = 8;
+const GATHER: Duration = Duration::from_millis(40);
 /// How long a call waits while the log moves with nothing for it. The answer shows the relay that this node is alive.
 const MOVING_WAIT: Duration = Duration::from_millis(200);
 /// How long it waits while the log is still.
@@ -33,52 +32,60 @@ const STILL_WAIT: Duration = Duration::from_secs(1);
 struct Feeder {
     office: Arc<Office>,
     entries: Entries,
+    pipes: Pipes,
     reads: Semaphore,
 }
 
 pub(crate) fn serve(office: &Arc<Office>) {
     let (entries, reads) = (Entries::new(office), Semaphore::new(READS_MAX));
-    let feeder = Arc::new(Feeder { office: office.clone(), entries, reads });
+    let feeder = Arc::new(Feeder { office: office.clone(), entries, pipes: Pipes::default(), reads });
     office.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call));
 }
 
 impl Feeder {
-    async fn follow(self: Arc<Self>, call: Follow) -> Result<Feed, FeedError> {
+    async fn follow(self: Arc<Self>, mut call: Follow) -> Result<Feed, FeedError> {
         if !self.office.has_measure(call.measure) {
             return Err(FeedError::Unable);
         }
-        let stretch = self.wait(&call).await?;
-        if stretch.marks.is_empty() {
-            return Ok(Feed { items: Vec::new(), through: stretch.through });
-        }
-        let _turn = self.reads.acquire().await;
-        self.read(&call, stretch).await
+        let (arrived, cursor) = (Instant::now(), self.pipes.cursor(call.pipe));
+        let mut cursor = cursor.lock().await;
+        call.after = call.after.max(cursor.through);
+        let stretch = self.wait(&call, arrived, cursor.is_behind).await?;
+        let (items, through) = self.read(&call, &stretch).await?;
+        (cursor.through, cursor.is_behind) = (through, through < stretch.through);
+        Ok(Feed { items, after: call.after, through, held_ms: arrived.elapsed().as_millis() as u32 })
     }
 
-    async fn wait(&self, call: &Follow) -> Result<Stretch, FeedError> {
+    /// Waits until there is enough to answer with, or the call has waited long enough.
+    async fn wait(&self, call: &Follow, arrived: Instant, is_behind: bool) -> Result<Stretch, FeedError> {
         let (began, mut news) = (Instant::now(), self.office.news());
         loop {
             let is_caught_up = self.office.status.borrow().is_caught_up;
             let stretch = self.office.read(|ledger| ledger.stretch(call.measure, call.after))?;
             let has_close = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_)));
             let wait = match stretch.marks.len() {
-                count if has_close || count >= GATHER_ENTRIES => return Ok(stretch),
+                1.. if has_close || is_behind || stretch.is_full() => return Ok(stretch),
                 1.. => GATHER,
                 0 if stretch.through > call.after => MOVING_WAIT,
                 0 if is_caught_up => STILL_WAIT,
                 // What a stale node has is committed and so true, but its having nothing more says nothing.
                 0 => return Err(FeedError::Unable),
             };
-            if !news.wait(began + wait).await {
+            if !news.wait((began + wait).min(arrived + STILL_WAIT)).await {
                 return Ok(stretch);
             }
         }
     }
 
-    async fn read(&self, call: &Follow, stretch: Stretch) -> Result<Feed, FeedError> {
+    /// What `call` wants from the start of `stretch`, and the last entry that this covers.
+    async fn read(&self, call: &Follow, stretch: &Stretch) -> Result<(Vec<FeedItem>, LogIndex), FeedError> {
+        if stretch.marks.is_empty() {
+            return Ok((Vec::new(), stretch.through));
+        }
+        let _turn = self.reads.acquire().await;
         let (began, mut picked) = (Instant::now(), RecordsBuilder::default());
         let (mut through, mut job) = (stretch.through, None);
-        for (index, mark) in stretch.marks {
+        for &(index, mark) in &stretch.marks {
             match mark {
                 Mark::Closed(closed) => job = Some(closed),
                 Mark::Saved { skipped } => self.pick(call, index, skipped, &mut picked).await?,
@@ -89,7 +96,7 @@ impl Feeder {
             }
         }
         let updates = (picked.len_bytes() > 0).then(|| FeedItem::Updates(picked.finish()));
-        Ok(Feed { items: updates.into_iter().chain(job.map(FeedItem::Close)).collect(), through })
+        Ok((updates.into_iter().chain(job.map(FeedItem::Close)).collect(), through))
     }
 
     /// Adds to `picked` the records that `call` wants from the applied requests of one entry.

@@ -16,6 +16,7 @@ mod admin;
 mod entries;
 mod feed;
 mod office;
+mod pipes;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
 mod results;

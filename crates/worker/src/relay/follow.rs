@@ -2,62 +2,63 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::FutureExt;
+use futures::future::select_all;
 use roundhouse_model::{LaneSet, MeasureId, NodeId};
 use roundhouse_protocol::{FeedItem, Follow, LogIndex};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::line::Line;
 use crate::site::Site;
 
 /// After this much silence the next log node is asked as well. A paused node looks just like a quiet log.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const STAND_IN_FOR: Duration = Duration::from_secs(3);
-const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 
 pub(super) struct Follower<'a> {
     site: &'a Site,
     call: Follow,
+    /// The line that brought the last feed.
+    line: Option<Line<'a>>,
     /// A log node that answered when this relay's own did not, and until when it is asked first.
     stand_in: Option<(NodeId, Instant)>,
 }
 
 impl<'a> Follower<'a> {
     pub(super) fn new(site: &'a Site, measure: MeasureId, lanes: LaneSet, after: LogIndex) -> Self {
-        Self { site, call: Follow { measure, lanes, after }, stand_in: None }
+        Self { site, call: Follow { measure, lanes, after, pipe: None }, line: None, stand_in: None }
     }
 
     /// The next stretch of the log. If that has been cut this waits for ever, and the supervisor starts a new relay.
     pub(super) async fn next(&mut self) -> Vec<FeedItem> {
-        let (site, call) = (self.site, &self.call);
-        let ask = |node: NodeId, pause: Duration| async move {
-            if !pause.is_zero() {
-                sleep(pause).await;
+        let first_choice = self.preferences().next();
+        let mut lines = Vec::from_iter(self.line.take().filter(|line| Some(line.node) == first_choice));
+        let mut wants_another = lines.is_empty();
+        let (line, feed) = loop {
+            let unasked = self.preferences().find(|&node| lines.iter().all(|line| line.node != node));
+            lines.extend(unasked.filter(|_| wants_another).map(|node| self.open_line(node)));
+            wants_another = true;
+            if lines.is_empty() {
+                sleep(HEDGE_AFTER).await;
+                continue;
             }
-            (node, site.host.call(node, call, CALL_TIMEOUT).await)
+            let first_answer =
+                select_all(lines.iter_mut().map(|line| line.next().boxed())).map(|(feed, at, _)| (feed, at));
+            if let Ok((Some(feed), at)) = timeout(HEDGE_AFTER, first_answer).await {
+                break (lines.swap_remove(at), feed);
+            }
+            let log_nodes = self.site.log.log_nodes();
+            lines.retain(|line| log_nodes.contains(&line.node));
         };
-        let (mut asked, mut calls) = (Vec::new(), FuturesUnordered::new());
-        let (node, feed) = loop {
-            if let Some(node) = self.preferences().find(|node| !asked.contains(node)) {
-                asked.push(node);
-                calls.push(ask(node, Duration::ZERO));
-            }
-            match timeout(HEDGE_AFTER, calls.next()).await {
-                Ok(Some((node, Ok(Ok(feed))))) if feed.through > call.after => break (node, feed),
-                Ok(Some((node, Ok(Ok(_nothing_yet))))) => calls.push(ask(node, Duration::from_millis(1))),
-                Ok(Some((node, _refused))) if site.log.log_nodes().contains(&node) => {
-                    calls.push(ask(node, REFUSAL_PAUSE))
-                }
-                _ => {}
-            }
-        };
-        drop(calls);
-        if node != asked[0] {
-            self.stand_in = Some((node, Instant::now() + STAND_IN_FOR));
+        if Some(line.node) != first_choice {
+            self.stand_in = Some((line.node, Instant::now() + STAND_IN_FOR));
         }
-        self.call.after = feed.through;
+        (self.call.after, self.line) = (feed.through, Some(line));
         feed.items
+    }
+
+    fn open_line(&self, node: NodeId) -> Line<'a> {
+        Line::new(&self.site.host, node, Follow { pipe: Some(self.site.host.fresh_number()), ..self.call.clone() })
     }
 
     /// The log nodes, in the order to ask them.
@@ -71,6 +72,10 @@ impl<'a> Follower<'a> {
         let own_place = self.site.host.id().index() % followers.len().max(1);
         followers.rotate_left(own_place);
         let stand_in = self.stand_in.filter(|&(_, until)| Instant::now() < until).map(|(node, _)| node);
-        stand_in.into_iter().chain(followers).chain(leader)
+        stand_in
+            .filter(|node| followers.contains(node) || leader.contains(node))
+            .into_iter()
+            .chain(followers)
+            .chain(leader)
     }
 }

@@ -3,6 +3,7 @@
 //! Its pages are letters like any other, so twins, replay and asking again all work for them as they do for rounds.
 
 mod follow;
+mod line;
 mod pager;
 
 use std::convert::Infallible;
