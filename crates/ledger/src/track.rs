@@ -36,6 +36,8 @@ pub(crate) struct Track {
     saved_updates: u64,
     freshness_ms: u64,
     pub timings: VecDeque<Timing>,
+    /// About how long a close takes to reach the cells and their report to come back, together.
+    pub travel_ms: u64,
     pub wear: Wear,
     pub needs: Needs,
     pub results: Results,
@@ -53,11 +55,10 @@ pub(crate) struct InFlight {
 /// How long one job took.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Timing {
-    /// From its close to the publishing of the job before it; zero if it did not have to wait.
-    pub waited_ms: u64,
-    /// From then to its own publishing.
+    /// From its close, or the publishing of the job before it if that came later, to its own publishing.
     pub ran_ms: u64,
-    pub rounds: u32,
+    /// How long the cells worked on it.
+    pub busy_ms: u64,
 }
 
 /// What has happened since the newest job that was given a checkpoint.
@@ -85,6 +86,7 @@ impl Track {
             saved_updates: 0,
             freshness_ms: 0,
             timings: VecDeque::new(),
+            travel_ms: 0,
             wear: Wear::default(),
             needs: Needs::new(policy.grid.cell_count(), empty),
             results: Results::new(Published { batch: Batch(0), summary: empty.summary.clone(), rounds: 0 }),
@@ -157,8 +159,11 @@ impl Track {
         };
         self.in_flight.pop_front();
         self.freshness_ms = opened_ms.map_or(self.freshness_ms, |opened_ms| now_ms - opened_ms);
-        let started_ms = closed_ms.max(self.results.newest_ms());
-        let timing = Timing { waited_ms: started_ms - closed_ms, ran_ms: now_ms - started_ms, rounds: report.rounds };
+        let timing =
+            Timing { ran_ms: now_ms - closed_ms.max(self.results.newest_ms()), busy_ms: report.busy_ms.into() };
+        // A job that queued only bounds the travel, or closing early would feed on itself. One slow sync counts little.
+        let rise_ms = if report.idle_ms > 0 { timing.busy_ms / 8 } else { 0 };
+        self.travel_ms = (now_ms - closed_ms).saturating_sub(timing.busy_ms).min(self.travel_ms + rise_ms);
         self.timings.truncate(TIMINGS_KEPT - 1);
         self.timings.push_front(timing);
         if job.batch > self.wear.since {

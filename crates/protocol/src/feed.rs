@@ -76,5 +76,9 @@ pub struct Finished {
     pub outcome: Outcome,
     /// The exchanges that the result waited for, this report included.
     pub rounds: u32,
+    /// How long the reporting cell waited for the job's updates. It is zero if the job had to wait for the cell.
+    pub idle_ms: u32,
+    /// How long it then took over the job. Only the pace of later batches depends on these two.
+    pub busy_ms: u32,
 }
 call!(23, Finished => FromLeader<bool>);

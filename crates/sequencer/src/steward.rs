@@ -37,13 +37,12 @@ fn hear(office: &Office, Heartbeats { pulses, board_version }: Heartbeats) -> Fr
 }
 
 async fn close_batches(office: Arc<Office>) {
-    let round_delay_ms = office.plan.cluster().round_delay_ms;
     let mut news = office.news();
     loop {
         let turn = office.lead(|ledger, tenure| {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
-            (Pace { round_delay_ms, wants_room }.turn(ledger, now_ms), now_ms)
+            (Pace { wants_room }.turn(ledger, now_ms), now_ms)
         });
         let pause = match turn {
             Ok((Turn::Close(closing), _)) => {

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use roundhouse_model::{Batch, CellId, Round, Update};
 use roundhouse_protocol::{Finished, Holding, Job, Letter, Page, Sender, Stage, Stamp};
 use roundhouse_rounds::{Cell, Moment, Outcome, Step};
 use roundhouse_store::{History, checkpoint};
+use tokio::time::Instant;
 
 use crate::checkpoints;
 use crate::desk::Desk;
@@ -59,12 +61,16 @@ pub(crate) async fn run(
     let mut copy = Copy { site, desk, id, state: Arc::new(Mutex::new(state)), poster, collector };
     let reporter = (id == REPORTING_CELL).then(|| Reporter::start(site.clone()));
     loop {
-        let (job, last_page) = copy.take_pages(after).await;
+        let began = Instant::now();
+        let (job, last_page, idle) = copy.take_pages(after).await;
         let (outcome, exchanges) = copy.run_rounds(after, job, last_page).await?;
         if let Some(reporter) = &reporter {
             // The relay of the batch is one. What a lone cell says to itself passes between no nodes.
             let rounds = 1 + if desk.receivers.len() > 1 { exchanges.0 } else { 0 };
-            reporter.report(Finished { measure: desk.measure, batch: job.batch, outcome, rounds }).await;
+            let [idle_ms, busy_ms] = [idle, began.elapsed() - idle].map(|time| time.as_millis() as u32);
+            reporter
+                .report(Finished { measure: desk.measure, batch: job.batch, outcome, rounds, idle_ms, busy_ms })
+                .await;
         }
         if job.checkpoint_keeping.is_some() {
             copy.write_checkpoint(job.batch).await;
@@ -102,16 +108,18 @@ impl Copy<'_> {
     }
 
     /// Applies all but the last of a job's pages. The last goes to the other thread together with the first step.
-    async fn take_pages(&mut self, after: Batch) -> (Job, Page) {
+    /// Also says how long it waited for them.
+    async fn take_pages(&mut self, after: Batch) -> (Job, Page, Duration) {
         let grid = self.site.measures[self.desk.measure.index()].setup().grid;
         let relay = [Sender::Relay(grid.diagonal(self.id))];
-        let mut number = 0;
+        let (mut number, mut idle) = (0, Duration::ZERO);
         loop {
-            let stamp = Stamp { after, stage: Stage::Page(number) };
+            let (stamp, began) = (Stamp { after, stage: Stage::Page(number) }, Instant::now());
             let body = self.collector.receive(stamp, &relay).await.remove(0);
+            idle += began.elapsed();
             let page: Page = postcard::from_bytes(&body).expect("a relay sends pages");
             match page.close {
-                Some(job) => return (job, page),
+                Some(job) => return (job, page, idle),
                 None => self.compute(move |state| state.apply(&page)).await,
             }
             number += 1;

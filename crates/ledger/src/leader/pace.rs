@@ -2,10 +2,14 @@
 //!
 //! An update waits for its batch to close and then for its job. So a batch closes as soon as the cells can start on
 //! it, and no sooner: a job that has to queue only keeps later updates out. Slow jobs thus get large batches.
+//!
+//! A close takes time to reach the cells, and their report to come back, so waiting for the report would leave them idle
+//! for both. The next batch therefore closes one job's working time after the last one could start, if no report has
+//! come by then. Both times are measured, so the one rule serves a fast network, a slow one and busy cells.
 
 use roundhouse_model::MeasureId;
 
-use crate::track::{Timing, Track};
+use crate::track::Track;
 use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
 
 /// The least time between two closes, as every job costs each cell a few rounds of messages however small it is.
@@ -14,14 +18,10 @@ const CLOSE_PAUSE_MS: u64 = 100;
 const SPARING_PAUSE_MS: u64 = 500;
 /// The same for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
-/// With shorter hops, closing early gains less than a wrong guess loses.
-const OVERLAP_HOP_MS_MIN: u64 = 50;
 
 /// What the pace depends on beside the ledger.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pace {
-    /// The time that a message between workers is known to take.
-    pub round_delay_ms: u64,
     /// Whether an insert is waiting for room that only checkpoints can free.
     pub wants_room: bool,
 }
@@ -46,7 +46,7 @@ impl Pace {
         let is_bound = |&measure: &MeasureId| ledger.track(measure).policy.every_batch;
         let wanted = ledger.measures().filter_map(|measure| self.wants_job_ms(ledger, measure)).min();
         let pause_ms = if ledger.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS };
-        let free = ledger.measures().filter(is_bound).map(|measure| self.free_ms(ledger.track(measure), pause_ms));
+        let free = ledger.measures().filter(is_bound).map(|measure| free_ms(ledger.track(measure), pause_ms));
         match wanted.map(|wanted_ms| free.fold(wanted_ms, u64::max)) {
             None | Some(u64::MAX) => Turn::Rest,
             Some(at_ms) if at_ms > now_ms => Turn::WaitUntil(at_ms),
@@ -77,28 +77,23 @@ impl Pace {
             since_ms => Some(since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS)),
         }
     }
+}
 
-    /// From when another job would find the cells of `track` free by the time it reached them.
-    fn free_ms(self, track: &Track, pause_ms: u64) -> u64 {
-        let paced_ms = track.closed_ms.map_or(0, |closed_ms| closed_ms + pause_ms);
-        let round_ms = |timing: &Timing| timing.ran_ms / (u64::from(timing.rounds) + 1);
-        let hop_ms = track.timings.iter().map(round_ms).min().map_or(0, |hop_ms| hop_ms.max(self.round_delay_ms));
-        match (track.in_flight.front(), track.in_flight.len()) {
-            _ if is_filling(track) => 0,
-            (None, _) => paced_ms,
-            (Some(running), 1) if hop_ms >= OVERLAP_HOP_MS_MIN => {
-                // A job that queued had its relay hop while it waited.
-                let rounds_ms =
-                    track.typical(|timing| timing.ran_ms.saturating_sub(hop_ms.saturating_sub(timing.waited_ms)));
-                let started_ms = (running.closed_ms + hop_ms).max(track.results.newest_ms());
-                (started_ms + rounds_ms - hop_ms).max(paced_ms)
-            }
-            _ => u64::MAX,
+/// From when another job would find the cells of `track` free by the time it reached them.
+fn free_ms(track: &Track, pause_ms: u64) -> u64 {
+    let paced_ms = track.closed_ms.map_or(0, |closed_ms| closed_ms + pause_ms);
+    match (track.in_flight.front(), track.in_flight.len()) {
+        _ if is_filling(track) => 0,
+        (None, _) => paced_ms,
+        (Some(running), 1) if !track.timings.is_empty() => {
+            let unhindered_ms = running.closed_ms.max(track.results.newest_ms().saturating_sub(track.travel_ms));
+            (unhindered_ms + track.typical(|timing| timing.busy_ms)).max(paced_ms)
         }
+        _ => u64::MAX,
     }
 }
 
-/// Whether the next job is so large that the largest request might not fit any more.
+/// Whether the open batch is about to turn requests away. Only then is a job that has to queue the lesser evil.
 fn is_filling(track: &Track) -> bool {
-    track.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 2)
+    track.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
 }

@@ -7,35 +7,55 @@ use roundhouse_ledger::{Answer, Command};
 use roundhouse_model::Batch;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 
+use roundhouse_protocol::{Finished, Request};
+
 use crate::bench::{Bench, delete, report};
+
+/// How long the matching takes.
+#[derive(Clone, Copy)]
+struct Cells {
+    /// From a close to its reaching the cells, and from their finishing to the report's reaching the leader.
+    travel_ms: [u64; 2],
+    /// The work of the job of each number, given its updates.
+    busy_ms: fn(usize, u64) -> u64,
+    updates_per_request: u32,
+}
+
+const FAST: Cells = Cells { travel_ms: [1, 0], busy_ms: |_, _| 4, updates_per_request: 1 };
+const FAR: Cells = Cells { travel_ms: [225, 75], busy_ms: |_, _| 600, ..FAST };
 
 /// Writes to both graphs every 10 ms for 20 s, and runs for 60 s. Returns the matching's jobs, each with the times at
 /// which it was closed and published, and the batches of betweenness.
-fn run(hop_ms: u64, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
-    let mut bench = Bench::new(Cluster::of_size(3));
-    let (mut jobs, mut skipping, mut due) = (Vec::<(u64, u64)>::new(), Vec::new(), [VecDeque::new(), VecDeque::new()]);
+fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    let (mut jobs, mut skipping, mut due) = (Vec::new(), Vec::new(), [VecDeque::new(), VecDeque::new()]);
+    let (mut free_ms, mut open_updates) = (0, 0);
     for now_ms in 0..60_000 {
         bench.now_ms = now_ms;
-        for measure in [MATCHING, BETWEENNESS] {
-            if now_ms < 20_000 && now_ms % 10 == 0 {
-                bench.save(delete(measure)).unwrap();
-            }
-            if let Some(&(_, batch)) = due[measure.index()].front().filter(|&&(at_ms, _)| at_ms <= now_ms) {
-                due[measure.index()].pop_front();
-                bench.commit(Command::Publish(report(measure, batch, 0)));
-                bench.commit(Command::Stabilize(measure, batch));
+        if now_ms < 20_000 && now_ms % 10 == 0 {
+            bench.save(Request { diagonal_updates: vec![cells.updates_per_request], ..delete(MATCHING) }).unwrap();
+            bench.save(delete(BETWEENNESS)).unwrap();
+            open_updates += u64::from(cells.updates_per_request);
+        }
+        for due in &mut due {
+            if let Some((_, report)) = due.pop_front_if(|(at_ms, _): &mut (u64, Finished)| *at_ms <= now_ms) {
+                bench.commit(Command::Publish(report.clone()));
+                bench.commit(Command::Stabilize(report.measure, report.batch));
             }
         }
-        if let Turn::Close(closing) = (Pace { round_delay_ms: hop_ms, wants_room: false }).turn(&bench.ledger, now_ms) {
+        if let Turn::Close(closing) = Pace::default().turn(&bench.ledger, now_ms) {
             let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing.clone())) else { panic!() };
-            // One hop through the relay, and then four rounds once the cells are free.
-            let published_ms = (now_ms + hop_ms).max(jobs.last().map_or(0, |job| job.1)) + 4 * hop_ms;
-            jobs.push((now_ms, published_ms));
-            due[0].push_back((published_ms, batch));
+            let idle_ms = (now_ms + cells.travel_ms[0]).saturating_sub(free_ms);
+            let busy_ms = (cells.busy_ms)(jobs.len(), std::mem::take(&mut open_updates));
+            free_ms += idle_ms + busy_ms;
+            jobs.push((now_ms, free_ms + cells.travel_ms[1]));
+            let report_of_job =
+                Finished { idle_ms: idle_ms as u32, busy_ms: busy_ms as u32, ..report(MATCHING, batch, 0) };
+            due[0].push_back((free_ms + cells.travel_ms[1], report_of_job));
             if closing.joining.contains(&BETWEENNESS) {
                 assert!(due[1].is_empty());
                 skipping.push(batch);
-                due[1].push_back((now_ms + betweenness_ms, batch));
+                due[1].push_back((now_ms + betweenness_ms, report(BETWEENNESS, batch, 0)));
             }
         }
     }
@@ -50,18 +70,38 @@ fn run(hop_ms: u64, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
 #[test]
 fn fast_jobs_run_ten_times_a_second_whatever_betweenness_takes() {
     for (betweenness_ms, job_count) in [(10, 21), (7_000, 4)] {
-        let (jobs, skipping) = run(1, betweenness_ms);
+        let (jobs, skipping) = run(FAST, betweenness_ms);
         assert!(jobs[..200].iter().zip((0..).step_by(100)).all(|(job, at_ms)| job.0 == at_ms));
         assert_eq!(skipping.len(), job_count);
     }
 }
 
+/// The longest that an update waited in any job from the one numbered `first` on.
+fn worst_wait_ms(jobs: &[(u64, u64)], first: usize) -> u64 {
+    let pairs = jobs[first - 1..].windows(2).take_while(|pair| pair[1].0 < 20_000);
+    pairs.map(|pair| pair[1].1 - pair[0].0).max().unwrap()
+}
+
 #[test]
-fn with_slow_rounds_the_relay_hop_overlaps_the_job_before() {
-    let (jobs, _) = run(150, 3_000);
-    for pair in jobs[2..30].windows(2) {
-        assert_eq!((pair[1].1 - pair[0].1, pair[1].1 - pair[1].0), (600, 750));
+fn on_a_slow_network_the_cells_never_rest_and_jobs_do_not_queue() {
+    let (jobs, _) = run(FAR, 3_000);
+    for pair in jobs[5..30].windows(2) {
+        assert_eq!((pair[1].1 - pair[0].1, pair[1].1 - pair[1].0), (600, 225 + 600 + 75));
     }
+}
+
+#[test]
+fn a_slow_spell_leaves_no_queue_behind() {
+    let (jobs, _) = run(Cells { busy_ms: |job, _| if (4..10).contains(&job) { 1_000 } else { 600 }, ..FAR }, 3_000);
+    assert_eq!(worst_wait_ms(&jobs, 16), 2 * 600 + 300);
+}
+
+#[test]
+fn near_saturation_batches_grow_instead_of_queueing() {
+    // A job of 200,000 updates takes as long as they take to come, and any smaller job takes longer than that.
+    let busy_ms = |_, updates| 100 + updates / 500;
+    let (jobs, _) = run(Cells { busy_ms, updates_per_request: 4_000, ..FAST }, 3_000);
+    assert!(worst_wait_ms(&jobs, 2) < 1_200, "{jobs:?}");
 }
 
 #[test]
