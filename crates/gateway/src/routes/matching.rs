@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
+use futures::future::{OptionFuture, join};
 use roundhouse_matching::{Side, Summary};
 use roundhouse_plan::MATCHING;
 use roundhouse_protocol::{Holding, Lookup, Published};
@@ -101,7 +102,14 @@ pub(super) async fn right(State(gateway): Shared, Segment(id): Segment, wanted: 
 async fn pair(gateway: &Gateway, side: Side, id: &str, wanted: Wanted) -> Result<Response, Error> {
     let id = decimal(id.as_bytes()).ok_or_else(|| Error::bad_request("an id is a decimal number below 2^64"))?;
     let results = &gateway.results[MATCHING.index()];
-    let result = results.choose(wanted).await?;
+    // While the leader is asked, the cell is too: the result at hand nearly always turns out to be the newest.
+    let guess = results.at_hand().filter(|_| wanted == Wanted::Newest);
+    let guessing = guess.as_ref().map(|guess| pair_in(gateway, guess, side, id, Patience::BRIEF));
+    let (result, guessed) = join(results.choose(wanted), OptionFuture::from(guessing)).await;
+    let result = result?;
+    if let Some(Ok(answer)) = guessed.filter(|_| guess.is_some_and(|guess| guess.batch == result.batch)) {
+        return Ok(answer);
+    }
     let answer = pair_in(gateway, &result, side, id, Patience::USUAL).await;
     match (&answer, wanted) {
         // It may have expired meanwhile, which is 410 and not 503.
