@@ -9,11 +9,11 @@ mod net;
 mod rpc;
 mod vitals;
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::NodeId;
-use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 pub use disk::{Disk, File, FileReader, FileWriter};
@@ -35,26 +35,28 @@ pub struct Machine {
     pub resident_bytes: fn() -> u64,
 }
 
-/// A machine's spare threads.
-pub enum Threads {
-    /// Tokio's own.
-    Real {
-        /// The runtime whose spare threads are kept for the log.
-        for_log: Handle,
-        /// The runtime whose spare threads give way to all others.
-        for_background: Handle,
-        /// Has the event loop look at its tasks, even while it is [hushed](Net::hush).
-        wake_loop: Arc<dyn Fn() + Send + Sync>,
-    },
-    /// None. Work is done in an instant, between two waits that this draws, in which the node may crash.
-    Simulated(Box<dyn Fn() -> [Duration; 2] + Send + Sync>),
+/// Which of a machine's threads do a piece of work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crew {
+    /// Any spare ones.
+    Usual,
+    /// The log's own. Every write waits for its syncs, so they must not queue behind a cell's steps.
+    Log,
+    /// Whichever gets a cell's step done soonest. The node's messages may be held up for a few milliseconds.
+    Step,
+    /// Those that give way to all others on the machine.
+    Background,
 }
 
-/// Which of the spare threads.
-enum Crew {
-    Usual,
-    Log,
-    Background,
+/// Something for a thread to do.
+pub type Work = Box<dyn FnOnce() + Send>;
+
+/// A machine's spare threads.
+pub enum Threads {
+    /// The function starts the work, and returns at once.
+    Real(Box<dyn Fn(Crew, Work) + Send + Sync>),
+    /// None. Work is done in an instant, between two waits that this draws, in which the node may crash.
+    Simulated(Box<dyn Fn() -> [Duration; 2] + Send + Sync>),
 }
 
 /// One node's handle on its machine. Clones share everything.
@@ -102,50 +104,27 @@ impl Host {
 
     /// Runs a long computation or a sync without holding up the node's messages. It goes on if the caller gives up.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.on_spare_thread(Crew::Usual, work).await
+        self.blocking_on(Crew::Usual, work).await
     }
 
-    /// The same on threads of the log's own. Every write waits for its syncs, so they must not queue behind a cell's steps.
-    pub async fn blocking_for_log<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.on_spare_thread(Crew::Log, work).await
-    }
-
-    /// The same on threads that give way to all others on the machine.
-    pub async fn blocking_in_background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.on_spare_thread(Crew::Background, work).await
-    }
-
-    async fn on_spare_thread<T: Send + 'static>(&self, crew: Crew, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let (done, result) = oneshot::channel();
-        let task = match &self.0.machine.threads {
-            Threads::Real { for_log, for_background, wake_loop } => {
-                let wake_loop = wake_loop.clone();
-                let work = move || {
-                    let _caller_may_have_left = done.send(work());
-                    wake_loop();
-                };
-                match crew {
-                    Crew::Usual => tokio::task::spawn_blocking(work),
-                    Crew::Log => for_log.spawn_blocking(work),
-                    Crew::Background => for_background.spawn_blocking(work),
-                }
-            }
+    /// The same on the threads of `crew`.
+    pub async fn blocking_on<T: Send + 'static>(&self, crew: Crew, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, outcome) = oneshot::channel();
+        match &self.0.machine.threads {
+            Threads::Real(start) => start(crew, Box::new(|| drop(done.send(catch_unwind(AssertUnwindSafe(work)))))),
             Threads::Simulated(draw_waits) => {
                 let [before, after] = draw_waits();
                 tokio::spawn(async move {
                     tokio::time::sleep(before).await;
                     let result = work();
                     tokio::time::sleep(after).await;
-                    let _caller_may_have_left = done.send(result);
-                })
+                    drop(done.send(Ok(result)));
+                });
             }
-        };
-        match result.await {
-            Ok(result) => result,
-            Err(_) => match task.await {
-                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-                _shutting_down => std::future::pending().await,
-            },
+        }
+        match outcome.await {
+            Ok(outcome) => outcome.unwrap_or_else(|panic| resume_unwind(panic)),
+            Err(_shutting_down) => std::future::pending().await,
         }
     }
 }

@@ -9,50 +9,28 @@
 //! # let path = tempfile::tempdir()?;
 //! let identity = Identity { cluster: 7, node: NodeId(0) };
 //! let folder = Folder::open(path.path(), identity)?;
-//! let host = start(identity, folder, Port::bind("127.0.0.1:0").await?, 6 << 20);
+//! let host = start(identity, folder, Port::bind("127.0.0.1:0").await?, 6 << 20, None);
 //! host.disk().create("greeting")?.append(b"hello")?;
 //! assert_eq!(host.disk().list()?, ["greeting"]);
 //! # Ok(()) }
 //! ```
 
-mod doze;
 mod folder;
 mod tcp;
+mod threads;
 
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 
-use roundhouse_host::{Host, Machine, Threads};
+use roundhouse_host::{Host, Machine};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Builder, Runtime};
 
-pub use doze::Doze;
 pub use folder::{Folder, FolderError};
 pub use tcp::Port;
-
-/// The log's one writer, its two readers, the saving of a cut and the removal of old entries.
-/// A thread exists only while it has had work lately.
-const LOG_THREADS_MAX: usize = 5;
-/// A node seldom has more cells than this whose measure is not urgent.
-const BACKGROUND_THREADS_MAX: usize = 2;
-/// About a tenth of a contested core. With less, a thread that is put off the core while it holds the allocator's lock
-/// would keep the urgent ones waiting for long.
-const BACKGROUND_NICENESS: i32 = 10;
-
-static LOG_THREADS: LazyLock<Runtime> = LazyLock::new(|| spare_threads(LOG_THREADS_MAX, || ()));
-static BACKGROUND_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
-    // On Linux this is for the calling thread alone. If it fails, the work merely gets its full share.
-    spare_threads(BACKGROUND_THREADS_MAX, || _ = rustix::process::nice(BACKGROUND_NICENESS))
-});
-
-/// A runtime that runs no task, and is there only for its spare threads.
-fn spare_threads(count_max: usize, prepare: fn()) -> Runtime {
-    let runtime = Builder::new_current_thread().max_blocking_threads(count_max).on_thread_start(prepare).build();
-    runtime.expect("a runtime without I/O needs nothing from the system")
-}
+pub use threads::{EventLoop, Thrift};
 
 /// Which node of which cluster a folder or a connection belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,18 +48,14 @@ impl std::fmt::Display for Identity {
 }
 
 /// Starts taking connections on `port`, in the current runtime. Frames on their way get about `network_bytes`.
-pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usize) -> Host {
-    let net = tcp::Tcp::new(identity, &port, network_bytes);
-    let doze = port.doze.clone();
-    let wake_loop = Arc::new(move || doze.iter().for_each(Doze::ring));
+///
+/// `thrift` is that of the current [`EventLoop`], if it has any.
+pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usize, thrift: Option<Thrift>) -> Host {
+    let net = tcp::Tcp::new(identity, &port, network_bytes, thrift.as_ref().map(|thrift| thrift.doze.clone()));
     let machine = Machine {
         net: Arc::new(net.clone()),
         disk: Arc::new(folder),
-        threads: Threads::Real {
-            for_log: LOG_THREADS.handle().clone(),
-            for_background: BACKGROUND_THREADS.handle().clone(),
-            wake_loop,
-        },
+        threads: threads::crews(thrift),
         incarnation: random(),
         resident_bytes,
     };

@@ -39,7 +39,7 @@ async fn node_with(tls: Option<NodeTls>, cluster: u64, id: u32, address: &str) -
     let folder = Folder::open(tempfile::tempdir().unwrap().path(), identity).unwrap();
     let port = Port::bind(address).await.unwrap().secured(tls);
     let address = port.address().to_owned();
-    let host = start(identity, folder, port, 6 << 20);
+    let host = start(identity, folder, port, 6 << 20, None);
     host.serve(|_, Echo(bytes)| async { bytes });
     (host, address)
 }

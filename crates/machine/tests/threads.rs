@@ -1,9 +1,11 @@
 //! A machine's spare threads.
 
 use std::sync::mpsc::channel;
+use std::thread;
 use std::time::Duration;
 
-use roundhouse_machine::{Folder, Identity, Port, start};
+use roundhouse_host::Crew;
+use roundhouse_machine::{EventLoop, Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
 
 #[test]
@@ -12,10 +14,33 @@ fn the_log_works_while_computations_hold_every_other_thread() {
     runtime.block_on(async {
         let (identity, root) = (Identity { cluster: 1, node: NodeId(0) }, tempfile::tempdir().unwrap());
         let (folder, port) = (Folder::open(root.path(), identity).unwrap(), Port::bind("127.0.0.1:0").await.unwrap());
-        let host = start(identity, folder, port, 1 << 20);
+        let host = start(identity, folder, port, 1 << 20, None);
         let (synced, wait) = channel();
         let computation = host.blocking(move || wait.recv_timeout(Duration::from_secs(60)));
-        let sync = host.blocking_for_log(move || synced.send(()));
+        let sync = host.blocking_on(Crew::Log, move || synced.send(()));
         assert_eq!(tokio::join!(biased; computation, sync), (Ok(()), Ok(())));
+    });
+}
+
+#[test]
+fn a_step_is_done_in_place_and_the_node_goes_on_however_long_it_takes() {
+    let event_loop = EventLoop::thrifty().unwrap();
+    let (thrift, own_thread) = (event_loop.thrift(), thread::current().id());
+    event_loop.run(async {
+        let (identity, root) = (Identity { cluster: 1, node: NodeId(0) }, tempfile::tempdir().unwrap());
+        let (folder, port) = (Folder::open(root.path(), identity).unwrap(), Port::bind("127.0.0.1:0").await.unwrap());
+        let host = start(identity, folder, port, 1 << 20, thrift);
+        host.net().hush(&[NodeId(1)]);
+        assert_eq!(host.blocking_on(Crew::Step, || thread::current().id()).await, own_thread);
+        for _ in 0..50 {
+            // The first step ends only when a task has run, and a second step too.
+            let ((began, beginning), (ended, end), other) = (tokio::sync::oneshot::channel(), channel(), host.clone());
+            tokio::spawn(async move {
+                beginning.await.unwrap();
+                other.blocking_on(Crew::Step, move || ended.send(())).await
+            });
+            let long_step = move || began.send(()).map(|()| end.recv_timeout(Duration::from_secs(60)));
+            assert_eq!(host.blocking_on(Crew::Step, long_step).await, Ok(Ok(())));
+        }
     });
 }

@@ -48,6 +48,11 @@ pub struct Roles {
 }
 
 impl Roles {
+    /// Whether it works, and no client waits for it directly.
+    pub fn is_only_worker(self) -> bool {
+        self.worker && !self.log && !self.gateway
+    }
+
     /// The contract's names for them.
     pub fn names(self) -> Vec<&'static str> {
         let names = [(self.gateway, "gateway"), (self.log, "log"), (self.worker, "worker")];

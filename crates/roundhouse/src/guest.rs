@@ -48,7 +48,8 @@ pub fn visit<T>(plan: &Plan, config_path: &Path, work: impl AsyncFnOnce(Host, Lo
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let port = Port::bind(if security.is_local() { "127.0.0.1:0" } else { "0.0.0.0:0" }).await?;
         let port = security.for_nodes(port)?;
-        let host = roundhouse_machine::start(identity, Folder::open(folder.path(), identity)?, port, NETWORK_BYTES);
+        let host =
+            roundhouse_machine::start(identity, Folder::open(folder.path(), identity)?, port, NETWORK_BYTES, None);
         plan.cluster().present().for_each(|node| host.net().learn(node.id, &node.address));
         work(host.clone(), LogClient::start(host, plan.log_contacts())).await
     })

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use roundhouse_host::Crew;
 use roundhouse_model::{Batch, CellId, Round, Update};
 use roundhouse_protocol::{Finished, Holding, Job, Letter, Page, Sender, Stage, Stamp};
 use roundhouse_rounds::{Cell, Moment, Outcome, Step};
@@ -99,12 +100,9 @@ async fn load(site: &Arc<Site>, from: Holding, lease: Lease) -> io::Result<State
 
 impl Copy<'_> {
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
-        let (host, state) = (&self.site.host, self.state.clone());
-        let work = move || work(&mut state.lock());
-        match self.site.measures[self.desk.measure.index()].is_urgent() {
-            true => host.blocking(work).await,
-            false => host.blocking_in_background(work).await,
-        }
+        let is_urgent = self.site.measures[self.desk.measure.index()].is_urgent();
+        let (crew, state) = (if is_urgent { Crew::Step } else { Crew::Background }, self.state.clone());
+        self.site.host.blocking_on(crew, move || work(&mut state.lock())).await
     }
 
     /// Applies all but the last of a job's pages. The last goes to the other thread together with the first step.

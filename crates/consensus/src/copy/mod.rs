@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roundhouse_host::{Disk, Host};
+use roundhouse_host::{Crew, Disk, Host};
 use tokio::sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch};
 
 pub(crate) use inspect::Damage;
@@ -67,7 +67,7 @@ impl LocalCopy {
     /// Opens and checks what the disk holds, and writes nothing. `origin` is the state before any entry.
     pub async fn open(host: &Host, origin: &Saved) -> io::Result<Arc<Self>> {
         let (disk, seed, start) = (host.disk().clone(), host.incarnation(), origin.point.clone());
-        let (store, memory) = host.blocking_for_log(move || load(disk, seed, start)).await?;
+        let (store, memory) = host.blocking_on(Crew::Log, move || load(disk, seed, start)).await?;
         let (queue, queued) = mpsc::unbounded_channel();
         let copy = Arc::new(Self {
             host: host.clone(),
@@ -267,7 +267,7 @@ impl LocalCopy {
     ) -> io::Result<T> {
         let (copy, in_use) = (self.clone(), self.in_use.clone().read_owned().await);
         self.host
-            .blocking_for_log(move || {
+            .blocking_on(Crew::Log, move || {
                 let _in_use = in_use;
                 copy.check().and_then(|()| work(&**copy.host.disk(), &copy.store))
             })

@@ -67,7 +67,7 @@ async fn start_host(folder: &TempDir, id: u32) -> (Host, String) {
     let port = port.expect("there is a free port");
     let disk = Folder::open(&folder.path().join(id.to_string()), identity).expect("the disk works");
     let address = port.address().to_owned();
-    (roundhouse_machine::start(identity, disk, port, 6 << 20), address)
+    (roundhouse_machine::start(identity, disk, port, 6 << 20, None), address)
 }
 
 /// A whole node behind its HTTP port: heads, chunks, tokens, paths, queries and bodies.

@@ -29,7 +29,8 @@ use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Doze, Identity};
+use crate::Identity;
+use crate::threads::Doze;
 use handshake::{Greeted, Hello};
 use incoming::Intake;
 use lobby::{Full, Lobby};
@@ -74,12 +75,12 @@ impl Net for Tcp {
 }
 
 impl Tcp {
-    pub(crate) fn new(identity: Identity, port: &Port, network_bytes: usize) -> Self {
+    pub(crate) fn new(identity: Identity, port: &Port, network_bytes: usize, doze: Option<Doze>) -> Self {
         Self(Arc::new(Shared {
             hello: Hello { identity, address: port.address().to_owned() },
             tls: port.tls.clone(),
             dialler: port.dialler(),
-            doze: port.doze.clone(),
+            doze,
             peers: Mutex::new(Peers::new(identity.node, network_bytes)),
             intake: Intake::new(network_bytes / 2),
             host: OnceLock::new(),

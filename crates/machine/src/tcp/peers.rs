@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::handshake::Writer;
 use super::outgoing::{Full, Pools, Queue};
-use crate::doze::Watched;
+use crate::threads::Watched;
 
 /// The least time between a failure and the next try. Frames wait for it, which also paces callers that retry at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);

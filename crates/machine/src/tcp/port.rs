@@ -8,8 +8,6 @@ use roundhouse_keys::NodeTls;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 
-use crate::Doze;
-
 /// A fresh try finds a healed network sooner than the kernel's own, ever rarer, ones.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,7 +19,6 @@ pub struct Port {
     address: String,
     own_ip: IpAddr,
     pub(super) tls: Option<NodeTls>,
-    pub(crate) doze: Option<Doze>,
 }
 
 impl Port {
@@ -42,18 +39,12 @@ impl Port {
             listener,
             own_ip: local.ip(),
             tls: None,
-            doze: None,
         })
     }
 
     /// Has the node on this port speak only to those that hold the same key, if there is one.
     pub fn secured(self, tls: Option<NodeTls>) -> Self {
         Self { tls, ..self }
-    }
-
-    /// Lets the node on this port hush its peers. Its event loop must call [`Doze::sleep`].
-    pub fn dozing(self, doze: Doze) -> Self {
-        Self { doze: Some(doze), ..self }
     }
 
     /// Whether only this machine can reach it.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use roundhouse_machine::{Doze, Folder, FolderError, Identity, Port};
+use roundhouse_machine::{EventLoop, Folder, FolderError, Identity, Port, Thrift};
 use roundhouse_model::NodeId;
 use roundhouse_node::{Measures, Node};
 use roundhouse_plan::Plan;
@@ -22,8 +22,6 @@ use self::door::Door;
 use crate::security::Security;
 use crate::{config, system};
 
-/// All syncs and computations but the log's share these. A thousand nodes must fit one machine's process table.
-const BLOCKING_THREADS_MAX: usize = 4;
 const RELEASE_MEMORY_EVERY: Duration = Duration::from_secs(2);
 /// How long a node waits for its previous process, which may have been killed just now, to let go of its ports and its
 /// folder. One that is in the middle of a sync ends only after that.
@@ -68,17 +66,16 @@ impl Run {
         let plan = Plan::new(&config::read(&self.config)?)?;
         let is_json = plan.cluster().json_messages;
         output::begin(self.output.as_deref(), is_json)?;
-        let (mut builder, doze) = (tokio::runtime::Builder::new_current_thread(), Doze::new()?);
-        let between_tasks = doze.clone();
-        builder.on_thread_park(move || between_tasks.sleep());
-        let runtime = builder.enable_all().max_blocking_threads(BLOCKING_THREADS_MAX).build()?;
-        let outcome: Result<()> = runtime.block_on(async {
+        let roles = self.id.map(|id| plan.roles(NodeId(id))).unwrap_or_default();
+        let event_loop = if roles.is_only_worker() { EventLoop::thrifty()? } else { EventLoop::prompt()? };
+        let thrift = event_loop.thrift();
+        let outcome: Result<()> = event_loop.run(async {
             let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
             // Once this is caught, a file that reaches the system's limit on size is a failed write like any other.
             drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
             let running = async {
                 match self.id {
-                    Some(id) => self.serve(plan, NodeId(id), doze).await,
+                    Some(id) => self.serve(plan, NodeId(id), thrift).await,
                     None => siblings::run(&self, plan.cluster()).await,
                 }
             };
@@ -88,8 +85,6 @@ impl Run {
                 _ = interrupt.recv() => Ok(()),
             }
         });
-        // Dropping the tasks would run code that a crash does not, and wait for any computation under way.
-        std::mem::forget(runtime);
         if let (Err(error), true) = (&outcome, is_json) {
             tracing::error!("{error:#}");
             std::process::exit(1);
@@ -98,11 +93,11 @@ impl Run {
         outcome
     }
 
-    async fn serve(&self, plan: Plan, id: NodeId, doze: Doze) -> Result<()> {
+    async fn serve(&self, plan: Plan, id: NodeId, thrift: Option<Thrift>) -> Result<()> {
         let config = plan.cluster().node(id).with_context(|| format!("the configuration has no node {id}"))?;
         let roles = plan.roles(id);
         let security = Security::of(plan.cluster(), &self.config);
-        let port = security.for_nodes(bind(&config.address).await?)?.dozing(doze);
+        let port = security.for_nodes(bind(&config.address).await?)?;
         let http = if roles.gateway { Some(bind(&config.http_address()).await?) } else { None };
         let door = http.map(|http| Door::new(http, &security, &plan, id)).transpose()?;
         let (identity, path) = (Identity { cluster: config::fingerprint(&plan), node: id }, data_dir(&self.dir, id));
@@ -111,17 +106,22 @@ impl Run {
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
         let identity = config::identity_on_the_network(&plan, id);
-        let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize);
+        let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize, thrift);
         let (measures, disk) = (Measures::new(&plan), host.disk().clone());
         let routes = Node { host, plan: Arc::new(plan), measures }.start();
         if let Some((routes, door)) = routes.zip(door) {
             tokio::spawn(door.serve(routes, disk));
         }
         system::release_startup_code();
-        loop {
-            sleep(RELEASE_MEMORY_EVERY).await;
-            system::release_free_memory();
-        }
+        // A task, so that it also goes on during a long step.
+        Ok(tokio::spawn(keep_releasing_memory()).await?)
+    }
+}
+
+async fn keep_releasing_memory() {
+    loop {
+        sleep(RELEASE_MEMORY_EVERY).await;
+        system::release_free_memory();
     }
 }
 

@@ -55,7 +55,7 @@ impl Plane {
 
         let partners = ways.iter().flat_map(|way| way.partners.iter().map(|&node| (node, Sender::Cell(way.to))));
         let nodes = partners.filter(|&(_, cell)| cell != desk.sender).chain(twins.iter().map(|&it| (it, desk.sender)));
-        let may_doze = is_only_worker(board, here) && is_first_cell(board, here, desk.measure);
+        let may_doze = is_first_cell(board, here, desk.measure);
         let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(board, node)).collect();
         Self { board_version: board.version, twins, is_paired: place.is_some(), ways, quiet }
     }
@@ -64,7 +64,7 @@ impl Plane {
 /// Clients wait for the log and the gateways, so nothing to them or from them is ever held up.
 fn is_only_worker(board: &Board, node: NodeId) -> bool {
     let entry = board.nodes.binary_search_by_key(&node, |entry| entry.id).map(|place| &board.nodes[place]);
-    entry.is_ok_and(|entry| !entry.roles.log && !entry.roles.gateway)
+    entry.is_ok_and(|entry| entry.roles.is_only_worker())
 }
 
 /// Whether `node` runs no other cell of `measure` or of an earlier one. Only one cell can say when a node sleeps, and

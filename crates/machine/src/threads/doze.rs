@@ -19,7 +19,7 @@ use rustix::event::{EventfdFlags, Timespec, eventfd};
 
 /// One event loop's way of sleeping. Clones share everything.
 #[derive(Clone)]
-pub struct Doze(Arc<Shared>);
+pub(crate) struct Doze(Arc<Shared>);
 
 struct Shared {
     alarm: OwnedFd,
@@ -54,7 +54,7 @@ pub(crate) struct Watched {
 
 impl Doze {
     /// A doze in which no node is hushed.
-    pub fn new() -> io::Result<Self> {
+    pub(super) fn new() -> io::Result<Self> {
         let (alarm, bell) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
         // Each ring is an edge, so the bell never has to be read.
         epoll::add(&alarm, &bell, EventData::new_u64(0), EventFlags::IN | EventFlags::ET)?;
@@ -63,7 +63,7 @@ impl Doze {
 
     /// Returns when there is something for the loop to do, and at once if no node is hushed. The loop calls it whenever
     /// it has run out of tasks.
-    pub fn sleep(&self) {
+    pub(super) fn sleep(&self) {
         let mut state = self.0.state.lock();
         // If the alarm cannot be set, the loop just wakes more often.
         if state.hushed.is_empty() || state.set_alarm(&self.0.alarm).is_err() {
@@ -75,7 +75,7 @@ impl Doze {
     }
 
     /// Ends the present doze, or else the next.
-    pub(crate) fn ring(&self) {
+    pub(super) fn ring(&self) {
         let _it_never_fills = rustix::io::write(&self.0.bell, &1_u64.to_ne_bytes());
     }
 

@@ -1,0 +1,111 @@
+//! A node's threads: one for its event loop, and crews of spare ones, which exist only while they have had work lately.
+
+mod doze;
+mod in_place;
+
+use std::io;
+use std::sync::{Arc, LazyLock};
+
+use roundhouse_host::{Crew, Threads, Work};
+use tokio::runtime::{Builder, Runtime};
+
+pub(crate) use doze::{Doze, Watched};
+use in_place::InPlace;
+
+/// A thousand nodes must fit one machine's process table.
+const USUAL_THREADS_MAX: usize = 4;
+/// The log's one writer, its two readers, the saving of a cut and the removal of old entries.
+const LOG_THREADS_MAX: usize = 5;
+/// A node seldom has more cells than this whose measure is not urgent.
+const BACKGROUND_THREADS_MAX: usize = 2;
+/// About a tenth of a contested core. With less, a thread that is put off the core while it holds the allocator's lock
+/// would keep the urgent ones waiting for long.
+const BACKGROUND_NICENESS: i32 = 10;
+
+static LOG_THREADS: LazyLock<Runtime> = LazyLock::new(|| spare_threads(LOG_THREADS_MAX, || ()));
+static BACKGROUND_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    // On Linux this is for the calling thread alone. If it fails, the work merely gets its full share.
+    spare_threads(BACKGROUND_THREADS_MAX, || _ = rustix::process::nice(BACKGROUND_NICENESS))
+});
+
+/// The loop that runs all of a node's tasks.
+pub struct EventLoop {
+    runtime: Arc<Runtime>,
+    thrift: Option<Thrift>,
+}
+
+/// An event loop's two ways of saving wake-ups: it dozes through hushed frames, and does a cell's steps itself.
+#[derive(Clone)]
+pub struct Thrift {
+    pub(crate) doze: Doze,
+    in_place: Arc<InPlace>,
+}
+
+impl EventLoop {
+    /// A loop that sees to everything at once, as the log and a gateway need.
+    pub fn prompt() -> io::Result<Self> {
+        Ok(Self { runtime: Arc::new(builder().build()?), thrift: None })
+    }
+
+    /// A loop that may let all but a round's progress wait a few milliseconds, for a node that is only a worker.
+    pub fn thrifty() -> io::Result<Self> {
+        let doze = Doze::new()?;
+        let between_tasks = doze.clone();
+        let runtime = Arc::new(builder().on_thread_park(move || between_tasks.sleep()).build()?);
+        let in_place = InPlace::start(runtime.clone(), doze.clone())?;
+        Ok(Self { runtime, thrift: Some(Thrift { doze, in_place }) })
+    }
+
+    /// What [`start`](crate::start) needs to know of this loop.
+    pub fn thrift(&self) -> Option<Thrift> {
+        self.thrift.clone()
+    }
+
+    /// Runs the tasks until `main` ends. Unlike them, `main` stands still while a step is done in place.
+    pub fn run<T>(self, main: impl Future<Output = T>) -> T {
+        let outcome = match &self.thrift {
+            Some(thrift) => thrift.in_place.run(&self.runtime, main),
+            None => self.runtime.block_on(main),
+        };
+        // Dropping the tasks would run code that a crash does not, and wait for any computation under way.
+        std::mem::forget(self);
+        outcome
+    }
+}
+
+/// The spare threads of the current runtime and of this process.
+pub(crate) fn crews(thrift: Option<Thrift>) -> Threads {
+    Threads::Real(Box::new(move |crew, work| {
+        let unstarted = match &thrift {
+            Some(thrift) if crew == Crew::Step => thrift.in_place.offer(work),
+            _ => Some(work),
+        };
+        if let Some(work) = unstarted {
+            hand_over(crew, work, thrift.as_ref().map(|thrift| thrift.doze.clone()));
+        }
+    }))
+}
+
+fn hand_over(crew: Crew, work: Work, doze: Option<Doze>) {
+    let work = move || {
+        work();
+        doze.inspect(Doze::ring);
+    };
+    match crew {
+        Crew::Usual | Crew::Step => tokio::task::spawn_blocking(work),
+        Crew::Log => LOG_THREADS.spawn_blocking(work),
+        Crew::Background => BACKGROUND_THREADS.spawn_blocking(work),
+    };
+}
+
+fn builder() -> Builder {
+    let mut builder = Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(USUAL_THREADS_MAX);
+    builder
+}
+
+/// A runtime that runs no task, and is there only for its spare threads.
+fn spare_threads(count_max: usize, prepare: fn()) -> Runtime {
+    let runtime = Builder::new_current_thread().max_blocking_threads(count_max).on_thread_start(prepare).build();
+    runtime.expect("a runtime without I/O needs nothing from the system")
+}
