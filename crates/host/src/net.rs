@@ -14,7 +14,7 @@ pub const HUSH_MAX: Duration = Duration::from_millis(10);
 /// Carries frames between nodes. Those that arrive go to [`Host::deliver`](crate::Host::deliver).
 pub trait Net: Send + Sync {
     /// Queues `frame` for another node. It may be lost, late or out of order, but never altered.
-    fn send(&self, to: NodeId, frame: Bytes);
+    fn send(&self, to: NodeId, frame: &Bytes);
 
     /// Notes the `host:port` that `node` listens on.
     fn learn(&self, node: NodeId, address: &str);

@@ -43,10 +43,12 @@ enum Head {
 }
 
 type Handler = Arc<dyn Fn(&Host, NodeId, Option<u64>, &[u8]) -> postcard::Result<()> + Send + Sync>;
+/// Decodes a reply, and hands it to the one who is waiting.
+type Caller = Box<dyn FnOnce(&[u8]) + Send>;
 
 pub(crate) struct Switchboard {
     handlers: RwLock<BTreeMap<u8, Handler>>,
-    waiting: Mutex<BTreeMap<(NodeId, u64), oneshot::Sender<Bytes>>>,
+    waiting: Mutex<BTreeMap<(NodeId, u64), Caller>>,
     /// Starts at random, or a late reply to the node's previous life could pass for the answer to a new call.
     next_call: AtomicU64,
 }
@@ -77,17 +79,18 @@ impl Host {
         let rpc = &self.0.rpc;
         let number = self.fresh_number();
         let (sender, receiver) = oneshot::channel();
-        rpc.waiting.lock().insert((to, number), sender);
+        let caller = |body: &[u8]| drop(sender.send(postcard::from_bytes(body)));
+        rpc.waiting.lock().insert((to, number), Box::new(caller));
         let _waiting = Waiting(rpc, (to, number));
-        self.send(to, C::KIND, encode(Head::Request { kind: C::KIND, call: Some(number) }, call));
-        let Ok(Ok(reply)) = tokio::time::timeout(timeout, receiver).await else { return Err(NoAnswer(to)) };
-        postcard::from_bytes(&reply).map_err(|_| NoAnswer(to))
+        self.send(to, C::KIND, &encode(Head::Request { kind: C::KIND, call: Some(number) }, call));
+        let Ok(Ok(Ok(reply))) = tokio::time::timeout(timeout, receiver).await else { return Err(NoAnswer(to)) };
+        Ok(reply)
     }
 
     /// Sends `notice` once to each of some nodes.
     pub fn tell<N: Notice>(&self, to: impl IntoIterator<Item = NodeId>, notice: &N) {
         let frame = encode(Head::Request { kind: N::KIND, call: None }, notice);
-        to.into_iter().for_each(|node| self.send(node, N::KIND, frame.clone()));
+        to.into_iter().for_each(|node| self.send(node, N::KIND, &frame));
     }
 
     /// Answers every call of one kind, each in its own task. The handler bounds how many it keeps waiting.
@@ -99,7 +102,10 @@ impl Host {
             let (host, call) = (host.clone(), call.ok_or(postcard::Error::DeserializeBadOption)?);
             let reply = handler(from, postcard::from_bytes(body)?);
             let head = Head::Reply { kind: C::KIND, call };
-            tokio::spawn(async move { host.send(from, C::KIND, encode(head, &reply.await)) });
+            tokio::spawn(async move {
+                let frame = encode(head, &reply.await);
+                host.send(from, C::KIND, &frame)
+            });
             Ok(())
         });
     }
@@ -110,8 +116,8 @@ impl Host {
     }
 
     /// Takes a frame from the network. One that makes no sense, or that no part of this node wants, is dropped.
-    pub fn deliver(&self, from: NodeId, frame: Bytes) {
-        let Ok((head, body)) = postcard::take_from_bytes::<Head>(&frame) else { return };
+    pub fn deliver(&self, from: NodeId, frame: &[u8]) {
+        let Ok((head, body)) = postcard::take_from_bytes::<Head>(frame) else { return };
         if from != self.id() {
             let (Head::Request { kind, .. } | Head::Reply { kind, .. }) = head;
             self.0.meter.count_received(from, kind, frame.len());
@@ -124,8 +130,9 @@ impl Host {
                 }
             }
             Head::Reply { call, .. } => {
-                if let Some(caller) = self.0.rpc.waiting.lock().remove(&(from, call)) {
-                    let _ = caller.send(frame.slice_ref(body));
+                let caller = self.0.rpc.waiting.lock().remove(&(from, call));
+                if let Some(caller) = caller {
+                    caller(body);
                 }
             }
         }
@@ -149,7 +156,7 @@ impl Host {
         assert!(earlier.is_none(), "two messages share the kind {kind}");
     }
 
-    fn send(&self, to: NodeId, kind: u8, frame: Bytes) {
+    fn send(&self, to: NodeId, kind: u8, frame: &Bytes) {
         if to == self.id() {
             return self.deliver(to, frame);
         }

@@ -104,7 +104,7 @@ async fn a_node_connects_from_its_own_address() {
     let (a, _) = node(1, 0, "127.0.0.4:0").await;
     let port = Port::bind("127.0.0.5:0").await.unwrap();
     a.net().learn(NodeId(1), port.address());
-    a.net().send(NodeId(1), Bytes::new());
+    a.net().send(NodeId(1), &Bytes::new());
     assert_eq!(port.into_listener().accept().await.unwrap().1.ip().to_string(), "127.0.0.4");
 }
 
@@ -117,7 +117,7 @@ async fn silent_peers_hold_little_memory_and_give_it_up_to_a_live_one() {
     for (index, frame) in frames.iter().enumerate() {
         let to = NodeId(2 + index as u32 % 10);
         a.net().learn(to, silent.address());
-        a.net().send(to, frame.clone());
+        a.net().send(to, frame);
     }
     let held_count = || frames.iter().filter(|frame| !frame.is_unique()).count();
     assert_eq!(held_count(), 10);
@@ -154,7 +154,7 @@ async fn frames_that_make_no_sense_leave_a_node_answering() {
     for bits in (0..20_000).map(roundhouse_model::mix) {
         // Most bytes are small, so that they pass for a head.
         let bytes = (bits & (roundhouse_model::mix(bits) << 32 | 0x0301_0101)).to_le_bytes();
-        b.deliver(a.id(), Bytes::copy_from_slice(&bytes[..(bits % 9) as usize]));
+        b.deliver(a.id(), &bytes[..(bits % 9) as usize]);
     }
     echo(&a, 1, 10).await.unwrap();
 }

@@ -34,9 +34,9 @@ pub(crate) struct Outbox {
 }
 
 impl Net for Outbox {
-    fn send(&self, to: NodeId, frame: Bytes) {
+    fn send(&self, to: NodeId, frame: &Bytes) {
         if frame.len() <= FRAME_BYTES_MAX && !self.disk.is_dark() {
-            self.frames.lock().push((to, frame));
+            self.frames.lock().push((to, frame.clone()));
         }
     }
 
@@ -85,7 +85,7 @@ impl Process {
             }
             for Packet { from, frame, .. } in self.inbox.drain(..) {
                 match frame {
-                    Some(frame) => self.host.deliver(from, frame),
+                    Some(frame) => self.host.deliver(from, &frame),
                     None => self.host.lost(from),
                 }
             }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -32,21 +32,21 @@ impl Intake {
     }
 
     /// Delivers frames until the connection fails.
-    pub(super) async fn receive(&self, mut reader: Reader, deliver: impl Fn(Bytes)) -> io::Result<()> {
+    pub(super) async fn receive(&self, mut reader: Reader, deliver: impl Fn(&[u8])) -> io::Result<()> {
         let mut unfinished = Vec::new();
         loop {
             poll_fn(|context| poll_frames(&mut reader, context, &mut unfinished, &deliver)).await?;
             if let Some((&head, begun)) = unfinished.split_first_chunk()
                 && Head(head).body_bytes()? > SMALL_BYTES_MAX
             {
-                deliver(Box::pin(self.finish_large(&mut reader, Head(head), begun)).await?);
+                deliver(&Box::pin(self.finish_large(&mut reader, Head(head), begun)).await?);
                 unfinished = Vec::new();
             }
         }
     }
 
     /// Reads the rest of a frame straight into a buffer of its own.
-    async fn finish_large(&self, reader: &mut Reader, head: Head, begun: &[u8]) -> io::Result<Bytes> {
+    async fn finish_large(&self, reader: &mut Reader, head: Head, begun: &[u8]) -> io::Result<Vec<u8>> {
         let body_bytes = head.body_bytes()?;
         let _room = self.take_room(body_bytes).await;
         let mut body = Vec::with_capacity(body_bytes);
@@ -59,7 +59,7 @@ impl Intake {
                 Err(_but_in_no_ones_way) => {}
             }
         }
-        head.check(&body).map(|()| body.into())
+        head.check(&body).map(|()| body)
     }
 
     async fn take_room(&self, body_bytes: usize) -> SemaphorePermit<'_> {
@@ -80,7 +80,7 @@ fn poll_frames(
     reader: &mut Reader,
     context: &mut Context<'_>,
     unfinished: &mut Vec<u8>,
-    deliver: impl Fn(Bytes),
+    deliver: impl Fn(&[u8]),
 ) -> Poll<io::Result<()>> {
     let mut space = [MaybeUninit::uninit(); 2 * SMALL_BYTES_MAX];
     let mut buffer = ReadBuf::uninit(&mut space);
@@ -94,7 +94,7 @@ fn poll_frames(
         && let Some((body, after_body)) = after_head.split_at_checked(Head(head).body_bytes()?)
     {
         Head(head).check(body)?;
-        deliver(Bytes::copy_from_slice(body));
+        deliver(body);
         rest = after_body;
     }
     *unfinished = rest.to_vec();
@@ -111,12 +111,15 @@ mod tests {
     use super::*;
 
     /// The frames that come out when `wire` arrives in pieces of at most `piece_bytes`.
-    fn received(wire: Vec<u8>, piece_bytes: usize) -> Vec<Bytes> {
+    fn received(wire: Vec<u8>, piece_bytes: usize) -> Vec<Vec<u8>> {
         let frames = RefCell::new(Vec::new());
         tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
             let (mut writer, reader) = tokio::io::duplex(piece_bytes);
             tokio::spawn(async move { writer.write_all(&wire).await });
-            Intake::new(20_000).receive(Box::new(reader), |frame| frames.borrow_mut().push(frame)).await.unwrap_err();
+            Intake::new(20_000)
+                .receive(Box::new(reader), |frame| frames.borrow_mut().push(frame.to_vec()))
+                .await
+                .unwrap_err();
         });
         frames.into_inner()
     }
@@ -128,7 +131,7 @@ mod tests {
             piece_bytes in prop_oneof![3..20_usize, 1..60_000_usize],
             damage: (prop::sample::Index, prop::sample::Index),
         ) {
-            let frames: Vec<Bytes> = lengths.iter().map(|&length| (0..length).map(|at| at as u8).collect()).collect();
+            let frames: Vec<Vec<u8>> = lengths.iter().map(|&length| (0..length).map(|at| at as u8).collect()).collect();
             let mut wires: Vec<_> = frames.iter().map(|frame| [&Head::of(frame).0[..], frame].concat()).collect();
             prop_assert_eq!(&received(wires.concat(), piece_bytes), &frames);
 

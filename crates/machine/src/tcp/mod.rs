@@ -16,7 +16,9 @@ mod tls;
 
 use std::future::poll_fn;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,7 +57,7 @@ struct Shared {
 }
 
 impl Net for Tcp {
-    fn send(&self, to: NodeId, frame: Bytes) {
+    fn send(&self, to: NodeId, frame: &Bytes) {
         if frame.len() > FRAME_BYTES_MAX {
             return tracing::error!(%to, bytes = frame.len(), "dropped a frame that is too large");
         }
@@ -149,10 +151,15 @@ impl Tcp {
 
     async fn carry(self, link: LinkId, greeted: Greeted) {
         let watched = self.0.doze.as_ref().map(|doze| doze.watch(link.node, greeted.handle));
-        self.0.peers.lock().open(link, greeted.writer, watched);
+        let needs_help = self.0.peers.lock().open(link, greeted.writer, watched);
+        // The task is nearly always woken to read, and should not have to look up its queue to learn that.
+        let writing = poll_fn(|context| match needs_help.load(Ordering::Relaxed) {
+            true => self.0.peers.lock().poll_failure(link, context),
+            false => Poll::Pending,
+        });
         let error = tokio::select! {
             biased;
-            error = poll_fn(|context| self.0.peers.lock().poll_failure(link, context)) => error,
+            error = writing => error,
             Err(error) = self.0.intake.receive(greeted.reader, |frame| self.host().deliver(link.node, frame)) => error,
         };
         self.hang_up(link, error);

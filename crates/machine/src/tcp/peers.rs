@@ -4,6 +4,8 @@
 //! and the other idles: closing it could lose frames.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -51,6 +53,8 @@ struct Link {
     /// There once the hellos have been exchanged, with the time of that.
     writer: Option<(Writer, Instant)>,
     watched: Option<Watched>,
+    /// Tells the connection's task that the last write was left unfinished, or failed.
+    needs_help: Arc<AtomicBool>,
     /// Wakes the connection's task.
     waker: Waker,
     task: AbortHandle,
@@ -58,14 +62,15 @@ struct Link {
 
 impl Link {
     fn new(id: LinkId, task: AbortHandle) -> Box<Self> {
-        let (queue, waker) = (Queue::new(), Waker::noop().clone());
-        Box::new(Self { number: id.number, queue, writer: None, watched: None, waker, task })
+        let (queue, needs_help, waker) = (Queue::new(), Arc::new(true.into()), Waker::noop().clone());
+        Box::new(Self { number: id.number, queue, writer: None, watched: None, needs_help, waker, task })
     }
 
     /// Writes on behalf of the connection's task, which is woken if there is anything left for it to do.
     fn write(&mut self) -> io::Result<()> {
         let Some((writer, _)) = &mut self.writer else { return Ok(()) };
         let written = self.queue.poll_write(writer, &mut Context::from_waker(&self.waker));
+        self.needs_help.store(!matches!(written, Poll::Ready(Ok(()))), Ordering::Relaxed);
         if let Some(watched) = &mut self.watched {
             watched.set_blocked(written.is_pending());
         }
@@ -105,12 +110,12 @@ impl Peers {
     }
 
     /// Writes, queues or drops `frame`. If there is no connection, `dial` starts the task that makes one.
-    pub(super) fn send(&mut self, to: NodeId, frame: Bytes, dial: impl Fn(LinkId, String, Instant) -> AbortHandle) {
-        let mut queued = self.offer(to, &frame, &dial);
+    pub(super) fn send(&mut self, to: NodeId, frame: &Bytes, dial: impl Fn(LinkId, String, Instant) -> AbortHandle) {
+        let mut queued = self.offer(to, frame, &dial);
         if queued == Err(Full::Pool) {
             let slots = self.peers.values_mut().flat_map(Peer::slots);
             slots.for_each(|slot| drop(slot.take_if(|link| link.queue.is_stalled())));
-            queued = self.offer(to, &frame, &dial);
+            queued = self.offer(to, frame, &dial);
         }
         if queued.is_err() {
             self.dropped_count += 1;
@@ -155,10 +160,11 @@ impl Peers {
         ended.iter().any(Option::is_some)
     }
 
-    pub(super) fn open(&mut self, id: LinkId, writer: Writer, watched: Option<Watched>) {
-        if let Some(Some(link)) = self.slot(id) {
-            (link.writer, link.watched) = (Some((writer, Instant::now())), watched);
-        }
+    /// Starts writing. The flag says when to call [`Peers::poll_failure`], and is set at first.
+    pub(super) fn open(&mut self, id: LinkId, writer: Writer, watched: Option<Watched>) -> Arc<AtomicBool> {
+        let Some(Some(link)) = self.slot(id) else { return Arc::default() };
+        (link.writer, link.watched) = (Some((writer, Instant::now())), watched);
+        link.needs_help.clone()
     }
 
     /// Keeps a connection's queue moving, until a write fails.
