@@ -51,12 +51,7 @@ impl std::fmt::Display for Identity {
 ///
 /// `thrift` is that of the current [`EventLoop`], if it has any.
 pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usize, thrift: Option<Thrift>) -> Host {
-    let net = tcp::Tcp::new(
-        identity,
-        &port,
-        network_bytes,
-        thrift.as_ref().filter(|_| !trial("awake")).map(|thrift| thrift.doze.clone()),
-    );
+    let net = tcp::Tcp::new(identity, &port, network_bytes, thrift.as_ref().map(|thrift| thrift.doze.clone()));
     let machine = Machine {
         net: Arc::new(net.clone()),
         disk: Arc::new(folder),
@@ -82,9 +77,4 @@ fn resident_bytes() -> u64 {
 /// Sixty-four bits from the operating system's randomness. They must never reach a result.
 pub fn random() -> u64 {
     RandomState::new().hash_one(())
-}
-
-/// Whether the trial that is under way names `word`.
-pub(crate) fn trial(word: &str) -> bool {
-    std::env::var("ROUNDHOUSE_TRIAL").is_ok_and(|words| words.contains(word))
 }

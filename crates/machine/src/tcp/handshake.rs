@@ -51,9 +51,6 @@ pub(super) async fn greet(
     expects: Option<NodeId>,
 ) -> io::Result<Greeted> {
     stream.set_nodelay(true)?;
-    if crate::trial("reno") {
-        socket2::SockRef::from(&stream).set_tcp_congestion(b"reno")?;
-    }
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
     let (address, handle) = (stream.peer_addr()?, stream.as_fd().try_clone_to_owned()?);
     let exchange = async {

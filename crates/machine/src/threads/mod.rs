@@ -75,10 +75,9 @@ impl EventLoop {
 
 /// The spare threads of the current runtime and of this process.
 pub(crate) fn crews(thrift: Option<Thrift>) -> Threads {
-    let (hands_over, thrift) = (crate::trial("handover"), thrift.filter(|_| !crate::trial("awake-handover")));
     Threads::Real(Box::new(move |crew, work| {
         let unstarted = match &thrift {
-            Some(thrift) if crew == Crew::Step && !hands_over => thrift.in_place.offer(work),
+            Some(thrift) if crew == Crew::Step => thrift.in_place.offer(work),
             _ => Some(work),
         };
         if let Some(work) = unstarted {
