@@ -18,9 +18,8 @@ const USUAL_THREADS_MAX: usize = 4;
 const LOG_THREADS_MAX: usize = 5;
 /// A node seldom has more cells than this whose measure is not urgent.
 const BACKGROUND_THREADS_MAX: usize = 2;
-/// About a tenth of a contested core. With less, a thread that is put off the core while it holds the allocator's lock
-/// would keep the urgent ones waiting for long.
-const BACKGROUND_NICENESS: i32 = 10;
+/// A third of the share of any other thread. With a tenth, betweenness starved on machines whose cores were all busy.
+const BACKGROUND_NICENESS: i32 = 5;
 
 static LOG_THREADS: LazyLock<Runtime> = LazyLock::new(|| spare_threads(LOG_THREADS_MAX, || ()));
 static BACKGROUND_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
