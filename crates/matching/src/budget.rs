@@ -17,12 +17,13 @@ use crate::store::SLOTS_MAX;
 
 /// Partly filled pages, the peers' tallies and the buffers of a checkpoint.
 const FIXED_BYTES: u64 = 160 << 10;
-/// Two links of 4 bytes, each with a byte for the slack in its list or leaf.
-pub const EDGE_BYTES: u64 = 10;
-/// An id (8), a state (4), prices (2), a head (4), the index at its emptiest (6.7), ten marks (1.25) and their pages.
-const RECORD_BYTES: u64 = 27;
-/// What a vertex with several edges needs beyond their slack, for the word that names it in its list.
-const LIST_BYTES: u64 = 2;
+/// A link of 4 bytes in a list or a leaf, and its share of their slack. A vertex's only link is in its record.
+const LINK_BYTES: u64 = 5;
+pub const EDGE_BYTES: u64 = 2 * LINK_BYTES;
+/// An id (8), a state (4), prices (2), a head (4), the index at its emptiest (6.1), eleven marks (1.4) and their pages.
+const RECORD_BYTES: u64 = 26;
+/// What a list needs beyond its links: 2 for the word that names its vertex, and 3 to make a link into a broken pair.
+const LIST_BYTES: u64 = 5;
 
 const WORKING_LINES: u64 = 8;
 /// The working memory of an empty graph. It is small, as a node may have to take on all the cells of a small grid.
@@ -35,6 +36,17 @@ const WORKING_BYTES_PER_EDGE: u64 = 320;
 const LINE_BYTES_MIN: u64 = 4096;
 /// What a cell may always send to one peer. A solver's share of the news is 1.5 / 32 of this, and must hold a pair.
 const CHANNEL_BYTES_MIN: u64 = 512;
+
+/// What a cell stores.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Contents {
+    /// Records of vertices, vacant ones included.
+    pub records: u64,
+    /// Vertices with more than one link.
+    pub lists: u64,
+    /// Their links.
+    pub listed_links: u64,
+}
 
 /// The charges that follow from a [`Setup`].
 #[derive(Clone, Copy, Debug)]
@@ -58,14 +70,14 @@ impl Budget {
         }
     }
 
-    /// The most that one more vertex adds to a cell, its edges apart.
+    /// The most that inserts add to a cell for one of their ends, beyond [`EDGE_BYTES`] each.
     pub fn vertex_bytes(&self) -> u64 {
         self.record_bytes + LIST_BYTES
     }
 
-    /// What a cell needs for storing so many records, lists and edges.
-    pub fn stored_bytes(&self, slots: u64, lists: u64, edges: u64) -> u64 {
-        FIXED_BYTES + slots * self.record_bytes + lists * LIST_BYTES + edges * EDGE_BYTES
+    /// What a cell needs for storing `contents`, and for `owed` records that are still to come.
+    pub fn stored_bytes(&self, Contents { records, lists, listed_links }: Contents, owed: u64) -> u64 {
+        FIXED_BYTES + (records + owed) * self.record_bytes + lists * LIST_BYTES + listed_links * LINK_BYTES
     }
 
     /// The working memory of a job that starts from `edges` in all, and adds up to `inserted` to some one cell.

@@ -265,11 +265,7 @@ impl MatchingCell {
             sampled: sent.edges,
             tables: sent.tables,
             chores: lefts.unsure + rights.unsure + sum(|side| side.queues.idle.count()) + u64::from(store.is_sparse()),
-            stored_bytes: self.measure.budget.stored_bytes(
-                store.slots() + job.lookups.owed(),
-                store.lists(),
-                store.edges.count,
-            ),
+            stored_bytes: self.measure.budget.stored_bytes(store.contents(), job.lookups.owed()),
             frontier: sum(|side| side.queues.frontier.count()),
             reached: self.forest.reached,
             hits: self.forest.hits,

@@ -6,7 +6,7 @@ use roundhouse_model::{Batch, CellId, Coin, Lane, Op, Update};
 use roundhouse_rounds::{Cell, Measure, Outcome, Setup};
 use rustc_hash::FxHashMap;
 
-use crate::budget::{Budget, EDGE_BYTES};
+use crate::budget::{Budget, Contents, EDGE_BYTES};
 use crate::cell::MatchingCell;
 use crate::layout::Layout;
 use crate::{Side, Summary};
@@ -94,7 +94,7 @@ impl Measure for Matching {
     }
 
     fn empty(&self) -> Outcome {
-        let cell_bytes = self.budget.stored_bytes(0, 0, 0) + self.budget.working_bytes(0, 0);
+        let cell_bytes = self.budget.stored_bytes(Contents::default(), 0) + self.budget.working_bytes(0, 0);
         Outcome { summary: Summary::default().encode(), cell_bytes, ramp: self.budget.ramp(0), unfinished: false }
     }
 

@@ -49,11 +49,10 @@ pub fn announce_broken_within(store: &mut Store, bytes: usize, outbox: &mut Outb
     }
     Side::BOTH.into_iter().for_each(|side| outbox.reserve_broadcast(side, count * Unpaired::BYTES));
     for _ in 0..count {
-        let ids = store.next_broken().expect("they were counted");
+        let ids = store.pop_broken().expect("they were counted");
         for side in Side::BOTH {
             outbox.broadcast(side, Unpaired { vertex: ids[side], mate: ids[side.other()] });
         }
-        store.pop_broken();
     }
 }
 

@@ -5,7 +5,7 @@
 
 use roundhouse_model::{Op, Update};
 
-use super::{BUNCH, Broken, Flag, Link, Slot, State, Store};
+use super::{BUNCH, Flag, Link, Slot, State, Store};
 use crate::layout::Side;
 
 impl Store {
@@ -68,6 +68,7 @@ impl Store {
         }
         let mut slot_of = |side: Side| found[side].unwrap_or_else(|| self.admit(side, ids[side]));
         let slots = [slot_of(Side::Left), slot_of(Side::Right)];
+        self.move_ghost_aside(slots[Side::Left]);
         for side in Side::BOTH {
             self.sides[side].adjacency.add(slots[side], slots[side.other()]);
         }
@@ -148,11 +149,6 @@ impl Store {
         if let Some(mate) = mate {
             self.break_pair(side.arrange(slot, mate));
         }
-    }
-
-    fn break_pair(&mut self, slots: [Slot; 2]) {
-        self.pairs.note(self.ids(slots), false);
-        self.broken.push(Broken { left: slots[0], right: slots[1] });
     }
 }
 

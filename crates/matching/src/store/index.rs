@@ -1,7 +1,7 @@
 //! A hash index from vertex ids to slots, in which a search usually reads one cache line.
 //!
 //! It holds no ids, only a slot and eight bits of the hash, and asks its owner for the rest. A library's table would
-//! double while keeping its old copy. This one is thrown away and built again from the ids, a quarter larger.
+//! double while keeping its old copy. This one is thrown away and built again from the ids, a fifth larger.
 //!
 //! Most searches are for ids that a cell has only heard of and does not have, so those must be cheap too. As in
 //! Facebook's F14, a bucket counts the entries that had to pass it by, and a search stops where that count is zero.
@@ -62,14 +62,14 @@ impl Default for Index {
 }
 
 impl Index {
-    /// An index that `len` slots fill to 64%, which is 6.7 bytes each.
+    /// An index that `len` slots fill to 70%, which is 6.1 bytes each.
     pub fn with_room(len: usize) -> Self {
-        Self { buckets: vec![Bucket::default(); len * 100 / (64 * BUCKET_LEN) + 1] }
+        Self { buckets: vec![Bucket::default(); len * 100 / (70 * BUCKET_LEN) + 1] }
     }
 
-    /// Whether `len` slots would fill it to more than 80%, where many buckets overflow.
+    /// Whether `len` slots would fill it to more than 84%, where many buckets overflow.
     pub fn is_crowded_by(&self, len: usize) -> bool {
-        len * 100 > self.buckets.len() * BUCKET_LEN * 80
+        len * 100 > self.buckets.len() * BUCKET_LEN * 84
     }
 
     #[inline]
@@ -150,7 +150,7 @@ mod tests {
     fn a_crowded_index_finds_what_is_there_however_long_slots_come_and_go() {
         // With the second mask, all slots want the same bucket, and its count of those that passed by overflows.
         for (len, mask) in [(10, u32::MAX), (40, u32::MAX), (3000, u32::MAX), (400, 0xff)] {
-            let (mut index, hash) = (Index::with_room(len as usize * 4 / 5), |slot| mix(u64::from(slot)) as u32 & mask);
+            let (mut index, hash) = (Index::with_room(len as usize * 5 / 6), |slot| mix(u64::from(slot)) as u32 & mask);
             for slot in 0..20_000 {
                 index.insert(hash(slot), slot);
                 let Some(oldest) = slot.checked_sub(len) else { continue };

@@ -4,6 +4,7 @@
 
 mod adjacency;
 mod apply;
+mod broken;
 mod index;
 mod marks;
 mod paged;
@@ -17,6 +18,7 @@ use roundhouse_model::CellId;
 use serde::{Deserialize, Serialize};
 
 pub use adjacency::{Adjacency, Flag, Link};
+use broken::Broken;
 pub use index::Index;
 use paged::Paged;
 pub use price::{Price, Prices};
@@ -24,10 +26,10 @@ pub(crate) use state::State;
 pub use state::{COLOURS, Colour, Status, Tag};
 pub use vertices::{Table, Vertices};
 
+use crate::budget::Contents;
 use crate::checkpoint::{Loader, Saver};
 use crate::layout::{Layout, Position, Side};
 use crate::summary::digest_term;
-use crate::word::packed;
 
 /// A vertex's number within one side of one cell.
 pub type Slot = u32;
@@ -41,11 +43,6 @@ pub const BUNCH: usize = 32;
 pub fn refill<T>(bunch: &mut Vec<T>, items: &mut impl Iterator<Item = T>) -> bool {
     bunch.extend(items.take(BUNCH));
     !bunch.is_empty()
-}
-
-packed! {
-    /// A pair whose edge was deleted. It takes the place of the edge's two links, so it needs no room of its own.
-    Broken { left: Slot, right: Slot }
 }
 
 /// A number of edges or pairs, and their digest.
@@ -74,7 +71,6 @@ pub struct Store {
     pub pairs: Digested,
     /// The side that the search's trees are rooted in.
     pub source: Side,
-    /// Pairs that are gone, but whose ends still count as matched, since their lines have not been told.
     broken: Paged<Broken>,
 }
 
@@ -118,34 +114,16 @@ impl Store {
         true
     }
 
-    /// Restores the broken pairs whose edges the same job put back: no deletion forces them apart.
-    pub fn heal(&mut self) {
-        let mut broken = std::mem::take(&mut self.broken);
-        broken.retain(|_, pair| !self.set_paired([pair.left, pair.right], true));
-        self.broken = broken;
-    }
-
-    pub fn broken_count(&self) -> u64 {
-        self.broken.len().into()
-    }
-
-    /// The ids of the next broken pair to announce.
-    pub fn next_broken(&self) -> Option<[u64; 2]> {
-        self.broken.last().map(|pair| self.ids([pair.left, pair.right]))
-    }
-
-    pub fn pop_broken(&mut self) {
-        self.broken.truncate(self.broken.len() - 1);
-    }
-
     /// How many vertex records there is memory for.
     pub fn slots(&self) -> u64 {
         self.sides.iter().map(|side| u64::from(side.table.slots())).sum()
     }
 
-    /// How many of those have more than one edge.
-    pub fn lists(&self) -> u64 {
-        self.sides.iter().map(|side| side.adjacency.list_count()).sum()
+    /// What the cell is charged for.
+    pub fn contents(&self) -> Contents {
+        let sum = |count: fn(&Adjacency) -> u64| self.sides.iter().map(|side| count(&side.adjacency)).sum::<u64>();
+        let listed_links = 2 * self.edges.count - sum(Adjacency::lone_count);
+        Contents { records: self.slots(), lists: sum(Adjacency::list_count), listed_links }
     }
 
     /// Whether enough slots are vacant to pay for [`Store::compact`], which visits every edge.

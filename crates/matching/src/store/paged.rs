@@ -41,11 +41,13 @@ impl<T: Word + Default> Paged<T> {
         self.pages.iter_mut().zip(page_lens(self.len)).map(|(page, len)| &mut page[..len])
     }
 
-    pub fn last(&self) -> Option<T> {
-        self.len.checked_sub(1).map(|at| self[at])
+    pub fn pop(&mut self) -> Option<T> {
+        let last = self[self.len.checked_sub(1)?];
+        self.truncate(self.len - 1);
+        Some(last)
     }
 
-    pub fn truncate(&mut self, len: u32) {
+    fn truncate(&mut self, len: u32) {
         self.len = len;
         self.pages.truncate((len as usize).div_ceil(PAGE_LEN));
         if self.pages.capacity() > 2 * self.pages.len() {

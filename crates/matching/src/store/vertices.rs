@@ -31,12 +31,14 @@ pub struct Queues {
     pub taken: Marks,
     /// This cell owns the pairs of these, and has yet to tell the mates' lines their prices.
     pub repriced: Marks,
+    /// The heads of these have the ghost of a broken pair.
+    pub(super) haunted: Marks,
 }
 
 impl Queues {
-    fn all(&mut self) -> [&mut Marks; 9] {
-        let Self { dirty, unasked, frontier, idle, young, party, holes, taken, repriced } = self;
-        [dirty, unasked, frontier, idle, young, party, holes, taken, repriced]
+    fn all(&mut self) -> [&mut Marks; 10] {
+        let Self { dirty, unasked, frontier, idle, young, party, holes, taken, repriced, haunted } = self;
+        [dirty, unasked, frontier, idle, young, party, holes, taken, repriced, haunted]
     }
 }
 
@@ -344,8 +346,8 @@ impl Vertices {
         self.table.ids.save(saver)?;
         self.table.states.save(saver)?;
         self.table.prices.save(saver)?;
-        let Queues { dirty, unasked, frontier, idle, young, party, holes, taken, repriced } = &self.queues;
-        [dirty, unasked, frontier, idle, young, party, holes, taken, repriced, &self.vacant]
+        let Queues { dirty, unasked, frontier, idle, young, party, holes, taken, repriced, haunted } = &self.queues;
+        [dirty, unasked, frontier, idle, young, party, holes, taken, repriced, haunted, &self.vacant]
             .into_iter()
             .try_for_each(|marks| marks.save(saver))?;
         self.adjacency.save(saver)

@@ -6,7 +6,8 @@ use crate::word::packed;
 packed! {
     /// Six set bits, the neighbour's slot (24), and two flags.
     ///
-    /// Heads and slabs hold other words among their links. None of those begins with six set bits.
+    /// Heads and slabs hold other words among their links. None of those begins with five set bits, but a *ghost* does:
+    /// it is what is left of a link, in the head of a vertex that has no more.
     Link { bits: u32 }
 }
 
@@ -21,6 +22,7 @@ pub enum Flag {
 
 impl Link {
     const MARK: u32 = 0x3f << 26;
+    const GHOST_MARK: u32 = 0x3e << 26;
     const FLAGS: u32 = 3;
 
     #[inline]
@@ -43,15 +45,25 @@ impl Link {
         self.bits = if on { self.bits | flag as u32 } else { self.bits & !(flag as u32) };
     }
 
+    pub(super) fn ghost_of(neighbour: Slot) -> Self {
+        Self { bits: Self::GHOST_MARK | (neighbour << 2) }
+    }
+
     /// Whether this word is a link at all.
     #[inline]
     pub(super) fn is_link(self) -> bool {
         self.bits >= Self::MARK
     }
 
-    /// The same flags on a link to `neighbour`.
+    /// Whether it is a link or a ghost.
+    #[inline]
+    pub(super) fn names_neighbour(self) -> bool {
+        self.bits >= Self::GHOST_MARK
+    }
+
+    /// The same with another neighbour.
     pub(super) fn moved_to(self, neighbour: Slot) -> Self {
-        Self { bits: Self::to(neighbour).bits | (self.bits & Self::FLAGS) }
+        Self { bits: (self.bits & (Self::MARK | Self::FLAGS)) | (neighbour << 2) }
     }
 }
 

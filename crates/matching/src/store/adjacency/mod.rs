@@ -5,7 +5,7 @@
 //!
 //! | degree | the head | misses |
 //! |---|---|--:|
-//! | 0 | is zero | 1 |
+//! | 0 | is zero, or a ghost | 1 |
 //! | 1, as most are in a sparse graph | is the link itself | 1 |
 //! | up to 232 | names a list, in no order, in the `slab` for lists of about that length | 2 |
 //! | more | names a `hub` | 4 |
@@ -13,6 +13,8 @@
 mod hub;
 mod link;
 mod slab;
+#[cfg(test)]
+mod tests;
 
 use std::{io, slice};
 
@@ -49,7 +51,8 @@ impl Place {
             (0, _) => Self::Bare,
             (len @ ..=LIST_LEN_MAX, at) => Self::List { len, at },
             (Self::HUB_LEN, at) => Self::Hub { at: at as usize },
-            _ => Self::Lone,
+            _ if head.is_link() => Self::Lone,
+            _ => Self::Bare,
         }
     }
 
@@ -83,6 +86,7 @@ pub struct Adjacency {
     heads: Paged<Link>,
     slabs: [Slab; ROOMS.len()],
     hubs: Vec<Hub>,
+    lone_count: u64,
     /// A vertex's links on their way from one place to another.
     lifted: Vec<Link>,
 }
@@ -90,7 +94,7 @@ pub struct Adjacency {
 impl Default for Adjacency {
     fn default() -> Self {
         let lifted = Vec::with_capacity(LIST_LEN_MAX + 1);
-        Self { heads: Paged::default(), slabs: ROOMS.map(Slab::new), hubs: Vec::new(), lifted }
+        Self { heads: Paged::default(), slabs: ROOMS.map(Slab::new), hubs: Vec::new(), lone_count: 0, lifted }
     }
 }
 
@@ -103,6 +107,11 @@ impl Adjacency {
     /// Adds a slot with no links.
     pub fn add_slot(&mut self) {
         self.heads.push(Link::default());
+    }
+
+    /// How many slots have just one link.
+    pub fn lone_count(&self) -> u64 {
+        self.lone_count
     }
 
     /// How many slots have more than one link.
@@ -157,12 +166,12 @@ impl Adjacency {
         position(links, neighbour).map(|at| &mut links[at])
     }
 
-    /// Adds a link that is not there yet.
+    /// Adds a link that is not there yet, in place of any ghost.
     #[inline]
     pub fn add(&mut self, slot: Slot, neighbour: Slot) {
         let link = Link::to(neighbour);
         match self.place(slot) {
-            Place::Bare => self.heads[slot] = link,
+            Place::Bare => self.set_lone(slot, link),
             Place::List { len, at } if len < ROOMS[slab_for(len)] => {
                 self.slabs[slab_for(len)].links_mut(at, len + 1)[len] = link;
                 self.heads[slot] = Place::head(len + 1, at);
@@ -176,7 +185,9 @@ impl Adjacency {
     pub fn remove(&mut self, slot: Slot, neighbour: Slot) -> Option<Link> {
         match self.place(slot) {
             Place::Bare => None,
-            Place::Lone => (self.heads[slot].neighbour() == neighbour).then(|| std::mem::take(&mut self.heads[slot])),
+            Place::Lone => {
+                Some(self.heads[slot]).filter(|link| link.neighbour() == neighbour).inspect(|_| self.clear(slot))
+            }
             Place::List { len, at } => {
                 let links = self.slabs[slab_for(len)].links_mut(at, len);
                 links.swap(position(links, neighbour)?, len - 1);
@@ -199,9 +210,14 @@ impl Adjacency {
     }
 
     /// Drops all links of `slot`.
+    #[inline]
     pub fn clear(&mut self, slot: Slot) {
         let moved = match self.place(slot) {
-            Place::Bare | Place::Lone => None,
+            Place::Bare => return,
+            Place::Lone => {
+                self.lone_count -= 1;
+                None
+            }
             Place::List { len, at } => self.slabs[slab_for(len)].remove(at),
             Place::Hub { at } => {
                 self.hubs.swap_remove(at);
@@ -223,16 +239,35 @@ impl Adjacency {
         leaves.for_each(|leaf| links.extend(&leaf.links));
         change(&mut links);
         self.clear(slot);
-        self.heads[slot] = match links.len() {
-            1 => links[0],
-            len @ ..=LIST_LEN_MAX => Place::head(len, self.slabs[slab_for(len)].add(slot, &links)),
+        match links.len() {
+            1 => self.set_lone(slot, links[0]),
+            len @ ..=LIST_LEN_MAX => self.heads[slot] = Place::head(len, self.slabs[slab_for(len)].add(slot, &links)),
             _ => {
+                self.heads[slot] = Place::head(Place::HUB_LEN, self.hubs.len() as u32);
                 self.hubs.push(Hub::new(slot, &links));
-                Place::head(Place::HUB_LEN, self.hubs.len() as u32 - 1)
             }
-        };
+        }
         links.clear();
         self.lifted = links;
+    }
+
+    #[inline]
+    fn set_lone(&mut self, slot: Slot, link: Link) {
+        self.heads[slot] = link;
+        self.lone_count += 1;
+    }
+
+    /// Has a slot with no links remember a former neighbour, which takes no room.
+    pub fn leave_ghost(&mut self, slot: Slot, neighbour: Slot) {
+        assert!(self.is_bare(slot));
+        self.heads[slot] = Link::ghost_of(neighbour);
+    }
+
+    /// The neighbour that [`Adjacency::leave_ghost`] left, if any. The slot forgets it.
+    #[inline]
+    pub fn take_ghost(&mut self, slot: Slot) -> Option<Slot> {
+        let head = &mut self.heads[slot];
+        (head.names_neighbour() && !head.is_link()).then(|| std::mem::take(head).neighbour())
     }
 
     pub fn clear_everywhere(&mut self, flag: Flag) {
@@ -258,7 +293,7 @@ impl Adjacency {
     fn change_every_link(&mut self, change: impl Fn(Link) -> Link) {
         let lists = self.slabs.iter_mut().flat_map(Slab::pages_mut);
         for words in self.heads.pages_mut().chain(lists).chain(self.hubs.iter_mut().flat_map(Hub::leaves_mut)) {
-            words.iter_mut().for_each(|word| *word = if word.is_link() { change(*word) } else { *word });
+            words.iter_mut().for_each(|word| *word = if word.names_neighbour() { change(*word) } else { *word });
         }
     }
 
@@ -307,58 +342,7 @@ impl Adjacency {
         let mut loaded = Self { heads: Paged::load(loader)?, ..Self::default() };
         loaded.slabs.iter_mut().try_for_each(|slab| slab.load(loader))?;
         loaded.hubs = (0..loader.word::<u32>()?).map(|_| Hub::load(loader)).collect::<io::Result<_>>()?;
+        loaded.lone_count = loaded.heads.pages_mut().flatten().filter(|head| head.is_link()).count() as u64;
         Ok(loaded)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use roundhouse_model::Coin;
-
-    use super::*;
-
-    #[test]
-    fn links_are_what_a_set_would_hold_at_every_degree() {
-        let (mut adjacency, mut model, coin) = (Adjacency::default(), BTreeSet::new(), Coin::new(1));
-        (0..4096).for_each(|_| adjacency.add_slot());
-        for (round, inserts_in_10) in (0..).zip([10, 7, 1, 0, 9, 0, 0, 0, 6]) {
-            for coin in (0..60_000).map(|at| coin.with(round).with(at)) {
-                let slot = 2 * coin.below(0, 1 << coin.below(1, 12)) as Slot;
-                let neighbour = 2 * coin.below(2, 2 + 4000 / u64::from(slot + 2)) as Slot;
-                assert_eq!(adjacency.has(slot, neighbour), model.contains(&(slot, neighbour)));
-                if coin.below(3, 10) >= inserts_in_10 {
-                    assert_eq!(adjacency.remove(slot, neighbour).is_some(), model.remove(&(slot, neighbour)));
-                } else if model.insert((slot, neighbour)) {
-                    adjacency.add(slot, neighbour);
-                }
-            }
-            adjacency.clear(2 * round as Slot);
-            model.retain(|&(slot, _)| slot != 2 * round as Slot);
-            check(&adjacency, &model);
-        }
-        adjacency.renumber(|slot| slot % 2 == 1, |slot| slot / 2, |neighbour| neighbour / 2);
-        let mut model = model.iter().map(|&(slot, neighbour)| (slot / 2, neighbour / 2)).collect();
-        check(&adjacency, &model);
-        while let Some((slot, neighbour)) = model.pop_first() {
-            assert!(adjacency.remove(slot, neighbour).is_some());
-        }
-        assert_eq!(adjacency.list_count(), 0);
-    }
-
-    #[test]
-    fn no_list_takes_more_than_it_is_charged() {
-        assert!((2..=LIST_LEN_MAX).all(|len| (len + 1..=(5 * len + 2) / 4).contains(&(1 + ROOMS[slab_for(len)]))));
-    }
-
-    fn check(adjacency: &Adjacency, expected: &BTreeSet<(Slot, Slot)>) {
-        let slots = 0..adjacency.slots();
-        let mut found: Vec<_> =
-            slots.clone().flat_map(|slot| adjacency.links(slot).map(move |link| (slot, link.neighbour()))).collect();
-        found.sort_unstable();
-        assert!(found.iter().eq(expected));
-        assert!(slots.into_iter().all(|slot| adjacency.degree(slot, 300) == adjacency.links(slot).take(300).count()));
-        assert!(adjacency.hubs.iter().all(Hub::has_full_leaves));
     }
 }
