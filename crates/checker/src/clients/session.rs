@@ -83,10 +83,6 @@ impl Session {
         unix_us.saturating_sub(self.epoch_unix_us)
     }
 
-    pub fn note_saved(&self, graph: Graph, batch: u64) {
-        self.saved[graph as usize].fetch_max(batch, Ordering::Relaxed);
-    }
-
     pub fn note(&self, event: &Event) {
         let line = serde_json::to_string(event).expect("an event is plain data");
         let mut record = self.record.lock();
@@ -169,7 +165,7 @@ impl Session {
     pub fn write(&self, gateway: &Gateway, write: &Write, timeout: Duration) -> Option<Exchange> {
         let exchange = self.exchange(gateway, Request::Write(write.clone()), &Wire::write(write), timeout)?;
         if let Some(Ok(Receipt { batch, .. })) = exchange.success().map(Answer::json) {
-            self.note_saved(write.graph, batch);
+            self.saved[write.graph as usize].fetch_max(batch, Ordering::Relaxed);
         }
         Some(exchange)
     }

@@ -60,11 +60,12 @@ pub fn record_beside(beside: &Beside) -> Result<()> {
             thread::sleep(LOOK_EVERY);
         }
     });
-    adopt_writes(&session, &beside.writes).with_context(|| format!("reading {}", beside.writes.display()))?;
     // A wait that fails is in the record, and so is for the judge to report.
     if await_healthy(&session, Witness::Every, || ()) && await_published(&session) {
         await_whole_matching(&session, &mut rng);
     }
+    eprintln!("the cluster is no longer needed");
+    adopt_writes(&session, &beside.writes).with_context(|| format!("reading {}", beside.writes.display()))?;
     session.finish()
 }
 
@@ -73,7 +74,6 @@ fn adopt_writes(session: &Session, path: &Path) -> Result<()> {
         let saved: Saved = serde_json::from_str(&line?)?;
         let graph = if saved.graph == "compat" { Graph::Compat } else { Graph::Routes };
         let updates = saved.csv.lines().map(parse).collect::<Result<_>>()?;
-        session.note_saved(graph, saved.receipt["batch"].as_u64().context("a receipt has no batch")?);
         session.note(&Event::Exchange(Exchange {
             gateway: 0,
             sent_us: session.clock_us_at(saved.due_unix_us - CLOCK_SLACK_US),
