@@ -19,6 +19,10 @@ use replay::{Share, replay};
 /// More than the error of multiplying by 2+ε in floating point, and far less than a pair.
 const ROUNDING: f64 = 1e-6;
 const THREADS_MAX: usize = 16;
+/// The reference takes some 60 bytes an edge, so a large graph is replayed in more shares than run at a time.
+const UPDATES_PER_SHARE_MAX: usize = 8_000_000;
+/// Likewise, samples are solved side by side only up to this many edges in all.
+const EDGES_SOLVED_AT_ONCE_MAX: u64 = 400_000_000;
 
 /// What the reference knows of a run that passed.
 pub struct Verified {
@@ -40,10 +44,12 @@ pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verifi
     record.seen.iter().try_for_each(|seen| check_bound(&seen.matching, epsilon))?;
     check_fetches(record)?;
 
-    let count = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
+    let updates: usize = requests.iter().map(|sent| sent.updates.len()).sum();
+    let count = (updates / UPDATES_PER_SHARE_MAX + 1).next_multiple_of(threads);
     let (reads_checked, shares) = std::thread::scope(|scope| {
         let pairs = scope.spawn(|| check_pairs(record));
-        let shares = in_parallel(0..count, |index| replay(record, &requests, samples, index, count));
+        let shares = in_parallel(count, threads, |index| replay(record, &requests, samples, index, count));
         (pairs.join().expect("checking does not panic"), shares)
     });
     check_graphs(record, &shares)?;
@@ -54,8 +60,9 @@ pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verifi
 
     let solve =
         |sample: usize| Indexed::new(shares.iter().flat_map(|share| &share.snapshots[sample]).copied()).maximum();
-    let maxima = samples.iter().zip(in_parallel(0..samples.len(), solve)).map(|(&batch, size)| (batch, size as u64));
-    let maxima: Vec<_> = maxima.collect();
+    let edges = record.seen.iter().map(|seen| seen.matching.edges).fold(1, u64::max);
+    let sizes = in_parallel(samples.len(), threads.min((EDGES_SOLVED_AT_ONCE_MAX / edges).max(1) as usize), solve);
+    let maxima: Vec<_> = samples.iter().zip(sizes).map(|(&batch, size)| (batch, size as u64)).collect();
     for &(batch, maximum) in &maxima {
         let Matching { size, upper_bound, .. } = *record.result(batch).expect("samples were seen");
         ensure!(
@@ -67,15 +74,16 @@ pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verifi
     Ok(Verified { maxima, unforced, reads_checked })
 }
 
-fn in_parallel<T: Send>(items: std::ops::Range<usize>, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
-    let (work, items) = (&work, items.collect::<Vec<_>>());
+/// Does `work` for each number below `count`, on so many `threads` at a time.
+fn in_parallel<T: Send>(count: usize, threads: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let (work, items) = (&work, Vec::from_iter(0..count));
     let wave = |items: &[usize]| {
         std::thread::scope(|scope| {
             let threads: Vec<_> = items.iter().map(|&item| scope.spawn(move || work(item))).collect();
             threads.into_iter().map(|thread| thread.join().expect("checking does not panic")).collect::<Vec<_>>()
         })
     };
-    items.chunks(THREADS_MAX).flat_map(wave).collect()
+    items.chunks(threads).flat_map(wave).collect()
 }
 
 fn check_bound(&Matching { batch, size, upper_bound, .. }: &Matching, epsilon: f64) -> Result<()> {
