@@ -1,8 +1,8 @@
 //! Hopcroft and Karp's phases, all on one machine: this is where rounds are saved.
 //!
 //! A distributed algorithm would spend two exchanges on every pair along a path, in every phase. We depart from the
-//! paper in two ways. Scarce vertices go first, as a vertex once matched stays matched. And a phase takes paths of
-//! any length that its layers allow, not only the shortest.
+//! paper in two ways. Scarce vertices go first, as a vertex once matched stays matched. And a late phase takes paths
+//! of any length that its layers allow, not only the shortest.
 
 use super::subgraph::{NONE, Subgraph};
 
@@ -10,6 +10,8 @@ use super::subgraph::{NONE, Subgraph};
 pub const PATH_PAIRS_MAX: u32 = 64;
 /// A bound on the work. The paper's analysis leaves at most one pair in this many unfound.
 pub const PHASES_MAX: usize = 64;
+/// This share of the phases come first and take only the shortest paths, which undo the fewest pairs.
+const PHASES_PER_SHORT: u32 = 8;
 
 pub struct Augmented {
     /// Each chooser's new mate.
@@ -24,6 +26,8 @@ struct Phases<'a> {
     mates_of_chosen: Vec<u32>,
     /// How many pairs lie between each chooser and a free one; [`NONE`] once the phase has been there.
     layers: Vec<u32>,
+    /// The most pairs that a path of this phase may undo.
+    pairs_max: u32,
 }
 
 /// Enlarges the subgraph's matching, in up to `phases_max` phases.
@@ -32,14 +36,16 @@ pub fn augment(graph: &Subgraph, phases_max: usize) -> Augmented {
     let mut queue = Vec::with_capacity(mates.len());
     queue.extend((0..mates.len() as u32).filter(|&chooser| mates[chooser as usize] == NONE));
     queue.sort_unstable_by_key(|&chooser| (graph.choosers.plenty[chooser as usize], chooser));
-    let mut phases = Phases { graph, layers: vec![NONE; mates.len()], mates, mates_of_chosen };
+    let mut phases = Phases { graph, layers: vec![NONE; mates.len()], mates, mates_of_chosen, pairs_max: 0 };
     let mut is_maximum = false;
-    for _ in 0..phases_max.min(PHASES_MAX) {
+    let phases_max = phases_max.min(PHASES_MAX) as u32;
+    for phase in 0..phases_max {
+        phases.pairs_max = if phase < phases_max / PHASES_PER_SHORT { phase } else { PATH_PAIRS_MAX };
         let roots = queue.len();
         is_maximum = !phases.lay_out(&mut queue);
         queue.truncate(roots);
         queue.retain(|&root| is_maximum || !phases.extend(root));
-        if queue.len() == roots {
+        if is_maximum || (queue.len() == roots && phases.pairs_max == PATH_PAIRS_MAX) {
             break;
         }
     }
@@ -75,7 +81,7 @@ impl Phases<'_> {
         let free = neighbours.iter().find(|&&chosen| self.mates_of_chosen[chosen as usize] == NONE);
         let leads_on = |&&chosen: &&u32| {
             let next = self.mates_of_chosen[chosen as usize];
-            layer < PATH_PAIRS_MAX && self.layers[next as usize] == layer + 1 && self.extend(next)
+            layer < self.pairs_max && self.layers[next as usize] == layer + 1 && self.extend(next)
         };
         let Some(&chosen) = free.or_else(|| neighbours.iter().find(leads_on)) else { return false };
         (self.mates[chooser as usize], self.mates_of_chosen[chosen as usize]) = (chosen, chooser);
