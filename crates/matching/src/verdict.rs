@@ -12,7 +12,7 @@ use crate::{Matching, Summary};
 
 /// A graph this small is one sample: gathering it costs less than a round does, and gives the exact maximum at once.
 const SMALL_EDGES_MAX: u64 = 1 << 14;
-/// A graph is being loaded if so many jobs like the last would double it.
+/// A graph is being loaded if the last job did little but insert, and so many like it would double the graph.
 const LOADING_JOBS_MAX: u64 = 512;
 
 /// What all cells know alike between two jobs.
@@ -62,7 +62,7 @@ impl Agreed {
         if !is_proved || grid.unannounced > 0 {
             return None;
         }
-        let is_loading = edges > self.edges + edges / LOADING_JOBS_MAX;
+        let is_loading = edges > self.edges + (edges / LOADING_JOBS_MAX).max(grid.inserted * 7 / 8);
         (self.edges, self.pairs, self.upper_bound) = (edges, size, upper_bound);
         let (gap, line_bytes) = (upper_bound - size, measure.budget.line_bytes(edges, 0) as u64);
         let standing =

@@ -11,6 +11,7 @@
 //!   [`pace`] runs it only as often as it is needed.
 
 pub mod forest;
+mod growth;
 mod pace;
 mod party;
 mod prices;
@@ -34,6 +35,8 @@ use crate::tally::Tally;
 /// Under load we let the matching be short by one pair in this many. Closing that gap would cost churn and work.
 const PAIRS_PER_TOLERATED: u64 = 60;
 
+/// An insert can open an augmenting path, but about this many do not for each that does.
+const INSERTS_PER_UPSET: u64 = 128;
 /// By this step of any job its sample is taken, and the answers about its new vertices are in.
 const SETTLED_STEP: u32 = 2;
 
@@ -48,6 +51,13 @@ pub struct Standing<'a> {
     pub is_small: bool,
     /// Whether it grows so fast that what a search learns is soon out of date.
     pub is_loading: bool,
+}
+
+impl Standing<'_> {
+    /// About how many pairs the job's updates have put at stake.
+    fn upset(&self) -> u64 {
+        self.grid.broken + self.grid.inserted.div_ceil(INSERTS_PER_UPSET)
+    }
 }
 
 /// What the searches do in the next job. Every cell decides this alike.

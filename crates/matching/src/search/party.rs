@@ -19,9 +19,8 @@ const STRIDES: u64 = 3;
 const GUEST_BYTES: u64 = 4 * Sampled::BYTES as u64;
 /// The guests that a party gets for each pair that the last one gained, and the most for each that may be missing.
 const GUESTS_PER_GAIN: u64 = 24;
-/// It gets at least this many for each broken pair, and one for so many inserts.
-const GUESTS_PER_BROKEN: u64 = 2;
-const INSERTS_PER_GUEST: u64 = 64;
+/// It gets at least this many for each pair that the updates put at stake.
+const GUESTS_PER_UPSET: u64 = 2;
 /// While little is missing, a party has at most one pair in this many. It undoes about a fifth of its guests.
 const PAIRS_PER_CALM_GUEST: u64 = 40;
 /// Without updates, parties stop once they gain less than one pair in this many.
@@ -79,7 +78,7 @@ impl Party {
     /// Moves on at the end of a job, and says whether there is work for another.
     pub fn advance(&mut self, standing: &Standing, must_wait: bool) -> bool {
         let grid = standing.grid;
-        self.earned += GUESTS_PER_BROKEN * grid.broken + grid.inserted.div_ceil(INSERTS_PER_GUEST);
+        self.earned += GUESTS_PER_UPSET * standing.upset();
         let seats = match self.phase {
             Phase::Walking => (grid.moves * STRIDES * GUEST_BYTES).div_ceil(standing.line_bytes).max(1) as u32,
             Phase::Waiting(seats) => seats,

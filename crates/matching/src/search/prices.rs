@@ -18,7 +18,7 @@ use super::Standing;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::records::{MatePriced, Priced, Share};
-use crate::store::{Slot, Store};
+use crate::store::{Slot, Store, refill};
 use crate::word::Word;
 
 /// With fewer edges to a vertex a walk has no choice to make, and prices would cost more than the edges do.
@@ -30,7 +30,7 @@ const HASHES: u64 = 1 << 16;
 /// Inserting as many edges as the graph has pays for sweeping this many sides.
 const SIDES_PER_TURNOVER: u64 = 12;
 /// The most sides that may be owed. After as many, prices have settled as far as matters.
-const SIDES_OWED_MAX: u64 = 32;
+const SIDES_OWED_MAX: u64 = 24;
 /// Finding a slice's vertices takes a look at them all, so a slice is at least this share of what would fit.
 const SLICES_PER_FULL_MAX: u64 = 16;
 
@@ -90,8 +90,10 @@ impl Pricing {
                 |slot: &Slot| (coin.toss(vertices.table.id(*slot)) % HASHES).wrapping_sub(self.swept % HASHES) < slice;
             let newcomers = vertices.queues.young.iter().filter(|&slot| !vertices.table.prices(slot).own.is_known());
             let swept = (0..if slice > 0 { vertices.table.slots() } else { 0 }).filter(is_swept);
-            for slot in newcomers.filter(|slot| !is_swept(slot)).chain(swept) {
-                send_share(store, side, slot, outbox);
+            let (mut slots, mut bunch) = (newcomers.filter(|slot| !is_swept(slot)).chain(swept), Vec::new());
+            while refill(&mut bunch, &mut slots) {
+                vertices.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
+                bunch.drain(..).for_each(|slot| send_share(store, side, slot, outbox));
             }
         }
     }
@@ -127,14 +129,19 @@ pub fn settle(store: &Store, inbox: &Inbox, coin: Coin, outbox: &mut Outbox) {
 /// Tells the lines of the pairs that this cell owns what the mates' prices are, where that may be news to them.
 pub fn tell_mates(store: &mut Store, outbox: &mut Outbox) {
     for side in Side::BOTH {
-        let mut lap = store.sides[side].queues.repriced.lap();
-        while outbox.can_broadcast::<MatePriced>(side.other())
-            && let Some(slot) = store.sides[side].queues.repriced.next(&mut lap)
-        {
-            store.sides[side].queues.repriced.clear(slot);
-            let price = store.sides[side].table.prices(slot).own;
-            if let Some(mate) = price.is_known().then(|| store.mate(side, slot)).flatten() {
-                let vertex = store.sides[side.other()].table.id(mate);
+        let (mut lap, mut bunch) = (store.sides[side].queues.repriced.lap(), Vec::new());
+        loop {
+            let (room, vertices) = (outbox.broadcast_room::<MatePriced>(side.other()), &mut store.sides[side]);
+            let repriced = &mut vertices.queues.repriced;
+            if !refill(&mut bunch, &mut std::iter::from_fn(|| repriced.next(&mut lap)).take(room)) {
+                break;
+            }
+            bunch.iter().for_each(|&slot| repriced.clear(slot));
+            bunch.retain(|&slot| vertices.table.prices(slot).own.is_known());
+            vertices.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
+            for (slot, mate) in bunch.drain(..).filter_map(|slot| Some((slot, store.mate(side, slot)?))) {
+                let (vertex, price) =
+                    (store.sides[side.other()].table.id(mate), store.sides[side].table.prices(slot).own);
                 outbox.broadcast(side.other(), MatePriced { vertex, price });
             }
         }
