@@ -3,11 +3,12 @@
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, Coin, Update};
+use roundhouse_model::{CellId, Coin, Round, Update};
 use roundhouse_rounds::{Cell, Moment, Step, View};
 
 use crate::budget::{self, news_bytes};
 use crate::checkpoint::{Loader, Saver};
+use crate::forecast::Weather;
 use crate::gather::{self, Seating, Sent};
 use crate::homes::{self, Lookups};
 use crate::layout::Side;
@@ -22,7 +23,7 @@ use crate::storm::{self, Diagonal, Guests};
 use crate::tally::{Heard, Tally};
 use crate::verdict::Agreed;
 use crate::word::Word;
-use crate::{Matching, news};
+use crate::{Matching, cover, news};
 
 /// The key of a job's coin that places the diagonal. The passes have the keys from 0 up.
 const DIAGONAL: u64 = u64::MAX;
@@ -31,12 +32,16 @@ const DIAGONAL: u64 = u64::MAX;
 #[derive(Default)]
 struct Job {
     schedule: Schedule,
+    /// Whether this cell's row leaves no real doubt that a first sample would be dropped for a storm.
+    foresees_storm: bool,
     inserted: u64,
     /// The most edges that any cell is known to have added. From the third step on, all cells know the same.
     inserted_max: u64,
     broken: u64,
     flipped: u64,
     moves: u64,
+    /// This cell's shares of the one-sided covers. A job changes no edge, so they hold until it ends.
+    covers: [u64; 2],
     lookups: Lookups,
 }
 
@@ -68,14 +73,8 @@ impl MatchingCell {
         let inbox = Inbox::new(&self.store.layout, self.store.here, messages);
         let heard = Heard::of(&inbox);
         self.job.inserted_max = self.job.inserted_max.max(self.job.inserted).max(heard.grid.inserted_max);
-        if at.round.0 > 0 {
-            let forecast = self.agreed.forecast(&self.measure, self.line_bytes());
-            self.job.schedule.advance(|| forecast.storm(&heard.grid));
-        }
+        self.move_on(at.round, coin, &heard);
         let stage = self.job.schedule.stage;
-        if stage == Stage::Open {
-            self.open(coin);
-        }
         self.hear(&inbox, coin, view);
         let mut outbox = self.outbox();
         self.job.lookups.serve(&mut self.store, &inbox, &mut outbox);
@@ -89,6 +88,9 @@ impl MatchingCell {
         }
 
         self.announce_backlog(&inbox, &mut outbox);
+        if at.round == Round(0) {
+            homes::declare_asks(&self.store, &mut outbox);
+        }
         let own = if stage.is_stormy() {
             self.weather_storm(coin, &inbox, &mut outbox)
         } else {
@@ -103,6 +105,18 @@ impl MatchingCell {
         drop(inbox);
         heard.pass_on(Tally { unannounced: self.store.broken_count(), ..own }, &mut outbox);
         Step::Send(outbox.finish(self.store.here))
+    }
+
+    /// Finds out what this step is for.
+    fn move_on(&mut self, round: Round, coin: Coin, heard: &Heard) {
+        if round == Round(0) {
+            self.job.schedule = Schedule::start(self.agreed.is_flowing(&self.measure));
+            return self.open(coin);
+        }
+        let (forecast, is_guess) = (self.agreed.forecast(&self.measure, self.line_bytes()), round == Round(1));
+        let weather = if is_guess { forecast.guess(&heard.row) } else { forecast.weather(&heard.grid) };
+        self.job.foresees_storm = is_guess && matches!(weather, Weather::Storm { .. });
+        self.job.schedule.advance(weather);
     }
 
     fn line_bytes(&self) -> usize {
@@ -163,11 +177,17 @@ impl MatchingCell {
         let (mut sent, mut solved, line_bytes) = (Sent::default(), Solved::default(), self.line_bytes());
         let seating: Seating = self.agreed.seating(&self.measure, coin, pass);
         match stage {
-            Stage::Open => homes::declare_asks(&self.store, outbox),
-            Stage::Sample if pass == 0 && self.foresees_storm(&heard.row) => {
-                sent = gather::abstain(&self.store, seating, inbox, outbox)
+            Stage::Sample if self.job.foresees_storm => gather::abstain(&seating, outbox),
+            Stage::Sample => {
+                if pass > 0 {
+                    self.job.covers = Side::BOTH.map(|side| cover::one_sided(&self.store, side, line_bytes));
+                }
+                sent = gather::sample(&mut self.store, seating, inbox, outbox);
             }
-            Stage::Sample => sent = gather::sample(&mut self.store, seating, inbox, outbox),
+            Stage::Relay if self.job.schedule.is_relaying_early() => {
+                gather::relay(&seating, self.agreed.edges, line_bytes, inbox, outbox);
+                gather::abstain(&seating, outbox);
+            }
             Stage::Relay => gather::relay(&seating, grid.edges, line_bytes, inbox, outbox),
             Stage::Solve => {
                 solved = solve(&self.store.layout, &seating, grid.tables, line_bytes, inbox, outbox);
@@ -176,13 +196,6 @@ impl MatchingCell {
             _ => {}
         }
         (sent, solved)
-    }
-
-    /// Whether this row's share of the broken pairs leaves no real doubt that a sample would be dropped.
-    fn foresees_storm(&self, row: &Tally) -> bool {
-        let broken = row.broken * u64::from(self.store.layout.grid.rows);
-        let forecast = self.agreed.forecast(&self.measure, self.line_bytes());
-        row.unannounced > 0 || forecast.is_swamped_by(broken - broken / 8)
     }
 
     /// The work of a storm's step. The chores go first, since a vertex is of no use until its state is known.
@@ -256,6 +269,8 @@ impl MatchingCell {
             cover_by_lefts: lefts.at_home + lefts.unsure,
             cover_by_rights: rights.at_home + rights.unsure,
             cover_by_forest: forest::cover(store),
+            cover_by_paired_lefts: job.covers[Side::Left],
+            cover_by_paired_rights: job.covers[Side::Right],
             solved_edges: solved.solved_edges,
             inserted: job.inserted,
             inserted_max: job.inserted,

@@ -70,6 +70,8 @@
 mod budget;
 mod cell;
 mod checkpoint;
+mod cover;
+mod forecast;
 mod gather;
 mod homes;
 mod layout;

@@ -1,13 +1,21 @@
 //! The order of a job's steps. Every cell follows it alike, since it turns only on the grid's tally.
 //!
 //! ```text
-//! Open ─▶ Sample ─▶ Relay ─▶ Solve ─▶ Scatter ─▶ (the end, or Sample again)
-//!            └─ a storm ─▶ (Drain) ─▶ Settle ─▶ Offer ─▶ Visit ─▶ Host ─▶ Forward ─▶ (the same)
+//! step     0        1        2        3        4         5
+//! flowing  Sample   Relay    Solve    Scatter  end
+//! usual    Open     Sample   Relay    Solve    Scatter   end
+//! storm    Open     Sample   (Drain)  Settle   Offer     Visit    Host     Forward  end
 //! ```
 //!
-//! The tally is two steps old, so a storm shows at the third step, and the sample that is on its way is then dropped.
+//! A job that cannot prove its bound at the end goes on with another pass, from `Sample`.
+//!
+//! In a steady stream a job *flows*: it gathers what earlier jobs freed while its own news is still on the way, and leaves
+//! what it frees itself to the next. The grid's tally is two steps old, so only step 2 shows whether the job is as calm
+//! as that needs. But step 1 knows the row's tally, and a row that looks rough samples again instead of relaying. So a
+//! wrong guess costs no exchange. Whatever is on its way for the other course is dropped, which a solver never minds.
 
 use crate::budget::news_bytes;
+use crate::forecast::Weather;
 use crate::tally::Tally;
 
 /// With the report to the log, these make the ten rounds that a result should never need more than.
@@ -66,18 +74,40 @@ pub struct Schedule {
     /// How many times its solvers' news has gone out in full.
     pub pass: u32,
     pub exchanges: u32,
+    is_flowing: bool,
     /// How many steps of [`Stage::Drain`] are still to come.
     drains: u64,
 }
 
 impl Schedule {
-    /// Moves on after an exchange. When the first step's tally has come, `storm` says if there is one, and how long it drains.
-    pub fn advance(&mut self, storm: impl FnOnce() -> Option<u64>) {
+    /// The schedule at a job's first step.
+    pub fn start(is_flowing: bool) -> Self {
+        Self { stage: if is_flowing { Stage::Sample } else { Stage::Open }, is_flowing, ..Self::default() }
+    }
+
+    /// Moves on after an exchange. `weather` matters after the first, where it may be a guess, and after the second.
+    pub fn advance(&mut self, weather: Weather) {
         self.exchanges += 1;
         self.pass += u32::from(matches!(self.stage, Stage::Scatter | Stage::Forward));
-        self.stage = match self.stage {
+        let flows_on = self.is_flowing && weather == Weather::Calm;
+        self.stage = match (self.exchanges, weather) {
+            (1, _) if flows_on => Stage::Relay,
+            (1, _) => Stage::Sample,
+            (2, _) if flows_on => Stage::Solve,
+            (2, Weather::Storm { drains }) => self.drain(drains),
+            (2, _) => Stage::Relay,
+            _ => self.next_stage(),
+        };
+    }
+
+    /// Whether this is a relay's step that the next may show to have been a sample's.
+    pub fn is_relaying_early(&self) -> bool {
+        self.exchanges == 1 && self.stage == Stage::Relay
+    }
+
+    fn next_stage(&mut self) -> Stage {
+        match self.stage {
             Stage::Open | Stage::Scatter | Stage::Forward => Stage::Sample,
-            Stage::Sample if self.pass == 0 => storm().map_or(Stage::Relay, |drains| self.drain(drains)),
             Stage::Sample => Stage::Relay,
             Stage::Relay => Stage::Solve,
             Stage::Solve => Stage::Scatter,
@@ -86,7 +116,7 @@ impl Schedule {
             Stage::Offer => Stage::Visit,
             Stage::Visit => Stage::Host,
             Stage::Host => Stage::Forward,
-        };
+        }
     }
 
     fn drain(&mut self, steps: u64) -> Stage {

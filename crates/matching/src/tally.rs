@@ -37,6 +37,9 @@ tally! {
     cover_by_rights by wrapping_add,
     /// A vertex cover: König's, from what the search has reached.
     cover_by_forest by wrapping_add,
+    /// Two vertex covers from [`cover::one_sided`](crate::cover::one_sided), or 0 until a second pass has counted them.
+    cover_by_paired_lefts by wrapping_add,
+    cover_by_paired_rights by wrapping_add,
     /// The most edges of which one solver has just found a maximum matching.
     solved_edges by max,
 

@@ -4,9 +4,9 @@ use roundhouse_model::Coin;
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
+use crate::forecast::Forecast;
 use crate::gather::{Extra, Seating};
 use crate::search::{Agenda, Standing};
-use crate::storm::Forecast;
 use crate::tally::Tally;
 use crate::{Matching, Summary};
 
@@ -14,6 +14,8 @@ use crate::{Matching, Summary};
 const SMALL_EDGES_MAX: u64 = 1 << 14;
 /// A graph is being loaded if the last job did little but insert, and so many like it would double the graph.
 const LOADING_JOBS_MAX: u64 = 512;
+/// After so many calm jobs of a stream, the next is expected to be one too.
+const FLOWING_JOBS_MIN: u64 = 2;
 
 /// What all cells know alike between two jobs.
 #[derive(Default, Serialize, Deserialize)]
@@ -22,11 +24,20 @@ pub struct Agreed {
     pairs: u64,
     upper_bound: u64,
     pub agenda: Agenda,
+    /// How many jobs in a row have been calm parts of a stream.
+    flowing: u64,
 }
 
 impl Agreed {
     pub fn is_small(&self) -> bool {
         self.edges <= SMALL_EDGES_MAX
+    }
+
+    /// Whether the next job should gather at once, without waiting for its own news.
+    ///
+    /// A relay can then know nothing of the job's inserts, so they must not change the size of a line.
+    pub fn is_flowing(&self, measure: &Matching) -> bool {
+        self.flowing >= FLOWING_JOBS_MIN && !self.is_small() && measure.budget.ramp(self.edges).bytes_max == 0
     }
 
     /// What tells a storm from an ordinary job, whose lines have this size.
@@ -57,12 +68,15 @@ impl Agreed {
         let covers = [grid.cover_by_pairs, grid.cover_by_lefts, grid.cover_by_rights, grid.cover_by_forest];
         // Deletions never raise the maximum, and an insert raises it by one at most.
         let carried = if grid.solved_edges == edges { size } else { self.upper_bound + grid.inserted };
-        let upper_bound = covers.into_iter().fold(carried, u64::min);
+        let counted = [grid.cover_by_paired_lefts, grid.cover_by_paired_rights].into_iter().filter(|&size| size > 0);
+        let upper_bound = covers.into_iter().chain(counted).fold(carried, u64::min);
         let is_proved = upper_bound * 1000 <= size * (2000 + u64::from(measure.setup.epsilon_thousandths));
         if !is_proved || grid.unannounced > 0 {
             return None;
         }
         let is_loading = edges > self.edges + (edges / LOADING_JOBS_MAX).max(grid.inserted * 7 / 8);
+        let was_flowing = self.forecast(measure, 0).was_flowing(grid);
+        self.flowing = if was_flowing { self.flowing + 1 } else { 0 };
         (self.edges, self.pairs, self.upper_bound) = (edges, size, upper_bound);
         let (gap, line_bytes) = (upper_bound - size, measure.budget.line_bytes(edges, 0) as u64);
         let standing =

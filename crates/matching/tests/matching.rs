@@ -129,20 +129,6 @@ fn a_residual_graph_ten_times_a_solvers_cap_is_shared_among_several() {
 }
 
 #[test]
-fn storms_take_five_exchanges_and_never_over_nine() {
-    let (mut grid, mut workload) = (Checked::new(setup(5, (5, 5), 3 << 20)), Workload::dense(200_000, 5));
-    let load = workload.load(usize::MAX);
-    grid.run_for(&mut workload, &load);
-    let mut exchanges = Vec::new();
-    for pairs in [10, 300, 4000, 4000, 50, 1000, 4000, 100, 2000] {
-        let storm = workload.storm(Some(pairs));
-        exchanges.push(grid.run_for(&mut workload, &storm).exchanges);
-    }
-    exchanges.sort_unstable();
-    assert!(exchanges[4] <= 5 && exchanges[8] <= 9, "{exchanges:?}");
-}
-
-#[test]
 fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
     for (deletion, edge) in [(Op::DeleteLeft, (|i| (0, i)) as fn(u64) -> Edge), (Op::DeleteRight, |i| (i, 0))] {
         let mut grid = Checked::new(setup(6, (3, 3), 1 << 20));

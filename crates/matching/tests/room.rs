@@ -177,6 +177,21 @@ fn memory_stays_flat_when_ids_never_repeat() {
 }
 
 #[test]
+fn storms_in_a_flowing_stream_stay_within_their_room() {
+    for (rows, columns) in [(1, 3), (2, 2), (2, 3), (5, 5)] {
+        let mut grid = Weighed::new(rows, columns, 3 << 20);
+        let edge = |i: u64| (mix(i) % 40_000, mix(!i) % 40_000);
+        grid.run(&each(Update::insert, (0..150_000).map(edge)));
+        for (round, deleted) in (0..).zip([3000, 30_000, 100_000]) {
+            let fresh = |job: u64| (0..1200).map(move |i| edge((3 * round + job + 200) * 1200 + i));
+            (0..3).for_each(|job| _ = grid.run(&each(Update::insert, fresh(job))));
+            grid.run(&each(Update::delete, (0..deleted).map(edge)));
+            grid.run(&each(Update::insert, (0..deleted).map(edge)));
+        }
+    }
+}
+
+#[test]
 fn small_clusters_hold_what_they_must() {
     let room_bytes = 28 << 20;
     let mut three = Weighed::new(1, 3, room_bytes);

@@ -68,7 +68,7 @@ fn deleting_thousands_of_matched_edges_costs_few_rounds() {
     assert!(pairs.len() > 3000);
     let storm = sim.save(pairs.into_iter().map(|(left, right)| Update::delete(left, right)).collect());
     let repaired = sim.summary_through(storm.batch);
-    assert!(repaired.rounds <= 13, "{} rounds of 150 ms miss the deadline of 2 s", repaired.rounds);
+    assert!(repaired.rounds <= 10, "{} rounds of 150 ms risk the deadline of 2 s", repaired.rounds);
     sim.finish().unwrap();
 }
 

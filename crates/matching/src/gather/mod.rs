@@ -14,6 +14,7 @@ pub use seating::{Extra, Harvest, Seating};
 pub use shortlist::Shortlist;
 
 use crate::mail::{Inbox, Outbox};
+use crate::records::VetoAll;
 use crate::store::Store;
 
 /// Sends this cell's share of one pass's subgraphs to the relays.
@@ -31,7 +32,7 @@ pub fn sample(store: &mut Store, seating: Seating, inbox: &Inbox, outbox: &mut O
     courier.finish()
 }
 
-/// Sends no edges. The vetoes must still go out, or else another cell's edges could match a vertex twice.
-pub fn abstain(store: &Store, seating: Seating, inbox: &Inbox, outbox: &mut Outbox) -> Sent {
-    Courier::new(store, seating, inbox, outbox).finish()
+/// Takes no part in a sample that others may be taking. Without this cell's vetoes, their new edges cannot be trusted.
+pub fn abstain(seating: &Seating, outbox: &mut Outbox) {
+    outbox.send(seating.chooser, seating.table(0), VetoAll::default());
 }

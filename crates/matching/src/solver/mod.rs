@@ -73,7 +73,7 @@ pub fn solve(
 ) -> Solved {
     let graph = Subgraph::gathered(inbox, seating.chooser.other(), seating.coin);
     // All solvers together must keep each line's news within its cap.
-    let share_bytes = news_bytes(line_bytes) / (seating.seats_max as usize * tables as usize);
+    let share_bytes = news_bytes(line_bytes) / (seating.seats_max as usize * tables.max(1) as usize);
     let quota = |side: Side| share_bytes.min(line_bytes / layout.line_len(side.other()));
     let room = NewsRoom::new(*layout, Side::BOTH.map(quota));
     flip_paths(&graph, seating.chooser, PHASES_MAX, room, |ids, paired| {

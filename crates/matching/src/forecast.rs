@@ -1,0 +1,99 @@
+//! How much a job has to repair, judged from the tally of its first step.
+
+use crate::budget::news_bytes;
+use crate::layout::Layout;
+use crate::records::{Paired, Sampled};
+use crate::tally::Tally;
+use crate::word::Word;
+
+/// The edges that a gather should bring for each free vertex, to do as well as solving in place.
+const EDGES_PER_FREED: u64 = 4;
+/// A batch matters if it adds this share of the graph, and one vertex for so many pairs may have residual edges.
+const EDGES_PER_INSERT: u64 = 8;
+const PAIRS_PER_DIRTY: u64 = 32;
+/// Hubs alone make no more vertices dirty than this.
+const DIRTY_MIN: u64 = 64;
+
+/// A calm job breaks no more than one pair in this many, and adds no larger a share of edges or vertices.
+const CALM_SHARE: u64 = 100;
+/// Fewer changes than this in a job are no stream. Whoever makes them may be waiting to see each one matched.
+const STREAM_CHANGES_MIN: u64 = 1000;
+
+/// What kind of job it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// It changes so little that the vertices it frees can wait for the next job.
+    Calm,
+    /// A gather can repair it.
+    Rough,
+    /// It is too much for a gather, and its broken pairs need so many more steps to be announced.
+    Storm { drains: u64 },
+}
+
+/// The graph as all cells knew it before the job, and what one pass of this job can carry.
+#[derive(Clone, Copy)]
+pub struct Forecast {
+    pub layout: Layout,
+    pub edges: u64,
+    pub pairs: u64,
+    pub line_bytes: usize,
+}
+
+impl Forecast {
+    /// The weather of the job whose first step had this tally.
+    pub fn weather(&self, opening: &Tally) -> Weather {
+        if opening.unannounced > 0 || self.is_swamped_by(opening.broken) || self.is_great(opening) {
+            // The second step has taken its part of the backlog.
+            let backlog = opening.unannounced.saturating_sub(self.news_pairs() * 5 / 4);
+            return Weather::Storm { drains: backlog.div_ceil(self.news_pairs()) };
+        }
+        if self.is_calm(opening) { Weather::Calm } else { Weather::Rough }
+    }
+
+    /// The weather that one `row`'s tally suggests, a step before the grid's is known. Rows may differ.
+    ///
+    /// It says a storm only if the broken pairs leave no real doubt, since a hub's inserts all fall in one row.
+    pub fn guess(&self, row: &Tally) -> Weather {
+        let rows = u64::from(self.layout.grid.rows);
+        let [broken, inserted, dirty] = [row.broken, row.inserted, row.dirty].map(|figure| figure * rows);
+        if row.unannounced > 0 || self.is_swamped_by(broken - broken / 8) {
+            return Weather::Storm { drains: 0 };
+        }
+        if self.is_calm(&Tally { broken, inserted, dirty, ..*row }) { Weather::Calm } else { Weather::Rough }
+    }
+
+    /// Whether the job that ends with this tally was a calm part of a stream.
+    pub fn was_flowing(&self, closing: &Tally) -> bool {
+        self.is_calm(closing) && closing.broken + closing.inserted >= STREAM_CHANGES_MIN
+    }
+
+    fn is_calm(&self, &Tally { broken, inserted, dirty, .. }: &Tally) -> bool {
+        // A new vertex may be dirty in every cell of its line.
+        let newcomers = inserted.min(dirty / u64::from(self.layout.grid.rows.max(self.layout.grid.columns)));
+        broken.max(newcomers) * CALM_SHARE <= self.pairs && inserted * CALM_SHARE <= self.edges
+    }
+
+    /// Whether so many `broken` pairs leave more edges than a table takes, or need more news than a pass can spread.
+    fn is_swamped_by(&self, broken: u64) -> bool {
+        let share = broken as f64 / self.pairs.max(1) as f64;
+        let residual_edges = (self.edges as f64 * share * share) as u64;
+        (broken * EDGES_PER_FREED).min(residual_edges) > self.table_edges() || broken > self.news_pairs()
+    }
+
+    /// Whether a batch has inserted so much that a table would see less of it than the diagonal does.
+    fn is_great(&self, &Tally { inserted, dirty, .. }: &Tally) -> bool {
+        let matters = inserted > self.edges / EDGES_PER_INSERT && dirty > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
+        let seen_in_place = inserted / u64::from(self.layout.grid.rows.min(self.layout.grid.columns));
+        matters && seen_in_place.max(inserted.min(dirty * EDGES_PER_FREED)) > self.table_edges()
+    }
+
+    /// How many pairs one exchange can tell of, in the whole grid.
+    fn news_pairs(&self) -> u64 {
+        let lines = self.layout.grid.rows.min(self.layout.grid.columns);
+        u64::from(lines) * (news_bytes(self.line_bytes) / Paired::BYTES) as u64
+    }
+
+    fn table_edges(&self) -> u64 {
+        u64::from(self.layout.grid.rows.max(self.layout.grid.columns)) * (self.line_bytes / Sampled::BYTES) as u64
+    }
+}

@@ -1,0 +1,96 @@
+//! How many exchanges a job takes, in calm and in storm. `Checked` compares every result with the sequential model.
+
+#[allow(dead_code, reason = "the other tests use the rest")]
+mod common;
+
+use common::{Checked, inserts, setup};
+use roundhouse_model::{Update, mix};
+use roundhouse_workload::{Edge, Workload, adversarial};
+
+/// With the report to the log, these are the ten rounds that a result should never need more than.
+const EXCHANGES_MAX: u32 = 9;
+
+fn loaded(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> Checked {
+    let mut grid = Checked::new(setup(5, shape, cell_bytes_max));
+    let load = workload.load(usize::MAX);
+    grid.run_for(workload, &load);
+    grid
+}
+
+#[test]
+fn a_steady_stream_takes_four_exchanges_and_a_rough_job_in_it_five() {
+    let mut workload = Workload::dense(250_000, 1);
+    let mut grid = loaded((3, 3), 6 << 20, &mut workload);
+    let mut exchanges = Vec::new();
+    for storm_pairs in [0, 0, 0, 0, 200, 0, 0, 0] {
+        let updates = [workload.stream(2400), workload.storm(Some(storm_pairs))].concat();
+        exchanges.push(grid.run_for(&mut workload, &updates).exchanges);
+    }
+    assert_eq!(exchanges, [5, 5, 4, 4, 5, 5, 5, 4]);
+
+    // What the stream's last job freed is not forgotten, and a lone load is matched in its own batch again.
+    grid.rest();
+    assert!(grid.quality() >= 0.99, "{}", grid.quality());
+    grid.run(&[Update::insert(u64::MAX, u64::MAX)]);
+    assert!(grid.pairs.contains(&(u64::MAX, u64::MAX)));
+}
+
+#[test]
+fn p4_holds_when_rows_guess_differently_about_a_job() {
+    for shape in [(2, 3), (4, 4), (3, 1)] {
+        let mut grid = Checked::new(setup(2, shape, 6 << 20));
+        let edge = |i: u64| (mix(i) % 30_000, mix(!i) % 30_000);
+        grid.run(&inserts((0..120_000).map(edge)));
+        let (mut next, mut borderline_exchanges) = (120_000, Vec::new());
+        for job in 0..30 {
+            // Every third job breaks almost exactly the share of the pairs that a calm one may.
+            let share = if job % 3 == 2 { 95 + job / 3 } else { 1000 };
+            let broken = grid.pairs.iter().step_by(share).map(|&(left, right)| Update::delete(left, right));
+            let updates: Vec<_> = broken.chain(inserts((next..next + 1000).map(edge))).collect();
+            next += 1000;
+            let exchanges = grid.run(&updates).exchanges;
+            borderline_exchanges.extend((job % 3 == 2).then_some(exchanges));
+        }
+        assert!([4, 5].iter().all(|count| borderline_exchanges.contains(count)), "{borderline_exchanges:?}");
+    }
+}
+
+/// The brief's second failure.
+#[test]
+fn storms_take_five_exchanges_and_great_ones_seven() {
+    let mut workload = Workload::dense(200_000, 5);
+    let mut grid = loaded((3, 3), 2 << 20, &mut workload);
+    for (pairs, exchanges) in [(10, 5), (300, 5), (4000, 7), (4000, 7), (50, 5), (1000, 5), (4000, 7)] {
+        let storm = workload.storm(Some(pairs));
+        assert_eq!(grid.run_for(&mut workload, &storm).exchanges, exchanges, "{pairs} pairs");
+        assert!(grid.quality() >= 0.85, "{pairs} pairs: {}", grid.quality());
+    }
+}
+
+/// Stars of five edges, with their centres on the left and on the right by turns. Neither side is a good cover.
+fn stars(edges: usize, _: u64) -> Vec<Edge> {
+    (0..edges as u64).map(|i| if i / 5 % 2 == 0 { (i - i % 5, i) } else { (i, i - i % 5) }).collect()
+}
+
+fn scattered(edges: usize, _: u64) -> Vec<Edge> {
+    (0..edges as u64).map(|i| (mix(i) % (edges as u64 / 3), mix(!i) % (edges as u64 / 3))).collect()
+}
+
+/// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
+/// The smallest grids cannot spread that much news in time, and get what a manual batch is sure to hold.
+#[test]
+fn deleting_pairs_again_and_again_never_takes_over_nine_exchanges() {
+    for (shape, count) in [((2, 2), 4000), ((3, 3), 4000), ((4, 6), 10_000), ((9, 9), 10_000)] {
+        for (number, graph) in [adversarial::paths, adversarial::half, stars, scattered].into_iter().enumerate() {
+            let mut grid = Checked::new(setup(3, shape, (44 << 20) / 50));
+            graph(5 * count, 3).chunks(10_000).for_each(|piece| drop(grid.run(&inserts(piece.iter().copied()))));
+            grid.rest();
+            for storm in 0..3 {
+                let pairs = grid.pairs.iter().take(count);
+                let updates: Vec<_> = pairs.map(|&(left, right)| Update::delete(left, right)).collect();
+                let exchanges = grid.run(&updates).exchanges;
+                assert!(exchanges <= EXCHANGES_MAX, "{shape:?}, graph {number}, storm {storm}: {exchanges}");
+            }
+        }
+    }
+}
