@@ -42,6 +42,8 @@ pub struct Job {
     pub sent_bytes: usize,
     /// The CPU time that all cells together spent on applying updates, and on their steps.
     pub busy: [Duration; 2],
+    /// That of the slowest cell in each step, which is what the others wait for.
+    pub slowest: Vec<Duration>,
     /// The changes to the mates of left vertices.
     pub changes: Vec<Change>,
 }
@@ -70,16 +72,19 @@ impl TimedGrid {
             seat.timed(|seat| seat.cell.apply(&own));
         });
         let (applying, mut sent_bytes, mut round) = (self.take_busy(), 0, Round(0));
+        let (mut stepping, mut slowest) = (Duration::ZERO, Vec::new());
         loop {
             let at = Moment { batch: self.batch, round };
             let steps: Vec<Step> = self.seats.par_iter_mut().map(|seat| seat.step(at)).collect();
+            slowest.extend(self.seats.iter().map(|seat| seat.busy).max());
+            stepping += self.take_busy();
             for (from, step) in steps.into_iter().enumerate() {
                 match step {
                     Step::Done(outcome) => {
-                        let busy = [applying, self.take_busy()];
+                        let busy = [applying, stepping];
                         let changes = self.seats.iter_mut().flat_map(|seat| std::mem::take(&mut seat.changes));
                         let changes = changes.filter(|change| change.key.table == Side::Left.table()).collect();
-                        return Job { outcome, exchanges: round.0, sent_bytes, busy, changes };
+                        return Job { outcome, exchanges: round.0, sent_bytes, busy, slowest, changes };
                     }
                     Step::Send(messages) => {
                         for (peer, message) in self.seats[from].peers.clone().into_iter().zip(messages) {

@@ -8,6 +8,7 @@
 mod grid;
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -73,7 +74,7 @@ struct Study {
 
 impl Study {
     fn job(&mut self, updates: Vec<Update>) -> Result<()> {
-        let Job { outcome, exchanges, sent_bytes, busy, changes } = self.grid.run(&updates);
+        let Job { outcome, exchanges, sent_bytes, busy, slowest, changes } = self.grid.run(&updates);
         let summary = Summary::decode(&outcome.summary).context("no summary")?;
         self.graph.extend(updates.iter().copied());
         let mut unforced = 0;
@@ -97,7 +98,8 @@ impl Study {
         let (busy_s, cell_bytes) = (busy.map(|time| time.as_secs_f64()), outcome.cell_bytes);
         if self.flags.trace {
             let Summary { size, upper_bound, .. } = summary;
-            println!("  {size} of at most {upper_bound}, {exchanges} exchanges, {unforced} undone, {busy_s:.3?} s");
+            print!("  {size} of at most {upper_bound}, {exchanges} exchanges, {unforced} undone, {busy_s:.3?} s");
+            println!(", slowest cell {:?} ms", slowest.iter().map(Duration::as_millis).collect::<Vec<_>>());
         }
         self.rows.push(Row { summary, exchanges, updates: updates.len(), unforced, busy_s, sent_bytes, cell_bytes });
         self.unfinished = outcome.unfinished;
