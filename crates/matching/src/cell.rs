@@ -25,7 +25,7 @@ use crate::verdict::Agreed;
 use crate::word::Word;
 use crate::{Matching, cover, news};
 
-/// The key of a job's coin that places the diagonal. The passes have the keys from 0 up.
+/// The key of a job's coin for the diagonal's choices. The passes have the keys from 0 up.
 const DIAGONAL: u64 = u64::MAX;
 
 /// What a cell keeps for the length of one job.
@@ -201,7 +201,7 @@ impl MatchingCell {
     /// The work of a storm's step. The chores go first, since a vertex is of no use until its state is known.
     fn weather_storm(&mut self, coin: Coin, inbox: &Inbox, outbox: &mut Outbox) -> Tally {
         let (stage, line_bytes) = (self.job.schedule.stage, self.line_bytes());
-        let diagonal = Diagonal::new(&self.store.layout, self.store.here, coin.with(DIAGONAL));
+        let diagonal = Diagonal::new(&self.store.layout, self.store.here, self.agreed.storms, coin.with(DIAGONAL));
         let mut solved = Solved::default();
         match stage {
             Stage::Drain => self.do_chores(outbox),
@@ -223,7 +223,10 @@ impl MatchingCell {
                 news::announce_broken(&mut self.store, outbox);
                 solved = storm::solve_in_place(&self.store, &diagonal, Guests::Visitors, line_bytes, inbox, outbox);
             }
-            _ => news::forward(&self.store, inbox, outbox),
+            _ => {
+                news::forward(&self.store, inbox, outbox);
+                self.agreed.storms += 1;
+            }
         }
         self.tally(Sent::default(), solved)
     }

@@ -26,6 +26,8 @@ pub struct Agreed {
     pub agenda: Agenda,
     /// How many jobs in a row have been calm parts of a stream.
     flowing: u64,
+    /// How many storms there have been.
+    pub storms: u64,
 }
 
 impl Agreed {

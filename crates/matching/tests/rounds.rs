@@ -19,10 +19,10 @@ fn loaded(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> Ch
 
 #[test]
 fn a_steady_stream_takes_four_exchanges_and_a_rough_job_in_it_five() {
-    let mut workload = Workload::dense(250_000, 1);
+    let mut workload = Workload::dense(500_000, 1);
     let mut grid = loaded((3, 3), 6 << 20, &mut workload);
     let mut exchanges = Vec::new();
-    for storm_pairs in [0, 0, 0, 0, 200, 0, 0, 0] {
+    for storm_pairs in [0, 0, 0, 0, 300, 0, 0, 0] {
         let updates = [workload.stream(2400), workload.storm(Some(storm_pairs))].concat();
         exchanges.push(grid.run_for(&mut workload, &updates).exchanges);
     }

@@ -17,17 +17,18 @@ pub struct Diagonal {
     /// How many solvers there are, and over how many of the choosers' lines.
     pub solvers: u8,
     lines: u8,
-    /// It moves from job to job, so that all cells share the work.
+    /// It moves on with every storm. The next may delete the very pairs that this one finds, which are the best
+    /// edges of these cells.
     shift: u8,
     here: [Position; 2],
 }
 
 impl Diagonal {
-    /// The diagonal of the job whose shared randomness is `coin`.
-    pub fn new(layout: &Layout, here: [Position; 2], coin: Coin) -> Self {
+    /// The diagonal after so many `storms`, in the job whose shared randomness is `coin`.
+    pub fn new(layout: &Layout, here: [Position; 2], storms: u64, coin: Coin) -> Self {
         let chooser = if layout.grid.rows <= layout.grid.columns { Side::Left } else { Side::Right };
         let [solvers, lines] = [chooser, chooser.other()].map(|side| layout.line_len(side) as u8);
-        Self { chooser, coin: coin.with(0), solvers, lines, shift: coin.below(0, lines.into()) as u8, here }
+        Self { chooser, coin, solvers, lines, shift: (storms % u64::from(lines)) as u8, here }
     }
 
     /// The one solver in this cell's line on the chosen side.
