@@ -1,7 +1,9 @@
-"""NetworKit's EstimateBetweenness on a file of lines u,v,weight: its CPU time, and its recall of a truth file.
+"""NetworKit's EstimateBetweenness on a file of lines u,v,weight: its CPU time, and its recall of the truth.
 
     pip install networkit
-    python3 peers/estimate_betweenness.py GRAPH.csv TRUTH.csv [SAMPLES]
+    python3 peers/estimate_betweenness.py GRAPH.csv HALF.csv HALF.csv SAMPLES THREADS
+
+The truth is the mean of two files of lines vertex,score. `peers/betweenness.sh` makes them all.
 """
 
 import resource
@@ -10,17 +12,22 @@ import time
 
 import networkit
 
-graph_path, truth_path, samples = sys.argv[1], sys.argv[2], int((sys.argv[3:] or [512])[0])
-networkit.setNumberOfThreads(4)
-networkit.setSeed(1, False)
+
+def scores(path):
+    with open(path) as lines:
+        return {int(vertex): float(score) for vertex, score in (line.split(",") for line in lines)}
+
+
+graph_path, first, second = sys.argv[1], scores(sys.argv[2]), scores(sys.argv[3])
+samples, threads = int(sys.argv[4]), int(sys.argv[5])
+networkit.setNumberOfThreads(threads)
+networkit.setSeed(1, True)
 graph = networkit.graphio.EdgeListReader(",", 0, continuous=True, directed=False).read(graph_path)
 
 start = time.process_time()
 estimate = networkit.centrality.EstimateBetweenness(graph, samples, True, True).run()
 cpu_s, peak_mib = time.process_time() - start, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
 
-with open(truth_path) as lines:
-    truth = {int(vertex): float(score) for vertex, score in (line.split(",") for line in lines)}
-best = set(sorted(truth, key=truth.get, reverse=True)[:1000])
+best = set(sorted(first.keys() & second.keys(), key=lambda vertex: -first[vertex] - second[vertex])[:1000])
 recall = sum(vertex in best for vertex, _ in estimate.ranking()[:1000]) / len(best)
-print(f"{samples} samples: {cpu_s:.0f} CPU-s, {peak_mib} MiB, recall {recall:.3f}")
+print(f"NetworKit, {samples} samples: {cpu_s:.0f} CPU-s, {peak_mib} MiB, recall {recall:.3f}")

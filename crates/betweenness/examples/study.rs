@@ -42,10 +42,10 @@ struct Arguments {
     /// After the load, run a job of each of these numbers of updates.
     #[arg(long, value_delimiter = ',')]
     updates: Vec<usize>,
-    /// Judge the first result by a file of lines `vertex,score`, or by `exact` scores.
-    #[arg(long)]
-    truth: Option<String>,
-    /// Draw this many samples whatever it costs, and print the first result as a file for --truth.
+    /// Judge the first result by a file of lines `vertex,score`, by the mean of two such files, or by `exact` scores.
+    #[arg(long, value_delimiter = ',')]
+    truth: Vec<String>,
+    /// Draw this many samples whatever time and memory they cost, and print the first result as a file for --truth.
     #[arg(long)]
     make_truth: Option<u64>,
     /// Print the graph as lines `u,v,weight`, and do nothing else.
@@ -69,7 +69,7 @@ fn graph(arguments: &Arguments) -> Result<Vec<Route>> {
     Ok(routes)
 }
 
-fn truth(source: &str, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
+fn scores(source: &str, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
     if source == "exact" {
         let mut network = Network::default();
         network.extend(traffic.load(usize::MAX));
@@ -78,6 +78,17 @@ fn truth(source: &str, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
     let text = std::fs::read_to_string(source).with_context(|| format!("reading {source}"))?;
     let scored = |(vertex, score): (&str, &str)| Some((traffic.id(vertex.parse().ok()?), score.parse().ok()?));
     Ok(text.lines().filter_map(|line| scored(line.split_once(',')?)).collect())
+}
+
+/// The scores of one source, or the mean of two.
+fn truth(sources: &[String], routes: &[Route]) -> Result<Option<BTreeMap<u64, f64>>> {
+    let mut halves = sources.iter().map(|source| scores(source, Traffic::new(routes.to_vec(), 1)));
+    let (first, second) = (halves.next().transpose()?, halves.next().transpose()?);
+    let (Some(first), Some(second)) = (&first, &second) else { return Ok(first) };
+    let mut best: Vec<u64> = first.keys().copied().collect();
+    best.sort_by(|a, b| first[b].total_cmp(&first[a]));
+    eprintln!("the halves of the truth agree on {:.3} of the top 1,000", recall(best, second, 1_000));
+    Ok(Some(first.iter().filter_map(|(&vertex, score)| Some((vertex, (score + second.get(&vertex)?) / 2.0))).collect()))
 }
 
 fn judge(result: &Published, truth: &BTreeMap<u64, f64>) {
@@ -127,14 +138,14 @@ fn main() -> Result<()> {
         return Ok(());
     }
     let (rows, columns) = arguments.grid.split_once('x').context("a grid is written like 4x5")?;
-    let truth = arguments.truth.as_ref().map(|source| truth(source, Traffic::new(routes.clone(), 1))).transpose()?;
+    let truth = truth(&arguments.truth, &routes)?;
     for seed in (arguments.first_seed..).take(arguments.seeds as usize) {
         let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
         if arguments.own_nodes {
             measure = measure.on_own_nodes();
         }
         if let Some(samples) = arguments.make_truth {
-            measure = measure.with_effort(Effort::of_samples(samples));
+            measure = measure.on_shared_nodes(u64::MAX).with_effort(Effort::of_samples(samples));
         }
         let (mut rig, mut traffic) = (Rig::new(measure), Traffic::new(routes.clone(), 1));
         let result = run(&mut rig, &traffic.load(usize::MAX));

@@ -18,7 +18,7 @@ pub(crate) struct Estimate {
     pub error_bound: f64,
 }
 
-/// How many sources to take when `affordable` is what there is time for.
-pub(crate) fn source_count(vertices: u64, affordable: u64) -> u64 {
-    if vertices <= EXACT_VERTICES_MAX { vertices } else { affordable.clamp(SOURCES_MIN, vertices) }
+/// How many of `candidates` to take as sources, when `affordable` is what there is time for.
+pub(crate) fn source_count(candidates: u64, affordable: u64) -> u64 {
+    affordable.max(SOURCES_MIN).min(candidates)
 }

@@ -73,15 +73,15 @@ impl Outbox {
         has_room
     }
 
-    /// Adds `records` to the message for cell `to` if it has room for them all, and returns whether it had.
+    /// Adds a record to the message for cell `to` if that has room, and returns whether it had.
     #[inline]
-    pub fn offer<T: Pod>(&mut self, to: usize, records: &[T]) -> bool {
-        self.has_room::<T>(to, records.len()).then(|| records.iter().for_each(|record| self.push(to, record))).is_some()
+    pub fn offer<T: Pod>(&mut self, to: usize, record: &T) -> bool {
+        self.has_room::<T>(to, 1).then(|| self.push(to, record)).is_some()
     }
 
     /// Adds a record to a message that has room for it.
     #[inline]
-    fn push<T: Pod>(&mut self, to: usize, record: &T) {
+    pub fn push<T: Pod>(&mut self, to: usize, record: &T) {
         let message = &mut self.messages[to];
         if message.capacity() - message.len() < size_of::<T>() {
             message.reserve_exact((message.len() + 64).min(self.message_bytes_max - message.len()));

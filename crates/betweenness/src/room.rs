@@ -41,8 +41,10 @@ const CORE_BYTES: u64 = 3;
 const EMPTY_BYTES: u64 = 704 << 10;
 /// Every cell gathers the whole core, however many cells there are. So where there are more, each starts with more.
 const START_BYTES_PER_CELL: u64 = 300 << 10;
-/// On nodes of their own, cells take this many times an insert's cost on top of it, until they are comfortable no more.
+/// The core of a small graph is most of it. So at first an insert brings this many times its cost on top: up to the
+/// second figure, or on nodes that no other cell needs, for as long as the cell is comfortable.
 const STEEPNESS: u64 = 4;
+const RAMP_BYTES_MAX: u64 = 1 << 20;
 /// A degree up to this is not counted in [`Shape::excess_degree`].
 const USUAL_DEGREE: u64 = 32;
 
@@ -79,7 +81,7 @@ pub(crate) struct Room {
     base_bytes: u64,
     edge_bytes: u64,
     comfortable_bytes_max: u64,
-    steepness: u64,
+    ramp_bytes_max: u64,
 }
 
 impl Room {
@@ -91,7 +93,8 @@ impl Room {
             16.. => EDGE_BYTES + cells.saturating_sub(20) * CORE_BYTES,
         };
         let base_bytes = ((cells - 1) * START_BYTES_PER_CELL).min(setup.cell_bytes_max / 8).max(EMPTY_BYTES);
-        Self { cells, base_bytes, edge_bytes, comfortable_bytes_max: 0, steepness: 0 }.within(setup.cell_bytes_max)
+        Self { cells, base_bytes, edge_bytes, comfortable_bytes_max: 0, ramp_bytes_max: RAMP_BYTES_MAX }
+            .within(setup.cell_bytes_max)
     }
 
     /// Comfort leaves an eighth of `node_bytes` for the reservations of changing weights, which are inserts too.
@@ -100,7 +103,7 @@ impl Room {
     }
 
     pub fn on_own_nodes(self) -> Self {
-        Self { steepness: STEEPNESS, ..self }
+        Self { ramp_bytes_max: u64::MAX, ..self }
     }
 
     /// How much more room every cell may need after `inserts`, apart from the ramp.
@@ -112,9 +115,13 @@ impl Room {
         edges * EXACT_BYTES.0 + (edges * EXACT_BYTES.1).div_ceil(self.cells)
     }
 
+    fn ramp_bytes(&self, edges: u64) -> u64 {
+        (STEEPNESS * self.growth_bytes(edges)).min(self.ramp_bytes_max)
+    }
+
     /// The least that the room is when the graph has `edges`. It is all that contraction counts on.
     pub fn comfortable_bytes(&self, edges: u64) -> usize {
-        let bytes = (edges * self.edge_bytes).div_ceil(self.cells) + self.steepness * self.growth_bytes(edges);
+        let bytes = (edges * self.edge_bytes).div_ceil(self.cells) + self.ramp_bytes(edges);
         (self.base_bytes + bytes).min(self.comfortable_bytes_max) as usize
     }
 
@@ -126,7 +133,9 @@ impl Room {
 
     pub fn outcome(&self, summary: &Summary, shape: Shape) -> Outcome {
         let cell_bytes = self.bytes(shape) as u64;
-        let ramp = Ramp { steepness: self.steepness, bytes_max: self.comfortable_bytes_max.saturating_sub(cell_bytes) };
+        let to_come_bytes = self.ramp_bytes_max - self.ramp_bytes(shape.edges);
+        let bytes_max = to_come_bytes.min(self.comfortable_bytes_max.saturating_sub(cell_bytes));
+        let ramp = Ramp { steepness: STEEPNESS, bytes_max };
         Outcome { summary: summary.encode(), cell_bytes, ramp, unfinished: false }
     }
 }

@@ -32,10 +32,14 @@ fn the_bound_of_a_core_covers_the_error_under_many_seeds() {
 }
 
 #[test]
-fn so_does_it_with_few_sources() {
-    let (routes, effort) = (routes::roads(5_000, 3), Effort { visits_per_cell: 200_000, ..Effort::USUAL });
-    let few = assert_covered((&routes, &true_scores(&routes)), |seed| measure(2, 2, seed).with_effort(effort), 0.2);
-    assert!(few.summary.core_edges > 0 && few.summary.samples < 200, "{:?}", few.summary);
+fn so_does_it_with_half_of_the_samples_as_sources_and_with_fewer() {
+    let routes = routes::roads(5_000, 3);
+    let graph = (&routes[..], &true_scores(&routes));
+    for (samples, visits_per_cell, sources) in [(512, 500_000, 250..258), (4_096, 200_000, 50..200)] {
+        let effort = Effort { visits_per_cell, ..Effort::of_samples(samples) };
+        let summary = assert_covered(graph, |seed| measure(2, 2, seed).with_effort(effort), 0.2).summary;
+        assert!(summary.core_edges > 0 && sources.contains(&summary.samples), "{summary:?}");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use self::graph::{Graph, Span};
 use self::strata::{Spread, Strata, pair_count};
 use crate::census::{Censuses, Part};
 use crate::count::Count;
-use crate::estimate::{Estimate, source_count};
+use crate::estimate::Estimate;
 use crate::flow::{Flow, Peaks};
 use crate::layout::Layout;
 use crate::link::Link;
@@ -58,7 +58,9 @@ impl<'a> Gathering<'a> {
         let sums_bytes = (0..cells).map(|cell| self.flow_count(cell)).max().unwrap_or(0) * size_of::<Flow>();
         let arriving_bytes = vertices * (NUMBERING_BYTES + 4) + edges * (size_of::<Span>() + size_of::<Count>());
         let allowance = allowance.less(vertices * size_of::<u32>());
-        allowance.fits(graph_bytes + vertices * (Search::VERTEX_BYTES + 4) + flows_bytes).then_some(())?;
+        allowance
+            .fits(graph_bytes + vertices * (Search::VERTEX_BYTES + Strata::VERTEX_BYTES) + flows_bytes)
+            .then_some(())?;
         let back = allowance.window_beside((flows_bytes + sums_bytes).max(self.expansion_bytes))?;
         Some([allowance.inbox_beside(arriving_bytes, cells)?, back, allowance.inbox_beside(0, cells)?])
     }
@@ -119,10 +121,9 @@ impl<'a> Gathering<'a> {
     }
 
     /// Follows this cell's share of the sources.
-    fn search(&self, graph: Graph, numbers: &[u32]) -> (Flows, Spread) {
-        let Layout { me, cells, effort, .. } = self.layout;
-        let wanted = source_count(self.vertices, effort.visits_per_cell * cells as u64 / self.total().size() as u64);
-        let strata = Strata::new(numbers, &graph.masses, wanted as usize, self.layout, self.regions.cut.batch);
+    fn search(&self, mut graph: Graph, numbers: &[u32]) -> (Flows, Spread) {
+        let (Layout { me, cells, .. }, core_size) = (self.layout, self.total().size() as u64);
+        let strata = Strata::new(numbers, &mut graph.masses, core_size, self.layout, self.regions.cut.batch);
         let (mut flows, mut search) = (Flows::new(&graph), Search::new(&graph));
         for at in me * strata.count / cells..(me + 1) * strata.count / cells {
             search.run(strata.source(at), &strata.unit(at), &mut flows);

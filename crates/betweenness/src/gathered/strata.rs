@@ -1,18 +1,32 @@
-//! Which samples are sources, and what each stands for.
+//! Which samples are sources and which targets, and what each stands for.
 //!
-//! All samples are targets. If there is no time for all to be sources too, each run of them gives one, drawn by mass.
+//! Searching from a source is what takes the time, and there are three designs:
+//!
+//! - Where that is cheap, every sample is both.
+//! - Otherwise one of each two neighbouring samples is a source, and the other a target. A path counts the same from either
+//!   end, so to the first order this errs exactly as the whole square does, for half of its searches.
+//! - If there is no time even for that, all samples are targets, and each run of them gives one source, drawn by mass.
 
 use roundhouse_model::Coin;
 
+use crate::estimate::source_count;
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 
-pub(super) struct Strata<'a> {
+/// A vertex of the core, and how many vertices it stands for.
+#[derive(Clone, Copy)]
+struct Sample {
+    vertex: u32,
+    mass: u32,
+}
+
+pub(super) struct Strata {
     /// How many sources there are.
     pub count: usize,
-    /// The samples, along the order.
-    targets: Vec<u32>,
-    masses: &'a [u32],
+    /// The samples that may be sources, along the order.
+    samples: Vec<Sample>,
+    /// The error of both ends together, for an error of 1 from the sources.
+    both_ends: f64,
     source_coin: Coin,
     noise_coin: Coin,
 }
@@ -20,7 +34,7 @@ pub(super) struct Strata<'a> {
 /// What the error bound needs to know of the strata.
 pub(super) struct Spread {
     pub sources: u64,
-    targets: u64,
+    both_ends: f64,
     /// The share of all ordered pairs that lie within the stratum of one source.
     coarseness: f64,
 }
@@ -30,30 +44,44 @@ pub(super) fn pair_count(vertices: u64) -> f64 {
     vertices as f64 * (vertices as f64 - 1.0)
 }
 
-impl<'a> Strata<'a> {
-    /// Up to `count_max` strata, of those `vertices` that have a mass.
-    pub fn new(vertices: &[u32], masses: &'a [u32], count_max: usize, layout: Layout, batch: u64) -> Self {
-        let mut targets = vertices.to_vec();
-        targets.retain(|&vertex| masses[vertex as usize] > 0);
+impl Strata {
+    /// What it takes for a vertex of the core.
+    pub const VERTEX_BYTES: usize = size_of::<Sample>();
+
+    /// Chooses among those `vertices` that have a mass, and leaves in `masses` what they stand for as targets. A search
+    /// visits `core_size` vertices and edges.
+    pub fn new(vertices: &[u32], masses: &mut [u32], core_size: u64, layout: Layout, batch: u64) -> Self {
         let [source_coin, noise_coin] = [Purpose::Source, Purpose::Noise].map(|it| layout.coin(it).with(batch));
-        Self { count: count_max.min(targets.len()), targets, masses, source_coin, noise_coin }
+        let mut samples = Vec::with_capacity(vertices.len());
+        samples.extend(vertices.iter().map(|&vertex| Sample { vertex, mass: masses[vertex as usize] }));
+        samples.retain(|sample| sample.mass > 0);
+        let (all, affordable_alone) = (samples.len() as u64, layout.effort.visits_per_cell / core_size);
+        let affordable = source_count(all, affordable_alone * layout.cells as u64);
+        if all > affordable_alone && affordable >= all / 2 {
+            halve(&mut samples, masses, source_coin.with(all));
+            let both_ends = std::f64::consts::SQRT_2;
+            return Self { count: samples.len(), samples, both_ends, source_coin, noise_coin };
+        }
+        // A source is also a target, and errs twice in the same way.
+        let both_ends = 1.0 + (affordable as f64 / all as f64).sqrt();
+        Self { count: affordable as usize, samples, both_ends, source_coin, noise_coin }
     }
 
-    fn samples(&self, at: usize) -> &[u32] {
-        &self.targets[at * self.targets.len() / self.count..(at + 1) * self.targets.len() / self.count]
+    fn run(&self, at: usize) -> &[Sample] {
+        &self.samples[at * self.samples.len() / self.count..(at + 1) * self.samples.len() / self.count]
     }
 
     fn mass(&self, at: usize) -> u64 {
-        self.samples(at).iter().map(|&vertex| u64::from(self.masses[vertex as usize])).sum()
+        self.run(at).iter().map(|sample| u64::from(sample.mass)).sum()
     }
 
     pub fn source(&self, at: usize) -> u32 {
         let mut ticket = self.source_coin.below(at as u64, self.mass(at)) as i64;
-        let is_drawn = |vertex: &u32| {
-            ticket -= i64::from(self.masses[*vertex as usize]);
+        let is_drawn = |sample: &&Sample| {
+            ticket -= i64::from(sample.mass);
             ticket < 0
         };
-        self.samples(at).iter().copied().find(is_drawn).expect("the ticket is below the mass")
+        self.run(at).iter().find(is_drawn).expect("the ticket is below the mass").vertex
     }
 
     /// What a source sends to a target of mass 1. It and its neighbour get opposite noise, as wide as both their errors.
@@ -68,16 +96,26 @@ impl<'a> Strata<'a> {
     pub fn spread(&self, vertices: u64) -> Spread {
         let within = (0..self.count).map(|at| pair_count(self.mass(at))).sum::<f64>();
         let coarseness = within / pair_count(vertices);
-        Spread { sources: self.count as u64, targets: self.targets.len() as u64, coarseness }
+        Spread { sources: self.count as u64, both_ends: self.both_ends, coarseness }
     }
+}
+
+/// Of each two samples, keeps one as a source and leaves the other a target, both with twice their mass.
+fn halve(samples: &mut Vec<Sample>, masses: &mut [u32], coin: Coin) {
+    for at in 0..samples.len() / 2 {
+        let first = coin.below(at as u64, 2) as usize;
+        let (source, target) = (samples[2 * at + first], samples[2 * at + 1 - first]);
+        (masses[source.vertex as usize], masses[target.vertex as usize]) = (0, 2 * target.mass);
+        samples[at] = Sample { mass: 2 * source.mass, ..source };
+    }
+    // An odd one out stays both.
+    samples.drain(samples.len() / 2..samples.len() / 2 * 2);
 }
 
 impl Spread {
     /// The bound for a graph of `vertices`, in which one more lane of noise would stay under `noise`.
     pub fn error_bound(&self, vertices: u64, noise: f64) -> f64 {
-        // The noise is that of the sources alone. Where they are also the targets, each errs twice in the same way.
-        let both_ends = 1.0 + (self.sources as f64 / self.targets as f64).sqrt();
         // No noise shows the pairs within a stratum, or a small part of the graph that no sample fell in.
-        (both_ends * noise / pair_count(vertices) + 2.0 * self.coarseness).min(1.0)
+        (self.both_ends * noise / pair_count(vertices) + 2.0 * self.coarseness).min(1.0)
     }
 }

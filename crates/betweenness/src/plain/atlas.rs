@@ -1,6 +1,6 @@
-//! The lists that one cell has fetched for its searches: the small subgraph that it gathers.
+//! The parts of lists that one cell has fetched for its searches: the small subgraph that it gathers.
 //!
-//! Searches of a small world all pass the same hubs, so they share most of what they need. A list is kept for as long as
+//! Searches of a small world all pass the same hubs, so they share much of what they need. A part is kept for as long as
 //! every turn uses it, or there is room.
 
 use std::ops::Range;
@@ -8,39 +8,34 @@ use std::ops::Range;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::Hop;
+use super::leads::{Lead, PartId};
 use super::lists::Piece;
 use super::meet::Map;
 
-/// What the index takes for a list when it is fullest, and the part of the room that it gets.
+/// What the index takes for a part when it is fullest. It gets between a fifth and two fifths of the room.
 const ENTRY_BYTES: usize = 15;
-const INDEX_SHARE: usize = 3;
-/// In place of the last turn that used a list: it is never dropped.
+/// In place of the last turn that used a part: it is never dropped.
 const ALWAYS: u32 = u32::MAX;
 
-/// A list travels and lies behind this, which has its vertex and its length.
-pub(super) fn heading(vertex: u32, length: usize) -> Hop {
-    Hop { to: vertex, weight: length as u32 }
-}
-
-/// Where a list's heading is, and the last turn that used it.
+/// Where a part's heading is, and the last turn that used it.
 #[derive(Clone, Copy)]
 struct Entry {
     at: u32,
     turn: u32,
 }
 
-/// An amount of both things that an atlas can run out of.
+/// An amount of both things that an atlas can run out of. Headings count as leads.
 #[derive(Clone, Copy, Default)]
 struct Load {
-    lists: usize,
-    hops: usize,
+    parts: usize,
+    leads: usize,
 }
 
 pub(super) struct Atlas {
-    /// The vertices whose lists this turn has missed.
-    pub wanted: Vec<u32>,
-    hops: Vec<Hop>,
-    index: FxHashMap<u32, Entry>,
+    /// The parts that this turn has missed.
+    pub wanted: Vec<PartId>,
+    leads: Vec<Lead>,
+    index: FxHashMap<PartId, Entry>,
     capacity: Load,
     turn: u32,
     /// What is never dropped, and that with what this turn has used.
@@ -49,16 +44,16 @@ pub(super) struct Atlas {
 }
 
 impl Atlas {
-    /// One of `bytes` in all, of which a turn may ask for `wanted_max` lists.
+    /// One of `bytes` in all, of which a turn may ask for `wanted_max` parts.
     pub fn new(bytes: usize, wanted_max: usize) -> Self {
-        let bytes = bytes - wanted_max * size_of::<u32>();
+        let bytes = bytes - wanted_max * size_of::<PartId>();
         // The table has a power of two of slots, and fills seven eighths of them.
-        let lists = (1 << (bytes * 3 / 2 / INDEX_SHARE / ENTRY_BYTES).max(64).ilog2()) / 8 * 7;
-        let capacity = Load { lists, hops: (bytes - lists * ENTRY_BYTES) / size_of::<Hop>() };
+        let parts = (1 << (bytes * 9 / 20 / ENTRY_BYTES).ilog2()) / 8 * 7;
+        let capacity = Load { parts, leads: (bytes - parts * ENTRY_BYTES) / size_of::<Lead>() };
         Self {
             wanted: Vec::with_capacity(wanted_max),
-            hops: Vec::with_capacity(capacity.hops),
-            index: FxHashMap::with_capacity_and_hasher(lists, FxBuildHasher),
+            leads: Vec::with_capacity(capacity.leads),
+            index: FxHashMap::with_capacity_and_hasher(parts, FxBuildHasher),
             capacity,
             turn: 1,
             kept: Load::default(),
@@ -70,31 +65,34 @@ impl Atlas {
     pub fn keep(&mut self, mut pieces: Vec<Piece>) {
         pieces.sort_unstable();
         for list in pieces.chunk_by(|x, y| x[0] == y[0]) {
-            self.add(heading(list[0][0], list.len()), list.iter().map(|&[_, weight, to]| Hop { weight, to }), ALWAYS);
+            let parts = (0..).map(|part| PartId::new(list[0][0], part).cut(list.len()));
+            for (heading, places) in parts.take_while(|(_, places)| !places.is_empty()) {
+                self.add(heading, list[places].iter().map(|&[_, weight, to]| Lead::blind(Hop { weight, to })), ALWAYS);
+            }
         }
-        self.kept = Load { lists: self.index.len(), hops: self.hops.len() };
+        self.kept = Load { parts: self.index.len(), leads: self.leads.len() };
         self.used = self.kept;
     }
 
     /// How near this turn is to using or wanting all that it may. At 1 it should start no further search.
     pub fn pressure(&self) -> f64 {
         let share = |part: usize, whole: usize| part as f64 / whole as f64;
-        let hops_per_list = self.hops.len().div_ceil(self.index.len().max(1));
-        let lists = share(self.used.lists + self.wanted.len(), self.capacity.lists);
-        let hops = share(self.used.hops + self.wanted.len() * hops_per_list, self.capacity.hops);
-        lists.max(hops).max(share(self.wanted.len(), self.wanted.capacity()))
+        let leads_per_part = self.leads.len().div_ceil(self.index.len().max(1));
+        let parts = share(self.used.parts + self.wanted.len(), self.capacity.parts);
+        let leads = share(self.used.leads + self.wanted.len() * leads_per_part, self.capacity.leads);
+        parts.max(leads).max(share(self.wanted.len(), self.wanted.capacity()))
     }
 
-    /// Ends a turn with the lists that have come, which have `hop_count` records in all. What does not fit is dropped.
-    pub fn receive(&mut self, mut records: impl Iterator<Item = Hop>, hop_count: usize) {
-        if !self.has_room(Load { lists: self.wanted.len(), hops: hop_count }) {
+    /// Ends a turn with the parts that have come, which have `lead_count` in all. What does not fit is dropped.
+    pub fn receive(&mut self, mut records: impl Iterator<Item = Lead>, lead_count: usize) {
+        if !self.has_room(Load { parts: self.wanted.len(), leads: lead_count }) {
             self.drop_unused();
         }
         while let Some(heading) = records.next() {
-            let hops = records.by_ref().take(heading.weight as usize);
-            match self.has_room(Load { lists: 1, hops: 1 + heading.weight as usize }) {
-                true => self.add(heading, hops, 0),
-                false => hops.for_each(drop),
+            let length = heading.heading().1;
+            match self.has_room(Load { parts: 1, leads: 1 + length }) {
+                true => self.add(heading, records.by_ref().take(length), 0),
+                false => records.by_ref().take(length).for_each(drop),
             }
         }
         self.wanted.clear();
@@ -102,53 +100,56 @@ impl Atlas {
     }
 
     fn has_room(&self, load: Load) -> bool {
-        self.index.len() + load.lists <= self.capacity.lists && self.hops.len() + load.hops <= self.capacity.hops
+        self.index.len() + load.parts <= self.capacity.parts && self.leads.len() + load.leads <= self.capacity.leads
     }
 
-    fn add(&mut self, heading: Hop, hops: impl Iterator<Item = Hop>, turn: u32) {
-        self.index.insert(heading.to, Entry { at: self.hops.len() as u32, turn });
-        self.hops.push(heading);
-        self.hops.extend(hops);
+    fn add(&mut self, heading: Lead, leads: impl Iterator<Item = Lead>, turn: u32) {
+        self.index.insert(heading.heading().0, Entry { at: self.leads.len() as u32, turn });
+        self.leads.push(heading);
+        self.leads.extend(leads);
     }
 
     /// The index is made anew, because removing entries could make it grow.
     fn drop_unused(&mut self) {
-        const UNUSED: u32 = u32::MAX;
         let unused = self.index.values().filter(|entry| entry.turn < self.turn);
-        unused.for_each(|entry| self.hops[entry.at as usize].to = UNUSED);
+        unused.for_each(|entry| self.leads[entry.at as usize].hop.to = PartId::NONE.0);
         self.index.clear();
         let (mut from, mut to) = (0, 0);
-        while let Some(&heading) = self.hops.get(from) {
-            let length = 1 + heading.weight as usize;
-            if heading.to != UNUSED {
-                self.hops.copy_within(from..from + length, to);
-                let turn = if from < self.kept.hops { ALWAYS } else { 0 };
-                self.index.insert(heading.to, Entry { at: to as u32, turn });
-                to += length;
+        while let Some((id, length, _)) = self.leads.get(from).map(|lead| lead.heading()) {
+            if id != PartId::NONE {
+                self.leads.copy_within(from..=from + length, to);
+                self.index.insert(id, Entry { at: to as u32, turn: if from < self.kept.leads { ALWAYS } else { 0 } });
+                to += 1 + length;
             }
-            from += length;
+            from += 1 + length;
         }
-        self.hops.truncate(to);
+        self.leads.truncate(to);
     }
 }
 
 impl Map for Atlas {
     #[inline]
-    fn find(&mut self, vertex: u32) -> Option<Range<u32>> {
-        let Some(entry) = self.index.get_mut(&vertex) else {
-            self.wanted.extend((self.wanted.len() < self.wanted.capacity()).then_some(vertex));
+    fn find(&mut self, vertex: u32, part: u8) -> Option<(Range<u32>, bool)> {
+        let id = PartId::new(vertex, part);
+        let Some(entry) = self.index.get_mut(&id) else {
+            self.wanted.extend((self.wanted.len() < self.wanted.capacity()).then_some(id));
             return None;
         };
-        let length = self.hops[entry.at as usize].weight;
+        let (_, length, has_more) = self.leads[entry.at as usize].heading();
         if entry.turn < self.turn {
             entry.turn = self.turn;
-            self.used = Load { lists: self.used.lists + 1, hops: self.used.hops + 1 + length as usize };
+            self.used = Load { parts: self.used.parts + 1, leads: self.used.leads + 1 + length };
         }
-        Some(entry.at + 1..entry.at + 1 + length)
+        Some((entry.at + 1..entry.at + 1 + length as u32, has_more))
     }
 
     #[inline]
     fn hop(&self, at: u32) -> Hop {
-        self.hops[at as usize]
+        self.leads[at as usize].hop
+    }
+
+    #[inline]
+    fn onward(&self, _: u32, at: u32) -> u32 {
+        self.leads[at as usize].onward()
     }
 }

@@ -3,6 +3,8 @@
 //! The hash evens that out only if no list is long. So the hops of a *giant* stay where its edges are stored, in pieces,
 //! and whoever needs them has to ask all cells.
 
+use std::ops::Range;
+
 use super::numbering::End;
 use super::{Hop, Plain};
 use crate::directory::Ends;
@@ -26,8 +28,10 @@ pub(super) struct Lists {
     pub giant_hops: usize,
     /// The hops of giants along the edges that this cell stores, as giant, weight and neighbour, in order.
     pub pieces: Vec<Piece>,
+    /// The most hops that any home has, and those of this one.
+    pub hops_max: usize,
+    pub hops: Vec<Hop>,
     starts: Vec<u32>,
-    hops: Vec<Hop>,
 }
 
 impl Lists {
@@ -58,8 +62,9 @@ impl Lists {
             pieces.sort_unstable();
         }
         let bytes = size_of_val(&starts[..]) + size_of_val(&pieces[..]) + end as usize * size_of::<Hop>();
-        let sizes = link.share([bytes as u64, pieces.len() as u64]).await;
-        let allowance = allowance.less(sizes.iter().map(|size| size[0] as usize).max().unwrap_or(0));
+        let sizes = link.share([bytes as u64, pieces.len() as u64, end.into()]).await;
+        let [bytes_max, hops_max] = [0, 2].map(|figure| sizes.iter().map(|it| it[figure] as usize).max().unwrap_or(0));
+        let allowance = allowance.less(bytes_max);
 
         // Each start is the end of its list so far, and the lists fill backwards.
         let mut hops = vec![Hop::default(); end as usize];
@@ -73,14 +78,19 @@ impl Lists {
         .await;
         starts.windows(2).for_each(|list| hops[list[0] as usize..list[1] as usize].sort_unstable());
         let giant_hops = sizes.iter().map(|size| size[1] as usize).sum();
-        (Self { first: own.start as u32, degree_max, giant_hops, pieces, starts, hops }, allowance)
+        (Self { first: own.start as u32, degree_max, giant_hops, pieces, hops_max, hops, starts }, allowance)
     }
 
-    /// The hops of one of this cell's vertices. A giant has none here, and any other vertex has some.
+    /// Where the hops of one of this cell's vertices are. A giant has none here, and any other vertex has some.
+    #[inline]
+    pub fn places(&self, vertex: u32) -> Range<usize> {
+        let own = (vertex - self.first) as usize;
+        self.starts[own] as usize..self.starts[own + 1] as usize
+    }
+
     #[inline]
     pub fn of(&self, vertex: u32) -> &[Hop] {
-        let own = (vertex - self.first) as usize;
-        &self.hops[self.starts[own] as usize..self.starts[own + 1] as usize]
+        &self.hops[self.places(vertex)]
     }
 
     /// This cell's piece of the hops of any giant.

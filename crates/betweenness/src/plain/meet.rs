@@ -4,6 +4,9 @@
 //! at (Wilson, Zwick 2013). An edge's two midpoint distances add up to the path's length. So once the sides' next
 //! midpoints add up to more than the best path, one side or the other has crossed every edge of every shortest path.
 //!
+//! Most vertices that a side reaches are dead ends within its radius. So a hop tells the weight of the lightest way
+//! *onward*, and the list of its far end is not looked for until that comes up.
+//!
 //! Keys are twice the distance of a midpoint, which keeps them whole.
 
 use std::cmp::Reverse;
@@ -22,12 +25,19 @@ const NONE: u32 = u32::MAX;
 /// A list that is missing stands for the steps that it would have led to.
 const STEPS_PER_MISS: usize = 2;
 
+/// In an event, in place of a hop: the first part of a list is to be found, or the next.
+const FIRST_PART: u32 = u32::MAX;
+const NEXT_PART: u32 = u32::MAX - 1;
+
 /// Where a search finds the edges.
 pub(super) trait Map {
-    /// Where the hops of `vertex` are, unless they are missing.
-    fn find(&mut self, vertex: u32) -> Option<Range<u32>>;
+    /// Where one part of the hops of `vertex` is, and whether another follows. `None` if it is missing.
+    fn find(&mut self, vertex: u32, part: u8) -> Option<(Range<u32>, bool)>;
 
     fn hop(&self, at: u32) -> Hop;
+
+    /// No other edge at the far end of a hop of `from` weighs less than this.
+    fn onward(&self, from: u32, at: u32) -> u32;
 }
 
 /// How a search ended.
@@ -44,11 +54,20 @@ pub(super) enum Ending {
 /// A vertex that either side has reached. The two ends have the first labels.
 struct Label {
     vertex: u32,
-    /// Where its hops end, once they have been found.
-    hops_end: u32,
     distances: [u64; 2],
     /// Where the list of those before it on shortest paths starts.
     parents: [u32; 2],
+    /// How many parts of its list have been looked for, where the last one ends, and whether another follows.
+    parts: [u8; 2],
+    part_ends: [u32; 2],
+    has_more: [bool; 2],
+}
+
+impl Label {
+    fn unreached(vertex: u32) -> Self {
+        let (parts, part_ends, has_more) = Default::default();
+        Self { vertex, distances: [UNREACHED; 2], parents: [NONE; 2], parts, part_ends, has_more }
+    }
 }
 
 struct Parent {
@@ -56,8 +75,7 @@ struct Parent {
     next: u32,
 }
 
-/// The next hop of a label that is to be crossed, or `NONE` while its list is still to be found. It is one number, as
-/// comparing those is most of a search.
+/// The next hop of a label that is to be crossed. It is one number, as comparing those is most of a search.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Event(u128);
 
@@ -101,13 +119,13 @@ pub(super) struct Meeting {
     best: u64,
     /// For each side.
     steps_max: usize,
-    /// No edge weighs less, so a vertex's list is not needed before this much past it.
+    /// No edge weighs less.
     lightest: u64,
 }
 
 impl Meeting {
     /// What it takes for a step of each side, [`Meeting::credit`] included.
-    const STEP_BYTES: usize = 2 * 128;
+    const STEP_BYTES: usize = 2 * 136;
     const STEPS: (usize, usize) = (64, 1 << 15);
 
     /// What one takes when it may have up to `bytes_max`.
@@ -170,57 +188,67 @@ impl Meeting {
         for (index, side) in self.sides.iter_mut().enumerate() {
             side.queue.clear();
             (side.steps, side.last_key, side.missing_key) = (0, 0, EXHAUSTED);
-            side.queue.push(Event::new(self.lightest, index as u32, NONE));
-            let distances = [0, 1].map(|other| if other == index { 0 } else { UNREACHED });
-            self.labels.push(Label { vertex: ends[index], hops_end: 0, distances, parents: [NONE; 2] });
+            side.queue.push(Event::new(self.lightest, index as u32, FIRST_PART));
+            self.labels.push(Label::unreached(ends[index]));
+            self.labels[index].distances[index] = 0;
             self.known.insert(ends[index], index as u32);
         }
     }
 
     /// Takes the next event of one side. Returns false if it needed a list that is missing.
     #[inline]
-    fn step(&mut self, map: &mut impl Map, side: usize) -> bool {
+    fn step<M: Map>(&mut self, map: &mut M, side: usize) -> bool {
         let Side { queue, steps, last_key, missing_key } = &mut self.sides[side];
         let mut first = queue.peek_mut().expect("it can step");
-        let (key, label, hop) = first.0.parts();
-        let Label { vertex, hops_end, distances, .. } = &mut self.labels[label as usize];
-        let distance = distances[side];
+        let (key, number, hop) = first.0.parts();
+        let label = &mut self.labels[number as usize];
+        let (vertex, twice) = (label.vertex, 2 * label.distances[side]);
+        let key_of = |map: &M, at: u32| twice + u64::from(map.hop(at).weight);
         *last_key = key;
-        let rest = match hop {
-            // The vertex has been reached by a shorter path since.
-            NONE if key > 2 * distance + self.lightest => Some(0..0),
-            NONE => map.find(*vertex).inspect(|hops| *hops_end = hops.end),
-            _ => Some(hop + 1..*hops_end),
+        let next = match hop {
+            // The vertex was reached a second time.
+            FIRST_PART if label.parts[side] > 0 => None,
+            FIRST_PART | NEXT_PART => {
+                label.parts[side] += 1;
+                let Some((mut hops, has_more)) = map.find(vertex, label.parts[side] - 1) else {
+                    (*missing_key, *steps) = (key.min(*missing_key), *steps + STEPS_PER_MISS);
+                    PeekMut::pop(first);
+                    return false;
+                };
+                (label.part_ends[side], label.has_more[side]) = (hops.end, has_more);
+                // Only the way back can be lighter than the way onward.
+                hops.find(|&at| key_of(map, at) >= key)
+            }
+            _ if hop + 1 < label.part_ends[side] => Some(hop + 1),
+            _ => label.has_more[side].then_some(NEXT_PART),
         };
-        let is_found = rest.is_some();
-        match rest.and_then(|mut hops| hops.next()) {
+        match next {
             Some(next) => {
-                *first = Event::new(2 * distance + u64::from(map.hop(next).weight), label, next);
+                *first = Event::new(if next == NEXT_PART { key } else { key_of(map, next) }, number, next);
                 drop(first);
             }
             None => _ = PeekMut::pop(first),
         }
-        if !is_found {
-            (*missing_key, *steps) = (key.min(*missing_key), *steps + STEPS_PER_MISS);
-        } else if hop != NONE {
+        if hop < NEXT_PART {
             let Hop { weight, to } = map.hop(hop);
-            self.reach(side, label, to, distance + u64::from(weight));
+            self.reach(side, number, to, twice / 2 + u64::from(weight), || map.onward(vertex, hop));
         }
-        is_found
+        true
     }
 
     #[inline]
-    fn reach(&mut self, side: usize, from: u32, vertex: u32, distance: u64) {
+    fn reach(&mut self, side: usize, from: u32, vertex: u32, distance: u64, onward: impl FnOnce() -> u32) {
         self.sides[side].steps += 1;
         let label = *self.known.entry(vertex).or_insert_with(|| {
-            self.labels.push(Label { vertex, hops_end: 0, distances: [UNREACHED; 2], parents: [NONE; 2] });
+            self.labels.push(Label::unreached(vertex));
             self.labels.len() as u32 - 1
         });
         let Label { distances, parents, .. } = &mut self.labels[label as usize];
         if distance < distances[side] {
             (distances[side], parents[side]) = (distance, NONE);
             self.best = self.best.min(distances[0] + distances[1]);
-            self.sides[side].queue.push(Event::new(2 * distance + self.lightest, label, NONE));
+            let key = 2 * distance + self.lightest.max(onward().into());
+            self.sides[side].queue.push(Event::new(key, label, FIRST_PART));
         }
         if distance == distances[side] {
             self.parents.push(Parent { label: from, next: parents[side] });
@@ -281,19 +309,30 @@ mod tests {
 
     const VERTICES: u32 = 60;
 
-    /// Each list is missing until the search after the one that first asked for it.
+    /// Each part of a list is missing until the search after the one that first asked for it.
     struct Reluctant {
         /// Vertex and hop, in order.
         hops: Vec<(u32, Hop)>,
-        known: Vec<u32>,
-        asked: Vec<u32>,
+        known: Vec<(u32, u8)>,
+        asked: Vec<(u32, u8)>,
+    }
+
+    impl Reluctant {
+        fn start(&self, vertex: u32) -> u32 {
+            self.hops.partition_point(|hop| hop.0 < vertex) as u32
+        }
     }
 
     impl Map for Reluctant {
-        fn find(&mut self, vertex: u32) -> Option<Range<u32>> {
-            self.asked.push(vertex);
-            let start = |vertex| self.hops.partition_point(|hop| hop.0 < vertex) as u32;
-            self.known.contains(&vertex).then(|| start(vertex)..start(vertex + 1))
+        fn find(&mut self, vertex: u32, part: u8) -> Option<(Range<u32>, bool)> {
+            self.asked.push((vertex, part));
+            let (start, end) = (self.start(vertex) + 3 * u32::from(part), self.start(vertex + 1));
+            self.known.contains(&(vertex, part)).then(|| (start..end.min(start + 3), start + 3 < end))
+        }
+
+        fn onward(&self, from: u32, at: u32) -> u32 {
+            let hops = (self.start(self.hop(at).to)..self.start(self.hop(at).to + 1)).map(|at| self.hop(at));
+            hops.filter(|hop| hop.to != from).map(|hop| hop.weight).min().unwrap_or(u32::MAX)
         }
 
         fn hop(&self, at: u32) -> Hop {

@@ -9,6 +9,7 @@
 //! the degrees tells the two apart, so some pairs are simply tried.
 
 mod atlas;
+mod leads;
 mod lists;
 mod meet;
 mod moments;
@@ -37,6 +38,12 @@ use crate::store::Store;
 struct Hop {
     weight: u32,
     to: u32,
+}
+
+/// The least weight among the `hops` of a vertex, but for the one back to `from`.
+#[inline]
+fn lightest_onward(hops: &[Hop], from: u32) -> u32 {
+    hops.iter().find(|hop| hop.to != from).map_or(u32::MAX, |hop| hop.weight)
 }
 
 /// A graph that has an edge, and what all its searches need to know.

@@ -9,32 +9,40 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::atlas::{Atlas, heading};
+use super::Plain;
+use super::atlas::Atlas;
+use super::leads::{Lead, Leads, PartId};
 use super::lists::{Lists, Piece};
 use super::meet::{Ending, Meeting};
 use super::moments::{self, Drawn, Moments};
-use super::{Hop, Plain};
-use crate::effort::VISITS_PER_STEP;
+use crate::effort::{Effort, VISITS_PER_STEP};
 use crate::estimate::Estimate;
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::room::Allowance;
 
-/// No pair joins after the first of these turns, a few stragglers are abandoned after the second, and all after the last.
-const TURNS: [u32; 3] = [32, 56, 128];
-/// That is, one pair in this many.
+/// Pairs join for this part of the most rounds, but within these numbers of turns.
+const ROUNDS_PER_DRAWING_TURN: u32 = 32;
+const DRAWING_TURNS: (u32, u32) = (32, 80);
+/// This many turns later the stragglers are abandoned, and after the second figure all that are left.
+const CLOSING_TURNS: (u32, u32) = (20, 96);
+/// Stragglers are at most one pair in this many.
 const PAIRS_PER_STRAGGLER: u64 = 4_000;
+/// If hardly any search has met after this many turns, the graph is too deep for them.
+const TRIAL_TURNS: u32 = 48;
 /// If more than one pair in this many is abandoned, the graph is no small world.
 const PAIRS_PER_FAILURE: u64 = 8;
-const JOINING_PRESSURE_MAX: f64 = 0.8;
+/// A search needs more as it goes on, so pairs join only while the atlas has some slack.
+const JOINING_PRESSURE_MAX: f64 = 0.95;
+const FIRST_GUESSED_STEPS: usize = 16;
 const WAITING_MAX: usize = 8_192;
 const ATLAS_BYTES_MIN: usize = 128 << 10;
 
-/// A share for a vertex, or, with a share of zero, a request for its list.
+/// A share for the vertex of a part, or, with a share of zero, a request for the part.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Errand {
-    vertex: u32,
+    part: PartId,
     share: f32,
 }
 
@@ -57,6 +65,7 @@ struct Waiting {
 /// One cell's searches.
 struct Searches<'a> {
     plain: &'a Plain<'a>,
+    leads: Leads<'a>,
     atlas: Atlas,
     meeting: Meeting,
     /// The oldest first. They go first in a turn, so that some finish however tight the room is.
@@ -77,20 +86,24 @@ pub(super) async fn search(
 ) -> Option<Estimate> {
     let mut searches = Searches::new(plain, lists, link, allowance).await?;
     let mut own = vec![Moments::default(); plain.numbering.of(link.me).len()];
-    let mut credit = |errand: Errand| own[(errand.vertex - lists.first) as usize].note(errand.share.into());
-    let mut total = Progress::default();
-    for turn in 0..TURNS[2] {
-        searches.advance(turn < TURNS[0] && link.sent_bytes() < plain.layout.effort.sent_bytes_per_cell);
-        total = searches.fetch(lists, link, &mut credit).await;
-        let is_late = turn >= TURNS[1];
-        let stragglers_max = if is_late { total.drawn / PAIRS_PER_STRAGGLER } else { 0 };
-        if (total.drawing == 0 && total.waiting <= stragglers_max) || (is_late && total.met < total.drawn / 4) {
+    let mut credit = |errand: Errand| own[(errand.part.vertex() - lists.first) as usize].note(errand.share.into());
+    let Effort { rounds_max, sent_bytes_per_cell, .. } = plain.layout.effort;
+    let drawing_turns = (rounds_max / ROUNDS_PER_DRAWING_TURN).clamp(DRAWING_TURNS.0, DRAWING_TURNS.1);
+    let (sent_bytes_max, mut total, mut closing_turns) =
+        (link.sent_bytes() + sent_bytes_per_cell, Progress::default(), 0);
+    for turn in 0.. {
+        searches.advance(turn < drawing_turns && link.sent_bytes() < sent_bytes_max);
+        total = searches.fetch(link, &mut credit).await;
+        closing_turns += u32::from(total.drawing == 0);
+        let stragglers_max = if closing_turns > CLOSING_TURNS.0 { total.drawn / PAIRS_PER_STRAGGLER } else { 0 };
+        let is_done = total.drawing == 0 && total.waiting <= stragglers_max;
+        if is_done || closing_turns > CLOSING_TURNS.1 || (turn == TRIAL_TURNS && total.met < total.drawn / 4) {
             break;
         }
     }
     let abandoned = total.drawn - total.met;
     (abandoned * PAIRS_PER_FAILURE < total.drawn).then_some(())?;
-    let credits = { searches }.credits.into_iter().map(|errand| (plain.numbering.home(errand.vertex), errand));
+    let credits = { searches }.credits.into_iter().map(|errand| (plain.numbering.home(errand.part.vertex()), errand));
     link.shuffle(credits, |_, errand| credit(errand)).await;
     let drawn = Drawn { count: total.drawn, coverage: 0.0, abandoned: abandoned as f64 / total.drawn as f64 };
     Some(moments::conclude(plain, link, allowance, own, drawn).await)
@@ -98,8 +111,8 @@ pub(super) async fn search(
 
 impl<'a> Searches<'a> {
     /// Divides the room, and fetches the giants if they fit.
-    async fn new(plain: &'a Plain<'a>, lists: &Lists, link: &mut Link, allowance: Allowance) -> Option<Self> {
-        let free_bytes = allowance.less(plain.residents_max() * size_of::<Moments>()).free_bytes();
+    async fn new(plain: &'a Plain<'a>, lists: &'a Lists, link: &mut Link, allowance: Allowance) -> Option<Self> {
+        let free_bytes = allowance.less(plain.residents_max() * size_of::<Moments>() + lists.hops_max).free_bytes();
         let window_bytes = (free_bytes / 7).max(allowance.narrowest_window_bytes());
         let meeting_bytes = Meeting::bytes(free_bytes / 6);
         // The credits of two pairs take less than an eighth of what their search does.
@@ -107,11 +120,13 @@ impl<'a> Searches<'a> {
         let others_bytes = 2 * window_bytes + meeting_bytes + meeting_bytes / 8 + waiting_max * size_of::<Waiting>();
         let atlas_bytes = free_bytes.checked_sub(others_bytes).filter(|&bytes| bytes >= ATLAS_BYTES_MIN)?;
         (lists.giant_hops * size_of::<Piece>() <= window_bytes.min(atlas_bytes / 4)).then_some(())?;
+        (plain.vertices <= PartId::VERTICES_MAX).then_some(())?;
 
         // A search asks for the neighbours of others, which have more hops than the average vertex.
-        let list_bytes = (1 + 3 * plain.edges / plain.vertices).min(lists.degree_max) * size_of::<Hop>();
+        let list_bytes = (1 + 3 * plain.edges / plain.vertices).min(lists.degree_max) * size_of::<Lead>();
         let mut pieces = Vec::with_capacity(lists.giant_hops);
         link.set_window(window_bytes);
+        let leads = Leads::new(plain, lists, link).await;
         if lists.giant_hops > 0 {
             link.broadcast(lists.pieces.iter().copied(), |_, piece| pieces.push(piece)).await;
         }
@@ -120,13 +135,13 @@ impl<'a> Searches<'a> {
         let meeting = Meeting::new(meeting_bytes, plain.lightest);
         Some(Self {
             plain,
+            leads,
             atlas,
             waiting: Vec::with_capacity(waiting_max),
             credits: Vec::with_capacity(2 * meeting.credits_max()),
             meeting,
             progress: Progress::default(),
             visits: 0,
-
             // In a small world, a search needs a number of lists that is about the root of the edges.
             pace: (atlas_bytes / (list_bytes + 16) / plain.edges.isqrt()).max(1),
         })
@@ -140,9 +155,9 @@ impl<'a> Searches<'a> {
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain_mut(|pair| !self.has_room() || self.run(pair));
         let joining = if is_drawing { self.pace.min(waiting.capacity() - waiting.len()) } else { 0 };
-        // A search needs more as it goes on, so young ones must find slack.
         for _ in 0..if self.atlas.pressure() < JOINING_PRESSURE_MAX { joining } else { 0 } {
-            let mut pair = Waiting { ends: self.plain.pair(me, self.progress.drawn), guessed_steps: 8 };
+            let mut pair =
+                Waiting { ends: self.plain.pair(me, self.progress.drawn), guessed_steps: FIRST_GUESSED_STEPS };
             self.progress.drawn += 1;
             waiting.extend((!self.has_room() || self.run(&mut pair)).then_some(pair));
         }
@@ -158,37 +173,38 @@ impl<'a> Searches<'a> {
     fn run(&mut self, pair: &mut Waiting) -> bool {
         let ending = self.meeting.run(&mut self.atlas, pair.ends, pair.guessed_steps);
         self.visits += self.meeting.steps() * VISITS_PER_STEP;
-        pair.guessed_steps = (pair.guessed_steps * 3 / 2).min(self.meeting.credits_max());
+        // A guess beyond the usual size of a search would fetch mostly what is not needed.
+        pair.guessed_steps = (2 * pair.guessed_steps).min(self.plain.edges.isqrt() / 4);
         if ending == Ending::Met {
             self.progress.met += 1;
-            let errand = |vertex, share: f64| Some(Errand { vertex, share: share as f32 }).filter(|it| it.share > 0.0);
+            let errand = |vertex, share: f64| {
+                Some(Errand { part: PartId::new(vertex, 0), share: share as f32 }).filter(|it| it.share > 0.0)
+            };
             self.meeting.credit(|vertex, share| self.credits.extend(errand(vertex, share)));
         }
         ending == Ending::Missing
     }
 
     /// Two rounds: errands out, and lists back. What does not fit is left for the next turn. Returns all cells' progress.
-    async fn fetch(&mut self, lists: &Lists, link: &mut Link, credit: &mut impl FnMut(Errand)) -> Progress {
+    async fn fetch(&mut self, link: &mut Link, credit: &mut impl FnMut(Errand)) -> Progress {
         let (mut outbox, mut replies, numbering) = (link.outbox(), link.outbox(), &self.plain.numbering);
         self.atlas.wanted.sort_unstable();
         self.atlas.wanted.dedup();
-        self.credits.retain(|&errand| !outbox.offer(numbering.home(errand.vertex), &[errand]));
-        for &vertex in &self.atlas.wanted {
-            outbox.offer(numbering.home(vertex), &[Errand { vertex, share: 0.0 }]);
-        }
+        let mut offer = |errand: Errand| outbox.offer(numbering.home(errand.part.vertex()), &errand);
+        self.credits.retain(|&errand| !offer(errand));
+        self.atlas.wanted.iter().for_each(|&part| _ = offer(Errand { part, share: 0.0 }));
         link.post(self.progress);
         for (asker, errand) in link.exchange(outbox).await.records::<Errand>() {
             if errand.share > 0.0 {
                 credit(errand);
-            } else if let hops = lists.of(errand.vertex)
-                && replies.has_room::<Hop>(asker, 1 + hops.len())
+            } else if let (heading, leads) = self.leads.part(errand.part)
+                && replies.has_room::<Lead>(asker, 1 + leads.len())
             {
-                replies.offer(asker, &[heading(errand.vertex, hops.len())]);
-                replies.offer(asker, hops);
+                std::iter::once(heading).chain(leads).for_each(|lead| replies.push(asker, &lead));
             }
         }
         let inbox = link.exchange(replies).await;
-        self.atlas.receive(inbox.records().map(|(_, hop)| hop), inbox.count::<Hop>());
+        self.atlas.receive(inbox.records().map(|(_, lead)| lead), inbox.count::<Lead>());
         link.notices().into_iter().fold(Progress::default(), |sum, cell: Progress| Progress {
             drawn: sum.drawn + cell.drawn,
             met: sum.met + cell.met,

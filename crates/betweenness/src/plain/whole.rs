@@ -6,10 +6,10 @@ use super::meet::{Ending, Map, Meeting};
 use super::moments::{self, Drawn, Moments};
 use super::numbering::End;
 use super::sources::{Scaling, Search};
-use super::{Hop, Plain};
+use super::{Hop, Plain, lightest_onward};
 use crate::directory::Ends;
 use crate::effort::VISITS_PER_STEP;
-use crate::estimate::{Estimate, source_count};
+use crate::estimate::{EXACT_VERTICES_MAX, Estimate, source_count};
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::room::Allowance;
@@ -61,8 +61,13 @@ impl Whole {
 
 impl Map for &Whole {
     #[inline]
-    fn find(&mut self, vertex: u32) -> Option<Range<u32>> {
-        Some(self.starts[vertex as usize]..self.starts[vertex as usize + 1])
+    fn find(&mut self, vertex: u32, _: u8) -> Option<(Range<u32>, bool)> {
+        Some((self.starts[vertex as usize]..self.starts[vertex as usize + 1], false))
+    }
+
+    #[inline]
+    fn onward(&self, from: u32, at: u32) -> u32 {
+        lightest_onward(self.hops(self.hop(at).to), from)
     }
 
     #[inline]
@@ -124,7 +129,8 @@ pub(super) async fn search(plain: &Plain<'_>, link: &mut Link, allowance: Allowa
 fn choose(plain: &Plain, mut graph: &Whole, meeting_bytes: usize, has_room_for_sources: bool) -> Option<Samples> {
     let (Layout { cells, effort, .. }, vertices) = (plain.layout, plain.vertices as u64);
     let source_visits = vertices + plain.edges as u64;
-    let count = source_count(vertices, effort.visits_per_cell * cells as u64 / source_visits);
+    let affordable = effort.visits_per_cell * cells as u64 / source_visits;
+    let count = if vertices <= EXACT_VERTICES_MAX { vertices } else { source_count(vertices, affordable) };
     let sources = has_room_for_sources.then_some(Samples::Sources(count));
     // The error of sources vanishes as they come to be all the vertices.
     if count >= vertices / 2 && sources.is_some() {
