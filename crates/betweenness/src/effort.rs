@@ -49,10 +49,10 @@ impl Effort {
         Self { samples, samples_max: samples, visits_per_cell: 1 << 40, pairs_max: 64 * samples, ..Self::USUAL }
     }
 
-    /// How many samples to try first. A graph of middling size has the room and the time for half as many again.
+    /// How many samples to try first. A graph of middling size has the room and the time for twice as many.
     pub(crate) fn first_samples(self, vertices: u64) -> u64 {
-        let is_middling = (24 * self.samples..128 * self.samples).contains(&vertices);
-        (self.samples + if is_middling { self.samples / 2 } else { 0 }).min(self.samples_max)
+        let is_middling = (16 * self.samples..128 * self.samples).contains(&vertices);
+        (self.samples * if is_middling { 2 } else { 1 }).min(self.samples_max)
     }
 
     /// By how much to multiply `samples`, when they left a core of `core_size` vertices and edges.
