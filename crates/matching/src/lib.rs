@@ -1,4 +1,4 @@
-//! A near-maximum bipartite matching, kept current in five exchanges a batch.
+//! A near-maximum bipartite matching, kept current in four or five exchanges a batch.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -32,8 +32,13 @@
 //! | 4 | whole augmenting paths, across to their vertices' lines | `solver` |
 //! | 5 | the same, along those lines | `news` |
 //!
-//! Totals ride on every message (`tally`), so the cells end the job by themselves (`verdict`). With nothing to gather
-//! they do so after three exchanges. If the bound is not proved after five, exchanges 2 to 5 are repeated.
+//! Totals ride on every message (`tally`), so the cells choose their course and end the job by themselves (`forecast`,
+//! `schedule`, `verdict`):
+//!
+//! - In a steady stream the first two exchanges are one, and the vertices that a job frees are gathered by the next.
+//! - With nothing to gather, a job ends after three.
+//! - When more is free than a gather can carry, the cells of a diagonal solve their edges in place, in seven (`storm`).
+//! - If the bound is not proved at the end, exchanges 2 to 5 are repeated.
 //!
 //! The edges that need work are the *residual* ones, with both ends free, and those that the two searches have marked
 //! as likely to lie on an augmenting path (`search`). The searches use the room that the exchanges leave.
@@ -42,7 +47,7 @@
 //!
 //! - **Valid.** All cells of a line agree on each vertex, as they hear the same broadcasts. So they agree on its solver.
 //!   A solver changes only vertices that are surely free, or whose pair it was sent in this very pass.
-//! - **Within 2+ε.** No matching is larger than a vertex cover. Cells keep count of four covers, and a job ends only
+//! - **Within 2+ε.** No matching is larger than a vertex cover. Cells keep count of several covers, and a job ends only
 //!   when the smallest, or the last bound plus the inserts, is at most (2+ε) times the size. One cover is both ends of
 //!   every pair and an end of every residual edge, and a pass always shrinks that last part. So the job does end.
 //! - **Steady.** A pair is undone only by a deletion, or by an augmenting path that is flipped whole in one job.

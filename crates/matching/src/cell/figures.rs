@@ -1,0 +1,47 @@
+//! What a cell puts in its [tally](crate::tally).
+
+use super::MatchingCell;
+use crate::gather::Sent;
+use crate::layout::Side;
+use crate::search::forest;
+use crate::solver::Solved;
+use crate::store::Vertices;
+use crate::tally::Tally;
+
+impl MatchingCell {
+    /// This cell's figures. The covers are right only while no ask, claim or colour is on its way.
+    pub(super) fn tally(&self, sent: Sent, solved: Solved) -> Tally {
+        let (store, job) = (&self.store, &self.job);
+        let sum = |count: fn(&Vertices) -> u64| store.sides.iter().map(count).sum::<u64>();
+        let [lefts, rights] = store.sides.each_ref().map(|side| side.table.census());
+        let dirty = sum(|side| side.queues.dirty.count()) + 2 * store.broken_count();
+        Tally {
+            edges: store.edges.count,
+            graph_digest: store.edges.digest,
+            pairs: store.pairs.count.wrapping_add(solved.gain.count),
+            matching_digest: store.pairs.digest.wrapping_add(solved.gain.digest),
+            cover_by_pairs: 2 * store.pairs.count + dirty,
+            cover_by_lefts: lefts.at_home + lefts.unsure,
+            cover_by_rights: rights.at_home + rights.unsure,
+            cover_by_forest: forest::cover(store),
+            cover_by_paired_lefts: job.covers[Side::Left],
+            cover_by_paired_rights: job.covers[Side::Right],
+            solved_edges: solved.solved_edges,
+            inserted: job.inserted,
+            inserted_max: job.inserted,
+            broken: job.broken,
+            unannounced: store.broken_count(),
+            dirty,
+            sampled: sent.edges,
+            tables: sent.tables,
+            chores: lefts.unsure + rights.unsure + sum(|side| side.queues.idle.count()) + u64::from(store.is_sparse()),
+            stored_bytes: self.measure.budget.stored_bytes(store.contents(), job.lookups.owed()),
+            frontier: sum(|side| side.queues.frontier.count()),
+            reached: self.forest.reached,
+            hits: self.forest.hits,
+            forest_work: self.forest.work,
+            moves: job.moves,
+            flipped: job.flipped,
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! A cell, and the frame of each step of a job. [`Schedule`] says which step is which.
+
+mod figures;
+mod opening;
+mod pass;
+mod storm_steps;
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use roundhouse_model::{CellId, Coin, Round, Update};
+use roundhouse_rounds::{Cell, Moment, Step, View};
+
+use crate::checkpoint::{Loader, Saver};
+use crate::forecast::Weather;
+use crate::homes::{self, Lookups};
+use crate::mail::{Inbox, Outbox};
+use crate::news::LinePairs;
+use crate::schedule::{Schedule, Stage};
+use crate::search::{self, Forest};
+use crate::store::Store;
+use crate::tally::{Heard, Tally};
+use crate::verdict::Agreed;
+use crate::{Matching, news};
+
+/// What a cell keeps for the length of one job.
+#[derive(Default)]
+struct Job {
+    schedule: Schedule,
+    /// Whether this cell's row leaves no real doubt that a first sample would be dropped for a storm.
+    foresees_storm: bool,
+    inserted: u64,
+    /// The most edges that any cell is known to have added. From the third step on, all cells know the same.
+    inserted_max: u64,
+    broken: u64,
+    flipped: u64,
+    moves: u64,
+    /// This cell's shares of the one-sided covers. A job changes no edge, so they hold until it ends.
+    covers: [u64; 2],
+    lookups: Lookups,
+}
+
+pub struct MatchingCell {
+    measure: Matching,
+    store: Store,
+    forest: Forest,
+    agreed: Agreed,
+    line_pairs: LinePairs,
+    job: Job,
+}
+
+impl MatchingCell {
+    pub fn new(measure: Matching, cell: CellId) -> Self {
+        let (forest, agreed, line_pairs, job) = Default::default();
+        Self { store: Store::new(measure.layout, cell), measure, forest, agreed, line_pairs, job }
+    }
+
+    pub fn load(measure: Matching, cell: CellId, saved: &mut dyn Read) -> io::Result<Self> {
+        let (mut cell, mut loader) = (Self::new(measure, cell), Loader::new(saved)?);
+        (cell.agreed, cell.forest, cell.line_pairs) = loader.small()?;
+        cell.store.load(&mut loader)?;
+        loader.finish().map(|()| cell)
+    }
+
+    /// One step: hear, end the job if it may end, do the stage's work, and fill the room that is left.
+    fn exchange(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
+        let coin = self.measure.job_coin(at.batch);
+        let inbox = Inbox::new(&self.store.layout, self.store.here, messages);
+        let heard = Heard::of(&inbox);
+        self.job.inserted_max = self.job.inserted_max.max(self.job.inserted).max(heard.grid.inserted_max);
+        self.move_on(at.round, coin, &heard);
+        let stage = self.job.schedule.stage;
+        self.hear(&inbox, coin, view);
+        let mut outbox = self.outbox();
+        self.job.lookups.serve(&mut self.store, &inbox, &mut outbox);
+
+        let is_idle = stage == Stage::Solve && self.agreed.has_nothing_under_way(&heard.grid);
+        if (is_idle || self.job.schedule.may_end(&heard.grid))
+            && let Some(outcome) = self.agreed.verdict(&self.measure, &heard.grid)
+        {
+            self.job = Job::default();
+            return Step::Done(outcome);
+        }
+
+        self.announce_backlog(&inbox, &mut outbox);
+        if at.round == Round(0) {
+            homes::declare_asks(&self.store, &mut outbox);
+        }
+        let own = if stage.is_stormy() {
+            self.storm_step(coin, &inbox, &mut outbox)
+        } else {
+            self.pass_step(coin, &heard.grid, &inbox, &mut outbox)
+        };
+        drop(inbox);
+        heard.pass_on(Tally { unannounced: self.store.broken_count(), ..own }, &mut outbox);
+        Step::Send(outbox.finish(self.store.here))
+    }
+
+    /// Finds out what this step is for.
+    fn move_on(&mut self, round: Round, coin: Coin, heard: &Heard) {
+        if round == Round(0) {
+            self.job.schedule = Schedule::start(self.agreed.is_flowing(&self.measure));
+            return self.open(coin);
+        }
+        let (forecast, is_guess) = (self.agreed.forecast(&self.measure, self.line_bytes()), round == Round(1));
+        let weather = if is_guess { forecast.guess(&heard.row) } else { forecast.weather(&heard.grid) };
+        self.job.foresees_storm = is_guess && matches!(weather, Weather::Storm { .. });
+        self.job.schedule.advance(weather);
+    }
+
+    fn line_bytes(&self) -> usize {
+        self.measure.budget.line_bytes(self.agreed.edges, self.job.inserted_max)
+    }
+
+    fn hear(&mut self, inbox: &Inbox, coin: Coin, view: &mut dyn View) {
+        self.job.lookups.hear_answers(&mut self.store, inbox);
+        self.line_pairs.hear(inbox);
+        news::hear(&mut self.store, inbox, view);
+        search::hear(&mut self.store, inbox, coin);
+    }
+
+    /// Sends what must go out sooner or later, as far as there is room.
+    fn do_chores(&mut self, outbox: &mut Outbox) {
+        news::announce_broken(&mut self.store, outbox);
+        if self.job.schedule.may_ask() {
+            self.job.lookups.ask(&mut self.store, outbox);
+        }
+        homes::forget_idle(&mut self.store, outbox);
+    }
+}
+
+impl Cell for MatchingCell {
+    fn apply(&mut self, updates: &[Update]) {
+        self.job.inserted += self.store.apply(updates);
+    }
+
+    fn step(&mut self, mut at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
+        let mut step = self.exchange(at, inbox, view);
+        // A lone cell talks only to itself, and need not trouble the runtime with that.
+        while self.store.layout.grid.cell_count() == 1
+            && let Step::Send(messages) = step
+        {
+            at.round = at.round.next();
+            step = self.exchange(at, messages, view);
+        }
+        step
+    }
+
+    fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        let mut saver = Saver::new(out)?;
+        saver.small(&(&self.agreed, &self.forest, &self.line_pairs))?;
+        self.store.save(&mut saver)?;
+        saver.finish()
+    }
+
+    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        Box::new(self.store.all_edges().map(|[left, right]| Update::insert(left, right)))
+    }
+}
