@@ -49,7 +49,7 @@ peer() {
 [ $# -gt 0 ] || set -- roundhouse baseline differential feedback greedy exact
 for name; do
     case $name in
-    roundhouse) cluster Roundhouse target/release/roundhouse 500k 1500k 3M ;;
+    roundhouse) cluster Roundhouse target/release/roundhouse 500k 1M 2M 3M ;;
     baseline)
         [ -n "${BASELINE:-}" ] || build_baseline
         cluster Baseline "$BASELINE" 500k 1M
