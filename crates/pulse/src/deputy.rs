@@ -95,8 +95,11 @@ impl Deputy {
         self.gathered.lock().insert(dated.pulse.node, dated);
         self.has_pulses.notify_one();
         let news = self.board.borrow().as_ref().and_then(|board| BoardNews::of(board, board_version));
-        let is_in_touch = self.last_answered.load(Ordering::Relaxed) >= self.last_failed.load(Ordering::Relaxed);
-        Gathered { news, beacon: self.beacon(), is_in_touch }
+        Gathered { news, beacon: self.beacon(), is_in_touch: self.is_in_touch() }
+    }
+
+    fn is_in_touch(&self) -> bool {
+        self.last_answered.load(Ordering::Relaxed) >= self.last_failed.load(Ordering::Relaxed)
     }
 
     /// Does not wait for one answer before the next call. On a slow network that would age every pulse and beacon.
@@ -104,7 +107,8 @@ impl Deputy {
         let mut calls = JoinSet::new();
         for number in 1.. {
             self.has_pulses.notified().await;
-            if calls.len() == FORWARDS_MAX {
+            // Without a leader each call is sent again and again, to log nodes that are busy with an election.
+            while calls.len() >= if self.is_in_touch() { FORWARDS_MAX } else { 1 } {
                 calls.join_next().await;
             }
             let pulses = std::mem::take(&mut *self.gathered.lock()).into_values().collect();
