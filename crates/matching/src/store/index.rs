@@ -4,20 +4,22 @@
 //! double while keeping its old copy. This one is thrown away and built again from the ids, a fifth larger.
 //!
 //! Most searches are for ids that a cell has only heard of and does not have, so those must be cheap too. As in
-//! Facebook's F14, a bucket counts the entries that had to pass it by, and a search stops where that count is zero.
+//! Facebook's F14, a bucket counts the entries that had to pass it by, and a search stops where that count is zero. We
+//! keep four counts, for four classes of tags, so that a search seldom goes on for the sake of other entries.
 
 use prefetch_index::prefetch_index;
 
 use super::Slot;
 
 const BUCKET_LEN: usize = 15;
+const CLASSES: usize = 4;
 const EMPTY: u8 = 0;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 struct Bucket {
-    /// A tag for each entry, and then the count of those that passed by. Once that reaches 255 it stays there.
-    tags: [u8; BUCKET_LEN + 1],
+    /// A tag for each entry, and then the counts of those that passed by. A count that reaches 255 stays there.
+    tags: [u8; BUCKET_LEN + CLASSES],
     slots: [[u8; 3]; BUCKET_LEN],
 }
 
@@ -27,7 +29,8 @@ impl Bucket {
     fn entries_with(&self, tag: u8) -> impl Iterator<Item = usize> + use<> {
         const ONES: u128 = u128::MAX / 0xff;
         const LOW_BITS: u128 = 0x7f * ONES;
-        let differences = u128::from_le_bytes(self.tags) ^ (u128::from(tag) * ONES);
+        let differences =
+            u128::from_le_bytes(*self.tags.first_chunk().expect("it is longer")) ^ (u128::from(tag) * ONES);
         let mut hits = !(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS) & (u128::MAX >> 8);
         std::iter::from_fn(move || {
             let entry = (hits != 0).then(|| hits.trailing_zeros() as usize / 8)?;
@@ -43,8 +46,13 @@ impl Bucket {
     }
 
     #[inline]
-    fn count_passing(&mut self, change: i8) {
-        let passed = &mut self.tags[BUCKET_LEN];
+    fn was_passed_by(&self, tag: u8) -> bool {
+        self.tags[BUCKET_LEN + usize::from(tag) % CLASSES] > 0
+    }
+
+    #[inline]
+    fn count_passing(&mut self, tag: u8, change: i8) {
+        let passed = &mut self.tags[BUCKET_LEN + usize::from(tag) % CLASSES];
         if *passed != u8::MAX {
             *passed = passed.wrapping_add_signed(change);
         }
@@ -79,7 +87,7 @@ impl Index {
         for _ in 0..self.buckets.len() {
             let bucket = &self.buckets[at];
             let found = bucket.entries_with(tag(hash)).map(|entry| bucket.slot(entry)).find(|&slot| is_wanted(slot));
-            if found.is_some() || bucket.tags[BUCKET_LEN] == 0 {
+            if found.is_some() || !bucket.was_passed_by(tag(hash)) {
                 return found;
             }
             at = self.after(at);
@@ -104,7 +112,7 @@ impl Index {
                 (bucket.tags[entry], bucket.slots[entry]) = (tag(hash), [low, middle, high]);
                 return;
             }
-            bucket.count_passing(1);
+            bucket.count_passing(tag(hash), 1);
             at = self.after(at);
         }
     }
@@ -119,7 +127,7 @@ impl Index {
                 bucket.tags[entry] = EMPTY;
                 return;
             }
-            bucket.count_passing(-1);
+            bucket.count_passing(tag(hash), -1);
             at = self.after(at);
         }
     }
@@ -149,7 +157,7 @@ mod tests {
     #[test]
     fn a_crowded_index_finds_what_is_there_however_long_slots_come_and_go() {
         // With the second mask, all slots want the same bucket, and its count of those that passed by overflows.
-        for (len, mask) in [(10, u32::MAX), (40, u32::MAX), (3000, u32::MAX), (400, 0xff)] {
+        for (len, mask) in [(10, u32::MAX), (40, u32::MAX), (3000, u32::MAX), (400, 0xfc)] {
             let (mut index, hash) = (Index::with_room(len as usize * 5 / 6), |slot| mix(u64::from(slot)) as u32 & mask);
             for slot in 0..20_000 {
                 index.insert(hash(slot), slot);

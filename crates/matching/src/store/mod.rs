@@ -41,6 +41,7 @@ pub const BUNCH: usize = 32;
 /// Moves the next [`BUNCH`] of `items` into the empty `bunch`, and says whether there were any.
 #[inline]
 pub fn refill<T>(bunch: &mut Vec<T>, items: &mut impl Iterator<Item = T>) -> bool {
+    bunch.reserve_exact(BUNCH);
     bunch.extend(items.take(BUNCH));
     !bunch.is_empty()
 }

@@ -8,7 +8,7 @@ use prefetch_index::prefetch_index;
 use crate::checkpoint::{Loader, Saver};
 use crate::word::Word;
 
-pub const PAGE_LEN: usize = 512;
+const PAGE_LEN: usize = 512;
 
 #[derive(Default)]
 pub struct Paged<T> {

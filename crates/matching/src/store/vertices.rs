@@ -6,9 +6,12 @@ use roundhouse_model::Coin;
 
 use super::index::Index;
 use super::marks::Marks;
-use super::paged::{PAGE_LEN, Paged};
+use super::paged::Paged;
 use super::{Adjacency, BUNCH, Link, Prices, SLOTS_MAX, Slot, State, refill};
 use crate::checkpoint::{Loader, Saver, ensure};
+
+/// The marks grow by this many slots at a time.
+const MARKS_STEP: usize = 2048;
 
 /// The work that is waiting on one side's vertices.
 #[derive(Default)]
@@ -251,7 +254,7 @@ impl Vertices {
         id: impl Fn(&T) -> u64,
         mut visit: impl FnMut(&mut Self, Option<Slot>, T),
     ) {
-        let mut bunch = Vec::new();
+        let mut bunch = Vec::with_capacity(BUNCH);
         let mut visit_bunch = |bunch: &mut Vec<T>| {
             let slots = self.table.find_bunch(bunch, &id);
             bunch.drain(..).zip(&slots).for_each(|(item, &slot)| visit(self, slot, item));
@@ -315,7 +318,7 @@ impl Vertices {
         self.table.states.push(State::default());
         self.table.prices.push(Prices::default());
         self.adjacency.add_slot();
-        if (slot as usize).is_multiple_of(PAGE_LEN) {
+        if (slot as usize).is_multiple_of(MARKS_STEP) {
             self.resize();
         }
         self.vacant.set(slot);
@@ -326,7 +329,7 @@ impl Vertices {
     }
 
     fn resize(&mut self) {
-        let slots = (self.table.slots() as usize).next_multiple_of(PAGE_LEN);
+        let slots = (self.table.slots() as usize).next_multiple_of(MARKS_STEP);
         self.queues.all().into_iter().chain([&mut self.vacant]).for_each(|marks| marks.resize(slots));
     }
 

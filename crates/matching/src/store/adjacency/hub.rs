@@ -8,11 +8,11 @@ use super::Link;
 use crate::checkpoint::{Loader, Saver, ensure};
 use crate::store::Slot;
 
-const LEAF_LEN_MAX: usize = 320;
+const LEAF_LEN_MAX: usize = 400;
 /// The shortest leaf, unless it is the only one.
-const LEAF_LEN_MIN: usize = 128;
+const LEAF_LEN_MIN: usize = 160;
 /// A leaf grows by this many links, and shrinks when twice as many are spare.
-const LEAF_STEP: usize = 4;
+const LEAF_STEP: usize = 8;
 
 pub(super) struct Leaf {
     /// No link here has a lower neighbour, and none in an earlier leaf has as high a one.
