@@ -9,7 +9,9 @@ mod index;
 mod marks;
 mod paged;
 mod price;
+mod queues;
 mod state;
+mod table;
 mod vertices;
 
 use std::io;
@@ -24,7 +26,8 @@ use paged::Paged;
 pub use price::{Price, Prices};
 pub(crate) use state::State;
 pub use state::{COLOURS, Colour, Status, Tag};
-pub use vertices::{Table, Vertices};
+pub use table::Table;
+pub use vertices::Vertices;
 
 use crate::budget::Contents;
 use crate::checkpoint::{Loader, Saver};
