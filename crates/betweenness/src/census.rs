@@ -56,6 +56,11 @@ impl Censuses {
         std::iter::once(Part::default()).chain(ends).collect()
     }
 
+    /// The size of the core, if all cells have contracted.
+    pub fn core(&self) -> Option<Part> {
+        self.starts(|cell| cell.core).pop().filter(|_| self.0.iter().all(|cell| cell.is_contracted == 1))
+    }
+
     pub fn vertices(&self) -> u64 {
         self.sum(|cell| cell.stored.vertices)
     }

@@ -14,7 +14,7 @@ use crate::census::{Census, Censuses, Part};
 use crate::directory::{Directory, Ends};
 use crate::estimate::{CONFIDENCE, EXACT_VERTICES_MAX, Estimate};
 use crate::gathered::Gathering;
-use crate::layout::Purpose;
+use crate::layout::{Layout, Purpose};
 use crate::link::Link;
 use crate::order::{self, Place};
 use crate::plain::Plain;
@@ -168,11 +168,10 @@ impl Job<'_> {
 
     /// Searches the core, if all cells have contracted and it fits.
     async fn search_core(&mut self, censuses: &Censuses, listed: &[Listed]) -> Option<Estimate> {
-        let is_contracted = censuses.0.iter().all(|cell| cell.is_contracted == 1);
-        let regions = self.share.regions.as_ref().filter(|_| is_contracted)?;
+        let (core, regions) = (censuses.core()?, self.share.regions.as_ref()?);
         let gathering = Gathering::new(self.share.layout, regions, censuses);
         let estimate = gathering.run(self.link, left_of(self.allowance, censuses), listed).await?;
-        self.summary.core_edges = censuses.sum(|cell| cell.core.edges);
+        self.summary.core_edges = core.edges;
         Some(estimate)
     }
 
@@ -182,7 +181,7 @@ impl Job<'_> {
         // Uneven strata would cost accuracy, so they are put right at once. A grown core costs only time, so this job
         // makes do with it, and the next one starts anew.
         let is_even = censuses.max(|cell| cell.mass_max) as u64 <= 2 * cut.mass_max + 4;
-        let has_grown = censuses.sum(|cell| cell.core.edges) > cut.core_edges + cut.core_edges / 5 + 64;
+        let has_grown = censuses.core()?.edges > cut.core_edges + cut.core_edges / 5 + 64;
         (is_even && censuses.vertices() > EXACT_VERTICES_MAX).then_some(())?;
         let estimate = self.search_core(&censuses, &listed).await;
         self.share.regions.take_if(|_| has_grown);
@@ -192,26 +191,25 @@ impl Job<'_> {
     /// Makes a new order and new regions, and searches their core with as many samples as there is room and time for.
     async fn search_anew(&mut self, bare: &Censuses) -> Option<Estimate> {
         self.renew(bare).await?;
-        let (cells, effort, mut is_first) = (self.share.layout.cells as u64, self.share.layout.effort, true);
+        let Layout { cells, effort, .. } = self.share.layout;
+        let (mut censuses, mut listed) = self.contract().await;
+        let mut samples = u64::from(self.share.regions.as_ref()?.cut.strata) * cells as u64;
+        let core = censuses.core()?;
+        // A larger core is hardly cheaper to search than the graph, in which every vertex can be a target.
+        (core.edges <= (self.total.edges / 2).max(CORE_EDGES_PER_SAMPLE * samples)).then_some(())?;
+        let mut wanted = samples * effort.samples_factor(samples, core.size() as u64, bare.vertices(), cells as u64);
         loop {
-            let (censuses, listed) = self.contract().await;
-            let cut = &mut self.share.regions.as_mut()?.cut;
-            let (samples, core_edges) = (u64::from(cut.strata) * cells, censuses.sum(|cell| cell.core.edges));
-            (cut.core_edges, cut.mass_max) = (core_edges, censuses.max(|cell| cell.mass_max) as u64);
-            let is_contracted = censuses.0.iter().all(|cell| cell.is_contracted == 1);
-            // Such a core is hardly cheaper to search than the graph, in which every vertex can be a target.
-            if !is_contracted || core_edges > (self.total.edges / 2).max(CORE_EDGES_PER_SAMPLE * samples) {
-                return None;
+            if wanted != samples {
+                drop(listed);
+                self.share.regions.as_mut()?.cut.strata = (wanted / cells as u64) as u32;
+                ((censuses, listed), samples) = (self.contract().await, wanted);
             }
-            let core_size = core_edges + censuses.sum(|cell| cell.core.vertices);
-            let factor = effort.samples_factor(samples, core_size, bare.vertices(), cells);
-            if std::mem::take(&mut is_first) && factor > 1 {
-                cut.strata *= factor as u32;
-            } else if let Some(estimate) = self.search_core(&censuses, &listed).await {
+            if let Some(estimate) = self.search_core(&censuses, &listed).await {
+                let cut = &mut self.share.regions.as_mut()?.cut;
+                (cut.core_edges, cut.mass_max) = (self.summary.core_edges, censuses.max(|cell| cell.mass_max) as u64);
                 return Some(estimate);
-            } else {
-                self.share.regions.as_mut().filter(|_| samples / 2 >= SAMPLES_MIN)?.cut.strata /= 2;
             }
+            wanted = Some(samples / 2).filter(|&fewer| fewer >= SAMPLES_MIN)?;
         }
     }
 

@@ -13,7 +13,8 @@ pub struct Summary {
     pub edges: u64,
     /// The contract's digest of the edges.
     pub graph_digest: u64,
-    /// How many vertices the shortest paths were followed from. All of them, if the scores are exact.
+    /// How many sources, or in a small world pairs, the shortest paths were followed for. If the scores are exact, it is
+    /// all vertices.
     pub samples: u64,
     /// With probability `confidence`, every score is within this of the truth. Zero if the scores are exact.
     pub error_bound: f64,

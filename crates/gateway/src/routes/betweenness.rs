@@ -43,7 +43,7 @@ struct Betweenness {
     edges: u64,
     /// The digest of the edges, in 16 hex digits.
     graph_digest: String,
-    /// How many vertices the shortest paths were followed from.
+    /// How many sources, or in a small world pairs, the shortest paths were followed for.
     samples: u64,
     /// With probability `confidence`, every listed score is within this of the truth. It is 0 if they are exact.
     error_bound: f64,
