@@ -16,6 +16,8 @@ use crate::room::Allowance;
 
 /// How many pairs are tried, on every cell alike, to choose between pairs and sources.
 const TRIAL_PAIRS: u64 = 64;
+/// More cells than this make a job faster and not its sample larger, as they may be sharing cores with the matching.
+const CELLS_COUNTED_MAX: u64 = 6;
 /// A source tells about as much as this many pairs.
 const PAIRS_PER_SOURCE: u64 = 24;
 
@@ -129,7 +131,8 @@ pub(super) async fn search(plain: &Plain<'_>, link: &mut Link, allowance: Allowa
 fn choose(plain: &Plain, mut graph: &Whole, meeting_bytes: usize, has_room_for_sources: bool) -> Option<Samples> {
     let (Layout { cells, effort, .. }, vertices) = (plain.layout, plain.vertices as u64);
     let source_visits = vertices + plain.edges as u64;
-    let affordable = effort.visits_per_cell * cells as u64 / source_visits;
+    let all_visits = effort.visits_per_cell * CELLS_COUNTED_MAX.min(cells as u64);
+    let affordable = all_visits / source_visits;
     let count = if vertices <= EXACT_VERTICES_MAX { vertices } else { source_count(vertices, affordable) };
     let sources = has_room_for_sources.then_some(Samples::Sources(count));
     // The error of sources vanishes as they come to be all the vertices.
@@ -145,8 +148,8 @@ fn choose(plain: &Plain, mut graph: &Whole, meeting_bytes: usize, has_room_for_s
             return sources;
         }
     }
-    let affordable = effort.visits_per_cell * TRIAL_PAIRS / visits.max(1);
-    Some(Samples::Pairs(affordable.min(effort.pairs_max.div_ceil(cells as u64)).max(TRIAL_PAIRS), meeting_bytes))
+    let affordable = (all_visits / (visits / TRIAL_PAIRS).max(1)).min(effort.pairs_max);
+    Some(Samples::Pairs((affordable / cells as u64).max(TRIAL_PAIRS), meeting_bytes))
 }
 
 /// The numbers are in the order of a hash, so sources at even steps from a random start are a fair draw.
