@@ -67,7 +67,8 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     let routes = Routes::load(RoutesShape::Roads, depots, SEED, &session, &mut background).await?;
 
     let url = format!("http://{}/v1/graphs/compat/matching", session.gateways[0]);
-    println!("Loads are being posted and booked, at {} updates a second. Try:\n", HumanCount(rate as u64));
+    println!("Loads are being posted and booked, at {} updates a second.", HumanCount(rate as u64));
+    println!("Open http://{}/ in a browser, or try:\n", session.gateways[0]);
     println!("    curl {url}\n    curl {url}/left/{}", markets.loads.pick());
     println!("    curl 'http://{}/v1/graphs/routes/betweenness?k=5'\n", session.gateways[0]);
     println!("The nodes are listed in {}/cluster.json. Press Ctrl-C to stop.\n", cluster.dir().display());
