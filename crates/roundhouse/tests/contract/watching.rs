@@ -118,6 +118,18 @@ fn promtool_accepts_the_metrics_and_the_alerts() {
     stdout(Command::new("promtool").args(["check", "metrics"]).stdin(std::fs::File::open(scraped).unwrap()).output());
     let rules = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
     stdout(Command::new("promtool").args(["check", "rules", rules]).output());
+    stdout(Command::new("promtool").args(["test", "rules", &rules.replace(".yml", ".test.yml")]).output());
+}
+
+#[test]
+#[ignore = "needs systemd-analyze; CI runs it"]
+fn systemd_accepts_the_unit() {
+    let folder = tempfile::tempdir().unwrap();
+    let (unit, path) = (include_str!("../../../../deploy/roundhouse.service"), folder.path().join("a.service"));
+    std::fs::write(&path, unit.replace("/usr/local/bin/roundhouse", env!("CARGO_BIN_EXE_roundhouse"))).unwrap();
+    let output = Command::new("systemd-analyze").arg("verify").arg(path).output().unwrap();
+    // A key that it does not know is only a warning.
+    assert!(output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("a.service"), "{output:?}");
 }
 
 #[test]

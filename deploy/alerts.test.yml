@@ -1,0 +1,41 @@
+# Each rule fires on the trouble that it names, and on no other: promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a leader is lost for a moment
+    interval: 15s
+    input_series:
+      - {series: 'up{job="roundhouse", instance="a"}', values: "1x60"}
+      - {series: 'roundhouse_leader_reachable{job="roundhouse", instance="a"}', values: "1 0 1x60"}
+      - {series: 'roundhouse_healthy{job="roundhouse", instance="a"}', values: "1 0 0 1x60"}
+      - {series: 'roundhouse_waiting_seconds{job="roundhouse", instance="a", graph="compat"}', values: "0 _ 3 0.2x60"}
+      - {series: 'roundhouse_waiting_seconds{job="roundhouse", instance="a", graph="routes"}', values: "20x60"}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[15m])', eval_time: 14m, exp_samples: []}
+
+  - name: a node stays down, results fall behind and room runs out
+    interval: 15s
+    input_series:
+      - {series: 'up{job="roundhouse", instance="b"}', values: "0x60"}
+      - {series: 'roundhouse_leader_reachable{job="roundhouse", instance="a"}', values: "1x60"}
+      - {series: 'roundhouse_healthy{job="roundhouse", instance="a"}', values: "0x60"}
+      - {series: 'roundhouse_waiting_seconds{job="roundhouse", instance="a", graph="compat"}', values: "0+15x60"}
+      - {series: 'roundhouse_waiting_seconds{job="roundhouse", instance="a", graph="routes"}', values: "0+15x60"}
+      - {series: 'roundhouse_fullness_ratio{job="roundhouse", instance="a"}', values: "0.95x60"}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="RoundhouseMatchingStale"}', value: 1}
+          - {labels: '{alertname="RoundhouseBetweennessStale"}', value: 1}
+          - {labels: '{alertname="RoundhouseReplicasMissing"}', value: 1}
+          - {labels: '{alertname="RoundhouseGatewayDown"}', value: 1}
+          - {labels: '{alertname="RoundhouseNearlyFull"}', value: 1}
+
+  - name: the quorum is lost, and with it all figures from the leader
+    interval: 15s
+    input_series:
+      - {series: 'roundhouse_leader_reachable{job="roundhouse", instance="a"}', values: "0x60"}
+      - {series: 'roundhouse_healthy{job="roundhouse", instance="a"}', values: "0x60"}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="RoundhouseNoQuorum"}', value: 1}]}
