@@ -8,6 +8,7 @@ const DEADLINE_MS = { compat: 2000, routes: 30000 };
 /** The rate is averaged over this many polls, as requests come in lumps. */
 const RATE_POLLS = 5;
 const MATCHING = "/v1/graphs/compat/matching";
+const LOOK_UP = /^#(left|right)\/(\d+)$/;
 
 const $ = (selector) => document.querySelector(selector);
 const count = (number) => Math.round(number).toLocaleString("en");
@@ -141,20 +142,21 @@ function showDepots({ error, batch, vertices, error_bound: bound, top }) {
     element("tr", "", element("td", "", vertex), element("td", "", score.toFixed(4)))));
 }
 
-async function lookUp(side, vertex) {
-  const path = `${MATCHING}/${side}/${encodeURIComponent(vertex)}`;
-  const sure = await get(path);
-  const { error, batch, left, right } = sure.error ? await get(`${path}?min_batch=0`) : sure;
+/** Answers for the vertex in the address, if any. It is kept there, so that a look-up can be sent as a link. */
+async function lookUp() {
+  const [wanted] = location.hash.match(LOOK_UP) ?? [];
+  if (!wanted) return;
+  const { error, batch, left, right } = await get(`${MATCHING}/${wanted.slice(1)}?min_batch=0`);
+  if (wanted !== location.hash) return;
   const answer = left === null ? `Carrier ${right} is free`
     : right === null ? `Load ${left} has no carrier`
     : `Load ${left} goes with carrier ${right}`;
   $("#lookup output").textContent = error ? error.message : `${answer} at batch ${count(batch)}.`;
-  $("#lookup").classList.toggle("stale", Boolean(sure.error) && !error);
 }
 
 async function poll() {
   const paths = ["/v1/status", `${MATCHING}?min_batch=0`, "/v1/nodes", "/v1/graphs/routes/betweenness?k=10&min_batch=0"];
-  const [status, matching, layout, depots] = await Promise.all(paths.map(get));
+  const [status, matching, layout, depots] = await Promise.all([...paths.map(get), lookUp()]);
   setTimeout(poll, POLL_MS);
   showHealth(status);
   showFigures(takeSample(status, matching));
@@ -162,16 +164,11 @@ async function poll() {
   showDepots(depots);
 }
 
-// A look-up is kept in the address, so that it can be sent to someone as a link.
 const form = $("#lookup form");
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   history.replaceState(null, "", `#${form.side.value}/${form.vertex.value}`);
-  lookUp(form.side.value, form.vertex.value);
+  lookUp();
 });
-const linked = location.hash.match(/^#(left|right)\/(\d+)$/);
-if (linked) {
-  [, form.side.value, form.vertex.value] = linked;
-  form.requestSubmit();
-}
+[, form.side.value = "left", form.vertex.value = ""] = location.hash.match(LOOK_UP) ?? [];
 poll();
