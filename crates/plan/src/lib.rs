@@ -21,4 +21,4 @@ mod seating;
 mod shape;
 
 pub use cluster::{Cluster, NodeConfig, PlanError};
-pub use plan::{BETWEENNESS, MATCHING, Plan, Policy};
+pub use plan::{BETWEENNESS, MATCHING, Plan, Policy, measure_name};

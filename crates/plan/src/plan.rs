@@ -16,6 +16,11 @@ pub const MATCHING: MeasureId = MeasureId(0);
 /// The measure of the `routes` graph.
 pub const BETWEENNESS: MeasureId = MeasureId(1);
 
+/// What an operator calls `measure`.
+pub fn measure_name(measure: MeasureId) -> &'static str {
+    ["the matching", "betweenness"][measure.index()]
+}
+
 const ONLY_WORKER: Roles = Roles { log: false, gateway: false, worker: true };
 const REPLICAS: usize = 3;
 

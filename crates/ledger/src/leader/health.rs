@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::NodeId;
+use roundhouse_plan::measure_name;
 use roundhouse_protocol::{MeasureStatus, Vitals};
 
 use super::Survey;
@@ -22,7 +23,7 @@ impl Survey<'_> {
             let (batch, ran_ms) = (track.in_flight.front()?.job.batch, self.now_ms - track.running_since_ms()?);
             let limit_ms = track.policy.overdue_ms.max(4 * track.typical(|timing| timing.ran_ms));
             (ran_ms > limit_ms)
-                .then(|| format!("measure {measure} has worked on batch {batch} for {} s", ran_ms / 1000))
+                .then(|| format!("{} has worked on batch {batch} for {} s", measure_name(measure), ran_ms / 1000))
         });
         let mut all = stalls.chain(self.ledger.seats.duties().filter_map(|duty| self.shortfall(duty)));
         let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
@@ -58,6 +59,6 @@ impl Survey<'_> {
         let missing: Vec<u32> =
             self.holders_where(duty, |node| !doing.contains(&node)).iter().map(|node| node.0).collect();
         let place = if missing.is_empty() { "enough machines".to_owned() } else { format!("nodes {missing:?}") };
-        Some(format!("{what} {} of measure {} {state} on {place}", duty.number, duty.measure))
+        Some(format!("{what} {} of {} {state} on {place}", duty.number, measure_name(duty.measure)))
     }
 }
