@@ -7,6 +7,7 @@ use std::path::Path;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    PKCS_ECDSA_P256_SHA256,
 };
 
 use crate::tls::{NODE_NAME, cryptography};
@@ -37,20 +38,25 @@ impl Keys {
 }
 
 fn node_key() -> Result<String, Cause> {
-    let key = KeyPair::generate()?;
+    let key = key_pair()?;
     Ok(subject("Roundhouse node", &[NODE_NAME.into()])?.self_signed(&key)?.pem() + &key.serialize_pem())
 }
 
 /// The issuer's certificate goes to `issuer_path`. Its key signs once and is dropped, so that nobody can steal it.
 fn gateway_key(hosts: &[String], issuer_path: &Path) -> Result<String, Cause> {
-    let (mut issuer, issuer_key) = (subject("Roundhouse issuer", &[])?, KeyPair::generate()?);
+    let (mut issuer, issuer_key) = (subject("Roundhouse issuer", &[])?, key_pair()?);
     (issuer.is_ca, issuer.key_usages) =
         (IsCa::Ca(BasicConstraints::Constrained(0)), vec![KeyUsagePurpose::KeyCertSign]);
     write(issuer_path, &issuer.self_signed(&issuer_key)?.pem(), PUBLIC)?;
-    let (mut gateway, key) = (subject("Roundhouse gateway", hosts)?, KeyPair::generate()?);
+    let (mut gateway, key) = (subject("Roundhouse gateway", hosts)?, key_pair()?);
     gateway.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     gateway.use_authority_key_identifier_extension = true;
     Ok(gateway.signed_by(&key, &Issuer::new(issuer, issuer_key))?.pem() + &key.serialize_pem())
+}
+
+/// Not the library's default, P-384, whose signatures are too slow for thousands of clients that connect at once.
+fn key_pair() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 fn subject(title: &str, hosts: &[String]) -> Result<CertificateParams, Cause> {

@@ -34,6 +34,8 @@ use crate::places::{Place, Places};
 const DESCRIPTORS_PER_CLIENT: usize = 3;
 /// How many clients may hold a piece of 64 KiB that they have just read.
 const TURNS_TO_READ: usize = 4;
+/// One at a time would leave a crowd of newcomers waiting for as long as the others keep the gateway busy.
+const ACCEPTS_PER_TURN: u64 = 32;
 
 /// What all the clients share.
 struct Front {
@@ -67,15 +69,17 @@ pub async fn serve_tls(
 }
 
 async fn accept(listener: TcpListener, front: Arc<Front>, clients: Places) {
-    loop {
+    for count in 1.. {
         match listener.accept().await {
             Ok((client, _)) => {
                 drop(tokio::spawn(while_placed(clients.take(), link::carry(front.clone(), client).boxed())))
             }
             Err(_out_of_descriptors) => sleep(ACCEPT_PAUSE).await,
         }
-        // Lets the one who was displaced go, before there is another.
-        yield_now().await;
+        // Lets those who were displaced go, before there are many more.
+        if count % ACCEPTS_PER_TURN == 0 {
+            yield_now().await;
+        }
     }
 }
 
