@@ -136,6 +136,13 @@ def test_status_fails_without_a_quorum(start: Start) -> None:
     assert cluster.json("status", fails=True)["healthy"] is False
 
 
+def test_a_command_says_soon_that_its_cluster_is_down(cluster: Cluster) -> None:
+    cluster.run("down")
+    with subprocess.Popen(cluster.words("matching"), stderr=subprocess.PIPE) as command:
+        assert command.stderr and b"Is the cluster up?" in command.stderr.readline()
+        command.terminate()
+
+
 def test_watch_gives_a_snapshot_and_then_changes(start: Start) -> None:
     cluster = start(1, "--manual-batches")
     client = cluster.client()

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use roundhouse_client::{Access, Client, ClusterFile, Options};
+use roundhouse_client::{Access, Client, ClusterFile, Error, Options};
+
+const SILENCE_MAX: Duration = Duration::from_secs(3);
 
 /// Which cluster to talk to.
 #[derive(clap::Args)]
@@ -42,7 +44,16 @@ impl Connect {
             token: self.token_file.as_ref().map(read).transpose()?.or(usual.token),
             ca_file: self.ca_file.clone().or(usual.ca_file),
         };
-        let options = Options { patience: self.patience, ..Options::default() };
-        Ok(Client::with_access(gateways, &access)?.with_options(options))
+        let client = Client::with_access(gateways, &access)?;
+        tokio::spawn(explain_silence(client.clone(), self.patience));
+        Ok(client.with_options(Options { patience: self.patience, ..Options::default() }))
+    }
+}
+
+/// Spares a person whose cluster is not running a minute of waiting without a word.
+async fn explain_silence(client: Client, patience: Duration) {
+    let client = client.with_options(Options { patience: SILENCE_MAX, ..Options::default() });
+    if let Err(error @ Error::Unavailable(_)) = client.status().await {
+        eprintln!("Is the cluster up? This tries for {}. So far, {error}", humantime::format_duration(patience));
     }
 }
