@@ -15,6 +15,8 @@ coverage=(level=4 inline-8bit-counters pc-table trace-compares)
 RUSTFLAGS="--cfg tokio_unstable -Cpasses=sancov-module ${coverage[*]/#/-Cllvm-args=-sanitizer-coverage-}" \
     CARGO_INCREMENTAL=0 cargo build --locked -p roundhouse-fuzz --features guided --target "$host" --target-dir "$work"
 
+# Rust's own `main` would do this.
+trap '' PIPE
 fuzz() {
     mkdir -p "$work/corpus/$1"
     FUZZ_TARGET=$1 FUZZ_CORPUS=$work/corpus/$1 "$work/$host/debug/guided" "$work/corpus/$1" \
