@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use rustls::client::{Resumption, WantsClientCert};
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -75,7 +76,9 @@ pub fn client_tls(ca_file: Option<&Path>) -> Result<ClientConfig, KeyError> {
     reason = "ring has no post-quantum key exchange, but the alternative is a large C library to build"
 )]
 pub fn cryptography() -> Arc<CryptoProvider> {
-    rustls::crypto::ring::default_provider().into()
+    // By default P-384 comes first, which more than doubles the cost of a handshake.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() }.into()
 }
 
 fn server() -> ConfigBuilder<ServerConfig, WantsVerifier> {
