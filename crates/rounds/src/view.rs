@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A place in a cell's view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
     /// Which of the measure's maps, such as "the mates of left vertices".
     pub table: u8,
@@ -15,7 +15,7 @@ pub struct Key {
 }
 
 /// One entry's value before and after. `None` means that there is no entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     /// The entry.
     pub key: Key,

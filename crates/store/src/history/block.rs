@@ -6,28 +6,42 @@ use roundhouse_rounds::Key;
 
 use super::version::{self, Version};
 
-/// A block ends with the version that takes it to this size.
-const FULL_BYTES: usize = 4096 - version::BYTES_MAX;
-pub(super) const BYTES_MAX: usize = FULL_BYTES + version::BYTES_MAX;
+pub(super) const BYTES_MAX: usize = 4096;
 
-/// Appends as many of `versions` to `out` as make a block. Returns the last one's key, or `None` if there were none.
-pub(super) fn fill(
-    out: &mut Vec<u8>,
-    versions: &mut impl Iterator<Item = io::Result<Version>>,
-) -> io::Result<Option<Key>> {
-    let (full, mut last_key) = (out.len() + FULL_BYTES, None);
-    while out.len() < full
-        && let Some(version) = versions.next().transpose()?
-    {
-        version.pack(out);
-        last_key = Some(version.change.key);
+/// Packs versions into blocks, and hands each to `emit` with its last key.
+pub(super) struct Packer<F> {
+    bytes: [u8; BYTES_MAX],
+    len: usize,
+    last_key: Key,
+    emit: F,
+}
+
+impl<F: FnMut(&[u8], Key) -> io::Result<()>> Packer<F> {
+    pub(super) fn new(emit: F) -> Self {
+        Self { bytes: [0; BYTES_MAX], len: 0, last_key: Key::default(), emit }
     }
-    Ok(last_key)
+
+    #[inline]
+    pub(super) fn push(&mut self, version: &Version) -> io::Result<()> {
+        self.len += version.pack(self.bytes[self.len..].first_chunk_mut().expect("a full block is emitted"));
+        self.last_key = version.change.key;
+        if self.len + version::BYTES_MAX > BYTES_MAX { self.flush() } else { Ok(()) }
+    }
+
+    /// Emits the block that has been begun, if any.
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        match std::mem::take(&mut self.len) {
+            0 => Ok(()),
+            len => (self.emit)(&self.bytes[..len], self.last_key),
+        }
+    }
 }
 
 /// The versions of one block after another.
 #[derive(Default)]
 pub(super) struct Unpacker {
+    /// What [`Unpacker::advance`] came to.
+    pub(super) version: Version,
     /// A block, and then enough to let its last version be read like any other.
     padded: Vec<u8>,
     at: usize,
@@ -41,11 +55,11 @@ impl Unpacker {
         &mut self.padded[..len]
     }
 
-    /// The block's next version.
+    /// Moves to the block's next version, and says whether there is one.
     #[inline]
-    pub(super) fn next(&mut self) -> Option<Version> {
-        let (version, len) = Version::unpack(self.padded.get(self.at..)?.first_chunk()?);
-        self.at += len;
-        Some(version)
+    pub(super) fn advance(&mut self) -> bool {
+        let Some(bytes) = self.padded.get(self.at..).and_then(<[u8]>::first_chunk) else { return false };
+        self.at += self.version.unpack(bytes);
+        true
     }
 }

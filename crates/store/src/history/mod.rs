@@ -5,6 +5,7 @@
 //! small runs. Merging also forgets what lies before the horizon. Runs never change, so readers need no lock.
 
 mod block;
+mod merge;
 mod results;
 mod run;
 mod version;
@@ -16,9 +17,10 @@ use roundhouse_host::Disk;
 use roundhouse_model::Batch;
 use roundhouse_rounds::{Change, View};
 
+use merge::condense;
 pub use results::Results;
-use run::{Merge, Run};
-use version::{Version, condense};
+use run::Run;
+use version::Version;
 
 /// A job's changes are written out whenever there are this many, which is 224 KiB, and as much to sort them.
 const UNSORTED_MAX: usize = 4096;
@@ -75,8 +77,9 @@ impl History {
         // Stable, because a key's changes must stay in order.
         changes.sort_by_key(|change| change.key);
         let Results { runs, horizon, .. } = &mut self.results;
-        let versions = changes.into_iter().map(|change| Ok(Version { batch: self.job, change }));
-        runs.push(Arc::new(Run::write(&*self.disk, versions)?));
+        let mut versions = changes.into_iter().map(|change| Version { batch: self.job, change });
+        runs.push(Arc::new(Run::write(&*self.disk, |push| versions.try_for_each(|version| push(&version)))?));
+        drop(versions);
 
         let (mut first, mut merged_bytes) = (runs.len() - 1, runs[runs.len() - 1].len_bytes());
         while first > 0 && runs[first - 1].len_bytes() <= merged_bytes + merged_bytes / 4 {
@@ -84,7 +87,7 @@ impl History {
             merged_bytes += runs[first].len_bytes();
         }
         if first < runs.len() - 1 {
-            let merged = Run::write(&*self.disk, condense(Merge::new(&runs[first..], None)?, *horizon, first == 0))?;
+            let merged = Run::write(&*self.disk, |push| condense(&runs[first..], *horizon, first == 0, push))?;
             runs.splice(first.., [Arc::new(merged)]);
         }
         Ok(())

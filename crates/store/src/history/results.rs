@@ -8,9 +8,9 @@ use roundhouse_model::Batch;
 use roundhouse_protocol::ScanPage;
 use roundhouse_rounds::{Change, Key};
 
-use super::block::{self, Unpacker};
-use super::run::{Merge, Run};
-use super::version::condense;
+use super::block::{self, Packer, Unpacker};
+use super::merge::{Merge, condense};
+use super::run::Run;
 use crate::damaged;
 
 /// A page ends at the next key after this many versions, so that one read never holds up the node for long.
@@ -56,34 +56,31 @@ impl Results {
     /// The bytes do not depend on how the versions happen to be split into runs.
     pub(crate) fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         out.write_all(&self.horizon.0.to_le_bytes())?;
-        let (mut versions, mut bytes) =
-            (condense(Merge::new(&self.runs, None)?, self.horizon, true).fuse(), Vec::new());
-        loop {
-            bytes.clear();
-            block::fill(&mut bytes, &mut versions)?;
+        let mut packer = Packer::new(|bytes, _| {
             out.write_all(&(bytes.len() as u16).to_le_bytes())?;
-            out.write_all(&bytes)?;
-            if bytes.is_empty() {
-                return Ok(());
-            }
-        }
+            out.write_all(bytes)
+        });
+        condense(&self.runs, self.horizon, true, |version| packer.push(version))?;
+        packer.flush()?;
+        out.write_all(&0u16.to_le_bytes())
     }
 
     pub(super) fn load(disk: &dyn Disk, through: Batch, saved: &mut dyn Read) -> io::Result<Self> {
-        let (mut horizon, mut unpacker) = ([0; 8], Unpacker::default());
+        let (mut horizon, mut len, mut unpacker) = ([0; 8], [0; 2], Unpacker::default());
         saved.read_exact(&mut horizon)?;
-        let mut next_version = || {
-            if let Some(version) = unpacker.next() {
-                return Ok(Some(version));
+        let run = Run::write(disk, |push| {
+            loop {
+                saved.read_exact(&mut len)?;
+                match usize::from(u16::from_le_bytes(len)) {
+                    0 => return Ok(()),
+                    len @ ..=block::BYTES_MAX => saved.read_exact(unpacker.reload(len))?,
+                    _ => return Err(damaged("a saved history")),
+                }
+                while unpacker.advance() {
+                    push(&unpacker.version)?;
+                }
             }
-            let mut len = [0; 2];
-            saved.read_exact(&mut len)?;
-            match usize::from(u16::from_le_bytes(len)) {
-                len @ ..=block::BYTES_MAX => saved.read_exact(unpacker.reload(len)).map(|()| unpacker.next()),
-                _ => Err(damaged("a saved history")),
-            }
-        };
-        let run = Run::write(disk, std::iter::from_fn(|| next_version().transpose()))?;
+        })?;
         Ok(Self { runs: vec![Arc::new(run)], horizon: Batch(u64::from_le_bytes(horizon)), through })
     }
 
@@ -102,13 +99,10 @@ impl Results {
         // What was condensed is dated batch 0, and counts as a change from the empty graph.
         let is_after_since = |dated: Batch| dated > since || since == Batch(0);
         let first_run = self.runs.iter().take_while(|run| !is_after_since(run.newest)).count();
-        let mut previous_key = None;
-        for (visited, version) in Merge::new(&self.runs[first_run..], Some(start))?.enumerate() {
-            let version = version?;
+        let (mut merge, mut previous_key) = (Merge::new(&self.runs[first_run..], start)?, None);
+        for visited in 0.. {
+            let Some(version) = merge.peek().filter(|version| wanted(version.change.key)) else { break };
             let key = version.change.key;
-            if !wanted(key) {
-                break;
-            }
             let is_full = page.changes.len() == ScanPage::CHANGES_MAX || visited >= VERSIONS_PER_PAGE;
             if previous_key.replace(key) != Some(key) && is_full {
                 page.next = Some(key);
@@ -120,6 +114,7 @@ impl Results {
                     _ => page.changes.push(version.change),
                 }
             }
+            merge.advance()?;
         }
         page.changes.retain(|Change { old, new, .. }| old != new);
         Ok(page)
