@@ -86,8 +86,15 @@ impl http_body::Body for Spool {
     type Error = io::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        let has_more = self.unread_bytes() > 0;
-        Poll::Ready(has_more.then(|| self.take(PIECE_BYTES).map(|piece| Frame::data(piece.into()))))
+        let piece = match &mut *self {
+            spool if spool.unread_bytes() == 0 => None,
+            // All at once, so that a body that is in memory is not copied.
+            Self { store: Store::Memory { bytes, .. }, read_bytes, written_bytes } => {
+                Some(Ok(Bytes::from(std::mem::take(bytes)).slice(std::mem::replace(read_bytes, *written_bytes)..)))
+            }
+            spool => Some(spool.take(PIECE_BYTES).map(Bytes::from)),
+        };
+        Poll::Ready(piece.map(|piece| piece.map(Frame::data)))
     }
 
     fn size_hint(&self) -> SizeHint {

@@ -8,6 +8,7 @@ mod parse;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_host::Host;
 use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Submit};
@@ -97,15 +98,20 @@ impl Writer {
     }
 }
 
-async fn collect(mut body: Body, expected_bytes: usize) -> Result<Vec<u8>, Error> {
-    let mut bytes = Vec::with_capacity(expected_bytes);
+/// The whole body. One that comes in one piece is not copied.
+async fn collect(mut body: Body, expected_bytes: usize) -> Result<Bytes, Error> {
+    let mut bytes = Vec::new();
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| Error::unavailable(format!("the body could not be read: {error}")))?;
         let data = frame.into_data().unwrap_or_default();
         if bytes.len() + data.len() > BODY_BYTES_MAX {
             return Err(Error::too_large());
         }
+        if bytes.is_empty() && body.size_hint().exact() == Some(0) {
+            return Ok(data);
+        }
+        bytes.reserve_exact(expected_bytes.saturating_sub(bytes.len()));
         bytes.extend_from_slice(&data);
     }
-    Ok(bytes)
+    Ok(bytes.into())
 }

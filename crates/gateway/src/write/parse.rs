@@ -77,11 +77,32 @@ pub(crate) fn decimal(digits: &[u8]) -> Option<u64> {
 #[inline]
 pub(super) fn leading_decimal(text: &[u8]) -> Option<(u64, &[u8])> {
     let (mut number, mut rest) = (0u64, text);
+    // Ids are often 20 digits long, and a digit at a time was half of a gateway's work.
+    while let Some((&eight, after)) = rest.split_first_chunk()
+        && let Some(value) = eight_digits(eight)
+    {
+        number = number.checked_mul(100_000_000)?.checked_add(value)?;
+        rest = after;
+    }
     while let [digit @ b'0'..=b'9', after @ ..] = rest {
         number = number.checked_mul(10)?.checked_add(u64::from(digit - b'0'))?;
         rest = after;
     }
     (rest.len() < text.len()).then_some((number, rest))
+}
+
+/// The number that `text` spells, if all of it is digits. Each step adds up neighbours, in lanes twice as wide.
+#[inline]
+fn eight_digits(text: [u8; 8]) -> Option<u64> {
+    const EACH_BYTE: u64 = u64::MAX / 0xff;
+    let digits = u64::from_le_bytes(text) ^ (EACH_BYTE * u64::from(b'0'));
+    // A byte is below 16 both before and after 6 is added only if it is below 10.
+    if (digits | digits.wrapping_add(EACH_BYTE * 6)) & (EACH_BYTE * 0xf0) != 0 {
+        return None;
+    }
+    let twos = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
+    let fours = (twos * 100 + (twos >> 16)) & 0x0000_ffff_0000_ffff;
+    Some((fours * 10_000 + (fours >> 32)) & 0xffff_ffff)
 }
 
 impl Shape {
@@ -102,6 +123,26 @@ impl Shape {
             },
             (_, _, Some(_)) => Err("the deletion of a vertex has no dst"),
             (_, _, None) => Ok(Update::on_vertex(op, src)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_ends_at_any_other_byte_in_any_place() {
+        for digits in
+            ["18446744073709551615", "18446744073709551616", "99999999999999999999", "0000000000000000000000012"]
+        {
+            for (place, byte) in (1..digits.len()).flat_map(|place| (0..=u8::MAX).map(move |byte| (place, byte))) {
+                let mut text = digits.as_bytes().to_vec();
+                text[place] = byte;
+                let (number, rest) = text.split_at(if byte.is_ascii_digit() { text.len() } else { place });
+                let expected = str::from_utf8(number).unwrap().parse().ok();
+                assert_eq!(leading_decimal(&text), expected.map(|number| (number, rest)));
+            }
         }
     }
 }
