@@ -13,6 +13,7 @@ use crate::{Op, Update};
 const HEAD_BYTES: usize = 3;
 /// Set in the operation's byte when a weight other than 1 follows.
 const WEIGHTED: u8 = 0x80;
+const SIFTED_AT_ONCE: usize = 128;
 
 /// An audience of cells, numbered by the measure: one cell, say, or a whole row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,7 +27,7 @@ impl LaneSet {
     /// Whether `lane` is in the set.
     #[inline]
     pub fn contains(&self, lane: Lane) -> bool {
-        self.0.get(usize::from(lane.0 / 64)).is_some_and(|word| (word >> (lane.0 % 64)) & 1 == 1)
+        (self.0.get(usize::from(lane.0 / 64)).unwrap_or(&0) >> (lane.0 % 64)) & 1 == 1
     }
 }
 
@@ -131,6 +132,24 @@ impl RecordsBuilder {
     #[inline]
     pub fn copy(&mut self, record: Record<'_>) {
         self.0.extend_from_slice(record.0);
+    }
+
+    /// Copies those of `records` that are for `lanes`.
+    pub fn copy_for(&mut self, lanes: &LaneSet, records: &Records) {
+        // Whether a record is wanted cannot be predicted, so some are sifted without a branch before any is copied.
+        let (mut rest, mut wanted) = (records.iter(), [Record(&[]); SIFTED_AT_ONCE]);
+        loop {
+            let (mut seen_count, mut wanted_count) = (0, 0);
+            for record in rest.by_ref().take(SIFTED_AT_ONCE) {
+                wanted[wanted_count] = record;
+                wanted_count += usize::from(lanes.contains(record.lane()));
+                seen_count += 1;
+            }
+            wanted[..wanted_count].iter().for_each(|&record| self.copy(record));
+            if seen_count < SIFTED_AT_ONCE {
+                return;
+            }
+        }
     }
 
     /// How many bytes it holds so far.

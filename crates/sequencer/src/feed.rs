@@ -111,8 +111,7 @@ impl Feeder {
         let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else { return Ok(()) };
         for (slot, request) in requests.iter().enumerate() {
             if request.measure == call.measure && skipped >> slot & 1 == 0 {
-                let wanted = request.records.iter().filter(|record| call.lanes.contains(record.lane()));
-                wanted.for_each(|record| picked.copy(record));
+                picked.copy_for(&call.lanes, &request.records);
             }
         }
         Ok(())
