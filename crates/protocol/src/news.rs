@@ -19,6 +19,11 @@ pub enum BoardNews {
     Amendment(Amendment),
 }
 
+/// It usually comes with the answer to a pulse. The leader also sends it straight to a node that has been given work.
+impl roundhouse_host::Notice for BoardNews {
+    const KIND: u8 = 61;
+}
+
 /// All that has changed between two versions of the board, which have the same members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {

@@ -61,6 +61,8 @@ impl Deputy {
             Arc::new(Self { host: host.clone(), log, board, beacon, gathered, has_pulses, last_answered, last_failed });
         let server = deputy.clone();
         host.serve(move |_, call: Gather| std::future::ready(server.gather(call)));
+        let listener = deputy.clone();
+        host.listen(move |_, news: BoardNews| listener.adopt(news));
         tokio::spawn(deputy.clone().forward());
         deputy
     }

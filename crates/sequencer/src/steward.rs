@@ -2,11 +2,12 @@
 //!
 //! Every log node runs them. They do nothing while it does not lead.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_ledger::leader::{Pace, Survey, Turn};
-use roundhouse_ledger::{Answer, Command, Ledger, Limits};
+use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
 use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, Heartbeats, Holders};
 use tokio::time::{Instant, sleep};
 
@@ -71,15 +72,30 @@ async fn keep_house(office: Arc<Office>) {
         });
         office.begin_generation().await;
         if let Ok(Some(command)) = office.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
-            match &command {
-                Command::Place(moves) => tracing::info!(?moves, "moving work"),
-                Command::Stabilize(measure, batch) => tracing::debug!(%measure, %batch, "a checkpoint is stable"),
-                _ => {}
-            }
-            // If it fails it is decided afresh, by this leader or the next.
-            let _ = office.propose(command).await;
+            carry_out(&office, command).await;
         }
         sleep(LOOK_PAUSE).await;
+    }
+}
+
+async fn carry_out(office: &Office, command: Command) {
+    let mut starters = BTreeSet::new();
+    match &command {
+        Command::Place(moves) => {
+            tracing::info!(?moves, "moving work");
+            starters.extend(moves.iter().filter_map(|step| match step {
+                Move::Give(node, duty) if duty.task != Task::Keep => Some(*node),
+                _ => None,
+            }));
+        }
+        Command::Stabilize(measure, batch) => tracing::debug!(%measure, %batch, "a checkpoint is stable"),
+        _ => {}
+    }
+    // If it fails it is decided afresh, by this leader or the next.
+    if office.propose(command).await.is_ok() && !starters.is_empty() {
+        // Results may be waiting for these nodes, and their next pulses would fetch the board up to 0.7 s later.
+        let news = office.read(|ledger| BoardNews::of(ledger.board(), ledger.board().members_version));
+        news.iter().for_each(|news| office.host.tell(starters.iter().copied(), news));
     }
 }
 
