@@ -68,7 +68,7 @@ impl Ledger {
                 || self.log_bytes() >= self.limits.log_bytes_max(state_bytes) / 2
                 || self.log_entries() >= ENTRIES_MAX / 2
         });
-        let work_ms_max = checkpoint_every_work_ms(track.needs.settled_bytes, track.policy.copies > 1);
+        let work_ms_max = checkpoint_every_work_ms(track.needs.settled_bytes, track.policy);
         let is_worn = track.wear.jobs >= CHECKPOINT_EVERY_JOBS || track.wear.work_ms + expected_ms >= work_ms_max;
         self.pending(measure).is_none() && (pins_log || is_worn)
     }

@@ -3,8 +3,8 @@
 //! These decide which requests are applied, so all log nodes must use the same ones for the same entries. That is why
 //! the two that can be configured reach the ledger through the log, and never straight from a file.
 
-use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Cluster, Policy};
 use serde::{Deserialize, Serialize};
 
 /// The most updates that one job hands to one diagonal. Further requests are told to wait for the next batch.
@@ -36,10 +36,15 @@ pub(crate) const CHECKPOINT_EVERY_JOBS: u32 = 256;
 
 /// It is also due after this much work, which a replay would repeat, by cells that take `cell_bytes`.
 ///
-/// Small cells are cheap to save, so they are saved often. Without a twin, every cell waits for the replay.
-pub(crate) fn checkpoint_every_work_ms(cell_bytes: u64, has_twin: bool) -> u64 {
+/// Small cells are cheap to save, so they are saved often. Without a twin, every cell waits for the replay, and a
+/// measure that publishes every batch has less than a second for it.
+pub(crate) fn checkpoint_every_work_ms(cell_bytes: u64, policy: Policy) -> u64 {
     let work_ms = (cell_bytes * 1_000 / MIB).clamp(5_000, 25_000);
-    if has_twin { work_ms } else { work_ms * 2 / 5 }
+    match policy {
+        Policy { copies: 2.., .. } => work_ms,
+        Policy { every_batch: false, .. } => work_ms * 2 / 5,
+        Policy { every_batch: true, .. } => work_ms / 6,
+    }
 }
 
 /// The caps that an operator may set.

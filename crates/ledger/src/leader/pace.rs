@@ -9,6 +9,7 @@
 
 use roundhouse_model::MeasureId;
 
+use crate::limits::CHECKPOINT_EVERY_JOBS;
 use crate::track::Track;
 use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
 
@@ -61,8 +62,10 @@ impl Pace {
     /// From when `measure` would like a job, if it has a use for one.
     fn wants_job_ms(self, ledger: &Ledger, measure: MeasureId) -> Option<u64> {
         let track = ledger.track(measure);
+        // Slow empty jobs alone call for no checkpoint, or the job that makes one could lead to the next for ever.
+        let has_changed = track.wear.first_update.is_some() || track.wear.jobs >= CHECKPOINT_EVERY_JOBS;
         let wants_checkpoint =
-            ledger.is_checkpoint_due(measure, 0) || (self.wants_room && ledger.can_free_room(measure));
+            (has_changed && ledger.is_checkpoint_due(measure, 0)) || (self.wants_room && ledger.can_free_room(measure));
         let has_work = track.has_updates || (track.is_unfinished && track.in_flight.is_empty()) || wants_checkpoint;
         if track.policy.every_batch {
             return has_work.then_some(0);
