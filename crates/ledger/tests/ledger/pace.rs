@@ -28,7 +28,7 @@ const FAR: Cells = Cells { travel_ms: [225, 75], busy_ms: |_, _| 600, ..FAST };
 /// which it was closed and published, and the batches of betweenness.
 fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
     let mut bench = Bench::new(Cluster::of_size(1));
-    let (mut jobs, mut skipping, mut due) = (Vec::new(), Vec::new(), [VecDeque::new(), VecDeque::new()]);
+    let (mut jobs, mut skipping, mut due) = (Vec::new(), Vec::new(), <[VecDeque<(u64, Finished)>; 2]>::default());
     let (mut free_ms, mut open_updates) = (0, 0);
     for now_ms in 0..60_000 {
         bench.now_ms = now_ms;
@@ -38,7 +38,8 @@ fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
             open_updates += u64::from(cells.updates_per_request);
         }
         for due in &mut due {
-            if let Some((_, report)) = due.pop_front_if(|(at_ms, _): &mut (u64, Finished)| *at_ms <= now_ms) {
+            if let Some((_, report)) = due.front().filter(|&&(at_ms, _)| at_ms <= now_ms).cloned() {
+                due.pop_front();
                 bench.commit(Command::Publish(report.clone()));
                 bench.commit(Command::Stabilize(report.measure, report.batch));
             }
