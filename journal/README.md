@@ -23,7 +23,7 @@ One entry for each design decision: the problem, the options with their figures,
 | the log | |
 |---|---|
 | [the-log](the-log.md) | openraft, on files of our own |
-| [log-feed](log-feed.md) | who feeds the relays at 3M updates a second |
+| [log-feed](log-feed.md) | feeding the relays at 3M updates a second, and from far away |
 | [batches](batches.md) | when a batch closes, and when a writer is told to wait |
 | [room](room.md) | refusing an insert before it is acknowledged |
 
@@ -32,7 +32,7 @@ One entry for each design decision: the problem, the options with their figures,
 | [twins](twins.md) | twins, or replay alone |
 | [twin-traffic](twin-traffic.md) | what twins send to whom |
 | [placement](placement.md) | add a copy on a guess, drop one only on proof |
-| [recovery-rule](recovery-rule.md) | how a log node regains its vote |
+| [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
 
 | clients and operators | |

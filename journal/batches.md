@@ -2,7 +2,7 @@
 
 An update waits for its batch to close, and then for that batch's job. Closing is the leader's only lever on freshness,
 and refusing is its only lever on memory and disk. The rules are in `crates/ledger` (`leader/pace.rs`, `limits.rs`).
-All figures here are from a very busy machine (load average 50 to 130 on 32 cores); compare them only with each other.
+Unless said, figures here are from a very busy machine (load average 50 to 130 on 32 cores); compare them only with each other.
 
 ## Close when the cells are free, not on a timer
 
@@ -11,8 +11,21 @@ several; too long, and it waits for nothing. We did not build one. A batch close
 so slow jobs get large batches by themselves, and a lone update is closed at once. A floor of 100 ms keeps an easy load
 from paying for a thousand empty rounds a second.
 
-On a slow network that leaves the cells idle for one hop in each job, while the batch travels through the relays. So the
-leader closes the next batch one hop before it expects the present job to end, going by the median of the last five.
+The floor is a trade between freshness and CPU. One run each of `dense --edges 50M --nodes 128 --rate 500k --duration 28s` with the constant changed,
+with the pace of 419dfa9, on a 32-core machine with no other work. Its host was busy, most of all in the first run, whose p99 is its doing.
+
+| floor | freshness p50 / p99, ms | CPU-s a million | unforced churn a result |
+|--:|--:|--:|--:|
+| 50 ms | 71 / 731 | 28.5 | 0.09% |
+| **100 ms** | 98 / 314 | 20.7 | 0.14% |
+| 200 ms | 184 / 440 | 19.8 | 0.32% |
+
+We had expected 200 ms to save a quarter of the CPU, and it did not.
+
+### First: one hop early
+
+On a slow network, waiting for the result leaves the cells idle for one hop in each job, while the batch travels through the relays. So the
+leader at first closed the next batch one hop before it expected the present job to end, going by the median of the last five.
 
     roundhouse bench dense --edges 1M --rate 20k --duration 25s --settle 3s --round-delay 150ms --seed N
 
@@ -25,8 +38,33 @@ Nine nodes, six rounds a job, seeds 1 to 3, every answer checked, at commit e1d6
 | **one hop early** | 1738, 1716, 1721 | 1759, 1744, 1775 | 813 to 864 |
 
 It gains the one hop that it should. Its risk is a job that takes far longer than the last five: the next is then closed
-too soon, and an update can wait for parts of three jobs. The hop is guessed from the jobs' times, which overstates it when
-they are spent computing, so hops under 50 ms are not overlapped.
+too soon, and an update can wait for parts of three jobs.
+
+### Now: by measured times
+
+That rule guessed the hop from a job's time and its rounds, was told of `--round-delay`, and left hops under 50 ms alone. On a network that is really
+slow the cells are idle for more than a hop, as the report's way up and the close's way to the relays take time too. So the reporting cell now says
+how long it worked on the job and whether it had to wait for it. The rest of the time from close to report is *travel*. The next batch closes one job's work
+after the last could start, or when the report comes if that is sooner. It has no setting and no threshold.
+
+    roundhouse bench dense --nodes 16 --edges 3M --rate 100k --duration 20s --settle 2s --seed N
+
+Seeds 1 to 3, the commits side by side. For the slow network, a patch held every frame to or from a worker for 75 ms.
+
+| | slow network: freshness p99, ms | longest gap, ms | `--round-delay 150ms`: p99, ms |
+|---|---|---|---|
+| one hop early (a6ced06) | 1594, 1461, 1325 | 822, 731, 712 | 2372, 1801, 1791 |
+| **measured** (419dfa9) | 1399, 1358, 1270 | 634, 706, 648 | 2220, 1778, 1782 |
+
+Under `--round-delay` the old guess was already right, and the gain is within the noise.
+
+A job that queued says only that travel is *at most* what it seems. Taking the least of the last five jobs would let a queue feed on itself; leaving queued jobs
+out made every sixth job late in the test of `pace.rs`, as perfect timing looks like queueing. So the estimate falls with any job, and rises only with one that
+did not queue, by at most an eighth of a job.
+
+A batch also closed as soon as it was half full, so that the largest request would always fit. Near saturation that queued four half-sized jobs, and an update
+waited behind all of them. Now it closes early only at seven eighths, and a request that does not fit is held. We have that only from the test's model of the
+cells, and no comparison on a cluster.
 
 Betweenness gets a job only when it is free, and only at a close: the log is in order, so a job for batch N cannot start once
 updates of N + 1 are in. Catching up therefore costs the matching one empty batch, which seemed cheaper than a second kind of entry.
@@ -72,9 +110,16 @@ as strict on what matters: exactly the applied requests are fed, in order. But i
 for the measure, however many. It now allows eight in a row, and only before an applied request. Its random events seldom make a longer
 gap, so a plain test pins that bound.
 
-What is left:
+A checkpoint was due whenever the log had grown by a quarter of the cells' size. At a high rate checkpoints then wrote up to four times as much as the log. Replay is
+bounded by the jobs' working time anyway, so it is now the cells' whole size (98bbfa3). Removing a 16 MiB segment took 60 to 160 ms on a disk that discards what is freed,
+and the log's writer did it, for every segment of a cut in a row. Another task does now (3f03586).
+
+What is left, and why:
 - On three nodes with one down, no checkpoint gets its three copies, so nothing is cut. After 4,096 batches they slow to two a second, and writes
-  are refused at 1 GiB of log or after about two hours (worked out from the caps, not run).
+  are refused at 1 GiB of log or after about two hours (worked out from the caps, not run). Two copies would do for the promise, as the log itself is on only two then.
+  But a damaged log is mended entry by entry and a checkpoint only whole, so we keep the slack. `replace` ends the wait.
+- At most 40,000 producers are remembered. The contract wants each for an hour, and the ledger must fit a shared node's memory and one frame.
+  A tighter record would move the cap, and not remove it.
 - A betweenness job that runs for many minutes pins the log too, and at the cap the matching's writers wait for it.
 
 ## Time

@@ -33,3 +33,26 @@ Two runs of one commit differ by more than the commits do, and the better had th
 at 11 CPU-s a million, 3M a second needs 33 cores. Nor is a leader held to two cores here, so this machine could hardly show the problem.
 
 We keep the change for what the 100 machines showed. These figures do not show that it cures that collapse.
+
+## A relay that is far from the log
+
+On 30 machines with a real round trip of 150 ms between workers and the log, loading stuck at 560,000 edges a second. A relay made one call at a time, and so
+got 256 KiB for each round trip. A close that came just after a feed also waited for the next call.
+
+| option | |
+|---|---|
+| Larger feeds | They move the ceiling and cost memory at both ends. The close still waits. |
+| The log pushes, against credits | A second protocol, with its own timeouts and failover. |
+| **Several calls wait at the log, and it answers each from where the last ended** | Chosen. The log's cursor is only a hint: a feed says where it starts, and after a gap the relay starts over. |
+
+The relay measures the round trip, less the time that the log held the call, and keeps one call waiting for each 30 ms of it, up to eight. On a fast network
+that is one, as before, so large feeds never pile up there.
+
+    roundhouse bench dense --nodes 16 --edges 3M --rate 100k --duration 20s --settle 2s --seed N
+
+Seeds 1 to 3, side by side on a busy machine, with a patch that held every frame to or from a worker for 75 ms.
+
+| | load, s | freshness p50, ms | p99, ms |
+|---|---|---|---|
+| one call (the commit before a6ced06) | 11.1, 11.1, 11.4 | 1086, 1125, 1082 | 1493, 1596, 1470 |
+| **several** (a6ced06) | 5.8, 6.1, 6.0 | 1032, 1001, 984 | 1594, 1461, 1325 |

@@ -81,4 +81,13 @@ its successor then counted 0.7 s from zero. It now starts the count for its pred
 | after | 0.81 | 1.30 | 1.79 |
 | after, with `--edges 500k --rate 50k` | 0.91 | 1.40 | 1.86 |
 
-That is under 2 s, with little to spare. A small cluster that must do better should run with `--twins on`.
+That is under 2 s, with little to spare. The nodes' messages then showed where the time goes: 0.55 to 0.75 s to elect, 0.16 to 0.25 s until the cell is moved, 0.14 to 0.18 s
+until its new node's pulse fetches the board, and the rest in replay. So the leader now sends the board straight to a node that it gives work, and without twins the matching
+checkpoints after a sixth of the usual work, and not two fifths. The two ran side by side at a load average of about 100, with `--edges 500k --rate 50k`, and took the same CPU:
+
+| gap, s, over 18 failures of the leader | least | median | second most | most |
+|---|--:|--:|--:|--:|
+| before | 0.99 | 1.41 | 1.94 | 2.00 |
+| after | 0.90 | 1.28 | 1.51 | 1.83 |
+
+It also showed that slow empty jobs could call for checkpoints, and those for more empty jobs, for ever. A small cluster that must do better should run with `--twins on`.
