@@ -15,7 +15,7 @@ One entry for each design decision: the problem, the options with their figures,
 |---|---|
 | [matching-rounds](matching-rounds.md) | five exchanges a job, against propose and accept |
 | [matching-quality](matching-quality.md) | from maximal to near-maximum |
-| [matching-storage](matching-storage.md) | how a cell holds its edges |
+| [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
 | [betweenness-method](betweenness-method.md) | four ways to search, under one promise of room |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
@@ -29,6 +29,7 @@ One entry for each design decision: the problem, the options with their figures,
 
 | faults | |
 |---|---|
+| [checkpoints](checkpoints.md) | what a checkpoint costs, and how little of it stops a cell |
 | [twins](twins.md) | twins, or replay alone |
 | [twin-traffic](twin-traffic.md) | what twins send to whom |
 | [placement](placement.md) | add a copy on a guess, drop one only on proof |

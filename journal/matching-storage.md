@@ -1,31 +1,81 @@
 # Storing a cell's edges
 
-A cell must find an edge, and walk a vertex's edges from either end, for degrees from 1 (`wide`) to 385,000 (the hub). Room is reserved
-before a write is acknowledged, so what counts is an insert's *worst* cost, and nothing may double. We weighed the options on paper:
+A cell must find an edge, and walk a vertex's edges from either end, for degrees from 1 (`wide`) to 455,000 (the hub). Room is reserved
+before a write is acknowledged, so what counts is an insert's *worst* cost, and nothing may double. And a job touches a few thousand scattered
+places in a cell that has gone cold since the last, so its time is cache misses.
 
-| option | bytes an edge | why not |
+| option | bytes an edge | outcome |
 |---|---|---|
-| A hash set of edges, and a list a vertex | over 24 | Tables double, and hold both copies meanwhile. |
-| Linked chunks a vertex | 11 on `dense`, 64 at worst | Deleting one of a hub's edges is a linear search. |
-| Two B-trees of 48-bit keys | 16 to 24 | Half-empty pages must be paid for. |
-| **Sorted leaves of 4-byte links, shared by 64 vertices** | **8, and 11 at worst** | Chosen. No pointer a vertex, and a hub is no special case. |
+| A hash set of edges, and a list a vertex | over 24 | On paper: tables double, and hold both copies meanwhile. |
+| Linked chunks a vertex | 11 on `dense`, 64 at worst | On paper: deleting one of a hub's edges is a linear search. |
+| Two B-trees of 48-bit keys | 16 to 24 | On paper: half-empty pages must be paid for. |
+| Sorted leaves of 4-byte links, shared by 64 vertices | 8, and 11 at worst | Built first, and last seen at 3b1930b. |
+| **A head a vertex, and lists in slabs by length** | **9, and 10 at worst** | Chosen, at ee09863. Only a hub has sorted leaves. |
 
-A pair is a flag on its edge, so there is no table of mates. A vertex record is 22 bytes at worst. Its index holds no ids, so to grow it
-is thrown away first and built again. Every queue is one bit a record: a storm, which reserves nothing, cannot make one grow.
+A pair is a flag on its edge, so there is no table of mates. The index holds no ids, so to grow it is thrown away first and built again. Every
+queue is one bit a record: a storm, which reserves nothing, cannot make one grow. `tests/room.rs` holds every cell to its reservation with a
+counting allocator, at every step.
 
-`dense` at 50M edges on 7×7 reports 22.2 MB a cell. That is **14.2 bytes an edge**, vertices included, and 7.7 MB of working memory
-that does not grow with the graph. `tests/room.rs` holds every cell to its reservation with a counting allocator, at every step.
+## Why the shared leaves lost
 
-## Time is cache misses
+They needed no pointer a vertex, and a hub was no special case. But every question about a vertex, even whether it had any edge, was two binary
+searches, and every fourth insert called `realloc`. Looking vertices up in bunches had already taken an update from 2.0 to 1.05 µs, and we
+took the rest for misses of the TLB. That was wrong: huge pages gained only 17%, and loading, with a far warmer cache, still took 0.4 µs an edge.
 
-A job touches a few thousand scattered places in a cell that has gone cold since the last. We first suspected the `memmove` in a leaf,
-but the profile put the time in the binary searches before it. Lookups now go in bunches of 16 whose loads do not depend on each other.
-`dense`, 10M edges on 3×3, thread CPU time on a machine with over twice as much work as cores, one run each:
+Now a vertex's *head* gives its degree in one load, holds its link if it has only one, and otherwise points at one unsorted list. Lists of
+about one length share a slab, where the last fills any hole. Three other changes came in the same commit, so the gain is theirs together: an index
+whose bucket is a cache line, prefetch instructions in place of loads that were thrown away, and clearing a deleted vertex's own list at once.
 
-| | µs to apply an update |
-|---|--:|
-| one update at a time, leaves of up to 256 links | 2.00 |
-| bunches, leaves of up to 160, a vertex's links by chained iterator adapters | 1.22, 1.16 |
-| and a hand-written iterator; a delete sees whether it took the last link | 1.05 |
+    study dense --edges 16000000 --grid 4x4 --jobs 60 --checks 1 --edges-per-update 1000     # and wide, with 6000000
 
-Half of the workload's departures are one update that deletes a hundred edges, so an update is about 1.3 edges.
+Thread CPU time in µs an update, three runs of each side by side, on a machine with three times as much work as cores. Quality was the same to
+three places.
+
+| | shared leaves, 3b1930b | heads and slabs, ee09863 |
+|---|---|---|
+| `dense`: applying | 1.47, 1.13, 1.42 | 0.60, 0.52, 0.61 |
+| `dense`: the job's steps, whose code did not change | 1.78, 1.59, 1.86 | 0.95, 0.89, 1.05 |
+| `dense`: applying the load | 0.60, 0.60, 0.58 | 0.21, 0.24, 0.23 |
+| `wide`: applying | 2.79, 2.46, 2.24 | 1.14, 0.89, 0.84 |
+| `wide`: the job's steps | 9.65, 8.92, 8.06 | 6.08, 5.08, 4.73 |
+| a cell's room on `dense`, MB | 20.7 | 20.1 |
+| on `wide` | 26.9 | 28.2 |
+
+Half of the workload's departures are one update that deletes a hundred edges, so an update of `dense` is about 1.3 edges. What is left
+is mostly the time that prefetches take to be issued.
+
+## A byte a vertex is 1.3 MB
+
+The hub's cell of `wide` on 11×11 has 1.3M records, and 925,000 of those have one link. The head added two bytes to a record, and the search's
+prices three more. Between them they took that cell from 45 to 52 MB by our arithmetic, where a node has room for 50.
+
+A lone link lives in its head and takes nothing, but we still charged 5 bytes for it. That was because a deletion reserves nothing, and a broken
+pair needs 8 bytes until it is announced. Since 06cab2e the broken pair stays in the head that its link left, as a *ghost*. With an index that
+is 70% to 84% full, the cell needs 47 MB.
+
+## Density
+
+A cell is charged 26 bytes for each vertex that it knows. One with several edges costs 5 more, and 5 for each of them.
+On top comes working memory, which is a sixth of the room and at most 16 MiB. Single runs of `roundhouse bench dense`:
+
+| nodes | grid | edges | outcome | resident bytes an edge, in each copy |
+|---|---|---|---|--:|
+| 35 of 64 MiB, at c210925 | 4×4 | 50M | 507 after 40.9M | |
+| **43 of 64 MiB**, at b841ebf | 4×5 | 50M | holds it at 500k updates/s; a worker has 40 MiB | 16.8 |
+| 9 of 320 MiB, at 06cab2e | 2×2 | 40M | holds it at 300k updates/s; a worker has 112 MiB | 11.7 |
+
+The last column is a worker's whole process, code included. No grid lies between the first two, so 43 is the fewest nodes that hold `dense`.
+Sixteen cells would need 46 MB each. They would fit, but for the 6 MB that an empty cell of betweenness claims on the same node.
+
+With ten million edges a cell, a worker that lost its disk was healthy again after 14 and 16 s, and results were never over 0.33 s apart. The
+narrowest field is a slot's 24 bits. Past 436 MB of room a record is charged more than it takes, so that a cell is full before its slots run out.
+
+## Ids that never repeat
+
+`roundhouse bench wide --edges 1M --nodes 9 --rate 20k --duration 30m`, at c210925 on a busy machine: 36M updates, and every answer correct. We sampled
+the nodes every 10 s, counting the open files that have no name.
+
+| minutes | 0–10 | 10–20 | 20–30 |
+|---|--:|--:|--:|
+| all nodes' resident memory, mean, MiB | 200.8 | 201.5 | 199.9 |
+| disk, mean and most, MiB | 365, 586 | 364, 574 | 375, 587 |

@@ -54,4 +54,12 @@ Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 Mi
 | 16 (six cells, twice) | 2,520,000 | 42 | 16,480,000 | 36 |
 
 A full node is over 20 MiB short of its cap. Much of that is meant: it is working memory for a storm, and the shares of a busy gateway and log. We
-have not tried to hand any of it out. One share is too small: the program's own file takes 10 MiB on a gateway, and the budget gives the whole process 8.
+have not tried to hand any of it out.
+
+## The process's own share
+
+The budget first gave the process 8 MiB. An empty worker takes 8.0, and a node with the log and a gateway 11.8, nearly all of it pages of the
+program's own file: Linux maps those around each one that runs. We expected link-time optimisation to cure that. It took the file's code from 19 to 16 MB,
+and left the resident part within 0.7 MiB of where it was. So the budget now says 9 and 12 (b841ebf), and a view, whose buffers were halved, gets 1 in place of 2.
+
+At 68bf3ca one, three and sixteen nodes hold 360,000, 820,000 and 2,540,000 edges that share no vertex, and peak at 39, 40 and 50 MiB.

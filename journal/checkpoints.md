@@ -1,0 +1,39 @@
+# What a checkpoint costs
+
+**Problem.** All cells checkpoint after the same job, and each stopped until its whole file was in the page cache. On `wide` the nodes' folders
+took 19 GB. A file is the cell and its *view*, which has every pair twice and a minute or more of changes.
+
+A cell saves itself as it lies in memory: 2 ms for the 12 MB of a `dense` cell, before the kernel's copy. On `wide` the view was nearly as large as the cell,
+at 34 bytes a version, and took over ten times as long, because its runs must be merged so that twins write the same bytes.
+
+## Options
+
+| option | outcome |
+|---|---|
+| **Write the view later** | Chosen (8858b78). Its runs never change, so it is merged when the node's turn to sync comes, while the cell goes on. |
+| **Leave out the leading zeros and absent values of a version** | Chosen (8858b78): 20 bytes for 34. |
+| Only one twin writes, and the other fetches | Not built. If the writer dies before it has synced, its twin must replay from the last checkpoint with nobody to stand in. |
+| Write the cell later too, from a copy or a forked process | Not built: no room for the pages that the next jobs change. |
+| Write only what changed | Not built. The updates between two checkpoints touch nearly every page. |
+
+## The smaller versions were slower at first
+
+We measured one view of the size that a cell of `wide` has: 270,000 pairs, and then 3,000 jobs of 250 changes, of which the last 600 stay
+readable. CPU time on a disk in memory, three runs each, on a busy machine.
+
+| | ns a change, merges included | ms to save | MB saved |
+|---|---|---|--:|
+| fixed size, merged by `kmerge_by` (ee09863) | 635, 619, 608 | 36, 40, 40 | 16.4 |
+| packed, and merged about half as often (8858b78) | 737, 731, 517 | 88, 88, 64 | 9.6 |
+| the same in plain loops (68bf3ca) | 432, 320, 324 | 56, 40, 38 | 9.6 |
+
+The message of 8858b78 says that it merges faster. We had not measured that, and it did not. The time went into handing an
+`Option<Result<Version>>` through four adapters: the processor stalls when it copies in wide loads what was just stored in narrow ones.
+
+## Two costs outside the file
+
+- **Freeing a file.** Closing a large file that has no name frees it, and an outbox or a run was closed inside a round. Such files are now closed
+  on another thread.
+- **A page cache that grows.** In one profile of `wide` on a virtual machine, 62% of all CPU went to the kernel's first touch of new pages. That
+  machine hands free memory back to its host. The same writes to pages that it still had ran at 3 GB/s. So on such a machine, what the outboxes and
+  checkpoints hold at once matters more than how fast they are written.
