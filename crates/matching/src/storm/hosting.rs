@@ -164,7 +164,8 @@ impl<'a> Roll<'a> {
             return None;
         }
         if !near.table.state(slot).is_matched() {
-            return own.try_add(id, NONE, near.adjacency.degree(slot, u8::MAX.into()) as u8);
+            let (price, degree) = (near.table.prices(slot).own, near.adjacency.degree(slot, u8::MAX.into()) as u8);
+            return own.try_add(id, NONE, if price.is_known() { u8::MAX - price.steps } else { degree });
         }
         // A broken pair that is not announced yet has no mate here, and so is left alone.
         let mate = others.try_add(far.table.id(self.store.mate(side, slot)?), own.len(), u8::MAX)?;
