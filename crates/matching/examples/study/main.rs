@@ -46,6 +46,9 @@ struct Flags {
     /// Each job of the stream also deletes this many published pairs.
     #[arg(long)]
     storm: Option<usize>,
+    /// Start the stream as soon as the graph is loaded, with no rest.
+    #[arg(long)]
+    cold: bool,
     /// Print a line for every job.
     #[arg(long)]
     trace: bool,
@@ -169,7 +172,9 @@ fn main() -> Result<()> {
         study.job(updates)?;
     }
     study.report("load")?;
-    study.rest()?;
+    if !study.flags.cold {
+        study.rest()?;
+    }
     for _ in 0..study.flags.checks {
         for _ in 0..study.flags.jobs {
             let mut updates = study.workload.stream(study.flags.edges / study.flags.edges_per_update);

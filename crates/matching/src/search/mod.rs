@@ -32,9 +32,8 @@ use crate::mail::{Inbox, Outbox};
 use crate::store::Store;
 use crate::tally::Tally;
 
-/// Under load we let the matching be short by one pair in this many. Closing that gap would cost churn and work.
+/// We aim to be short by less than one pair in this many. A job that breaks as many is a storm.
 const PAIRS_PER_TOLERATED: u64 = 60;
-
 /// An insert can open an augmenting path, but about this many do not for each that does.
 const INSERTS_PER_UPSET: u64 = 128;
 /// By this step of any job its sample is taken, and the answers about its new vertices are in.
@@ -78,7 +77,7 @@ impl Agenda {
 
     /// Whether the searches need none of the job's later exchanges.
     pub fn is_idle(&self) -> bool {
-        self.pace.is_resting() && !self.party.is_walking() && !self.pricing.is_sweeping()
+        self.pace.is_resting() && self.party.walked().is_none() && !self.pricing.is_sweeping()
     }
 
     /// Does the part of the walks and the prices in one step of a job's first pass. Returns the moves that it made.
@@ -93,8 +92,9 @@ impl Agenda {
         walks::hand_over(store, outbox);
         let is_first = step == SETTLED_STEP && self.party.seats().is_some();
         let mut moves = 0;
-        if is_first || (self.party.is_walking() && step.is_multiple_of(2)) {
-            let (takes_roots, is_priced) = (is_first || step == 0, self.pricing.is_on);
+        if is_first || (self.party.walked().is_some() && step.is_multiple_of(2)) {
+            let (takes_roots, is_priced) =
+                (is_first || (step == 0 && self.party.walked() == Some(0)), self.pricing.is_on);
             let (width, tags, luck) =
                 (self.party.width(&measure.layout), self.party.tags(measure), coin.with(step.into()));
             moves = walks::stride(store, Stride { width, is_first, takes_roots, is_priced, tags, luck }, outbox);

@@ -15,6 +15,8 @@ use crate::gather::Harvest;
 const WORK_PER_CHANGE: u64 = 160;
 /// What every job pays for besides. It keeps the bounds of small graphs tight.
 const WORK_PER_JOB: u64 = 1 << 16;
+/// Under load a forest runs only if the bound leaves room for one more pair in this many.
+const PAIRS_PER_DOUBTFUL: u64 = 30;
 /// One pair in this many is not worth a forest.
 const PAIRS_PER_NEGLIGIBLE: u64 = 1000;
 /// After this many jobs with no updates, the load is taken to have stopped.
@@ -37,9 +39,10 @@ struct Since {
     jobs: u64,
     /// Inserts and broken pairs.
     changes: u64,
-    /// The pairs that the jobs put at stake, storms apart.
+    /// The pairs that the jobs put at stake, the rough ones apart.
     upset: u64,
-    has_storm: bool,
+    /// Whether any was a storm or part of a load.
+    was_rough: bool,
     /// The work that the forest took, and the pairs that it gained.
     work: u64,
     gain: u64,
@@ -84,12 +87,13 @@ impl Pace {
             *self = Self { planting: self.planting, ..Self::default() };
             return false;
         }
-        let (changes, is_storm) = (grid.inserted + grid.broken, grid.broken > grid.pairs / PAIRS_PER_TOLERATED);
+        let changes = grid.inserted + grid.broken;
+        let is_rough = standing.is_loading || grid.broken > grid.pairs / PAIRS_PER_TOLERATED;
         self.quiet = if changes == 0 { self.quiet + 1 } else { 0 };
         self.since.jobs += 1;
         self.since.changes += changes;
-        self.since.upset += if is_storm { 0 } else { standing.upset() };
-        self.since.has_storm |= is_storm;
+        self.since.upset += if is_rough { 0 } else { standing.upset() };
+        self.since.was_rough |= is_rough;
         self.phase = match self.phase {
             Phase::Resting => Phase::Resting,
             Phase::Growing(before) => {
@@ -117,25 +121,25 @@ impl Pace {
     ///
     /// Without updates only a gain puts off the last of the lean forests, so the search comes to rest.
     fn consider_planting(&mut self, &Standing { grid, gap, is_loading, .. }: &Standing) -> bool {
-        let (negligible, tolerated) = (grid.pairs / PAIRS_PER_NEGLIGIBLE, grid.pairs / PAIRS_PER_TOLERATED);
-        let Since { jobs, changes, upset, has_storm, work, gain } = self.since;
+        let negligible = grid.pairs / PAIRS_PER_NEGLIGIBLE;
+        let Since { jobs, changes, upset, was_rough, work, gain } = self.since;
         if gap <= negligible || (changes <= negligible && self.lean >= LEAN_FORESTS_MAX) {
             return false;
         }
         let is_earned = changes * WORK_PER_CHANGE + jobs * WORK_PER_JOB >= work;
         // More than the updates can have cost: the rest is from a load or a storm, and there is likely more of it.
-        let is_backlog = has_storm || (self.lean == 0 && gain > self.upset_before / 2);
+        let is_backlog = was_rough || (self.lean == 0 && gain > self.upset_before / 2);
         // A graph that is being loaded soon outgrows what a forest finds, and the load needs the time.
         let is_paid = if is_loading { is_earned && changes > grid.edges / 3 } else { is_earned || is_backlog };
-        if self.quiet >= QUIET_JOBS || (gap > tolerated && is_paid) {
+        if self.quiet >= QUIET_JOBS || (gap > grid.pairs / PAIRS_PER_DOUBTFUL && is_paid) {
             self.phase = Phase::Growing(Growth::default());
             self.planting = Planting {
                 source: self.planting.source.other(),
-                is_hurried: gap > 2 * tolerated,
+                is_hurried: gap > grid.pairs / PAIRS_PER_DOUBTFUL,
                 is_rationed: self.lean == 0 || self.quiet == 0,
                 pairs: grid.pairs,
             };
-            (self.since, self.upset_before) = (Since::default(), if work == 0 { 0 } else { upset });
+            (self.since, self.upset_before) = (Since::default(), upset);
         }
         true
     }

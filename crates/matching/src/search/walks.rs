@@ -19,7 +19,7 @@ use crate::gather::Shortlist;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::records::Joined;
-use crate::store::{BUNCH, Slot, Status, Store, Tag, Vertices, refill};
+use crate::store::{Price, Prices, Slot, Status, Store, Tag, Vertices, refill};
 
 /// A hub is worth having as a hole, but not worth reading to its end.
 pub const LINKS_PER_HOLE_MAX: usize = 1024;
@@ -101,26 +101,21 @@ fn add_roots(vertices: &mut Vertices, stride: Stride, wanted: usize) {
     roots.take(wanted.saturating_sub(added)).for_each(|slot| queues.holes.set(slot));
 }
 
-/// The moves that lower the price of a hole the most, as `[hole, taken]`, with up to `per_hole` of each hole.
+/// The best moves of the holes, as `[hole, taken]`, with up to `per_hole` of each.
 fn steepest(near: &Vertices, far: &Vertices, stride: Stride, per_hole: usize) -> Shortlist {
-    let (mut moves, mut holes, mut bunch) =
-        (Shortlist::new(stride.width), near.queues.holes.iter(), Vec::with_capacity(BUNCH));
+    let is_hole =
+        |&slot: &Slot| near.table.state(slot).status() == Status::Free || near.table.state(slot).tag().is_some();
+    let is_open = |slot| far.table.state(slot).is_matched() && far.table.state(slot).tag().is_none();
+    let (mut moves, mut holes) = (Shortlist::new(stride.width), near.queues.holes.iter().filter(is_hole));
+    let mut bunch = Vec::new();
     while refill(&mut bunch, &mut holes) {
         near.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
         for hole in bunch.drain(..) {
-            let state = near.table.state(hole);
-            if state.status() != Status::Free && state.tag().is_none() {
-                continue;
-            }
-            let (own, luck) = (near.table.prices(hole).own, stride.luck.toss(hole.into()) as u32 | 1);
+            let (price, luck) = (near.table.prices(hole).own, stride.luck.toss(hole.into()) as u32 | 1);
             let mut best = [(u32::MAX, 0); MOVES_PER_HOLE];
             for taken in near.adjacency.links(hole).take(LINKS_PER_HOLE_MAX).map(|link| link.neighbour()) {
-                // A price that is not known yet counts as the highest.
-                let next = far.table.prices(taken).mate.steps.wrapping_sub(1);
-                let rise =
-                    if stride.is_priced { 256 + u32::from(next) - u32::from(own.steps.wrapping_sub(1)) } else { 0 };
-                let key = (rise << 16) | ((taken + 1).wrapping_mul(luck) >> 16);
-                let is_open = |taken| far.table.state(taken).is_matched() && far.table.state(taken).tag().is_none();
+                let cost = if stride.is_priced { cost(price, far.table.prices(taken)) } else { 0 };
+                let key = (cost << 16) | ((taken + 1).wrapping_mul(luck) >> 16);
                 if key < best[per_hole - 1].0 && is_open(taken) {
                     best[per_hole - 1] = (key, taken);
                     best[..per_hole].sort_unstable();
@@ -130,6 +125,15 @@ fn steepest(near: &Vertices, far: &Vertices, stride: Stride, per_hole: usize) ->
         }
     }
     moves
+}
+
+/// How poor a move is: how far the hole's price rises, and how little of its edge the fractional matching uses.
+#[inline]
+fn cost(hole: Price, taken: Prices) -> u32 {
+    let [hole, own] = [hole, taken.own].map(|price| u32::from(u8::MAX - price.steps));
+    // A mate whose price is not known yet counts as the dearest.
+    let rise = u32::from(taken.mate.steps.wrapping_sub(1)) + hole;
+    rise + hole + own
 }
 
 /// Broadcasts the mates of the vertices that were taken, if this cell owns their pairs. They are the next holes.
