@@ -3,6 +3,28 @@
 //! The log, the workers and the gateways reach the outside only through a [`Host`] and `tokio::time`. So the same code
 //! runs on a real machine and in the simulation, where a seed decides everything. To keep it that way they spawn no
 //! threads, write `select!` with `biased`, and never iterate over a randomly keyed hash map.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! use roundhouse_host::Call;
+//! use roundhouse_model::NodeId;
+//! use roundhouse_sim_machine::World;
+//!
+//! #[derive(serde::Serialize, serde::Deserialize)]
+//! struct Square(u64);
+//!
+//! impl Call for Square {
+//!     const KIND: u8 = 0;
+//!     type Reply = u64;
+//! }
+//!
+//! let mut world = World::new(1);
+//! world.start(NodeId(0), |host| host.serve(|_, Square(number)| async move { number * number }));
+//! world.start(NodeId(1), drop);
+//! let reply = world.run(NodeId(1), |host| async move { host.call(NodeId(0), &Square(7), Duration::from_secs(1)).await });
+//! assert_eq!(reply, Ok(49));
+//! ```
 
 mod disk;
 mod net;

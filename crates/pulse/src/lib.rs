@@ -5,6 +5,30 @@
 //! the first two of its squad that answer and can reach the leader, and is its own deputy if it comes first.
 //!
 //! A reading of the leader's clock comes down the same way. Each pulse quotes the last one, which proves its age.
+//!
+//! ```
+//! use std::sync::mpsc::channel;
+//! use std::time::Duration;
+//!
+//! use roundhouse_model::NodeId;
+//! use roundhouse_protocol::{Heartbeats, Leadership, LogClient, NotServed, WhoLeads};
+//! use roundhouse_sim_machine::World;
+//!
+//! let (mut world, [leader, member], (heard, hearing)) = (World::new(1), [NodeId(0), NodeId(1)], channel());
+//! world.start(leader, |host| {
+//!     host.serve(move |_, WhoLeads| async move { Some(Leadership { term: 1, node: leader }) });
+//!     host.serve(move |_, beats: Heartbeats| {
+//!         beats.pulses.iter().for_each(|dated| heard.send(dated.pulse.node).unwrap());
+//!         async { Err(NotServed::Unsure) }
+//!     });
+//! });
+//! world.start(member, |host| {
+//!     let log = LogClient::start(host.clone(), vec![leader]);
+//!     roundhouse_pulse::start(host, log, vec![leader, member], Default::default(), || None);
+//! });
+//! world.run_for(Duration::from_secs(1));
+//! assert_eq!(hearing.try_recv(), Ok(member));
+//! ```
 
 mod deputy;
 mod squad;

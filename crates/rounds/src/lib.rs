@@ -6,6 +6,23 @@
 //! is what lets the runtime run a cell twice, lose it, or replay it, without any two copies agreeing on anything.
 //!
 //! [`Lockstep`] runs a whole grid in one process. It is the meaning that the distributed runtime must reproduce.
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use roundhouse_matching::Matching;
+//! use roundhouse_model::{Batch, CellId, Grid, Update};
+//! use roundhouse_rounds::{Lockstep, Setup};
+//!
+//! let setup = Setup { seed: 7, grid: Grid::new(2, 2), cell_bytes_max: 44 << 20, epsilon_thousandths: 100 };
+//! let [mut calm, mut troubled] = [(); 2].map(|()| Lockstep::new(Arc::new(Matching::new(setup))));
+//! for batch in 1..=3 {
+//!     let updates = [Update::insert(batch, 10), Update::insert(1, 10 + batch)];
+//!     assert_eq!(calm.run(Batch(batch), &updates), troubled.run(Batch(batch), &updates));
+//!     // A cell that is lost and loaded again makes no difference to what follows.
+//!     troubled.reload(CellId(0));
+//! }
+//! ```
 
 mod lockstep;
 mod measure;

@@ -26,7 +26,7 @@ const UPDATES_PER_PIECE: usize = 4096;
 /// All cells know a job's outcome, so the copies of one report it.
 const REPORTING_CELL: CellId = CellId(0);
 
-/// All that computes, which is done off the node's event loop.
+/// All that computes, which is never done inside a task.
 struct State {
     cell: Box<dyn Cell>,
     history: History,
@@ -105,7 +105,7 @@ impl Copy<'_> {
         self.site.host.blocking_on(crew, move || work(&mut state.lock())).await
     }
 
-    /// Applies all but the last of a job's pages. The last goes to the other thread together with the first step.
+    /// Applies all but the last of a job's pages. The last is applied together with the first step.
     /// Also says how long it waited for them.
     async fn take_pages(&mut self, after: Batch) -> (Job, Page, Duration) {
         let grid = self.site.measures[self.desk.measure.index()].setup().grid;

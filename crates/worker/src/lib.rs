@@ -8,6 +8,23 @@
 //! letters missing and asks for them, and so replays alone, faster than they were first sent. If a sender was lost too,
 //! it is replaying too, and makes its letters again. A copy that wakes late can only send what was sent before, because
 //! a letter's bytes follow from its name. So copies need no fences, no leases and no agreement.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! use roundhouse_model::NodeId;
+//! use roundhouse_protocol::LogClient;
+//! use roundhouse_sim_machine::World;
+//! use roundhouse_worker::{Parts, Worker};
+//!
+//! let (mut world, (_boards, board)) = (World::new(1), tokio::sync::watch::channel(None));
+//! let worker = world.start(NodeId(1), |host| {
+//!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
+//!     Worker::start(Parts { host, log, board, measures: Vec::new(), round_delay: Duration::ZERO })
+//! });
+//! world.run_for(Duration::from_secs(1));
+//! assert!(!worker.is_ready() && worker.pulse().running.is_empty(), "it runs nothing until it has a board");
+//! ```
 
 mod cell;
 mod checkpoints;
