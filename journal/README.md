@@ -9,6 +9,8 @@ One entry for each design decision: the problem, the options with their figures,
 | [own-rounds](own-rounds.md) | why no existing runtime does the rounds, and why there is one way to recover |
 | [baseline](baseline.md) | the first version's figures, against which later ones are measured |
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
+| [wake-ups](wake-ups.md) | what a message costs, and sleeping through most of them |
+| [far-letters](far-letters.md) | letters on a network that is slow of itself |
 | [thousand-nodes](thousand-nodes.md) | what broke at a thousand nodes, and what grew faster than √N |
 
 | the measures | |
