@@ -37,7 +37,7 @@ The longest gap between results / the worst freshness, in seconds, from each fau
 | control: pause worker 109 | 0.23 / 0.31 | 0.52 / 0.68 | 0.29 / 0.49 | 0.32 / 0.43 | 0.84 / 1.37 | 0.34 / 0.46 |
 
 By the first placement, worker 109 runs no matching cell, and the other five do in both settings. So its row shows the gaps that ten seconds have anyway. With twins a paused or
-wiped worker cannot be told from that. The two killed ones can, by 0.15 to 0.6 s, although a wipe begins with the same kill. We have not found out why.
+wiped worker cannot be told from that. The two killed ones can, by 0.15 to 0.6 s, although a wipe begins with the same kill. [That was chance.](#a-kill-costs-no-more-than-a-pause)
 
 | what it costs | alone | twins |
 |---|---|---|
@@ -49,6 +49,17 @@ wiped worker cannot be told from that. The two killed ones can, by 0.15 to 0.6 s
 | freshness p99, faults included, ms | 2,755, 2,416, 2,992 | 988, 1,586, 976 |
 | quality at the end | 0.968, 0.969, 0.970 | 0.968, 0.969, 0.963 |
 | healthy after a wiped worker's return, s, the worse of two | 0.6, 0.5, 0.7 | 4.3, 15.2, 4.4 |
+
+## A kill costs no more than a pause
+
+We suspected the returning node's replay, or its relay's reading of the log. But a kill was always the first fault, 5 s after the load, while the searches
+are still at their heaviest. So we ran f4fe8a1 with the pause first, on the worker that had been killed first (one run, on a busy machine):
+
+| `--fault pause,kill,wipe,kill --victim worker --duration 40s` | 5 s, pause | 15 s, kill | 25 s, wipe | 35 s, kill |
+|---|--:|--:|--:|--:|
+| gap, s | **0.63** | 0.24 | 0.30 | 0.27 |
+
+The long gap stayed with the time, and not with the kind of fault. The run was too short to repeat the later kill, at 65 s.
 
 ## The choice
 
