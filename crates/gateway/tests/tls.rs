@@ -13,7 +13,7 @@ use roundhouse_keys::{Keys, client_tls};
 use roundhouse_sim_machine::SimDisk;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::oneshot;
-use tokio_rustls::rustls::{ClientConfig, ClientConnection, StreamOwned};
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, HandshakeKind, NamedGroup, StreamOwned};
 
 const GET: &str = "GET /hello HTTP/1.1\r\n\r\n";
 
@@ -106,6 +106,13 @@ fn a_reader_who_falls_behind_gets_every_byte() {
     let server = Server::start(Limits::within(8 << 20));
     let slow = server.open("GET /long HTTP/1.0\r\n\r\n");
     assert!(rest(server.open("GET /long HTTP/1.0\r\n\r\n")).unwrap() == rest(slow).unwrap());
+}
+
+#[test]
+fn a_handshake_takes_the_cheapest_way() {
+    let session = Server::start(Limits::within(8 << 20)).open(GET).conn;
+    let group = session.negotiated_key_exchange_group().map(|group| group.name());
+    assert_eq!((session.handshake_kind(), group), (Some(HandshakeKind::Full), Some(NamedGroup::X25519)));
 }
 
 #[test]

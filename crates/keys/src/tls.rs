@@ -76,8 +76,8 @@ pub fn client_tls(ca_file: Option<&Path>) -> Result<ClientConfig, KeyError> {
     reason = "ring has no post-quantum key exchange, but the alternative is a large C library to build"
 )]
 pub fn cryptography() -> Arc<CryptoProvider> {
-    // By default P-384 comes first, which more than doubles the cost of a handshake.
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    // Without P-384. A server that has it asks every client to start again with it, which more than doubles the cost.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() }.into()
 }
 
