@@ -44,6 +44,7 @@ One entry for each design decision: the problem, the options with their figures,
 | [slow-clients](slow-clients.md) | why the HTTP server is our own |
 | [loading](loading.md) | loading files, and what it costs the nodes |
 | [security](security.md) | keys and tokens within 64 MiB |
+| [fuzzing](fuzzing.md) | samples from the real encoders, and why a cell may stop at a letter |
 | [backups](backups.md) | a backup is updates, and not files |
 
 | testing and measuring | |

@@ -16,6 +16,7 @@ lost is run again, five times at most.
 
 Three backups of 5M edges and 116,000 routes, from 16 nodes that were taking 100,000 updates a second, took 33, 5.3 and 4.1 s,
 each with about 3 s of CPU. The first was 75 MB. We did not find out why it was slow; the machine's load average was over 200.
-Restoring the last into 12 nodes took 10.5 s. We have not tried 50M edges, nor S3 itself: its test talks to a stand-in.
+Restoring the last into 12 nodes took 10.5 s. We have not tried 50M edges, nor Amazon's S3. The test talks to rclone's
+server, over HTTPS and with signatures checked. It took the place of a stand-in of our own, and needed no change to the code.
 
 The price is that a batch can be named only as far back as the newest checkpoint.

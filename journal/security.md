@@ -11,9 +11,8 @@ Ciphertext cannot be peeked at, so TLS does not fit under it.
 | a second server, on hyper | two sets of caps and of behaviour to keep right |
 | **decrypt each client into a loopback connection to the one server** | one file; it costs a copy, and buffers for each client |
 
-We built only the last. By rustls's limits a stranger can make it hold about 90 KiB, with a handshake message of the largest
-size that never ends. So these connections have a cap of their own, and the longest idle gives way. With 1,500 such strangers
-on each of a node's two ports its peak was 20 MiB (`half_sent_handshakes` in `crates/roundhouse/tests/secure.rs`).
+We built only the last, at first on tokio-rustls. By its limits a stranger could make a gateway hold about 90 KiB, so one
+kept only 64 such clients, or 400 with a node to itself. The longest idle gave way.
 
 `bench dense --edges 1M --rate 50k --duration 10s` against nine nodes, at 435e125 in the test profile. These are single runs
 on a busy machine, and the plain one settled for longer, so they show only that nothing is far off. All answers were right.
@@ -24,7 +23,7 @@ on a busy machine, and the plain one settled for longer, so they show only that 
 | keys | 144 ms | 13 ms | 28 MiB | 19.0 s |
 | keys, and 1,000 readers for 3 × 64 places | 167 ms | 35 ms | 27 MiB | 30.7 s |
 
-Readers beyond the cap pay for a handshake each time. That is a real limit, and the manual says to use a proxy for thousands.
+Readers beyond the cap paid for a handshake each time. The next section lifts that cap.
 
 The same for 20 s on 120 nodes, with one worker paused and another killed, once each way under a load average of about 150.
 All answers were right. One run each cannot tell how much of the difference in time is TLS, and how much the machine.
@@ -36,6 +35,35 @@ All answers were right. One run each cannot tell how much of the difference in t
 
 The memory budget sets nothing aside for TLS between nodes, and we have not tried it on a full cluster, or on 1,000 nodes.
 
+## Ten thousand clients with TLS
+
+rustls also has an interface with no buffers of its own. On it an idle client costs 4.6 kB, and only the few that hold half
+a record cost more. That makes 512 clients for a gateway that is also a worker, and 3,200 for one that is not.
+`crates/gateway/tests/tls.rs` fills a gateway, has every client stall in a record, and counts the heap.
+
+`bench dense --edges 1M --rate 50k --duration 15s --readers 10000 --read-every 5s`, against 15 nodes of which four are only
+gateways, under a load average of 40 to 60. The keys and the benchmark are the new ones in both rows. All answers were right.
+
+| gateways | lookups p99 | their CPU | their largest peak |
+|---|--:|--:|--:|
+| f4fe8a1, with a handshake for each lookup (one run) | 23 ms | 21.1 s | 18 MiB |
+| **without buffers** (three runs) | 25, 21, 49 ms | 10.0, 10.4, 12.2 s | 22 MiB |
+
+**With `--read-every 2s` the benchmark did not finish**, on either, although it does without TLS (p99 33 ms). Its one process
+did not get the CPU for 5,000 handshakes a second. Its clients then ask a second gateway after 500 ms, which is another
+handshake, and so the connections passed the cap and stayed there. The gateways were under half busy. We have not tried it
+with readers on machines of their own.
+
+What we got wrong on the way:
+
+- We first left half a record in the kernel, as the plain server does with half a request. A 1 MiB upload then stood still: Linux
+  charged the 14 kB that were left of a large packet as 130 kB, and closed the window. The plain server had the same bug with
+  half a chunk's line, and a body in small chunks hung in four runs of four. Both now read what there is.
+- With a cap on the stalled, all clients could still read a piece before the displaced ones ran and freed theirs: 11 MB
+  for a share of 4 MiB. Now they take turns.
+- We blamed our own code for slow handshakes, but a profile was three quarters P-384. The certificate library made such keys by
+  default, and a server that knows the curve makes every client start again with it. Now there are only P-256 and X25519.
+
 ## Between nodes
 
 All nodes share one certificate. One for each would allow revoking a node, but a node that was broken into has had all the
@@ -43,9 +71,3 @@ data and a say in the log already, and every `add` would need an issuer's key, w
 
 Writing this showed that `add`, `drain` and `replace` listened on every address, with no check, even for a cluster on
 loopback. They now follow the cluster's own setting.
-
-## Decoders
-
-Every decoder of a message or a file meets arbitrary or damaged bytes in a property test. What a measure reads *inside* a letter
-or a checkpoint does not: those bytes have passed a checksum, and come from a node with the key. A node that sends well-formed
-nonsense can stop another.

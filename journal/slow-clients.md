@@ -27,7 +27,7 @@ bodies that axum collects.
   one stream, which is how requests get smuggled. We did not build it either.
 - **Our own connections** (chosen), with hyper's parser, `httparse`, and axum for all above. A small request is only peeked at
   until all of it is there. A large body, and whatever of an answer the client does not take at once, go to a scratch file.
-  The price is about 800 lines, and no HTTP/2. TLS will need state for each connection, which this design has no room for yet.
+  The price is about 800 lines, and no HTTP/2. TLS needs state for each connection, and so stands [in front](security.md).
 
 We guessed that an idle task and its registration would cost 0.7 kB, and it was 1.06 kB. The caps then added up to 11 MiB.
 So waiting sockets moved to a poller of their own, where they cost 60 bytes. The extra system calls did not show.

@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 from conftest import PROGRAM, ROOT, Cluster
 
+DOCUMENTS = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
+
 
 @pytest.mark.parametrize("document", ["README.md", "docs/clients.md"])
 def test_its_examples_run(document: str, tmp_path: Path) -> None:
@@ -28,7 +30,7 @@ def test_its_examples_run(document: str, tmp_path: Path) -> None:
         Cluster(tmp_path).run("down")
 
 
-@pytest.mark.parametrize("document", ["README.md", "docs/clients.md"])
+@pytest.mark.parametrize("document", sorted(str(path.relative_to(ROOT)) for path in DOCUMENTS))
 def test_its_links_lead_somewhere(document: str) -> None:
     targets = re.findall(r"\]\((?!https?:)([^)#]+)", (ROOT / document).read_text())
     assert [target for target in targets if not ((ROOT / document).parent / target).exists()] == []

@@ -1,0 +1,29 @@
+# Fuzzing every decoder
+
+At first the decoders had property tests, written one by one, and what the measures read inside their letters and
+checkpoints had none. `crates/fuzz/src/targets/mod.rs` now lists them all, as 18 targets.
+
+| option | why, or why not |
+|---|---|
+| `cargo fuzz`, with a corpus in the repository | formats change often, and a stored corpus of them would soon be all rejects, unnoticed |
+| more property tests | they found nothing where the bytes must be nearly right to get in |
+| **samples from the real encoders at each start; seeded damage in `cargo test`, and libFuzzer by hand** | it needs only stable Rust, and the test fails if a sample is refused, so a target cannot go blind |
+
+The measures are reached only through `Measure` and `Cell`: a cell replays a real job up to some round, and then gets a
+damaged letter. A checkpoint's outer checksum is made good after the damage, or nothing would get past it.
+
+`crates/fuzz/guide.sh SECONDS` is the guided run. Each target had 60 to 200 s of it on a busy machine, from 5,000 inputs
+(`log_files`) to 450,000. That is a short run. It found nothing beyond what the seeded damage had found in its first seconds:
+
+- **The Parquet library panics** on some damaged pages, in three places. A release build of `load` would have ended without
+  saying what it had saved, and a debug build would have reported success. A panic hook now turns it into the load's error.
+- **A cell stops at a letter that lies.** We had meant to require that no letter causes a panic. 20,000 damaged letters
+  for each measure stopped a cell at about 40 places: an index out of range, an overflow, or the cell's own check that a
+  pair is what it knew. Such a letter has passed two checksums and comes from a node of the cluster, so it shows a bug, and
+  skipping it could publish a wrong result. So we left them, and ask only that a letter cannot make a cell hang or take much
+  memory. None did. A node with the nodes' key can therefore stop another.
+
+Reading the decoders to write the targets showed one more: a backup's manifest that listed no graphs restored nothing, and succeeded.
+
+Not reached: what a node *does* with a well-formed call that is nonsense, and the insides of frames and log entries by way
+of their checksums (those are fed to their decoders directly). The outbox's file has no name, so only its own property test damages it.
