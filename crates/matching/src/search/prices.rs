@@ -22,7 +22,9 @@ use crate::store::{Slot, Store, refill};
 use crate::word::Word;
 
 /// With fewer edges to a vertex a walk has no choice to make, and prices would cost more than the edges do.
-const EDGES_PER_VERTEX_MIN: u64 = 3;
+const EDGES_PER_VERTEX_MIN: u64 = 2;
+/// Prices begin at this many, so that a graph on the border does not pay for them again and again.
+const EDGES_PER_VERTEX_FIRST: u64 = 3;
 /// A sweep moves a price this many times as far as the sum says, which about halves the sweeps that it takes.
 const OVERSHOOT: f32 = 1.5;
 /// The vertices of one side, by hash, as a range that a sweep goes through.
@@ -51,9 +53,10 @@ impl Pricing {
     /// Moves on at the end of a job, and says whether there is work for another.
     pub fn advance(&mut self, &Standing { layout, grid, line_bytes, is_small, is_loading, .. }: &Standing) -> bool {
         let (vertices, was_on) = ([grid.cover_by_lefts, grid.cover_by_rights], self.is_on);
+        let edges_per_vertex = if was_on { EDGES_PER_VERTEX_MIN } else { EDGES_PER_VERTEX_FIRST };
         // Until most of a graph is there, one side is far in surplus. Its prices pile up at the top, and are slow to part.
         self.is_on =
-            (was_on || !is_loading) && !is_small && grid.edges >= EDGES_PER_VERTEX_MIN * (vertices[0] + vertices[1]);
+            (was_on || !is_loading) && !is_small && grid.edges >= edges_per_vertex * (vertices[0] + vertices[1]);
         let earned = match (was_on, self.is_on) {
             (true, true) => (HASHES * SIDES_PER_TURNOVER * grid.inserted).div_ceil(grid.edges),
             (false, true) => HASHES * SIDES_OWED_MAX,
