@@ -18,7 +18,7 @@ const GUEST_BYTES: u64 = 4 * Sampled::BYTES as u64;
 /// A party gets at least this many guests for each pair that the updates put at stake.
 const GUESTS_PER_UPSET: u64 = 2;
 /// Or this many for each pair that the last one gained.
-const GUESTS_PER_GAIN: u64 = 48;
+const GUESTS_PER_GAIN: u64 = 32;
 /// But if one pair in this many may be missing, it gets one guest for each of those at most. The cap grows as the square.
 ///
 /// Each path undoes two or three pairs, so the last percent costs the most churn, and a party is slow to go after it.
