@@ -159,6 +159,20 @@ fn quality_holds_while_clients_book_the_published_pairs() {
 }
 
 #[test]
+fn steered_walks_keep_up_with_large_jobs() {
+    let (mut grid, mut workload) = (Checked::new(setup(7, (3, 3), 12 << 20)), Workload::dense(400_000, 7));
+    let load = workload.load(usize::MAX);
+    grid.run_for(&mut workload, &load);
+    grid.rest();
+    for job in 0..40 {
+        let updates = workload.stream(3000);
+        grid.run_for(&mut workload, &updates);
+        // Without prices this sinks to 0.976, and no forest runs above 0.967.
+        assert!(grid.quality() >= 0.985, "job {job}: {}", grid.quality());
+    }
+}
+
+#[test]
 fn a_job_with_nothing_to_repair_takes_three_exchanges_and_asks_for_no_other() {
     let mut grid = Checked::new(setup(8, (2, 2), ROOMY));
     grid.run(&inserts((0..20_000).flat_map(|i| [(i, i), (i, i + 1)])));

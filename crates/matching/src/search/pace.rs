@@ -144,3 +144,45 @@ impl Pace {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::Grid;
+
+    use super::*;
+    use crate::layout::Layout;
+    use crate::tally::Tally;
+
+    const PAIRS: u64 = 10_000_000;
+    const WORK: u64 = 4_000_000_000;
+
+    /// How many forests 1,000 jobs plant if each is full grown at once and gains `gain`, and whether they then rest.
+    fn forests(gap: u64, broken: u64, gain: u64) -> (usize, bool) {
+        let (layout, mut pace, mut is_resting) = (Layout::new(1, Grid::new(12, 12)), Pace::default(), false);
+        let grid = Tally { pairs: PAIRS, broken, hits: 1, forest_work: WORK, flipped: gain, ..Tally::default() };
+        let standing =
+            Standing { layout: &layout, grid: &grid, gap, line_bytes: 1 << 20, is_small: false, is_loading: false };
+        let plants = |_: &u32| {
+            is_resting = !pace.advance(&standing);
+            pace.planting().is_some()
+        };
+        ((0..1000).filter(plants).count(), is_resting)
+    }
+
+    #[test]
+    fn under_load_forests_take_no_more_work_than_the_updates_pay_for() {
+        let paid = 1000 * (100_000 * WORK_PER_CHANGE + WORK_PER_JOB) / WORK;
+        assert_eq!(forests(PAIRS / 10, 100_000, 5_000).0 as u64, 1 + paid, "the first is free");
+        assert_eq!(forests(PAIRS / 50, 100_000, 5_000).0, 0, "a tight bound leaves no doubt");
+    }
+
+    #[test]
+    fn forests_follow_each_other_while_they_gain_more_than_the_updates_cost() {
+        assert!(forests(PAIRS / 10, 1_000, 100_000).0 > 300);
+    }
+
+    #[test]
+    fn without_updates_a_few_lean_forests_end_the_search() {
+        assert_eq!(forests(PAIRS / 10, 0, 5_000), (LEAN_FORESTS_MAX as usize, true));
+    }
+}
