@@ -141,12 +141,12 @@ impl Marks {
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         saver.words(&[self.count, self.cursor])?;
-        saver.words(&self.words)
+        if self.count == 0 { Ok(()) } else { saver.words(&self.words) }
     }
 
-    /// Reads saved marks into these, which must have been resized as those were.
+    /// Reads saved marks into these, which must be empty and have been resized as those were.
     pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
         (self.count, self.cursor) = (loader.word()?, loader.word()?);
-        loader.fill(&mut self.words)
+        if self.count == 0 { Ok(()) } else { loader.fill(&mut self.words) }
     }
 }
