@@ -18,6 +18,8 @@ const DIRTY_MIN: u64 = 64;
 const CALM_SHARE: u64 = 100;
 /// Fewer changes than this in a job are no stream. Whoever makes them may be waiting to see each one matched.
 const STREAM_CHANGES_MIN: u64 = 1000;
+/// One rough job does not end a flow, since a wrong guess wastes only a sample. Three in a row do.
+const FLOWING_MAX: u64 = 4;
 
 /// What kind of job it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,9 +64,13 @@ impl Forecast {
         if self.is_calm(&Tally { broken, inserted, dirty, ..*row }) { Weather::Calm } else { Weather::Rough }
     }
 
-    /// Whether the job that ends with this tally was a calm part of a stream.
-    pub fn was_flowing(&self, closing: &Tally) -> bool {
-        self.is_calm(closing) && closing.broken + closing.inserted >= STREAM_CHANGES_MIN
+    /// How many more of a stream's last few jobs were calm than not, after the one that ends with this tally.
+    pub fn flowing_after(&self, flowing: u64, closing: &Tally) -> u64 {
+        match self.is_calm(closing) {
+            _ if closing.broken + closing.inserted < STREAM_CHANGES_MIN => 0,
+            true => FLOWING_MAX.min(flowing + 1),
+            false => flowing.saturating_sub(1),
+        }
     }
 
     fn is_calm(&self, &Tally { broken, inserted, dirty, .. }: &Tally) -> bool {

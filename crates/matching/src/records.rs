@@ -61,8 +61,8 @@ records! {
     /// From the owner of the vertex's pair: its mate's price.
     19 => MatePriced { vertex: u64, price: Price }
 
-    /// The sender has neighbours of this free vertex that are at one solver of the diagonal. The highest score wins.
-    30 => Offer { vertex: u64, solver: Position, score: u8 }
+    /// The sender has neighbours of this free vertex that are at its solver on the diagonal. The highest score wins.
+    30 => Offer { vertex: u64, score: u16 }
     /// To a solver of the diagonal: an edge of a free vertex whose other end is there too.
     31 => Visit { left: u64, right: u64 }
 }

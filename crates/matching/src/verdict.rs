@@ -21,10 +21,10 @@ const FLOWING_JOBS_MIN: u64 = 2;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Agreed {
     pub edges: u64,
-    pairs: u64,
+    pub pairs: u64,
     upper_bound: u64,
     pub agenda: Agenda,
-    /// How many jobs in a row have been calm parts of a stream.
+    /// How many more of the stream's last few jobs were calm than not.
     flowing: u64,
     /// How many storms there have been.
     pub storms: u64,
@@ -77,8 +77,7 @@ impl Agreed {
             return None;
         }
         let is_loading = edges > self.edges + (edges / LOADING_JOBS_MAX).max(grid.inserted * 7 / 8);
-        let was_flowing = self.forecast(measure, 0).was_flowing(grid);
-        self.flowing = if was_flowing { self.flowing + 1 } else { 0 };
+        self.flowing = self.forecast(measure, 0).flowing_after(self.flowing, grid);
         (self.edges, self.pairs, self.upper_bound) = (edges, size, upper_bound);
         let (gap, line_bytes) = (upper_bound - size, measure.budget.line_bytes(edges, 0) as u64);
         let standing =

@@ -26,7 +26,7 @@ fn a_steady_stream_takes_four_exchanges_and_a_rough_job_in_it_five() {
         let updates = [workload.stream(2400), workload.storm(Some(storm_pairs))].concat();
         exchanges.push(grid.run_for(&mut workload, &updates).exchanges);
     }
-    assert_eq!(exchanges, [5, 5, 4, 4, 5, 5, 5, 4]);
+    assert_eq!(exchanges, [5, 5, 4, 4, 5, 4, 4, 4]);
 
     // What the stream's last job freed is not forgotten, and a lone load is matched in its own batch again.
     grid.rest();

@@ -25,12 +25,13 @@ impl MatchingCell {
         match stage {
             Stage::Drain => self.do_chores(outbox),
             Stage::Settle => {
+                let residents = Guests::Residents(storm::bar(self.agreed.pairs, self.agreed.edges));
                 self.do_chores(outbox);
-                solved = storm::solve_in_place(&self.store, &diagonal, Guests::Residents, line_bytes, inbox, outbox);
+                solved = storm::solve_in_place(&self.store, &diagonal, residents, line_bytes, inbox, outbox);
             }
             Stage::Offer => {
                 news::announce_broken(&mut self.store, outbox);
-                storm::offer(&mut self.store, &diagonal, outbox);
+                storm::offer(&self.store, &diagonal, outbox);
                 self.do_chores(outbox);
             }
             Stage::Visit => {

@@ -3,7 +3,6 @@
 use roundhouse_model::Coin;
 
 use crate::layout::{Layout, Position, Side};
-use crate::store::State;
 
 /// A solver's number, which is that of its line on the chosen side.
 pub type Solver = Position;
@@ -11,7 +10,7 @@ pub type Solver = Position;
 /// One cell in each of the grid's shorter lines, as one cell sees them. A longer line has one or more.
 #[derive(Clone, Copy)]
 pub struct Diagonal {
-    /// The side that has the longer lines. Where a visitor has a free neighbour, the end on this side does the moving.
+    /// The side that has the longer lines. Only its vertices visit.
     pub chooser: Side,
     pub coin: Coin,
     /// How many solvers there are, and over how many of the choosers' lines.
@@ -37,9 +36,15 @@ impl Diagonal {
         self.here[self.chooser]
     }
 
+    /// Where in that line it is.
+    #[inline]
+    pub fn position_across(&self) -> Position {
+        (self.across() + self.shift) % self.lines
+    }
+
     /// Whether this cell is a solver.
     pub fn is_here(&self) -> bool {
-        self.is_along(self.across())
+        self.position_across() == self.here[self.chooser.other()]
     }
 
     /// How many solvers this cell's line of `side` has.
@@ -57,37 +62,7 @@ impl Diagonal {
         }
     }
 
-    /// The solver that owns the pair of a vertex of this cell's lines, if any does.
-    #[inline]
-    pub fn owner(&self, side: Side, state: State) -> Option<Solver> {
-        let owner = state.owner()?;
-        match side == self.chooser {
-            true => self.is_along(owner).then_some(owner),
-            false => (owner == self.line_of(self.across())).then_some(self.across()),
-        }
-    }
-
-    /// The channel from this cell to `solver`, if it has one.
-    #[inline]
-    pub fn route(&self, solver: Solver) -> Option<(Side, Position)> {
-        match solver == self.across() {
-            true => Some((self.chooser.other(), self.line_of(solver))),
-            false => self.is_along(solver).then_some((self.chooser, solver)),
-        }
-    }
-
-    /// Which of the choosers' lines `solver` is in.
-    #[inline]
-    fn line_of(&self, solver: Solver) -> Position {
-        (solver + self.shift) % self.lines
-    }
-
-    /// Whether `solver` is in this cell's line on the choosers' side.
-    #[inline]
-    fn is_along(&self, solver: Solver) -> bool {
-        self.line_of(solver) == self.here[self.chooser.other()]
-    }
-
+    /// The lowest solver in this cell's line on the choosers' side.
     #[inline]
     fn first_along(&self) -> Solver {
         (self.here[self.chooser.other()] + self.lines - self.shift) % self.lines

@@ -1,12 +1,13 @@
 //! A cell of the diagonal as a solver: it reads its subgraph from its own store, and broadcasts what it finds.
 
 use super::Diagonal;
+use super::worth::{plenty, worth};
 use crate::budget::{self, news_bytes, news_bytes_within};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Paired, Unpaired, Visit};
 use crate::solver::{NONE, NewsRoom, Numbering, Solved, Subgraph, flip_paths};
-use crate::store::{Slot, State, Status, Store};
+use crate::store::{Slot, Status, Store};
 use crate::word::Word;
 
 /// What a solver needs for a chooser and a chosen vertex together, for an edge of its own, and for a visitor's.
@@ -22,11 +23,11 @@ const LOOKS_MAX: usize = 1 << 22;
 const PHASES_MIN: usize = 4;
 
 /// Whom a solver takes.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub enum Guests {
-    /// The free vertices that reside with it.
-    Residents,
-    /// Its own pairs, and the free vertices whose edges it was sent.
+    /// The free vertices that reside with it, and the edges among them that are worth at least so much.
+    Residents(f32),
+    /// Its own pairs, the free chosen vertices of its line, and the choosers whose edges it was sent.
     Visitors,
 }
 
@@ -99,7 +100,7 @@ impl<'a> Roll<'a> {
         line_bytes: usize,
         spare_bytes: usize,
     ) -> Self {
-        let visit_count = Side::BOTH.into_iter().map(|side| inbox.count::<Visit>(side)).sum::<usize>();
+        let visit_count = inbox.count::<Visit>(diagonal.chooser.other());
         let spare_bytes = spare_bytes.saturating_sub(visit_count * VISIT_BYTES);
         let wanted = store.sides.iter().map(|side| side.table.slots() as usize).max().unwrap_or(0) + visit_count;
         let len_max = wanted.min(line_bytes / LINE_BYTES_PER_CHOOSER).min(spare_bytes * 3 / 4 / VERTICES_BYTES);
@@ -108,7 +109,7 @@ impl<'a> Roll<'a> {
         let mut roll = Self { store, diagonal, guests, numberings, visits: Vec::with_capacity(visit_count), edges_max };
 
         let sides = [diagonal.chooser, diagonal.chooser.other()];
-        for Visit { left, right } in Side::BOTH.into_iter().flat_map(|side| inbox.records(side)) {
+        for Visit { left, right } in inbox.records(sides[1]) {
             if let [Some(from), Some(to)] = sides.map(|side| roll.admit_visited(side, [left, right][side])) {
                 roll.visits.push([from, to]);
             }
@@ -127,27 +128,36 @@ impl<'a> Roll<'a> {
     #[inline]
     fn is_guest(&self, side: Side, slot: Slot) -> bool {
         let table = &self.store.sides[side].table;
-        match self.guests {
-            Guests::Residents => {
-                table.state(slot).status() == Status::Free
-                    && self.diagonal.residence(side, table.id(slot)) == self.diagonal.across()
+        let (state, is_chosen) = (table.state(slot), side != self.diagonal.chooser);
+        match (self.guests, state.status()) {
+            (_, Status::Free) if is_chosen => true,
+            (Guests::Residents(_), Status::Free) => {
+                self.diagonal.residence(side, table.id(slot)) == self.diagonal.across()
             }
-            Guests::Visitors => table.state(slot).owner() == Some(self.store.here[side]),
+            (Guests::Visitors, _) => state.owner() == Some(self.store.here[side]),
+            (Guests::Residents(_), _) => false,
         }
     }
 
-    /// The guests among a chooser's neighbours in this cell.
+    /// The guests that a chooser has an edge to in this cell.
     fn neighbours(&self, slot: Slot) -> impl Iterator<Item = Slot> + use<'a, '_> {
-        let links = self.store.sides[self.diagonal.chooser].adjacency.links(slot);
-        links.map(|link| link.neighbour()).filter(|&other| self.is_guest(self.diagonal.chooser.other(), other))
+        let chosen = self.diagonal.chooser.other();
+        let (near, far) = (&self.store.sides[self.diagonal.chooser], &self.store.sides[chosen]);
+        let bar = if let Guests::Residents(bar) = self.guests { bar } else { 0.0 };
+        let neighbours = near.adjacency.links(slot).map(|link| link.neighbour());
+        neighbours.filter(move |&other| self.is_guest(chosen, other) && worth(near, slot, far, other) >= bar)
     }
 
     /// The number of an end of a visit. The sender was sure that it is free, unless this cell owns its pair.
     fn admit_visited(&mut self, side: Side, id: u64) -> Option<u32> {
         let table = &self.store.sides[side].table;
-        match table.find(id).filter(|&slot| State::is_matched(table.state(slot))) {
+        let slot = table.find(id);
+        match slot.filter(|&slot| table.state(slot).is_matched()) {
             Some(slot) => self.admit(side, slot),
-            None => self.numberings[side].find(id).or_else(|| self.numberings[side].try_add(id, NONE, 0)),
+            None => self.numberings[side].find(id).or_else(|| {
+                let plenty = slot.map_or(0, |slot| plenty(&self.store.sides[side], slot));
+                self.numberings[side].try_add(id, NONE, plenty)
+            }),
         }
     }
 
@@ -164,12 +174,12 @@ impl<'a> Roll<'a> {
             return None;
         }
         if !near.table.state(slot).is_matched() {
-            let (price, degree) = (near.table.prices(slot).own, near.adjacency.degree(slot, u8::MAX.into()) as u8);
-            return own.try_add(id, NONE, if price.is_known() { u8::MAX - price.steps } else { degree });
+            return own.try_add(id, NONE, plenty(near, slot));
         }
         // A broken pair that is not announced yet has no mate here, and so is left alone.
-        let mate = others.try_add(far.table.id(self.store.mate(side, slot)?), own.len(), u8::MAX)?;
-        own.try_add(id, mate, u8::MAX)
+        let mate = self.store.mate(side, slot)?;
+        let number = others.try_add(far.table.id(mate), own.len(), plenty(far, mate))?;
+        own.try_add(id, number, plenty(near, slot))
     }
 
     fn into_subgraph(mut self) -> Subgraph {
@@ -191,7 +201,7 @@ impl<'a> Roll<'a> {
             for other in slots.drain(..) {
                 // A pair that came in now would bring a chooser too late for its edges.
                 let id = self.store.sides[chosen].table.id(other);
-                let is_pair = self.guests == Guests::Visitors;
+                let is_pair = self.store.sides[chosen].table.state(other).is_matched();
                 let found = if is_pair { self.numberings[chosen].find(id) } else { self.admit(chosen, other) };
                 let luck = |to: u32| (to ^ number).wrapping_mul(0x9e37_79b9) >> 8;
                 let plenty = |to: u32| u32::from(self.numberings[chosen].part.plenty[to as usize]);
