@@ -63,8 +63,10 @@ records! {
 
     /// The sender has neighbours of this free vertex that are at its solver on the diagonal. The highest score wins.
     30 => Offer { vertex: u64, score: u16 }
-    /// To a solver of the diagonal: an edge of a free vertex whose other end is there too.
-    31 => Visit { left: u64, right: u64 }
+    /// To a solver of the diagonal: a free chooser, which has edges to the next so many of the [`Visited`].
+    31 => Visitor { vertex: u64, edges: u8 }
+    /// A vertex of the solver's own line.
+    32 => Visited { vertex: u64 }
 }
 
 /// Why an edge is gathered.

@@ -56,7 +56,8 @@ impl Stage {
     /// The most that a cell may hear from one line after this stage, its news of pairs apart.
     pub fn cap_bytes(self, line_bytes: usize) -> usize {
         match self {
-            Self::Sample | Self::Relay | Self::Solve | Self::Offer | Self::Visit => line_bytes,
+            Self::Sample | Self::Relay | Self::Solve | Self::Offer => line_bytes,
+            Self::Visit => news_bytes(line_bytes),
             _ => 2 * line_bytes - news_bytes(line_bytes),
         }
     }

@@ -32,7 +32,7 @@ impl Shortlist {
     }
 
     /// The edges, best first.
-    pub fn finish(mut self) -> impl Iterator<Item = (u32, [Slot; 2])> {
+    pub fn finish(mut self) -> impl ExactSizeIterator<Item = (u32, [Slot; 2])> {
         self.edges.sort_unstable();
         self.edges.into_iter()
     }

@@ -5,15 +5,14 @@ use super::worth::{plenty, worth};
 use crate::budget::{self, news_bytes, news_bytes_within};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
-use crate::records::{Paired, Unpaired, Visit};
+use crate::records::{Paired, Unpaired, Visited, Visitor};
 use crate::solver::{NONE, NewsRoom, Numbering, Solved, Subgraph, flip_paths};
 use crate::store::{Slot, Status, Store};
 use crate::word::Word;
 
-/// What a solver needs for a chooser and a chosen vertex together, for an edge of its own, and for a visitor's.
+/// What a solver needs for a chooser and a chosen vertex together, and for an edge.
 const VERTICES_BYTES: usize = 48;
 const EDGE_BYTES: usize = 4;
-const VISIT_BYTES: usize = 12;
 /// It has a chooser for so many bytes of a line at most, which is about as many as it could announce pairs for.
 const LINE_BYTES_PER_CHOOSER: usize = 11;
 /// It keeps a chooser's scarcest neighbours among this many.
@@ -85,8 +84,9 @@ struct Roll<'a> {
     diagonal: &'a Diagonal,
     guests: Guests,
     numberings: [Numbering; 2],
-    /// The visitors' edges, as a chooser's number and a chosen vertex's.
-    visits: Vec<[u32; 2]>,
+    /// The edges so far, as in a [`Subgraph`].
+    starts: Vec<u32>,
+    ends: Vec<u32>,
     /// How many of the cell's own edges there is room for.
     edges_max: usize,
 }
@@ -100,21 +100,15 @@ impl<'a> Roll<'a> {
         line_bytes: usize,
         spare_bytes: usize,
     ) -> Self {
-        let visit_count = inbox.count::<Visit>(diagonal.chooser.other());
-        let spare_bytes = spare_bytes.saturating_sub(visit_count * VISIT_BYTES);
-        let wanted = store.sides.iter().map(|side| side.table.slots() as usize).max().unwrap_or(0) + visit_count;
+        let visits = inbox.count::<Visited>(diagonal.chooser.other());
+        let spare_bytes = spare_bytes.saturating_sub(visits * EDGE_BYTES);
+        let wanted = store.sides.iter().map(|side| side.table.slots() as usize).max().unwrap_or(0) + visits;
         let len_max = wanted.min(line_bytes / LINE_BYTES_PER_CHOOSER).min(spare_bytes * 3 / 4 / VERTICES_BYTES);
         let numberings = [0, 1].map(|at| Numbering::new(len_max, diagonal.coin.with(at)));
-        let edges_max = (spare_bytes - len_max * VERTICES_BYTES) / EDGE_BYTES;
-        let mut roll = Self { store, diagonal, guests, numberings, visits: Vec::with_capacity(visit_count), edges_max };
-
-        let sides = [diagonal.chooser, diagonal.chooser.other()];
-        for Visit { left, right } in inbox.records(sides[1]) {
-            if let [Some(from), Some(to)] = sides.map(|side| roll.admit_visited(side, [left, right][side])) {
-                roll.visits.push([from, to]);
-            }
-        }
-        roll.visits.sort_unstable();
+        let edges_max = ((spare_bytes - len_max * VERTICES_BYTES) / EDGE_BYTES).min(store.edges.count as usize);
+        let (starts, ends) = (Vec::with_capacity(len_max + 1), Vec::with_capacity(visits + edges_max));
+        let mut roll = Self { store, diagonal, guests, numberings, starts, ends, edges_max };
+        roll.admit_visitors(inbox);
         let near = &store.sides[diagonal.chooser];
         for slot in 0..near.table.slots() {
             if roll.is_guest(diagonal.chooser, slot) && roll.neighbours(slot).next().is_some() {
@@ -122,6 +116,22 @@ impl<'a> Roll<'a> {
             }
         }
         roll
+    }
+
+    /// Makes the visitors the first choosers, and takes in their edges.
+    fn admit_visitors(&mut self, inbox: &Inbox) {
+        let (chooser, line) = (self.diagonal.chooser, self.diagonal.chooser.other());
+        for Visitor { vertex, .. } in inbox.records(line) {
+            self.numberings[chooser].try_add(vertex, NONE, 0);
+        }
+        let (count, mut visited) = (self.numberings[chooser].len() as usize, inbox.records(line));
+        for Visitor { edges, .. } in inbox.records(line).take(count) {
+            self.starts.push(self.ends.len() as u32);
+            for Visited { vertex } in visited.by_ref().take(edges.into()) {
+                let end = self.admit_visited(line, vertex);
+                self.ends.extend(end);
+            }
+        }
     }
 
     /// Whether the solver may have a vertex that it did not hear of in a visit.
@@ -148,7 +158,7 @@ impl<'a> Roll<'a> {
         neighbours.filter(move |&other| self.is_guest(chosen, other) && worth(near, slot, far, other) >= bar)
     }
 
-    /// The number of an end of a visit. The sender was sure that it is free, unless this cell owns its pair.
+    /// The number of a visitor's neighbour. The sender was sure that it is free, unless this cell owns its pair.
     fn admit_visited(&mut self, side: Side, id: u64) -> Option<u32> {
         let table = &self.store.sides[side].table;
         let slot = table.find(id);
@@ -185,18 +195,11 @@ impl<'a> Roll<'a> {
     fn into_subgraph(mut self) -> Subgraph {
         let (chooser, chosen) = (self.diagonal.chooser, self.diagonal.chooser.other());
         let (near, choosers) = (&self.store.sides[chooser], self.numberings[chooser].len());
-        let own_edges = self.edges_max.min(self.store.edges.count as usize);
-        let mut ends = Vec::with_capacity(own_edges + self.visits.len());
-        let mut starts = Vec::with_capacity(choosers as usize + 1);
-        let (visits, mut slots, mut options) = (std::mem::take(&mut self.visits), Vec::new(), Vec::new());
-        let (mut visits_left, mut edges_left) = (visits.iter().peekable(), self.edges_max);
-        for number in 0..choosers {
-            starts.push(ends.len() as u32);
-            while let Some(&[_, to]) = visits_left.next_if(|&&[from, _]| from == number) {
-                ends.push(to);
-            }
-            let slot = near.table.find(self.numberings[chooser].part.ids[number as usize]);
-            let Some(slot) = slot.filter(|&slot| self.is_guest(chooser, slot)) else { continue };
+        let (mut slots, mut options, mut edges_left) = (Vec::new(), Vec::new(), self.edges_max);
+        for number in self.starts.len() as u32..choosers {
+            self.starts.push(self.ends.len() as u32);
+            let id = self.numberings[chooser].part.ids[number as usize];
+            let slot = near.table.find(id).expect("all but the visitors have records here");
             slots.extend(self.neighbours(slot).take(OPTIONS_MAX));
             for other in slots.drain(..) {
                 // A pair that came in now would bring a chooser too late for its edges.
@@ -211,11 +214,11 @@ impl<'a> Roll<'a> {
             // Those with few edges leave room for those with many.
             let kept = options.len().min((2 * edges_left).div_ceil((choosers - number) as usize + 1));
             edges_left -= kept;
-            ends.extend(options.drain(..).take(kept).map(|(_, to)| to));
+            self.ends.extend(options.drain(..).take(kept).map(|(_, to)| to));
         }
-        starts.push(ends.len() as u32);
+        self.starts.push(self.ends.len() as u32);
         let [left, right] = self.numberings.map(|numbering| numbering.part);
         let [choosers, chosen] = chooser.arrange(left, right);
-        Subgraph { choosers, chosen, starts, ends }
+        Subgraph { choosers, chosen, starts: self.starts, ends: self.ends }
     }
 }

@@ -10,13 +10,18 @@ use super::worth::worth;
 use crate::gather::Shortlist;
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
-use crate::records::{Offer, Visit};
+use crate::records::{Offer, Visited, Visitor};
 use crate::store::{Slot, Status, Store, Vertices};
+use crate::word::Word;
 
 /// A hub finds a mate among this many of its neighbours, or else in a later pass.
 const LINKS_MAX: usize = 256;
 /// More edges than this from one visitor give a solver nothing but work.
 const VISITS_MAX: usize = 16;
+/// An edge's key is its rank among its chooser's, and below that its cost.
+const RANK_SHIFT: u32 = 24;
+/// Sorting out the edges takes more memory than sending them, which matters where one channel is a whole line.
+const LINE_BYTES_PER_EDGE: usize = 20;
 /// How much more a free neighbour is worth than one whose mate would have to move.
 const FREE_FACTOR: f32 = 2.0;
 /// Luck breaks ties, by raising an offer up to so many times.
@@ -34,8 +39,12 @@ pub fn offer(store: &Store, diagonal: &Diagonal, outbox: &mut Outbox) {
             list.consider(!(sum * luck).to_bits(), [slot; 2]);
         }
     }
-    for (key, [slot, _]) in list.finish().take(room) {
-        outbox.broadcast(side, Offer { vertex: choosers.table.id(slot), score: (!key >> 16) as u16 });
+    // An offer's score is its rank among the cell's. Prices can be off for a whole line, whose solver would be mobbed.
+    let best = list.finish().take(room);
+    let count = best.len();
+    for (rank, (_, [slot, _])) in best.enumerate() {
+        let score = u16::MAX - (usize::from(u16::MAX) * rank / count) as u16;
+        outbox.broadcast(side, Offer { vertex: choosers.table.id(slot), score });
     }
 }
 
@@ -43,7 +52,8 @@ pub fn offer(store: &Store, diagonal: &Diagonal, outbox: &mut Outbox) {
 pub fn visit(store: &Store, diagonal: &Diagonal, inbox: &Inbox, outbox: &mut Outbox) {
     let (side, choosers) = (diagonal.chooser, &store.sides[diagonal.chooser]);
     let (winners, to) = (winners(store, side, inbox), diagonal.position_across());
-    let (mut list, mut edges) = (Shortlist::new(outbox.room::<Visit>(side.other(), to)), Vec::new());
+    let room = outbox.room::<Visited>(side.other(), to).min(outbox.line_bytes() / LINE_BYTES_PER_EDGE);
+    let (mut list, mut edges) = (Shortlist::new(room), Vec::new());
     for slot in free_slots(choosers) {
         // Every cell of the line that is sure of the chooser finds the same solver.
         let solver = match winners.binary_search_by_key(&slot, |&(slot, ..)| slot) {
@@ -55,14 +65,31 @@ pub fn visit(store: &Store, diagonal: &Diagonal, inbox: &Inbox, outbox: &mut Out
             edges.sort_unstable();
             // Every visitor gets its first edge through before any gets its second.
             for (rank, (cost, other)) in (0..).zip(edges.drain(..).take(VISITS_MAX)) {
-                list.consider((rank << 24) | (cost >> 8), side.arrange(slot, other));
+                list.consider((rank << RANK_SHIFT) | (cost >> (u32::BITS - RANK_SHIFT)), [slot, other]);
             }
         }
     }
     drop(winners);
-    for (_, slots) in list.finish() {
-        let [left, right] = store.ids(slots);
-        outbox.offer(side.other(), to, Visit { left, right });
+    send_visits(store, diagonal, list, outbox);
+}
+
+/// Sends as many of the best edges as fit, naming each visitor once.
+fn send_visits(store: &Store, diagonal: &Diagonal, list: Shortlist, outbox: &mut Outbox) {
+    let (line, to) = (diagonal.chooser.other(), diagonal.position_across());
+    // Two records' worth is kept for the head of the second run.
+    let mut room_bytes = outbox.room::<Visited>(line, to).saturating_sub(2) * Visited::BYTES;
+    let fits = |&(key, _): &(u32, [Slot; 2])| {
+        let bytes = Visited::BYTES + if key >> RANK_SHIFT == 0 { Visitor::BYTES } else { 0 };
+        room_bytes.checked_sub(bytes).inspect(|&left_bytes| room_bytes = left_bytes).is_some()
+    };
+    let mut edges: Vec<_> = list.finish().take_while(fits).collect();
+    edges.sort_unstable_by_key(|&(key, [slot, _])| (slot, key));
+    for own in edges.chunk_by(|a, b| a.1[0] == b.1[0]) {
+        let vertex = store.sides[diagonal.chooser].table.id(own[0].1[0]);
+        outbox.send(line, to, Visitor { vertex, edges: own.len() as u8 });
+    }
+    for (_, [_, other]) in edges {
+        outbox.send(line, to, Visited { vertex: store.sides[line].table.id(other) });
     }
 }
 
