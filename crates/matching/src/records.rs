@@ -60,6 +60,8 @@ records! {
     18 => Priced { vertex: u64, price: Price }
     /// From the owner of the vertex's pair: its mate's price.
     19 => MatePriced { vertex: u64, price: Price }
+    /// To a home: some of the sender's [`Share`]s did not fit, so its sums would be too small.
+    29 => SharesLost { unused: u8 }
 
     /// The sender has neighbours of this free vertex that are at its solver on the diagonal. The highest score wins.
     30 => Offer { vertex: u64, score: u16 }

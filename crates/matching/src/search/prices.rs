@@ -15,9 +15,9 @@ use roundhouse_model::Coin;
 use serde::{Deserialize, Serialize};
 
 use super::Standing;
-use crate::layout::Side;
+use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
-use crate::records::{MatePriced, Priced, Share};
+use crate::records::{MatePriced, Priced, Share, SharesLost};
 use crate::store::{Slot, Store, refill};
 use crate::word::Word;
 
@@ -98,6 +98,11 @@ impl Pricing {
                 vertices.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
                 bunch.drain(..).for_each(|slot| send_share(store, side, slot, outbox));
             }
+            for home in 0..store.layout.line_len(side) as Position {
+                if outbox.room::<Share>(side, home) == 0 {
+                    outbox.send(side, home, SharesLost::default());
+                }
+            }
         }
     }
 }
@@ -117,12 +122,13 @@ pub fn settle(store: &Store, inbox: &Inbox, coin: Coin, outbox: &mut Outbox) {
         let mut shares: Vec<Share> = inbox.collect(side);
         // The sum's bits are part of the key, so that floats are added in one order whatever the library's sort.
         shares.sort_unstable_by_key(|share| (share.vertex, share.sum_bits));
-        let table = &store.sides[side].table;
+        let (table, is_whole) = (&store.sides[side].table, inbox.count::<SharesLost>(side) == 0);
         for shares in shares.chunk_by(|a, b| a.vertex == b.vertex) {
             let (vertex, sum) = (shares[0].vertex, shares.iter().map(|share| f32::from_bits(share.sum_bits)).sum());
             let Some(old) = table.find(vertex).map(|slot| table.prices(slot).own) else { continue };
             let price = old.moved_towards(sum, OVERSHOOT, coin.toss(vertex) as u8);
-            if price != old && outbox.can_broadcast::<Priced>(side) {
+            // A part of the sum would raise the prices of a whole line. It is better than nothing only for a newcomer.
+            if price != old && (is_whole || !old.is_known()) && outbox.can_broadcast::<Priced>(side) {
                 outbox.broadcast(side, Priced { vertex, price });
             }
         }
