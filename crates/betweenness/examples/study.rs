@@ -31,6 +31,9 @@ struct Arguments {
     /// Give the cells the room of nodes that do nothing else, as from 96 workers up.
     #[arg(long)]
     own_nodes: bool,
+    /// How many samples to try first, in place of the usual number.
+    #[arg(long)]
+    samples: Option<u64>,
     /// The cells, as ROWSxCOLUMNS.
     #[arg(long, default_value = "1x3")]
     grid: String,
@@ -141,6 +144,9 @@ fn main() -> Result<()> {
     let truth = truth(&arguments.truth, &routes)?;
     for seed in (arguments.first_seed..).take(arguments.seeds as usize) {
         let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
+        if let Some(samples) = arguments.samples {
+            measure = measure.with_effort(Effort { samples, ..Effort::USUAL });
+        }
         if arguments.own_nodes {
             measure = measure.on_own_nodes();
         }

@@ -2,12 +2,13 @@
 
 mod support;
 
+use roundhouse_betweenness::Effort;
 use roundhouse_model::{Op, Update};
 use roundhouse_rounds::Measure;
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Route, Traffic};
 
-use self::support::{HASTY, Rig, complete, cramped, measure};
+use self::support::{HASTY, Rig, complete, cramped, inserts, measure};
 
 /// Loads the graph in two jobs, changes it, and deletes it in two: where room is tightest, and where it ramps up.
 fn survive(routes: Vec<Route>) {
@@ -87,4 +88,26 @@ fn a_grid_of_equal_weights() {
 fn a_dense_graph_beside_lone_edges() {
     let lone = (0..EDGES / 20).map(|at| (1_000 + 2 * at, 1_001 + 2 * at, 1));
     survive(complete(450, 1_000).into_iter().chain(lone).collect());
+}
+
+/// Between the least room and a comfortable one, each stage in turn only just fits.
+#[test]
+fn every_room_between_the_least_and_the_comfortable() {
+    let shapes = [
+        routes::grid(30_000, 1, 1),
+        routes::roads(50_000, 1),
+        routes::hub_and_spoke(45_000, 1),
+        routes::small_world(30_000, 2, 9, 1),
+    ];
+    for (routes, first_kib) in shapes.into_iter().zip((0..).step_by(100)) {
+        for node_kib in (3_000 + first_kib..7_000).step_by(400) {
+            let measure =
+                measure(2, 2, 1).on_shared_nodes(node_kib << 10).with_effort(Effort { rounds_max: 20, ..HASTY });
+            let mut rig = Rig::new(measure);
+            // A load has its reservations to spare, which later jobs do not.
+            rig.run(&inserts(routes.clone()));
+            let (peak_bytes, room_bytes) = rig.peak_and_room_bytes();
+            assert!(peak_bytes <= room_bytes, "{peak_bytes} of {room_bytes} on nodes of {node_kib} KiB");
+        }
+    }
 }

@@ -127,7 +127,7 @@ impl Level {
     }
 
     pub fn first_bytes(edges: usize, vertices: usize) -> usize {
-        edges * Ends::<u8>::EDGE_BYTES + vertices * (NODE_BYTES + 4) + grown_bytes::<Arc>(Self::first_arcs_max(edges))
+        edges * Ends::<u8>::EDGE_BYTES + vertices * (NODE_BYTES + 4) + Self::first_arcs_max(edges) * size_of::<Arc>()
     }
 
     /// The graph without its hubs. No home gets many arcs of one vertex, as only hubs have many.
@@ -143,10 +143,10 @@ impl Level {
         ids.sort_unstable();
         let mut nodes = Nodes { loads: vec![1; ids.len()], labels: ids.clone(), ids };
         let mut anchor_weights = vec![u32::MAX; nodes.ids.len()];
-        let mut arcs = Vec::new();
 
         let hubs =
             directory.look_up(link, store.table().iter(), |id| u8::from(directory.get(id).degree > DEGREE_MAX)).await;
+        let mut arcs = Vec::with_capacity(Self::first_arcs_max(edges_max));
         let notes = store.table().iter().flat_map(|edge| {
             let [a_is_hub, b_is_hub] = hubs.of(edge).map(|flag| flag == 1);
             [(edge.a, a_is_hub, edge.b, b_is_hub), (edge.b, b_is_hub, edge.a, a_is_hub)].map(|way| match way {
@@ -163,13 +163,18 @@ impl Level {
                 Some(weight) if weight < anchor_weights[from] => {
                     (anchor_weights[from], nodes.labels[from]) = (weight, note.other);
                 }
-                None if arcs.len() < Self::first_arcs_max(edges_max) => {
-                    grow(&mut arcs).push(Arc { from: from as u32, weight: 1, to: note.other });
+                None if arcs.len() < arcs.capacity() => {
+                    arcs.push(Arc { from: from as u32, weight: 1, to: note.other });
                 }
                 _ => {}
             }
         })
         .await;
+        // Shrinking may copy, for which there is room only in what the answers took.
+        drop(hubs);
+        if arcs.len() <= edges_max {
+            arcs.shrink_to_fit();
+        }
         Self { layout, nodes, arcs }
     }
 
@@ -186,7 +191,7 @@ impl Level {
 
     pub fn size(&self, below_bytes: usize) -> Size {
         let Nodes { ids, loads, labels } = &self.nodes;
-        let arc_bytes = grown_bytes::<Arc>(self.arcs.len()) + grown_bytes::<Note>(self.crossings_max());
+        let arc_bytes = self.arcs.capacity() * size_of::<Arc>() + grown_bytes::<Note>(self.crossings_max());
         let bytes = below_bytes + self.nodes.bytes() + ids.len() * CLUSTERING_NODE_BYTES + arc_bytes;
         let mut size = Size { bytes: bytes as u64, linked_records: self.arcs.len() as u64 / 2, ..Size::default() };
         for (node, is_linked) in self.linked().into_iter().enumerate() {
