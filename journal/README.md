@@ -18,7 +18,8 @@ One entry for each design decision: the problem, the options with their figures,
 | [matching-rounds](matching-rounds.md) | five exchanges a job, against propose and accept |
 | [matching-quality](matching-quality.md) | from maximal to near-maximum |
 | [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
-| [betweenness-method](betweenness-method.md) | four ways to search, under one promise of room |
+| [betweenness-method](betweenness-method.md) | a ladder of searches, under one promise of room |
+| [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
 

@@ -12,7 +12,7 @@ samples, which is two thirds of the 1,000th score on `roads`. It also gives no c
 
 The first three were weighed on paper. In each of six lanes, two sources from neighbouring strata add their flows with opposite random signs. A lane then looks
 like the estimate's error at all vertices together, so its largest value is a draw of the largest error, with no union bound. The bound is the mean of the
-six peaks plus 2.8 of their deviations. It is doubled where the samples are both sources and targets, and a term is added for the pairs within a stratum, which no noise can show.
+six peaks plus 2.8 of their deviations. It is doubled where the samples are both sources and targets, or widened by √2 where they are split into the two, and a term is added for the pairs within a stratum, which no noise can show.
 
 **This is a statistical bound and not a proof.** It leans on the error being near normal, and on neighbouring strata differing at least as much as one stratum does within itself.
 
@@ -27,14 +27,24 @@ The largest error over the listed vertices whose true score is known (the top 2,
 | Seattle, 3 and 8 cells | 20 | 6,144 | 0.0041 | 0.29–0.83 | 0 |
 | `roads`, 3M | 3 | 4,100 | 0.0046 | 0.41–0.47 | 0 |
 | `hubs`, 3M | 3 | 16,400 | 0.0040 | 0.22–0.69 | 0 |
+| Seattle, 3 to 20 cells, split (31e11d6) | 16 | 8,192 | 0.0040 | 0.22–0.55 | 0 |
+| `roads`, 3M, split | 13 | 4,100 | 0.0063 | 0.29–0.49 | 0 |
 
-The bound is about two and a half times the usual error, and 0.07 of Hoeffding's on `roads`. No miss in 86 runs says that it could be about a quarter tighter at 90%.
+The bound is about two and a half times the usual error, and 0.1 of Hoeffding's on `roads`. No miss in 115 runs says that it could be about a quarter tighter at 90%.
 We left that as slack, because six lanes estimate a spread only roughly. The crate's tests repeat the check under 24 seeds for each method, waves included.
 
 On `hubs` the bound is wider than the 1,000th score (0.0013), although recall is 0.96. One number must cover the largest hubs too, and their errors are the largest.
 
+## Graphs that are searched as they are
+
+There each sample, a pair or a source, gives every vertex a share directly, so each vertex has its own variance. A union over all vertices would pay for millions that have none.
+Normal tails fall so fast that the union is no worse than over (sum of variances / largest variance) vertices of the largest, which is what the bound uses. It adds 3 / samples for what no sample
+saw, and the share of the pairs whose search was abandoned. In eleven runs on graphs of 30,000 vertices the largest error was 0.17 to 0.60 of it. It is loose along a path, whose vertices all err alike.
+
 ## How many samples
 
 Seattle's recall with 4,096 was 0.972 to 0.999 over twenty seeds, too near the target of 0.97, as many vertices of one road have almost the 1,000th score.
-Graphs of middling size now get 6,144, at about twice the CPU. That gave 0.978 to 0.997 over the same seeds, and 0.973 once on a later layout: a smaller gain than we hoped for.
+6,144 took about twice the CPU, and gave 0.978 to 0.997 over the same seeds, and 0.973 once on a later layout: a smaller gain than we hoped for.
+Since only half of the samples are sources, graphs of middling size get 8,192: 0.973 to 0.996 in sixteen runs. The floor hardly moves, and it is the same on `roads` with 3M vertices. Ten seeds
+gave 0.972 to 0.999 with 4,100 samples and 0.973 to 0.998 with 6,160, nearly all at one end or the other. It looks like two stretches of road that tie for the last places, so we kept 4,100 there.
 Where the core is tiny, as around hubs, the samples are raised as far as a budget of visits allows. A first rule doubled them on `roads` too, for no target's benefit.

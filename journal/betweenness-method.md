@@ -1,4 +1,4 @@
-# Betweenness: four ways to search, under one promise of room
+# Betweenness: a ladder of searches, under one promise of room
 
 Roads are thousands of hops across, so a round for each hop is out. The design's answer is to contract regions and gather the
 core. What it left open is what to do when that fails, since an acknowledged edge can never be refused and a cell may not pass its room.
@@ -15,16 +15,41 @@ machine that was overloaded throughout (load average 30 to 160 on 32 cores): tru
 | **Store by hash, and keep a copy in the regions** | Chosen. It costs 21 bytes an edge. In return the order, the regions and their contractions are a cache. |
 
 So a job is a ladder, and each rung works out its bytes before it allocates: the old regions; new regions, with fewer samples while the core
-is too large; the uncontracted graph, gathered; and *waves*, a Bellman–Ford over the stores that needs no more than the room's formula gives.
-Room is linear in the edges. A concave formula would suit the core better, but each insert would have to be charged the steepest slope, and a
-manual batch of 200,000 would then be refused long before the cluster is full.
+is too large; and then [the graph as it is](betweenness-plain.md), down to *waves*, which need no more than the room's formula gives.
 
 The promise is checked at every step of every test in the crate, on lone edges, stars, paths, trees, grids and small worlds. A throwaway driver
-also ran 210 random mixtures of such shapes, on 1 to 42 cells, with mass deletions and sudden hubs. None passed its room. It dropped about one
-mixture in seven for taking over 500 rounds, which is the weakness below.
+also ran 210 random mixtures of such shapes, on 1 to 42 cells, with mass deletions and sudden hubs. None passed its room. That was
+before the room followed the graph's shape.
 
 One economy failed. To make more room for a large city on three nodes, 1ed0865 charged 108 bytes an edge there instead of 133. Graphs of 5,000 to 12,000
 vertices then had room for only half of their samples, and their bound doubled to 0.010, which a test of the contract caught. It was taken back: 182,000 edges fit anyway.
+
+## Room follows the shape
+
+At first room was 208 bytes for each edge, which is what waves need if every edge has two vertices of its own. Twenty cells were then full at 4.1M edges, and refused a grid
+of 3M vertices. An insert must still be charged the worst case, but a result may hand back what the graph does not need. So the room is now the largest of three figures:
+
+- **Waves:** 100 bytes an edge and 54 a vertex. By that sum twenty cells hold 7.6M edges of a grid.
+- **Exact scores:** 18 bytes on every cell for each edge that deletions could leave among 4,096 vertices, bounded from the degrees. Such a graph is then always gathered, and
+  never searched by waves. The price is that a very dense graph is refused from about 2.4M edges, and that an insert reserves 20 bytes on twenty cells where it reserved 10.
+- **Comfort:** the old figure, but only up to seven eighths of the smallest node. Cells on nodes of their own get there five times as fast, as nobody else wants the room.
+
+The study then showed a 3M grid at 43.6 MB in a room of 43.1: a list of arcs was copied as it grew, when ordering only just fitted. The tests had tried only the
+least room and a comfortable one. They now step through those between.
+
+## Half of the searches
+
+Searching the core was 12.5 of a warm refresh's 17.5 CPU-s, after a heap of four ways and lengths kept beside the hops (e55f4f6; 23 to 27 before, on a busier machine).
+Fewer sources would cost accuracy, and sweeps over several sources at once need a full hierarchy on every cell. But a path counts the same from either end. If one of each two neighbouring
+samples is a source and the other a target, the first-order error is that of the whole square, and only the much smaller interaction between the two ends grows.
+
+| Seattle on eight cells, ten seeds, 6,144 samples | sources | CPU-s, cold | recall | largest error |
+|---|--:|--:|--:|--:|
+| every sample is both (e55f4f6) | 6,144 | 9.0 | 0.980–0.996 | 0.00125–0.00202 |
+| halves (92fa3cc) | 3,072 | 4.4 | the same in every seed | the same within 0.00001 |
+
+A warm refresh of 3M `roads` now takes 12.2 to 13.6 CPU-s, of which about 5 are contraction. The bound there grew from 0.005 to 0.0065, as the noise now compares sources
+two strata apart. Thread priority is the runtime's part of keeping this out of the matching's way.
 
 ## A job is an `async fn`
 
@@ -32,20 +57,3 @@ A cold job has about twenty kinds of exchange, some of them repeated until a win
 state machine that would have been most of the crate. Instead the cell polls one future, once a round, and `link.shuffle(..).await` ends a round.
 Cells are saved only between jobs, so the future never has to be. The price was one fight with the compiler, which cannot prove such a future
 `Send` when it holds iterator closures; the exchanges return boxed futures for that reason.
-
-## What does not contract
-
-| graph | cells | method | sources | bound | rounds | sent |
-|---|--:|---|--:|--:|--:|--:|
-| Barabási–Albert, 90k vertices | 3 | gathered | 1,111 | 0.015 | 21 | 52 MB |
-| grid of equal weights, 90k | 3 | gathered | 1,113 | 0.003 | 29 | 54 MB |
-| Barabási–Albert, 100k | 8 | waves | 39 | 0.24 | 793 | 3.1 GB |
-| grid of equal weights, 250k | 12 | waves | 23 | 0.22 | 7,449 | 2.7 GB |
-| complete, 1,000 vertices (451ec14) | 20 | waves, exact | 1,000 | 0 | 4,382 | 57 GB |
-| the same, once a gathered edge took 16 bytes and not 32 (499c030) | 20 | gathered, exact | 1,000 | 0 | 24 | 0.4 GB |
-
-Waves keep the promises, and are good for little else. More cells make it worse, as each has less room for an edge of the whole graph. Three things are left undone:
-
-- **Pair sampling** by searches from both ends would be far better on small worlds (0.91 recall in the prototype), and useless on grids. We built only the general method.
-- **Waves run on the raw graph.** A road network with one large dense part pays four rounds for each hop of its roads.
-- **Exact scores of a dense graph** of more than about 650,000 edges on twenty cells (fewer on more cells) still go by waves, with tens of gigabytes of messages.

@@ -42,8 +42,13 @@ Allowing six, with longer searches for witnesses, doubled the work and made the 
 | stop where a region's output comes out the same, with the two changes above | 155M | 22M–24M | 14–15% |
 | four parts to a region | 167M | 19M–21M | 11–13% |
 | retry a vertex that was refused only once it has lost a neighbour (451ec14) | 169M | 17.1M–17.9M | 10.1–10.6% |
+| leaves of 700 edges and not 1,024 | 176M | 14.8M–18.8M | 8.4–10.7% |
+| give up on witnesses after 12 vertices and not 20 (the core grows by 11%) | 135M | 13.6M–15.0M | 10.0–11.1% |
+| eliminate up to degree 7 and not 10 (the core grows by 6%) | 160M | 15.5M–16.5M | 9.7–10.3% |
+| **two parts to a region** (e55f4f6), and none of the three above | 174M | 13.3M–14.9M | 7.7–8.6% |
 
-Two other seeds gave 8.1% and 10.1%, so the target of 10% is narrowly missed. Under the benchmark's 5,000 updates a second all this saves nothing,
+The last four rows are six jobs each. We had expected more levels to cost as much as they saved. They add 2 MB a cell, and two other seeds gave 7.0% and 8.1%.
+Under the benchmark's 5,000 updates a second all this saves nothing,
 since a job of 35,000 updates touches every leaf. What does last from job to job is the order, and that is what saves the rounds.
 
 ## Rounds

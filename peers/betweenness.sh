@@ -17,6 +17,6 @@ if [ ! -e "$folder/roads.csv" ]; then
     wait $!
     study --print-graph > "$folder/roads.csv"
 fi
-python3 peers/estimate_betweenness.py "$folder/roads.csv" "$folder/roads-1.csv" "$folder/roads-2.csv" 512 "$threads" &
+python3 peers/estimate_betweenness.py "$folder/roads.csv" "$folder/roads-1.csv" "$folder/roads-2.csv" 512 "$seed" "$threads" &
 study --grid 4x5 --own-nodes --first-seed "$seed" --truth "$folder/roads-1.csv,$folder/roads-2.csv" --updates 100,25000
 wait $!
