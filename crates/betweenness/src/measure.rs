@@ -36,7 +36,7 @@ impl Betweenness {
 
     /// The same measure for cells on nodes that have only `room_bytes` for all measures.
     pub fn on_shared_nodes(self, room_bytes: u64) -> Self {
-        Self { layout: Layout { room: self.layout.room.within(room_bytes), ..self.layout }, ..self }
+        Self { layout: Layout { room: self.layout.room.on_shared_nodes(room_bytes), ..self.layout }, ..self }
     }
 
     /// Any cell may have edges of a vertex, so its deletion goes to all.

@@ -42,9 +42,9 @@ const EMPTY_BYTES: u64 = 704 << 10;
 /// Every cell gathers the whole core, however many cells there are. So where there are more, each starts with more.
 const START_BYTES_PER_CELL: u64 = 300 << 10;
 /// The core of a small graph is most of it. So at first an insert brings this many times its cost on top: up to the
-/// second figure, or on nodes that no other cell needs, for as long as the cell is comfortable.
+/// second figure, or on a node that no other cell needs, up to most of the node.
 const STEEPNESS: u64 = 4;
-const RAMP_BYTES_MAX: u64 = 1 << 20;
+const SMALL_GRAPH_BYTES: u64 = 1 << 20;
 /// A degree up to this is not counted in [`Shape::excess_degree`].
 const USUAL_DEGREE: u64 = 32;
 
@@ -77,11 +77,12 @@ impl Shape {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Room {
     cells: u64,
-    /// What is comfortable: at first, for an edge over all cells, and at most.
+    /// What is comfortable: at first, and for an edge over all cells.
     base_bytes: u64,
     edge_bytes: u64,
-    comfortable_bytes_max: u64,
-    ramp_bytes_max: u64,
+    /// All that a node has to give, and whether no other cell wants any of it.
+    node_bytes: u64,
+    is_alone: bool,
 }
 
 impl Room {
@@ -93,36 +94,46 @@ impl Room {
             16.. => EDGE_BYTES + cells.saturating_sub(20) * CORE_BYTES,
         };
         let base_bytes = ((cells - 1) * START_BYTES_PER_CELL).min(setup.cell_bytes_max / 8).max(EMPTY_BYTES);
-        Self { cells, base_bytes, edge_bytes, comfortable_bytes_max: 0, ramp_bytes_max: RAMP_BYTES_MAX }
-            .within(setup.cell_bytes_max)
+        Self { cells, base_bytes, edge_bytes, node_bytes: setup.cell_bytes_max, is_alone: false }
     }
 
-    /// Comfort leaves an eighth of `node_bytes` for the reservations of changing weights, which are inserts too.
-    pub fn within(self, node_bytes: u64) -> Self {
-        Self { comfortable_bytes_max: (node_bytes / 8 * 7).max(self.base_bytes), ..self }
+    pub fn on_shared_nodes(self, node_bytes: u64) -> Self {
+        Self { node_bytes, is_alone: false, ..self }
     }
 
     pub fn on_own_nodes(self) -> Self {
-        Self { ramp_bytes_max: u64::MAX, ..self }
+        Self { is_alone: true, ..self }
     }
 
     /// How much more room every cell may need after `inserts`, apart from the ramp.
+    ///
+    /// Reservations set the pace of a load, and exact scores can cost more than comfort. So where a long ramp harms no other
+    /// cell, it pays for them.
     pub fn growth_bytes(&self, inserts: u64) -> u64 {
-        (inserts * self.edge_bytes).div_ceil(self.cells).max(self.exact_bytes(inserts))
+        let exact_bytes = self.exact_bytes(inserts).div_ceil(if self.is_alone { 1 + STEEPNESS } else { 1 });
+        (inserts * self.edge_bytes).div_ceil(self.cells).max(exact_bytes)
     }
 
     fn exact_bytes(&self, edges: u64) -> u64 {
         edges * EXACT_BYTES.0 + (edges * EXACT_BYTES.1).div_ceil(self.cells)
     }
 
-    fn ramp_bytes(&self, edges: u64) -> u64 {
-        (STEEPNESS * self.growth_bytes(edges)).min(self.ramp_bytes_max)
+    /// Where comfort stops being steep, for a cell that is alone. The rest lets a load go on in large jobs.
+    fn steep_bytes_max(&self) -> u64 {
+        if self.is_alone { self.node_bytes / 8 * 5 } else { 0 }
+    }
+
+    /// Where it ends. The rest is for the reservations of changing weights, which are inserts too.
+    fn comfortable_bytes_max(&self) -> u64 {
+        (self.node_bytes / 8 * 7).max(self.base_bytes)
     }
 
     /// The least that the room is when the graph has `edges`. It is all that contraction counts on.
     pub fn comfortable_bytes(&self, edges: u64) -> usize {
-        let bytes = (edges * self.edge_bytes).div_ceil(self.cells) + self.ramp_bytes(edges);
-        (self.base_bytes + bytes).min(self.comfortable_bytes_max) as usize
+        let level_bytes = self.base_bytes + (edges * self.edge_bytes).div_ceil(self.cells);
+        let steep_bytes = level_bytes + STEEPNESS * self.growth_bytes(edges);
+        let bytes = steep_bytes.min(self.steep_bytes_max().max(level_bytes + SMALL_GRAPH_BYTES));
+        bytes.min(self.comfortable_bytes_max()) as usize
     }
 
     pub fn bytes(&self, shape: Shape) -> usize {
@@ -131,11 +142,19 @@ impl Room {
         self.comfortable_bytes(shape.edges).max(needed_bytes as usize)
     }
 
+    /// How high the ramp must go for exact scores: so high that the node is full before they could outgrow the claim.
+    fn exact_ramp_top_bytes(&self, shape: Shape) -> u64 {
+        let left_bytes = self.node_bytes.saturating_sub(EMPTY_BYTES + self.exact_bytes(shape.exact_edges_max()));
+        let inserts_left = left_bytes * self.cells / self.exact_bytes(self.cells);
+        if self.is_alone { self.node_bytes.saturating_sub(self.growth_bytes(inserts_left)) } else { 0 }
+    }
+
     pub fn outcome(&self, summary: &Summary, shape: Shape) -> Outcome {
         let cell_bytes = self.bytes(shape) as u64;
-        let to_come_bytes = self.ramp_bytes_max - self.ramp_bytes(shape.edges);
-        let bytes_max = to_come_bytes.min(self.comfortable_bytes_max.saturating_sub(cell_bytes));
-        let ramp = Ramp { steepness: STEEPNESS, bytes_max };
+        let small_bytes = SMALL_GRAPH_BYTES.saturating_sub(STEEPNESS * self.growth_bytes(shape.edges));
+        let top_bytes = (cell_bytes + small_bytes).min(self.comfortable_bytes_max());
+        let top_bytes = top_bytes.max(self.steep_bytes_max()).max(self.exact_ramp_top_bytes(shape));
+        let ramp = Ramp { steepness: STEEPNESS, bytes_max: top_bytes.saturating_sub(cell_bytes) };
         Outcome { summary: summary.encode(), cell_bytes, ramp, unfinished: false }
     }
 }
@@ -192,5 +211,37 @@ impl Allowance {
     /// The same for work that cannot be skipped, and that the table above has provided for.
     pub fn window_beside_vital(self, bytes: usize) -> usize {
         self.window_beside(bytes).unwrap_or(self.narrowest_window_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::Grid;
+
+    use super::*;
+
+    #[test]
+    fn no_inserts_that_the_log_would_admit_need_more_than_it_reserved() {
+        let node_bytes = 48 << 20;
+        for (rows, columns) in [(1, 1), (1, 3), (3, 4), (4, 5), (8, 8), (20, 20)] {
+            let grid = Grid::new(rows, columns);
+            let room = Room::new(Setup { seed: 1, grid, cell_bytes_max: node_bytes, epsilon_thousandths: 100 });
+            let counts = || std::iter::successors(Some(0), |count| Some(count * 5 / 4 + 100)).take(50);
+            let dense = |edges| Shape { edges, vertices: 0, excess_degree: 2 * edges };
+            let lone = |edges| Shape { edges, vertices: 2 * edges, excess_degree: 0 };
+            for (room, edges) in counts().flat_map(|edges| [(room, edges), (room.on_own_nodes(), edges)]) {
+                for (shape, inserts) in counts().flat_map(|inserts| [(dense(edges), inserts), (lone(edges), inserts)]) {
+                    let (outcome, reserved) = (room.outcome(&Summary::default(), shape), room.growth_bytes(inserts));
+                    let claim_bytes = outcome.cell_bytes + reserved + outcome.ramp.bytes(reserved);
+                    let worst = Shape {
+                        edges: edges + inserts,
+                        vertices: shape.vertices + 2 * inserts,
+                        excess_degree: shape.excess_degree + 2 * inserts,
+                    };
+                    let is_kept = claim_bytes > node_bytes || room.bytes(worst) as u64 <= claim_bytes;
+                    assert!(is_kept, "{room:?}, {shape:?} and {inserts} inserts");
+                }
+            }
+        }
     }
 }
