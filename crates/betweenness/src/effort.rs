@@ -1,5 +1,7 @@
 //! The balance of time and accuracy.
 
+use crate::room::Shape;
+
 /// More cells have no more room for the core, so they make a job faster and not its sample larger.
 const CELLS_COUNTED_MAX: u64 = 20;
 /// A search from both ends keeps its labels in a table, so crossing an edge costs it as much as this many visits.
@@ -55,12 +57,17 @@ impl Effort {
         (self.samples * if is_middling { 2 } else { 1 }).min(self.samples_max)
     }
 
-    /// By how much to multiply `samples`, when they left a core of `core_size` vertices and edges.
+    /// By how much to multiply `samples`, when they left a core of `core_size` vertices and edges of `graph`.
     ///
-    /// It means contracting everything again, so it is done only where the core is much too small, as around hubs.
-    pub(crate) fn samples_factor(self, samples: u64, core_size: u64, vertices: u64, cells: u64) -> u64 {
+    /// It means contracting everything again, so it is done only where the core is much too small, or where there are
+    /// hubs. Neighbours then take very different routes, and a sample stands less well for its stratum.
+    pub(crate) fn samples_factor(self, samples: u64, core_size: u64, graph: Shape, cells: u64) -> u64 {
         // The core grows no faster than the samples, so the cost of searching it no faster than their square.
         let affordable = (self.visits_per_cell * cells.min(CELLS_COUNTED_MAX) / (samples * core_size).max(1)).isqrt();
-        Some(affordable.min(self.samples_max.min(vertices / 64) / samples)).filter(|&factor| factor >= 3).unwrap_or(1)
+        let wanted = match affordable {
+            1 | 2 => 1 + u64::from(graph.excess_degree > 0),
+            _ => affordable,
+        };
+        wanted.min(self.samples_max.min(graph.vertices / 64) / samples).max(1)
     }
 }

@@ -197,7 +197,7 @@ impl Job<'_> {
         let core = censuses.core()?;
         // A larger core is hardly cheaper to search than the graph, in which every vertex can be a target.
         (core.edges <= (self.total.edges / 2).max(CORE_EDGES_PER_SAMPLE * samples)).then_some(())?;
-        let mut wanted = samples * effort.samples_factor(samples, core.size() as u64, bare.vertices(), cells as u64);
+        let mut wanted = samples * effort.samples_factor(samples, core.size() as u64, bare.shape(), cells as u64);
         loop {
             if wanted != samples {
                 drop(listed);

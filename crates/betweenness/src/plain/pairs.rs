@@ -34,6 +34,8 @@ const TRIAL_TURNS: u32 = 48;
 const PAIRS_PER_FAILURE: u64 = 8;
 /// A search needs more as it goes on, so pairs join only while the atlas has some slack.
 const JOINING_PRESSURE_MAX: f64 = 0.95;
+/// Pairs that are under way when the effort is spent may take this many visits more, and are then abandoned.
+const CLOSING_VISITS: u64 = 150_000_000;
 const FIRST_GUESSED_STEPS: usize = 16;
 const WAITING_MAX: usize = 8_192;
 const ATLAS_BYTES_MIN: usize = 128 << 10;
@@ -153,7 +155,8 @@ impl<'a> Searches<'a> {
         let pairs_max = effort.pairs_max.div_ceil(cells as u64);
         let is_drawing = may_draw && self.visits < effort.visits_per_cell && self.progress.drawn < pairs_max;
         let mut waiting = std::mem::take(&mut self.waiting);
-        waiting.retain_mut(|pair| !self.has_room() || self.run(pair));
+        let visits_max = effort.visits_per_cell + CLOSING_VISITS;
+        waiting.retain_mut(|pair| self.visits < visits_max && (!self.has_room() || self.run(pair)));
         let joining = if is_drawing { self.pace.min(waiting.capacity() - waiting.len()) } else { 0 };
         for _ in 0..if self.atlas.pressure() < JOINING_PRESSURE_MAX { joining } else { 0 } {
             let mut pair =
