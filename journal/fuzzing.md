@@ -6,7 +6,7 @@ checkpoints had none. `crates/fuzz/src/targets/mod.rs` now lists them all, as 18
 | option | why, or why not |
 |---|---|
 | `cargo fuzz`, with a corpus in the repository | formats change often, and a stored corpus of them would soon be all rejects, unnoticed |
-| more property tests | they found nothing where the bytes must be nearly right to get in |
+| more property tests | random bytes do not get far into a format that must be nearly right |
 | **samples from the real encoders at each start; seeded damage in `cargo test`, and libFuzzer by hand** | it needs only stable Rust, and the test fails if a sample is refused, so a target cannot go blind |
 
 The measures are reached only through `Measure` and `Cell`: a cell replays a real job up to some round, and then gets a

@@ -49,7 +49,7 @@ gateways, under a load average of 40 to 60. The keys and the benchmark are the n
 | f4fe8a1, with a handshake for each lookup (one run) | 23 ms | 21.1 s | 18 MiB |
 | **without buffers** (three runs) | 25, 21, 49 ms | 10.0, 10.4, 12.2 s | 22 MiB |
 
-**With `--read-every 2s` the benchmark did not finish**, on either, although it does without TLS (p99 33 ms). Its one process
+**With `--read-every 2s` the benchmark did not finish**, although it does without TLS (p99 33 ms). Its one process
 did not get the CPU for 5,000 handshakes a second. Its clients then ask a second gateway after 500 ms, which is another
 handshake, and so the connections passed the cap and stayed there. The gateways were under half busy. We have not tried it
 with readers on machines of their own.
