@@ -42,7 +42,7 @@ fn describe(out: &mut impl Write, Status { healthy, leader, details }: Status) -
     let fullness = details["fullness"].as_f64().unwrap_or_default();
     writeln!(out, "Node {leader} leads the log. The fullest node has given out {:.0}% of its room.", 100. * fullness)?;
     writeln!(out, "\ngraph     published batch    saved updates    freshness    waiting for")?;
-    for graph in [Graph::Compat, Graph::Routes].map(Graph::name) {
+    for graph in Graph::ALL.map(Graph::name) {
         let [batch, saved, freshness_ms, waiting_ms] = ["published", "saved_updates", "freshness_ms", "waiting_ms"]
             .map(|name| details[name][graph].as_u64().unwrap_or_default());
         let saved = HumanCount(saved).to_string();

@@ -23,6 +23,9 @@ pub enum Graph {
 }
 
 impl Graph {
+    /// Both, in the order of their measures' ids.
+    pub const ALL: [Self; 2] = [Self::Compat, Self::Routes];
+
     /// Its name in the API.
     pub fn name(self) -> &'static str {
         match self {

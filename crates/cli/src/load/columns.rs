@@ -108,7 +108,8 @@ impl Layout {
         let number = |role, column: Option<usize>| match column.map(|column| table.field(column)) {
             None | Some(Field::Missing) => Ok(None),
             Some(field) => whole(field).map(Some).with_context(|| {
-                let limit = if matches!(field, Field::Real(_)) { REAL_EXACT_BELOW as u64 - 1 } else { u64::MAX };
+                let is_real = matches!(field, Field::Real(_) | Field::Text([.., b'.', b'0']));
+                let limit = if is_real { REAL_EXACT_BELOW as u64 - 1 } else { u64::MAX };
                 format!("{role} is {field}, which is not a whole number from 0 to {limit}")
             }),
         };
@@ -119,9 +120,12 @@ impl Layout {
 }
 
 fn whole(field: Field) -> Option<u64> {
+    let decimal = |text: &[u8]| str::from_utf8(text).ok()?.parse::<u64>().ok();
     match field {
         Field::Missing => None,
-        Field::Text(text) => str::from_utf8(text).ok()?.parse().ok(),
+        // pandas writes a column of integers like this as soon as one is missing.
+        Field::Text([digits @ .., b'.', b'0']) => decimal(digits).filter(|&id| (id as f64) < REAL_EXACT_BELOW),
+        Field::Text(text) => decimal(text),
         Field::Integer(integer) => integer.try_into().ok(),
         Field::Real(real) => (real.fract() == 0. && (0. ..REAL_EXACT_BELOW).contains(&real)).then_some(real as u64),
     }

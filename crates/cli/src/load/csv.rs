@@ -67,6 +67,13 @@ impl CsvTable {
             first_line.clear();
             comment_lines += 1;
         }
+        // Some lines of a binary file may pass for rows, and what is saved cannot be taken back.
+        let is_text =
+            |&byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace() || dialect.delimiter == Some(byte);
+        ensure!(
+            first_line.iter().all(is_text),
+            "it is not CSV in UTF-8, gzipped CSV or Parquet; unpack or convert it, and pipe it to `load -`"
+        );
         let delimiter = dialect.delimiter.or(b",\t; ".iter().copied().find(|byte| first_line.contains(byte)));
         let bytes = Box::new(Cursor::new(first_line).chain(bytes).chain(&b"\n"[..]));
         let reader = ReaderBuilder::new()
@@ -89,7 +96,8 @@ impl CsvTable {
 fn heading_of(first: &ByteRecord, has_header: Option<bool>) -> Heading {
     let fields: Vec<String> = first.iter().map(|field| String::from_utf8_lossy(field.trim_ascii()).into()).collect();
     let is_update = op_named(fields[0].as_bytes()).is_ok();
-    if has_header.unwrap_or_else(|| !is_update && fields.iter().all(|field| field.parse::<i128>().is_err())) {
+    let is_number = |field: &String| field.parse().is_ok_and(f64::is_finite);
+    if has_header.unwrap_or_else(|| !is_update && !fields.iter().any(is_number)) {
         Heading::Names(fields)
     } else if is_update {
         Heading::Updates

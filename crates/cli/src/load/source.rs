@@ -29,7 +29,7 @@ pub struct Source {
 }
 
 fn graph_named(name: &str) -> Result<Graph> {
-    [Graph::Compat, Graph::Routes].into_iter().find(|graph| graph.name() == name).context("it is compat or routes")
+    Graph::ALL.into_iter().find(|graph| graph.name() == name).context("it is compat or routes")
 }
 
 impl Source {

@@ -39,6 +39,7 @@ fn columns_are_found_where_there_is_one_reading() {
         ("", "\u{feff}dst,note,src\r\n1,\"a,b\",\"2\"\r\n", "insert,2,1"),
         ("", "# From a survey.\n#\n1\t2\n\n3\t4\n", "insert,1,2 insert,3,4"),
         ("", "src;dst;weight\n1;2;9\n", "insert,1,2"),
+        ("", "1.0,2.0\n3,4.0\n", "insert,1,2 insert,3,4"),
         ("", "insert,1,2\ndelete_left,1\n", "insert,1,2 delete_left,1"),
         ("", "op,src,dst\ndelete_right,2,\ndelete,1,2\n", "delete_right,2 delete,1,2"),
         ("--graph routes", "1 2 30\n", "insert,1,2,30"),
@@ -61,11 +62,23 @@ fn other_files_are_refused_before_any_row() {
 }
 
 #[test]
+fn a_file_of_another_kind_gives_no_row() {
+    for start in [&b"\xfd7zXZ\0\0"[..], b"PK\x03\x04", b"\xff\xfea\0"] {
+        assert!(read("", &[start, b",b\n1,2\n"].concat()).starts_with("! it is not CSV"));
+    }
+}
+
+#[test]
 fn a_bad_row_is_reported_with_its_line() {
     let not_whole = "which is not a whole number from 0 to 18446744073709551615";
     check(&[
         ("", "-1,2\n", &format!("! line 1: src is `-1`, {not_whole}")),
         ("", "# x\na,b\r\n1,2\r\n\r\n\n#N/A,4\r\n5,6", &format!("insert,1,2 ! line 6: src is `#N/A`, {not_whole}")),
+        (
+            "",
+            "9007199254740992.0,2\n",
+            "! line 1: src is `9007199254740992.0`, which is not a whole number from 0 to 9007199254740991",
+        ),
         ("", "1,2\n3,", "insert,1,2 ! line 2: dst is missing"),
         ("", "1,2\n3,4,5\n", "insert,1,2 ! line 2: it should have 2 fields, not 3"),
         ("", "src,dst,note\n1,2,\"a\nb\"\n,4,\"c\nd\"\n", "insert,1,2 ! line 4: src is missing"),
