@@ -64,7 +64,6 @@ impl Archive {
     pub fn at(place: &str) -> Result<Self> {
         let Some(rest) = place.strip_prefix("s3://") else {
             ensure!(!place.contains("://"), "a backup is in a folder, or at s3://BUCKET/PREFIX");
-            std::fs::create_dir_all(place).with_context(|| format!("cannot use {place}"))?;
             let store = LocalFileSystem::new_with_prefix(place)?.with_fsync(true);
             return Ok(Self { store: Box::new(store), prefix: Path::default() });
         };
@@ -73,6 +72,14 @@ impl Archive {
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
         Ok(Self { store: Box::new(store), prefix: Path::parse(prefix)? })
+    }
+
+    /// The same, in a folder that is made if it is missing.
+    pub fn create(place: &str) -> Result<Self> {
+        if !place.contains("://") {
+            std::fs::create_dir_all(place).with_context(|| format!("cannot make {place}"))?;
+        }
+        Self::at(place)
     }
 
     /// The manifest, if there is a whole backup here.

@@ -20,14 +20,9 @@ mod restore;
 mod tail;
 mod take;
 
-use roundhouse_client::Graph;
-
 pub use archive::{Archive, Contents, Manifest};
 pub use restore::Restore;
 pub use take::Source;
-
-/// In the order of their measures' ids.
-const GRAPHS: [Graph; 2] = [Graph::Compat, Graph::Routes];
 
 /// The cluster has replaced what was being copied by a newer checkpoint, or it is out of reach. Another try may do.
 #[derive(Debug, thiserror::Error)]

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Client, Graph};
 
-use crate::{Archive, GRAPHS, Manifest};
+use crate::{Archive, Manifest};
 
 const PARTS_AHEAD: usize = 8;
 /// This many parts always fit the open batch.
@@ -23,12 +23,12 @@ impl Restore {
     /// Loads a backup into an empty cluster, and fails unless the cluster then gives the digests that it had.
     pub async fn run(self, archive: &Archive, client: &Client) -> Result<Manifest> {
         let manifest = archive.manifest().await?.context("there is no whole backup there")?;
-        for graph in GRAPHS {
+        for graph in Graph::ALL {
             let (edges, _) = figures(client, graph, At::Latest).await?;
             ensure!(edges == 0 || self.is_repeat, "the cluster is not empty: {} has {edges} edges", graph.name());
         }
         let (mut producer, mut at) = (client.producer(), At::Latest);
-        for (graph, contents) in GRAPHS.into_iter().zip(&manifest.graphs) {
+        for (graph, contents) in Graph::ALL.into_iter().zip(&manifest.graphs) {
             let part = async |number: u64| archive.part(graph, number).await.map(|body| (number + 1, body));
             let mut parts = stream::iter(0..contents.parts).map(part).buffered(PARTS_AHEAD);
             while let Some((count, body)) = parts.try_next().await? {

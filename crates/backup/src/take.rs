@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use crate::archive::Parts;
 use crate::tail::Tail;
-use crate::{Archive, Contents, GRAPHS, Manifest, Missed};
+use crate::{Archive, Contents, Manifest, Missed};
 
 const ATTEMPTS: usize = 5;
 const WAIT_MS: u32 = 1_000;
@@ -67,7 +67,7 @@ impl Source {
 
         let updates = tails.iter().map(|tail| tail.through(batch)).collect::<Result<Vec<_>>>()?;
         for (index, (checkpoints, updates)) in checkpoints.into_iter().zip(updates).enumerate() {
-            let mut parts = Parts::new(archive, GRAPHS[index]);
+            let mut parts = Parts::new(archive, Graph::ALL[index]);
             for (which, file) in checkpoints {
                 let (cell, _) = checkpoint::read(&file, which, &*self.measures[index], self.host.disk().clone())?;
                 parts.extend(cell.edges()).await?;
@@ -121,7 +121,7 @@ impl Source {
             }
         };
         ensure!(result.batch == job, "batch {job} is no longer readable");
-        let graph = GRAPHS[measure.index()];
+        let graph = Graph::ALL[measure.index()];
         let figures = match graph {
             Graph::Compat => {
                 roundhouse_matching::Summary::decode(&result.summary).map(|it| (it.edges, it.graph_digest))

@@ -41,7 +41,7 @@ impl Backup {
         let plan = Plan::new(&config::read(&path)?)?;
         let manifest = guest::visit(&plan, &path, async |host, log| {
             let source = Source { host, log, measures: Measures::new(&plan).all(), patience: self.target.patience };
-            source.back_up(self.batch.map(Batch), &Archive::at(&self.to)?).await
+            source.back_up(self.batch.map(Batch), &Archive::create(&self.to)?).await
         })?;
         report("backed up", &manifest);
         Ok(())
