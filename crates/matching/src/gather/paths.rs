@@ -5,9 +5,10 @@ use super::shortlist::Shortlist;
 use super::{Harvest, Seating};
 use crate::layout::{Position, Side};
 use crate::records::Role;
-use crate::search::LINKS_PER_HOLE_MAX;
 use crate::store::{BUNCH, Flag, Slot, State, Store, Tag, Vertices, refill};
 
+/// A hub is worth having as a guest, but not worth reading to its end.
+const LINKS_PER_HOLE_MAX: usize = 1024;
 /// An edge of a party has its rank above this bit of its key, and its luck below.
 const RANK_SHIFT: u32 = 20;
 

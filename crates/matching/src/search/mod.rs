@@ -23,7 +23,6 @@ use party::Party;
 use prices::Pricing;
 use roundhouse_model::Coin;
 use serde::{Deserialize, Serialize};
-pub use walks::LINKS_PER_HOLE_MAX;
 use walks::Stride;
 
 use crate::Matching;

@@ -21,15 +21,15 @@ use crate::mail::{Inbox, Outbox};
 use crate::records::Joined;
 use crate::store::{Price, Prices, Slot, Status, Store, Tag, Vertices, refill};
 
-/// A hub is worth having as a hole, but not worth reading to its end.
-pub const LINKS_PER_HOLE_MAX: usize = 1024;
+/// The best of this many moves is as good as any.
+const LINKS_PER_HOLE_MAX: usize = 128;
 /// How many moves of one hole may be picked, over all the cells of its line.
 const MOVES_PER_HOLE: usize = 6;
 /// Moves are picked from among those of this many times as many roots, or more if those are young.
 const ROOTS_PER_MOVE: usize = 2;
 const YOUNG_PER_MOVE_MAX: usize = 8;
-/// How many slots are looked at for each old free vertex that is wanted.
-const SLOTS_PER_ROOT_MAX: usize = 128;
+/// How many slots are looked at for each old free vertex that is wanted. Where they are rarer, they matter little.
+const SLOTS_PER_ROOT_MAX: usize = 32;
 
 /// One move of all the walks.
 #[derive(Clone, Copy)]
