@@ -17,6 +17,7 @@ One entry for each design decision: the problem, the options with their figures,
 |---|---|
 | [matching-rounds](matching-rounds.md) | five exchanges a job, against propose and accept |
 | [matching-quality](matching-quality.md) | from maximal to near-maximum |
+| [matching-search](matching-search.md) | prices and short walks, so that the search's work follows the updates |
 | [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
 | [betweenness-method](betweenness-method.md) | a ladder of searches, under one promise of room |
 | [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract |

@@ -2,6 +2,7 @@
 
 On `dense`, repairing only residual edges sinks to 0.92 of the maximum, and the goal is 0.98 while clients book the published pairs.
 That takes augmenting paths, each flipped whole by one solver. The question is which edges to gather.
+This page is how the forests came about. [matching-search](matching-search.md) has since replaced the invitations and the pace, and has today's figures.
 
 Quality is from the study (see `matching-rounds.md`), on 5M edges and a 7×7 grid with `--cell-mib 5` unless said. "Model" marks a
 throwaway sequential simulation on the same graphs, which is not in the repository. CPU times are a thread's, on a machine with two
@@ -52,7 +53,7 @@ flipped every other job, and nothing longer, quality settled at 0.976, 0.994 and
 | the same, shared among solvers as the caps demand | 0.964 |
 | and the pairs are those whose far end has the most edges | 0.981 |
 
-The last line is `search/nearby.rs`, in **c0a2512**. Without forests it holds about 0.975, whether a vertex wins 6 guests (0.975) or 24
+The last line was built in **c0a2512**. Without forests it holds about 0.975, whether a vertex wins 6 guests (0.975) or 24
 (0.975–0.976), so we took 8. What it leaves are scarce vertices far from each other, and a forest runs when the bound says that they have
 passed 1 in 60.
 
@@ -77,7 +78,7 @@ The last row is why a ration is never zero, and why the search rests only after 
 While a graph is loaded, forests wait until it has grown by half. That halved the time in steps for loading `wide` (8.3 to 4.0 µs an
 edge) and cut it by a third on `dense`, which then needs 22 more jobs to reach 0.98 and not 14.
 
-## Where it stands
+## Where it stood
 
 Commit **b62835d**. A job of one update to 500 edges is 100,000 updates at full size. Each cell of the table is three checks.
 
@@ -110,7 +111,7 @@ pair, and a job has 250 updates. The cold start is 2M edges in their worst order
 
 ## Misses
 
-- **CPU.** We aimed at 1.5 µs an update in all. At 50M edges applying takes 1.2 to 1.5, and the steps 1.9 to 6.6 more; on `wide` they take 11 to 19. `PAIRS_PER_TOLERATED` trades one target for the other.
+- **CPU.** We aimed at 1.5 µs an update in all. At 50M edges applying takes 1.2 to 1.5, and the steps 1.9 to 6.6 more; on `wide` they take 11 to 19.
 - **Large jobs.** With a slow network a job breaks 1% of the pairs, and paths follow one job behind. Quality is then 0.976 and churn 0.8%.
 - **Storms.** The result of the storm's own job is about 0.95 if a fifth of the pairs go, and 0.70 if all do. Storms that come faster
   than every 20 jobs or so keep it under 0.95.
@@ -146,4 +147,4 @@ used 30 cores, and wrote 740 MB/s of letters to their outboxes. Freshness p99 wa
 
 Half of all CPU was the forests: `forest::hear` 27%, `send_forest` 9%, `Forest::grow` 9%, and planting and announcing 3%. Applying the updates was not among the
 fourteen largest items. So the search goes on over a matching of 16M pairs that is already far past its target, and takes the time that freshness needs.
-Nothing has been tried yet. The first thing would be a pace that charges a forest by the size of the graph, and stops sooner when the last ones gained little.
+[matching-search](matching-search.md) goes on from here.

@@ -61,6 +61,7 @@
 //! Konrad, Mitrović and Rubinfeld (2018). They part the vertices at random, which keeps one edge in k for k solvers and
 //! so suits only dense graphs. We do that in a great storm. Otherwise one end of each edge chooses its solver, or the
 //! partition follows the trees of a search. Repairing only what a batch broke is from Nowicki and Onak (2021).
+//! Walking along a fractional matching is from Goel, Kapralov and Khanna (2010), whose walks are random and ours greedy.
 //!
 //! Their bounds on rounds assume that updates do not depend on the matching, and our clients delete the very pairs that
 //! we publish. So we prove the bound at run time, and promise a number of rounds only by measurement.
