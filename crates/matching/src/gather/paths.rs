@@ -74,7 +74,7 @@ pub fn send_party(store: &Store, courier: &mut Courier) {
         let mut holes = near.queues.party.iter().filter(|&slot| leads_on(near.table.state(slot)));
         let mut bunch = Vec::with_capacity(BUNCH);
         while refill(&mut bunch, &mut holes) {
-            near.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
+            near.adjacency.warm(&bunch);
             bunch.drain(..).for_each(|hole| consider_hole(store, &seating, side, hole, &mut list));
         }
     }

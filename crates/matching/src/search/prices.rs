@@ -95,7 +95,7 @@ impl Pricing {
             let swept = (0..if slice > 0 { vertices.table.slots() } else { 0 }).filter(is_swept);
             let (mut slots, mut bunch) = (newcomers.filter(|slot| !is_swept(slot)).chain(swept), Vec::new());
             while refill(&mut bunch, &mut slots) {
-                vertices.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
+                vertices.adjacency.warm(&bunch);
                 bunch.drain(..).for_each(|slot| send_share(store, side, slot, outbox));
             }
             for home in 0..store.layout.line_len(side) as Position {
@@ -147,7 +147,7 @@ pub fn tell_mates(store: &mut Store, outbox: &mut Outbox) {
             }
             bunch.iter().for_each(|&slot| repriced.clear(slot));
             bunch.retain(|&slot| vertices.table.prices(slot).own.is_known());
-            vertices.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
+            vertices.adjacency.warm(&bunch);
             for (slot, mate) in bunch.drain(..).filter_map(|slot| Some((slot, store.mate(side, slot)?))) {
                 let (vertex, price) =
                     (store.sides[side.other()].table.id(mate), store.sides[side].table.prices(slot).own);

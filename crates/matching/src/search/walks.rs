@@ -109,7 +109,7 @@ fn steepest(near: &Vertices, far: &Vertices, stride: Stride, per_hole: usize) ->
     let (mut moves, mut holes) = (Shortlist::new(stride.width), near.queues.holes.iter().filter(is_hole));
     let mut bunch = Vec::new();
     while refill(&mut bunch, &mut holes) {
-        near.adjacency.warm(bunch.iter().map(|&slot| [slot, 0]));
+        near.adjacency.warm(&bunch);
         for hole in bunch.drain(..) {
             let (price, luck) = (near.table.prices(hole).own, stride.luck.toss(hole.into()) as u32 | 1);
             let mut best = [(u32::MAX, 0); MOVES_PER_HOLE];

@@ -1,6 +1,8 @@
 //! One cell's share of the graph and of the matching.
 //!
 //! A pair has no table of its own. It is a flag on its edge, in the cell that holds that edge: the pair's *owner*.
+//!
+//! Each side has a `table` of records, which gives every vertex a *slot*. The `adjacency` and the `queues` go by slot.
 
 mod adjacency;
 mod apply;

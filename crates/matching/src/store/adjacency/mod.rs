@@ -24,8 +24,8 @@ pub use link::{Flag, Link};
 use prefetch_index::prefetch_index;
 use slab::{LIST_LEN_MAX, ROOMS, Slab, slab_for};
 
+use super::Slot;
 use super::paged::Paged;
-use super::{BUNCH, Slot};
 use crate::checkpoint::{Loader, Saver};
 
 /// A smaller hub becomes a list again. The gap up to the longest list keeps a vertex from changing at every update.
@@ -299,7 +299,7 @@ impl Adjacency {
 
     /// Starts fetching the head of `slot`.
     #[inline]
-    pub fn prefetch_head(&self, slot: Slot) {
+    pub(super) fn prefetch_head(&self, slot: Slot) {
         self.heads.prefetch(slot);
     }
 
@@ -315,15 +315,11 @@ impl Adjacency {
         prefetch_index(links, links.len());
     }
 
-    /// Both of the above for up to [`BUNCH`] of `[slot, neighbour]`, so that their cache misses overlap.
+    /// Starts fetching the links of a bunch of slots that are about to be walked.
     #[inline]
-    pub fn warm(&self, links: impl Iterator<Item = [Slot; 2]>) {
-        let (mut bunch, mut len) = ([[0; 2]; BUNCH], 0);
-        for (kept, link) in bunch.iter_mut().zip(links) {
-            self.prefetch_head(link[0]);
-            (*kept, len) = (link, len + 1);
-        }
-        bunch[..len].iter().for_each(|&[slot, neighbour]| self.prefetch_links(slot, neighbour));
+    pub fn warm(&self, bunch: &[Slot]) {
+        bunch.iter().for_each(|&slot| self.prefetch_head(slot));
+        bunch.iter().for_each(|&slot| self.prefetch_links(slot, 0));
     }
 
     #[inline]
