@@ -3,7 +3,9 @@
 use crate::budget::news_bytes;
 use crate::layout::Layout;
 use crate::records::{Paired, Sampled};
+use crate::storm::whole;
 use crate::tally::Tally;
+use crate::verdict::SMALL_EDGES_MAX;
 use crate::word::Word;
 
 /// The edges that a gather should bring for each free vertex, to do as well as solving in place.
@@ -30,6 +32,8 @@ pub enum Weather {
     Rough,
     /// It is too much for a gather, and its broken pairs need so many more steps to be announced.
     Storm { drains: u64 },
+    /// It has changed much of a graph that one solver can hold.
+    Whole,
 }
 
 /// The graph as all cells knew it before the job, and what one pass of this job can carry.
@@ -44,7 +48,16 @@ pub struct Forecast {
 impl Forecast {
     /// The weather of the job whose first step had this tally.
     pub fn weather(&self, opening: &Tally) -> Weather {
-        if opening.unannounced > 0 || self.is_swamped_by(opening.broken) || self.is_great(opening) {
+        let is_storm = opening.unannounced > 0 || self.is_swamped_by(opening.broken) || self.is_great(opening);
+        let is_renewed = opening.edges > SMALL_EDGES_MAX && opening.inserted > self.edges / EDGES_PER_INSERT;
+        // A lone cell has the whole graph in place.
+        if (is_storm || is_renewed)
+            && self.layout.grid.cell_count() > 1
+            && whole::fits(opening, self.pairs, self.line_bytes)
+        {
+            return Weather::Whole;
+        }
+        if is_storm {
             // The second step has taken its part of the backlog.
             let backlog = opening.unannounced.saturating_sub(self.news_pairs() * 5 / 4);
             return Weather::Storm { drains: backlog.div_ceil(self.news_pairs()) };

@@ -69,6 +69,8 @@ records! {
     31 => Visitor { vertex: u64, edges: u8 }
     /// A vertex of the solver's own line.
     32 => Visited { vertex: u64 }
+    /// A pair, on its way to the solver of a whole graph. The edges go as [`Visitor`]s and [`Visited`].
+    33 => Couple { left: u64, right: u64 }
 }
 
 /// Why an edge is gathered.

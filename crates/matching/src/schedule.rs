@@ -5,6 +5,7 @@
 //! flowing  Sample   Relay    Solve    Scatter  end
 //! usual    Open     Sample   Relay    Solve    Scatter   end
 //! storm    Open     Sample   (Drain)  Settle   Offer     Visit    Host     Forward  end
+//! whole    Open     Sample   Ship     Convey   Crack     Scatter  end
 //! ```
 //!
 //! A job that cannot prove its bound at the end goes on with another pass, from `Sample`.
@@ -50,6 +51,13 @@ pub enum Stage {
     Host,
     /// Broadcast the visitors' pairs along their own lines too.
     Forward,
+
+    /// Send all edges towards one solver.
+    Ship,
+    /// Send them the rest of the way.
+    Convey,
+    /// Solve the whole graph, and send the changes across to their lines.
+    Crack,
 }
 
 impl Stage {
@@ -64,7 +72,7 @@ impl Stage {
 
     /// Whether it is one of a storm's, which leave the forest standing still.
     pub fn is_stormy(self) -> bool {
-        matches!(self, Self::Drain | Self::Settle | Self::Offer | Self::Visit | Self::Host | Self::Forward)
+        !matches!(self, Self::Open | Self::Sample | Self::Relay | Self::Solve | Self::Scatter)
     }
 }
 
@@ -96,6 +104,7 @@ impl Schedule {
             (1, _) => Stage::Sample,
             (2, _) if flows_on => Stage::Solve,
             (2, Weather::Storm { drains }) => self.drain(drains),
+            (2, Weather::Whole) => Stage::Ship,
             (2, _) => Stage::Relay,
             _ => self.next_stage(),
         };
@@ -111,7 +120,9 @@ impl Schedule {
             Stage::Open | Stage::Scatter | Stage::Forward => Stage::Sample,
             Stage::Sample => Stage::Relay,
             Stage::Relay => Stage::Solve,
-            Stage::Solve => Stage::Scatter,
+            Stage::Solve | Stage::Crack => Stage::Scatter,
+            Stage::Ship => Stage::Convey,
+            Stage::Convey => Stage::Crack,
             Stage::Drain => self.drain(self.drains),
             Stage::Settle => Stage::Offer,
             Stage::Offer => Stage::Visit,
@@ -139,7 +150,7 @@ impl Schedule {
         match self.stage {
             Stage::Open | Stage::Sample | Stage::Drain | Stage::Settle | Stage::Offer | Stage::Visit => true,
             Stage::Relay => self.pass == 0,
-            Stage::Solve | Stage::Scatter | Stage::Host | Stage::Forward => false,
+            _ => false,
         }
     }
 }

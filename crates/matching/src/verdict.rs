@@ -11,7 +11,7 @@ use crate::tally::Tally;
 use crate::{Matching, Summary};
 
 /// A graph this small is one sample: gathering it costs less than a round does, and gives the exact maximum at once.
-const SMALL_EDGES_MAX: u64 = 1 << 14;
+pub const SMALL_EDGES_MAX: u64 = 1 << 14;
 /// A graph is being loaded if the last job did little but insert, and so many like it would double the graph.
 const LOADING_JOBS_MAX: u64 = 512;
 /// After so many calm jobs of a stream, the next is expected to be one too.

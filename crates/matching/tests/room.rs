@@ -155,6 +155,17 @@ fn no_shape_outgrows_its_room() {
 }
 
 #[test]
+fn nor_does_a_graph_that_one_solver_can_only_just_hold() {
+    for (rows, columns) in [(1, 2), (1, 3), (3, 3)] {
+        for vertices in [300, 2500, 6000] {
+            let edges: Vec<_> = (0..50_000).map(|i| (mix(i) % vertices, mix(!i) % vertices)).collect();
+            Weighed::new(rows, columns, 6 << 20).run(&each(Update::insert, edges.iter().copied()));
+            fill_and_drain(Weighed::new(rows, columns, 6 << 20), &edges);
+        }
+    }
+}
+
+#[test]
 fn nor_do_ids_that_were_aimed_at_one_row_or_one_cell() {
     for (one_row, one_column) in [(true, false), (false, true), (true, true)] {
         let grid = Weighed::new(3, 3, 6 << 20);

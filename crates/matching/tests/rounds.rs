@@ -3,7 +3,7 @@
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
-use common::{Checked, inserts, setup};
+use common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::{Update, mix};
 use roundhouse_workload::{Edge, Workload, adversarial};
 
@@ -64,6 +64,20 @@ fn storms_take_five_exchanges_and_great_ones_seven() {
         let storm = workload.storm(Some(pairs));
         assert_eq!(grid.run_for(&mut workload, &storm).exchanges, exchanges, "{pairs} pairs");
         assert!(grid.quality() >= 0.85, "{pairs} pairs: {}", grid.quality());
+    }
+}
+
+#[test]
+fn a_great_batch_on_a_modest_graph_is_solved_whole_in_six_exchanges() {
+    for shape in [(1, 3), (2, 2), (4, 3)] {
+        for trap in [adversarial::half, adversarial::layers, adversarial::nested] {
+            let mut grid = Checked::new(setup(1, shape, ROOMY));
+            for piece in trap(60_000, 1).chunks(30_500) {
+                assert_eq!(grid.run(&inserts(piece.iter().copied())).exchanges, 6);
+                // Only paths through more than 64 pairs are left.
+                assert!(grid.quality() >= 0.998, "{shape:?}: {}", grid.quality());
+            }
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use crate::mail::{Inbox, Outbox};
 use crate::news;
 use crate::schedule::Stage;
 use crate::solver::Solved;
-use crate::storm::{self, Diagonal, Guests};
+use crate::storm::{self, Diagonal, Guests, whole};
 use crate::tally::Tally;
 
 /// The key of a job's coin for the diagonal's choices. The passes have the keys from 0 up.
@@ -43,6 +43,9 @@ impl MatchingCell {
                 news::announce_broken(&mut self.store, outbox);
                 solved = storm::solve_in_place(&self.store, &diagonal, Guests::Visitors, line_bytes, inbox, outbox);
             }
+            Stage::Ship => whole::ship(&self.store, line_bytes, outbox),
+            Stage::Convey => whole::convey(&self.store, line_bytes, inbox, outbox),
+            Stage::Crack => solved = whole::solve(&self.store, coin, line_bytes, inbox, outbox),
             _ => {
                 news::forward(&self.store, inbox, outbox);
                 self.agreed.storms += 1;

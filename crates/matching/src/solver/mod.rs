@@ -76,16 +76,19 @@ pub fn solve(
     let share_bytes = news_bytes(line_bytes) / (seating.seats_max as usize * tables.max(1) as usize);
     let quota = |side: Side| share_bytes.min(line_bytes / layout.line_len(side.other()));
     let room = NewsRoom::new(*layout, Side::BOTH.map(quota));
-    flip_paths(&graph, seating.chooser, PHASES_MAX, room, |ids, paired| {
-        for side in Side::BOTH {
-            let (vertex, mate, line) = (ids[side], ids[side.other()], layout.line(side, ids[side]));
-            if paired {
-                outbox.send(side.other(), line, ToPair { vertex, mate });
-            } else {
-                outbox.send(side.other(), line, ToUnpair { vertex, mate });
-            }
+    flip_paths(&graph, seating.chooser, PHASES_MAX, room, |ids, paired| send_across(layout, ids, paired, outbox))
+}
+
+/// Sends the news that an edge has become a pair, or has ceased to be one, to a cell in each of its ends' lines.
+pub fn send_across(layout: &Layout, ids: [u64; 2], paired: bool, outbox: &mut Outbox) {
+    for side in Side::BOTH {
+        let (vertex, mate, line) = (ids[side], ids[side.other()], layout.line(side, ids[side]));
+        if paired {
+            outbox.send(side.other(), line, ToPair { vertex, mate });
+        } else {
+            outbox.send(side.other(), line, ToUnpair { vertex, mate });
         }
-    })
+    }
 }
 
 /// Finds augmenting paths, and calls `flip` with the ends of each of their edges and whether it becomes a pair.

@@ -11,8 +11,8 @@ use crate::store::{Slot, Status, Store};
 use crate::word::Word;
 
 /// What a solver needs for a chooser and a chosen vertex together, and for an edge.
-const VERTICES_BYTES: usize = 48;
-const EDGE_BYTES: usize = 4;
+pub const VERTICES_BYTES: usize = 48;
+pub const EDGE_BYTES: usize = 4;
 /// It has a chooser for so many bytes of a line at most, which is about as many as it could announce pairs for.
 const LINE_BYTES_PER_CHOOSER: usize = 11;
 /// It keeps a chooser's scarcest neighbours among this many.
@@ -71,7 +71,7 @@ pub fn solve_in_place(
 }
 
 /// Doubling would need twice the room.
-fn push_sparingly(edges: &mut Vec<[u64; 2]>, ids: [u64; 2]) {
+pub fn push_sparingly(edges: &mut Vec<[u64; 2]>, ids: [u64; 2]) {
     if edges.len() == edges.capacity() {
         edges.reserve_exact(edges.len() / 4 + 16);
     }

@@ -15,12 +15,15 @@
 //! | host | the solver takes its own pairs, its free chosen vertices and the visitors | `hosting` |
 //! | forward | the owner of a visitor's pair tells the visitor's line | `news` |
 //!
+//! A graph that is small enough goes to one solver instead (`whole`).
+//!
 //! A vertex has one solver at a time: a pair has its owner, a free chosen vertex has its line's, and a free chooser follows
 //! offers that its whole line heard.
 
 mod diagonal;
 mod hosting;
 mod visits;
+pub mod whole;
 mod worth;
 
 pub use diagonal::Diagonal;
