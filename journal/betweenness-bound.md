@@ -48,3 +48,5 @@ Seattle's recall with 4,096 was 0.972 to 0.999 over twenty seeds, too near the t
 Since only half of the samples are sources, graphs of middling size get 8,192: 0.973 to 0.996 in sixteen runs. The floor hardly moves, and it is the same on `roads` with 3M vertices. Ten seeds
 gave 0.972 to 0.999 with 4,100 samples and 0.973 to 0.998 with 6,160, nearly all at one end or the other. It looks like two stretches of road that tie for the last places, so we kept 4,100 there.
 Where the core is tiny, as around hubs, the samples are raised as far as a budget of visits allows. A first rule doubled them on `roads` too, for no target's benefit.
+Roads with 3,000 airports have a large core and need more samples all the same: one seed gave 0.908 with 4,100 and 0.938 with 8,200. So a graph with any vertex of a degree
+over 32 gets at least twice the samples, if they fit. Three seeds then gave 0.938 to 0.982.

@@ -41,9 +41,9 @@ On a small world of 3M vertices with weights to 100, and twenty cells:
 | f4fe8a1 | refused as full | | | |
 | whole lists (just before e55f4f6) | 12,488 | 0.016 | 178 | 124 |
 | lists in parts, with the weight of the way onward (just before 92fa3cc) | 21,150 | 0.012 | 167 | 99 |
-BA3M
+| bolder guesses, and pairs join for 80 turns and not 32 (92fa3cc) | 35,100 | 0.009 | 199 | 171 |
 
-We had guessed that the second step would give six times the pairs. It gave 1.7: the atlas still holds about 18 kB for a pair that is under way. A controller that set the pace
+The last has a recall of 0.927, against two samples of 524,288 pairs that agree on 0.974. We had guessed that the second step would give six times the pairs. It gave 1.7: the atlas still holds about 18 kB for a pair that is under way. A controller that set the pace
 of new pairs from the atlas's pressure did worse than a fixed pace, as demand follows a pair's joining by ten turns. With equal weights a search must finish whole levels, and
 the same graph got 16,500 pairs, of which about 2% were abandoned, for a bound of 0.031.
 

@@ -45,6 +45,9 @@ const START_BYTES_PER_CELL: u64 = 300 << 10;
 /// second figure, or on a node that no other cell needs, up to most of the node.
 const STEEPNESS: u64 = 4;
 const SMALL_GRAPH_BYTES: u64 = 1 << 20;
+/// Comfort leaves this much of a node for reservations: of changing weights, which are inserts too, or of the largest
+/// request on three nodes. Without that, no graph could grow beyond comfort.
+const SPARE_BYTES: u64 = 6 << 20;
 /// A degree up to this is not counted in [`Shape::excess_degree`].
 const USUAL_DEGREE: u64 = 32;
 
@@ -123,9 +126,9 @@ impl Room {
         if self.is_alone { self.node_bytes / 8 * 5 } else { 0 }
     }
 
-    /// Where it ends. The rest is for the reservations of changing weights, which are inserts too.
+    /// Where it ends.
     fn comfortable_bytes_max(&self) -> u64 {
-        (self.node_bytes / 8 * 7).max(self.base_bytes)
+        (self.node_bytes - SPARE_BYTES.min(self.node_bytes / 4)).max(self.base_bytes)
     }
 
     /// The least that the room is when the graph has `edges`. It is all that contraction counts on.
