@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::word::Word;
 
 /// Names the format. Change it whenever the bytes or their meaning change.
-const FORMAT: u64 = u64::from_le_bytes(*b"match/12");
+const FORMAT: u64 = u64::from_le_bytes(*b"match/13");
 const CHUNK_BYTES: usize = 4096;
 
 pub(crate) struct Saver<'a> {

@@ -74,6 +74,8 @@ tally! {
     moves by wrapping_add,
     /// Augmenting paths through at least one pair that this job has flipped.
     flipped by wrapping_add,
+    /// The pairs that they undid.
+    undone by wrapping_add,
 }
 
 impl Record for Tally {

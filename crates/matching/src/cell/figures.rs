@@ -42,6 +42,7 @@ impl MatchingCell {
             forest_work: self.forest.work,
             moves: job.moves,
             flipped: job.flipped,
+            undone: job.undone,
         }
     }
 }

@@ -34,6 +34,7 @@ struct Job {
     inserted_max: u64,
     broken: u64,
     flipped: u64,
+    undone: u64,
     moves: u64,
     /// This cell's shares of the one-sided covers. A job changes no edge, so they hold until it ends.
     covers: [u64; 2],

@@ -44,6 +44,7 @@ impl MatchingCell {
             Stage::Solve => {
                 solved = solve(&self.store.layout, &seating, grid.tables, line_bytes, inbox, outbox);
                 self.job.flipped += solved.flipped;
+                self.job.undone += solved.undone;
             }
             _ => {}
         }

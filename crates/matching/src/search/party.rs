@@ -23,6 +23,8 @@ const GUESTS_PER_GAIN: u64 = 32;
 ///
 /// Each path undoes two or three pairs, so the last percent costs the most churn, and a party is slow to go after it.
 const PAIRS_PER_STINT: u64 = 200;
+/// While little is missing, a party should undo one pair in this many at most. That is 0.4% in each of its two results.
+const PAIRS_PER_UNDONE: u64 = 125;
 /// A gap that so many jobs' updates cannot explain is left from a load or a storm, and needs longer walks.
 const BACKLOG_JOBS: u64 = 3;
 /// Without updates, parties stop once they gain less than one pair in this many.
@@ -35,9 +37,18 @@ enum Phase {
     Resting,
     /// Walk, as so many jobs have done before.
     Walking(u64),
-    /// Nothing, as a forest has the solvers. The party needs so many of them.
-    Waiting(u32),
-    Gathering(u32),
+    /// Nothing, as a forest has the solvers.
+    Waiting,
+    /// Gather the party that could have so many guests, at so many solvers.
+    Gathering { guests_max: u64, seats: u32 },
+}
+
+/// How many guests a party could have, and how many pairs it gained and undid.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Yield {
+    guests_max: u64,
+    gain: u64,
+    undone: u64,
 }
 
 /// What all cells know alike about the walks.
@@ -52,8 +63,8 @@ pub struct Party {
     moves: u64,
     /// The pairs that the updates have put at stake since then.
     upset: u64,
-    /// The pairs that the last one to be gathered gained.
-    gain: u64,
+    /// The last one to be gathered.
+    last: Yield,
 }
 
 impl Party {
@@ -64,7 +75,7 @@ impl Party {
 
     /// How many solvers a party goes to, if this job gathers one.
     pub fn seats(&self) -> Option<u32> {
-        if let Phase::Gathering(seats) = self.phase { Some(seats) } else { None }
+        if let Phase::Gathering { seats, .. } = self.phase { Some(seats) } else { None }
     }
 
     /// The coin that tags the guests.
@@ -95,44 +106,47 @@ impl Party {
         }
         self.phase = match self.phase {
             Phase::Walking(walked) if walked + 1 < self.jobs => Phase::Walking(walked + 1),
-            Phase::Walking(_) => {
-                let bytes = self.moves * self.strides() * GUEST_BYTES;
-                self.seat(bytes.div_ceil(standing.line_bytes).max(1) as u32, standing, must_wait)
+            Phase::Walking(_) | Phase::Waiting if must_wait => Phase::Waiting,
+            Phase::Walking(_) | Phase::Waiting => self.seat(standing),
+            Phase::Gathering { guests_max, .. } => {
+                self.set_out(Yield { guests_max, gain: standing.grid.flipped, undone: standing.grid.undone }, standing)
             }
-            Phase::Waiting(seats) => self.seat(seats, standing, must_wait),
-            Phase::Gathering(_) => self.set_out(standing.grid.flipped, standing),
-            Phase::Resting => self.set_out(0, standing),
+            Phase::Resting => self.set_out(Yield::default(), standing),
         };
         self.phase != Phase::Resting
     }
 
-    /// Has the next job gather the party and begin another, if it can.
-    fn seat(&mut self, seats: u32, standing: &Standing, must_wait: bool) -> Phase {
-        if must_wait {
-            return Phase::Waiting(seats);
-        }
+    /// Has the next job gather the party and begin another.
+    fn seat(&mut self, standing: &Standing) -> Phase {
+        let seats = (self.moves * self.strides() * GUEST_BYTES).div_ceil(standing.line_bytes).max(1) as u32;
+        let gathering = Phase::Gathering { guests_max: self.guests_max, seats };
         self.plan(standing);
-        Phase::Gathering(seats)
+        gathering
     }
 
-    /// Has the next job walk, unless even this `gain` and the latest updates give no reason to.
-    fn set_out(&mut self, gain: u64, standing: &Standing) -> Phase {
-        self.gain = gain;
+    /// Has the next job walk, unless even the `last` yield and the latest updates give no reason to.
+    fn set_out(&mut self, last: Yield, standing: &Standing) -> Phase {
+        self.last = last;
         if self.guests_max == 0 {
             self.plan(standing);
         }
         if self.guests_max == 0 { Phase::Resting } else { Phase::Walking(0) }
     }
 
+    /// Decides on the length and the size of the next party.
     fn plan(&mut self, standing: &Standing) {
-        let &Standing { layout, grid, gap, line_bytes, is_small, .. } = standing;
-        let upset = std::mem::take(&mut self.upset);
-        let is_worthwhile = !is_small && (upset > 0 || self.gain > grid.pairs / PAIRS_PER_LEAST_GAIN);
-        let wanted = (GUESTS_PER_UPSET * upset).max(GUESTS_PER_GAIN * self.gain);
-        let in_table = u64::from(layout.grid.rows.max(layout.grid.columns)) * line_bytes / GUEST_BYTES;
-        let stint = gap.saturating_mul(gap).div_ceil(grid.pairs / PAIRS_PER_STINT + 1);
-        let is_backlog = gap > (grid.pairs / PAIRS_PER_TOLERATED).max(BACKLOG_JOBS * standing.upset());
+        let (&Standing { layout, grid, gap, line_bytes, is_small, .. }, last) = (standing, self.last);
+        let (upset, is_tolerated) = (std::mem::take(&mut self.upset), gap <= grid.pairs / PAIRS_PER_TOLERATED);
+        let is_worthwhile = !is_small && (upset > 0 || last.gain > grid.pairs / PAIRS_PER_LEAST_GAIN);
+        let wanted = (GUESTS_PER_UPSET * upset).max(GUESTS_PER_GAIN * last.gain);
+
+        let by_room = u64::from(layout.grid.rows.max(layout.grid.columns)) * line_bytes / GUEST_BYTES;
+        let by_gap = gap.saturating_mul(gap).div_ceil(grid.pairs / PAIRS_PER_STINT + 1);
+        let by_churn = (last.guests_max * (grid.pairs / PAIRS_PER_UNDONE)).checked_div(last.undone);
+        let most = by_churn.filter(|_| is_tolerated).unwrap_or(u64::MAX).min(by_room).min(by_gap);
+
+        let is_backlog = !is_tolerated && gap > BACKLOG_JOBS * standing.upset();
         (self.number, self.jobs) = (self.number + 1, if is_backlog { 2 } else { 1 });
-        self.guests_max = if is_worthwhile { wanted.min(in_table).min(stint) } else { 0 };
+        self.guests_max = if is_worthwhile { wanted.min(most) } else { 0 };
     }
 }

@@ -24,6 +24,8 @@ pub struct Solved {
     pub gain: Digested,
     /// How many of its paths undid a pair.
     pub flipped: u64,
+    /// How many pairs they undid.
+    pub undone: u64,
     /// How many edges it had, if the matching will be a maximum one of them. Otherwise 0.
     pub solved_edges: u64,
 }
@@ -116,6 +118,7 @@ pub fn flip_paths(
                     flip(ids, at.is_multiple_of(2));
                 }
                 solved.flipped += u64::from(undoing);
+                solved.undone += path.len() as u64 / 2;
             } else {
                 is_maximum = false;
             }
