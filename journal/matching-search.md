@@ -62,6 +62,8 @@ letting a free vertex join any solver's walk (no change). Forests without ration
 
 A path undoes two or three pairs, so quality is bought with churn. A party's cap is 200 × gap² / pairs, which settles by itself where the stream lets it.
 It replaced a switch between a small and a large cap at a gap of 1 in 60, which gave 0.994 at 0.22% churn on seed 2. The square, then with a factor of 150, gave 0.990 at 0.13%.
+Within that gap a party is also held to undoing 0.4% of the pairs a result, going by the last one. That changed little on `dense`, and on the power-law graph below
+it took churn from 0.56–0.70% to 0.41–0.60%, and quality to 0.987.
 
 Forests no longer learn a schedule. Under load one runs only if the bound is over 1 in 30 above the size, and the updates since the last have paid for its work, or the last
 gained more than those updates could have cost. On `dense` that is never, once it has caught up. At rest they still find the long paths and prove the bound.
@@ -87,6 +89,13 @@ The traps have 500,000 edges on a 2×2 grid. Each job deletes about 125 publishe
 | `half` | 0.996–0.997 | 0.02% | 1.04 | 3 |
 | `paths` | 0.999 | under 0.01% | 1.01 | 8 |
 | flights | 0.993–0.994 | 0.43–0.45% | 1.07 | 1 |
+
+To see whether we had fitted our generators again, we made two new graphs afterwards, each with 40,000 vertices a side. A job deletes about 100 published pairs, and the grid is 7×7.
+
+| f4fe8a1, and after (04bc060) | quality | after | churn a result | after | µs an update in steps | after |
+|---|--:|--:|--:|--:|--:|--:|
+| neighbours in a plane, with 20 nested classes; 2.1M edges | 0.973 | 0.978–0.979 | 0.36–0.37% | 0.32–0.39% | 292–314 | 83–88 |
+| power-law degrees on both sides; 0.9M edges | 0.982–0.984 | 0.991 | 0.40–0.49% | 0.56–0.70% | 128–140 | 56–64 |
 
 One run of `bench dense --edges 50M --nodes 128 --rate 500k --duration 20s --settle 10s` at **6668496**, on the busy machine, had quality 0.992 at 0.10% churn, and was at 0.98
 5.1 s after the load. The nodes took 11.3 CPU-s a million updates, and a profile put about 2 of those in the search.
