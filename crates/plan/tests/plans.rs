@@ -70,3 +70,10 @@ fn a_short_file_is_enough_and_a_bad_one_is_an_error() {
     let idle = plan(r#"{"nodes": [{"id": 0, "address": "a:1", "roles": {"log": true, "gateway": true}}]}"#);
     assert_eq!(idle.unwrap_err(), PlanError::Role { role: "worker", needed: 1 });
 }
+
+#[test]
+fn cells_share_nodes_only_in_small_clusters() {
+    let is_shared = |nodes| Plan::new(&Cluster::of_size(nodes)).unwrap().shared_room_bytes().is_some();
+    assert_eq!([3, 8, 64, 128, 600].map(is_shared), [true, true, true, false, false]);
+    assert_eq!(Plan::new(&Cluster::of_size(600)).unwrap().policy(BETWEENNESS).grid, Grid::new(8, 8));
+}
