@@ -15,7 +15,8 @@ One entry for each design decision: the problem, the options with their figures,
 
 | the measures | |
 |---|---|
-| [matching-rounds](matching-rounds.md) | five exchanges a job, against propose and accept |
+| [matching-rounds](matching-rounds.md) | four or five exchanges a job, against propose and accept |
+| [matching-storms](matching-storms.md) | solving in place when a gather cannot carry enough |
 | [matching-quality](matching-quality.md) | from maximal to near-maximum |
 | [matching-search](matching-search.md) | prices and short walks, so that the search's work follows the updates |
 | [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |

@@ -113,7 +113,7 @@ pair, and a job has 250 updates. The cold start is 2M edges in their worst order
 
 - **CPU.** We aimed at 1.5 µs an update in all. At 50M edges applying takes 1.2 to 1.5, and the steps 1.9 to 6.6 more; on `wide` they take 11 to 19.
 - **Large jobs.** With a slow network a job breaks 1% of the pairs, and paths follow one job behind. Quality is then 0.976 and churn 0.8%.
-- **Storms.** The result of the storm's own job is about 0.95 if a fifth of the pairs go, and 0.70 if all do. Storms that come faster
+- **Storms** (since improved: [matching-storms](matching-storms.md)). The result of the storm's own job was about 0.95 if a fifth of the pairs go, and 0.70 if all do. Storms that come faster
   than every 20 jobs or so keep it under 0.95.
 - **Churn and quality conflict** when a job deletes a percent of the pairs: each repair undoes two or three more. We chose quality.
 

@@ -1,8 +1,9 @@
-# The matching's five exchanges
+# The matching's four or five exchanges
 
 With a slow network a result may take six rounds, and the report to the log is one of them. Cells talk only along rows and
 columns, so gathering edges at a solver takes two exchanges and scattering its pairs takes two. That leaves one for everything
-else. This page is about fitting into that. The method itself is in the introduction of `crates/matching`.
+else. This page is about fitting into that. The method itself is in the introduction of `crates/matching`, and
+[matching-storms](matching-storms.md) is about the jobs that are too much for a gather.
 
 Figures are from the study, which runs the cells with no network and checks every pair and the bound against an exact matcher:
 
@@ -14,21 +15,58 @@ cargo run --release -p roundhouse-matching --example study -- dense --edges 2000
 A graph of 2M or 5M edges with `--cell-mib 2` or `5` strains the caps as 50M edges do at 44 MiB. Counts and quality are
 deterministic, so one run of a seed says all; these are seed 1.
 
+## From five to four
+
+An update waits for one job to end, for its batch to reach the cells, and for its own job: 11 hops, or 1.65 s at 150 ms, before any
+computing. The target is 2 s, and we measured 2.16. With four exchanges it is 9 hops.
+
+| way to save an exchange | outcome |
+|---|---|
+| No relay: every cell writes straight to the solvers | N letters at a solver, not √N. Not built. |
+| Every cell of a line relays and solves alike, so that one hop spreads the result | √N times the gathered bytes and the solving, in nearly every job of a stream. On paper only. |
+| Publish after the fourth exchange, while the fifth is on its way | The summary would be out before its pairs could be read. That changes the figure and nothing else. |
+| Send the last exchange together with the next job's first | Saves one hop of the 11, and checkpoints and replay would have to span two jobs. On paper only. |
+| **Gather in the first exchange, without waiting for the job's own news** | Chosen (**263a748**), for steady streams only. |
+
+What a job frees is then gathered by the next. We had rejected that once, for the sake of a lone new load (see below). But in a stream
+most repairs wait for the next job anyway, as they need a path: with jobs of one update to 110 edges, `dense` broke 0.51% of its pairs
+a job, and mended 0.20% at once and 0.27% by paths. By that count a repair comes about as soon as before, on average.
+
+A job flows only after calm jobs of at least 1,000 changes, so a lone update is still matched in the batch that its receipt names. One
+that breaks over 1% of the pairs must not be left a job behind, and the grid's tally says so one step too late. So each row guesses from
+its own tally, and samples again if the job looks rough. A wrong guess costs a sample and no exchange.
+
+Commit 0e78454 against itself with flowing switched off; `dense`, 5M edges, `--cell-mib 5`, three checks. The jobs' sizes are those of
+500,000 updates a second under the delay, so the shorter jobs are a fifth smaller.
+
+| | `--edges-per-update` | quality, seed 1 | seed 2 | churn a result | MB sent in the same time |
+|---|--:|--:|--:|--:|--:|
+| five exchanges | 110 | 0.983–0.984 | 0.981–0.986 | 0.49–0.94% | 118–202 |
+| **four** | 137 | 0.983–0.985 | 0.979–0.981 | 0.51–0.69% | 165–210 |
+
+It costs up to half a point of quality, and `upper_bound` is about 0.2% looser, as newcomers are still being asked about when it is added up.
+
+## When one pass does not prove the bound
+
+Both ends of every pair are a good enough cover only when under a tenth as many vertices have residual edges. After a storm on `half`
+that took 11 exchanges on every grid but the smallest. Two changes in 263a748 brought it within 9. A later pass also counts the pairs' ends on one
+side, plus a cover of the rest that each cell makes alone. And a job may end halfway through a later pass, once its sampling has shown the bound.
+
 ## Against propose/accept
 
 Commit **d1ad0d8** is the uncompressed repair: every residual edge draws a rank, and one that is best at both ends is matched, at
-two exchanges a phase. We ran today's study on it and on **c0a2512**, on a 7×7 grid with 20,000 pairs, three storms in a row.
-"Cut off" is d1ad0d8 patched to stop proposing after five exchanges, which is the fairest reading of an equal budget.
+two exchanges a phase. We ran the study of c0a2512 on it, and today's on **449f7a6**, on a 7×7 grid with 20,000 pairs, three storms in a row.
+"Cut off" is d1ad0d8 patched to stop proposing after five exchanges, which was our own budget when we measured it.
 
 | pairs deleted | propose/accept: exchanges | its quality | its MB sent | cut off: quality | compressed: exchanges | quality | MB sent |
 |---|--:|--:|--:|--:|--:|--:|--:|
-| 5% | 13, 11, 11 | 0.80 | 6–7 | 0.79 | 5, 5, 5 | 0.98, 0.96, 0.96 | 2–4 |
-| 25% | 15, 15, 15 | 0.80 | 39–43 | 0.72, 0.70, 0.67 | 5, 5, 5 | 0.93, 0.88, 0.88 | 4–6 |
-| all | 17, 17, 17 | 0.75 | 150 | 0.47 | 5, 5, 5 | 0.69, 0.68, 0.68 | 10–12 |
+| 5% | 13, 11, 11 | 0.80 | 6–7 | 0.79 | 5, 5, 5 | 0.98, 0.97, 0.96 | 1–2 |
+| 25% | 15, 15, 15 | 0.80 | 39–43 | 0.72, 0.70, 0.67 | 7, 7, 7 | 0.97, 0.94, 0.94 | 4–6 |
+| all | 17, 17, 17 | 0.75 | 150 | 0.47 | 7, 7, 7 | 0.95, 0.94, 0.93 | 13 |
 
 Part of the gap in the first rows is the start: ours began near the maximum, and propose/accept never gets there. In the last row
-both start from nothing. There, running propose/accept to the end gives the better matching, 12 exchanges later, and cutting it off
-breaks the 2+ε promise. Ours goes on in the next jobs, and is back at 0.95 after about 18 of them.
+both start from nothing, though our prices are left from before. At 150 ms a hop, propose/accept's 15 to 17 exchanges alone pass the
+deadline of 2 s, and cutting it off breaks the 2+ε promise. At **c0a2512**, which gathered in every storm, our last row was 0.68 in five.
 
 ## Who gets which vertex
 
@@ -40,8 +78,8 @@ breaks the 2+ε promise. Ours goes on in the next jobs, and is back at 0.95 afte
 
 The relays must then be one line of the grid (a *table*), so a pass takes √N solvers' worth of edges. We guessed that this was
 enough, since a line cannot hear many more new pairs than that anyway. It was not: deleting all pairs of `dense` took **13
-exchanges** and ended at 0.50. So a line that hears of a great storm now spreads its vertices over several tables, which *is* the
-papers' random partition. All cells of a line hear the same news, so that needs no agreement.
+exchanges** and ended at 0.50. So a line that heard of a great storm then spread its vertices over several tables, which *is* the
+papers' random partition. That held until **5ffc8e6**, which solves in place instead.
 
 | all 50,000 pairs deleted, 5M edges, 7×7 | exchanges | quality |
 |---|--:|--:|
@@ -59,9 +97,3 @@ once, and the home sends a *veto* down the same path if the vertex is taken. If 
 
 We also weighed having no homes, with every ask broadcast along the line. That saves a record a vertex, but multiplies the asks by
 √N, and nobody could count the vertices. That count is the bound that most often ends a job after one pass.
-
-## Known misses
-
-- A first batch pays for its own working memory. On a 3×3 grid, 200,000 edges of separate paths took 21 exchanges until **200b51b** gave
-  wider grids a higher floor; now 5. On 1×3 they take 9.
-- Deleting 500,000 of about 700,000 pairs of a sparse graph in one job, on only 9 cells, takes 13 exchanges: the news does not fit the lines.

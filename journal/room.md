@@ -43,6 +43,9 @@ simulation seeds in 20,000 showed it, by up to 2%.
 | Working memory grows only by what was reserved | Small graphs would get smaller samples, and so other results and more rounds. |
 | **An outcome states its `Ramp`, and the ledger adds that to the reservations** | Chosen, on paper. It changes no result, and costs an empty or a large graph nothing. |
 
+Since the ledger sets the ramp aside before the job, the job itself may use it too (c74176c). That replaced a second charge, of 24 bytes an insert to
+every cell for ever, which had given a first batch on three nodes only half its working memory.
+
 ## How much fits
 
 Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 MiB and commit 1fc39ec. One run each; none met a 429.
