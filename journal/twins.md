@@ -61,6 +61,10 @@ are still at their heaviest. So we ran f4fe8a1 with the pause first, on the work
 
 The long gap stayed with the time, and not with the kind of fault. The run was too short to repeat the later kill, at 65 s.
 
+The same faults at 6303759 left gaps of 0.13 to 0.15 s, and freshness under 0.2 s. An earlier run, at a commit of a few minutes before, had a gap of 3.0 s and freshness
+of 7.0 s after the pause. There the *acknowledgements* stalled for 6.9 s, on a disk that other clusters were filling, and a run without faults right after it had a stall of 3.5 s.
+We take the disk for the cause, but did not prove it: in the good run a probe beside the cluster saw no slow sync, and the bad ones had no probe.
+
 ## The choice
 
 **Twins are the default from eight nodes up.** Replay alone missed the 2 s on 13 of its 15 failures of a matching worker, and twins on none.

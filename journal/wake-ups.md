@@ -42,7 +42,9 @@ runs each. All answers were correct.
 | both, and fat LTO with one codegen unit | | 11.6, 11.9, 12.2 | 140, 139, 146 |
 
 Together they save a fifth of all CPU, the matching's own included. Freshness does not move on a machine with cores to spare: most of it is the wait for a batch to close.
-Link-time optimisation saves another 6%, and takes the release build from 57 to 205 s.
+Link-time optimisation saves another 6%, but takes the release build from 57 to 205 s, so it is not the default. To have it:
+
+    CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 cargo build --release
 
 ## Wrong guesses
 

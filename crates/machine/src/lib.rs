@@ -1,4 +1,4 @@
-//! The real machine under a node: a folder for its disk, and TCP for its network.
+//! The real machine under a node: a folder for its disk, TCP for its network, and its threads.
 //!
 //! ```
 //! use roundhouse_machine::{Folder, Identity, Port, start};
