@@ -28,6 +28,8 @@ pub struct Args {
     #[arg(long, default_value = "32", value_parser = parse_count)]
     pub producers: usize,
     /// How many of the stream's results to compare with the exact maximum, evenly spaced up to the last.
+    ///
+    /// With 0 nothing is solved exactly, which saves half the memory, and the load is held against its `upper_bound`.
     #[arg(long, default_value_t = 3)]
     pub quality_samples: usize,
     /// The seed of the workload, of the faults, and of a cluster that is started for the run.

@@ -97,7 +97,11 @@ pub struct Readings {
 }
 
 /// The batches to solve exactly: the one that the stream started from, and `count` more up to its last update.
+/// With a `count` of 0 there are none.
 pub fn choose_samples(record: &Record, milestones: Milestones, count: usize) -> Vec<Batch> {
+    if count == 0 {
+        return Vec::new();
+    }
     // Results after the last update was due had time to improve, which those of an endless stream do not have.
     let end = record.sent.iter().map(|sent| sent.due).max().unwrap_or(milestones.stream_start);
     let first = record.steps[0].batch;
@@ -128,14 +132,15 @@ impl Report {
             Quality { batch, size: result.size, maximum, quality, bound_tightness }
         });
         let quality: Vec<Quality> = quality.collect();
-        let stream = Stream::new(record, milestones.stream_start, verified, &quality[1..]);
+        let stream = Stream::new(record, milestones.stream_start, verified, quality.get(1..).unwrap_or_default());
+        let maximum = quality.first().map_or(milestones.loaded.matching.upper_bound, |first| first.maximum);
         Self {
             graph,
             nodes: readings.as_ref().map(|readings| readings.nodes),
             edges: milestones.loaded.matching.edges,
             results_checked: record.seen.len(),
             matchings_checked: record.steps.len(),
-            load: Loading::new(record, milestones, quality[0].maximum),
+            load: Loading::new(record, milestones, maximum),
             resources: readings.map(|readings| Resources::new(readings, stream.as_ref())),
             quality,
             traffic,
