@@ -49,15 +49,15 @@ peer() {
 [ $# -gt 0 ] || set -- roundhouse baseline differential feedback greedy exact
 for name; do
     case $name in
-    roundhouse) cluster Roundhouse target/release/roundhouse 500k 1M 2M 3M ;;
+    roundhouse) cluster Roundhouse target/release/roundhouse 500k 1500k 3M ;;
     baseline)
         [ -n "${BASELINE:-}" ] || build_baseline
-        cluster Baseline "$BASELINE" 500k 1M
+        cluster Baseline "$BASELINE" 500k
         ;;
-    differential) peer differential 10 5000,10000,15000,20000,30000,40000,50000 ;;
+    differential) peer differential 10 10000,15000,20000,30000,40000,50000 ;;
     # Generating these rates takes several times as long as the peer does.
-    feedback) peer feedback 4 500000,4000000,8000000,16000000 ;;
-    greedy) peer greedy 10 500000,1000000,1500000 ;;
+    feedback) peer feedback 3 500000,4000000,8000000,16000000 ;;
+    greedy) peer greedy 10 500000,1500000 ;;
     exact) peer exact 10 500000 ;;
     *) echo "there is no contender called $name" >&2 && exit 2 ;;
     esac
