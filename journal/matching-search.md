@@ -100,10 +100,22 @@ To see whether we had fitted our generators again, we made two new graphs afterw
 One run of `bench dense --edges 50M --nodes 128 --rate 500k --duration 20s --settle 10s` at **6668496**, on the busy machine, had quality 0.992 at 0.10% churn, and was at 0.98
 5.1 s after the load. The nodes took 11.3 CPU-s a million updates, and a profile put about 2 of those in the search.
 
+On real clusters at **04bc060**, one run each on the busy machine, with every answer correct. The traps' commands and earlier figures are in [matching-quality](matching-quality.md).
+
+| | 0.98 after the load | quality under load, at worst | churn a result |
+|---|--:|--:|--:|
+| `dense`, 50M, `--round-delay 150ms --duration 14s --settle 22s` | 19.8 s | 0.980 | 0.83% |
+| `nested` | 6.0 s | 0.961 | 1.32% |
+| `layers` | 3.0 s | 0.975 | 0.54% |
+| `half` | 0.9 s | 0.994 | 0.04% |
+| `paths` | 2.6 s | 0.998 | 0.01% |
+| flights | 0.3 s | 0.991 | 0.57% |
+
 ## Misses
 
 - **The largest jobs** miss both targets. One table of solvers is full then, and walks that end at different solvers never meet. Seating walks by neighbourhood might help.
-- **`nested`** could trade quality for churn, but the engine cannot tell it from `dense` in large jobs, where we want the quality.
+- **Churn** is over 0.5% with the delay, and on `nested`, `layers` and flights. On `nested` it is worse than before (1.04%), for 0.009 more quality.
+  The engine cannot tell these from `dense` in large jobs, where we want the quality.
 - **A stream that starts right after a load**, in the jobs of a slow network, takes 48 to 64 jobs to reach 0.98, at 0.6% to 2% churn.
 - **A loose bound costs work.** Told that the gap on `dense` was 8% wider than it is, the search took two to three times the CPU, for a quality of 0.995 that nobody asked for.
 - **The bound is tight only at rest**, or where one side can be matched whole. Under load it was 1.04 to 1.24 of the maximum on flights, and 1.02 to 1.17 on `wide`.
