@@ -2,6 +2,7 @@
 //!
 //! A node has no orderly way to stop. It must survive being killed at any moment, so that is also how it ends.
 
+mod courtesy;
 mod door;
 pub mod output;
 mod siblings;
@@ -108,7 +109,9 @@ impl Run {
         let identity = config::identity_on_the_network(&plan, id);
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize, thrift);
         let (measures, disk) = (Measures::new(&plan), host.disk().clone());
-        let routes = Node { host, plan: Arc::new(plan), measures }.start();
+        let plan = Arc::new(plan);
+        tokio::spawn(courtesy::give_way(plan.clone(), id));
+        let routes = Node { host, plan, measures }.start();
         if let Some((routes, door)) = routes.zip(door) {
             tokio::spawn(door.serve(routes, disk));
         }
