@@ -7,10 +7,12 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use roundhouse_client::{At, Change, Error, Pair};
 use roundhouse_workload::reference::digest;
+use tokio::time::timeout_at;
 
 use super::{Background, Pace, Session};
 use crate::ReaderArgs;
 use crate::record::{Fetched, Read};
+use crate::runtime::Apart;
 
 /// So many that no cache of answers helps.
 const LOADS_MAX: usize = 1 << 20;
@@ -54,9 +56,10 @@ impl Session {
             let times = std::iter::successors(Some(first), move |due| Some(*due + period));
             tasks.spawn(self.clone().look_up(loads.clone(), at, times.take_while(move |&due| due < end)));
         }
+        let apart = Apart::start()?;
         for _ in 0..args.followers {
-            let following = tokio::time::timeout_at(end.into(), self.clone().follow_changes());
-            tasks.spawn(async { following.await.unwrap_or(Ok(())) });
+            let following = self.clone().follow_changes();
+            tasks.spawn(apart.run(async move { timeout_at(end.into(), following).await.unwrap_or(Ok(())) }));
         }
         tasks.finish().await
     }
