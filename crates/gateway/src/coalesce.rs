@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
 /// The rest between two calls while readers keep arriving. It bounds what one gateway can cost the leader.
-const BUSY_PAUSE: Duration = Duration::from_millis(2);
+const BUSY_PAUSE: Duration = Duration::from_millis(5);
 
 /// Gives each asker the answer to a call that *began after it asked*. One that was already under way could miss a
 /// result that the asker has seen elsewhere.
