@@ -83,7 +83,11 @@ async fn run_node(flags: &Flags, node: NodeId, duration: Duration) -> Result<()>
     let folder = Folder::open(&flags.dir.join(node.to_string()), identity)?;
     let host = roundhouse_machine::start(identity, folder, Port::bind(&address(node)).await?, 8 << 20, None);
     first_voters.iter().for_each(|&voter| host.net().learn(voter, &address(voter)));
-    let log = Log::start(host, Settings { first_voters, generation: Default::default() }, Tally::default());
+    let log = Log::start(
+        host,
+        Settings { first_voters, generation: Default::default(), buffer_bytes: 2 << 20 },
+        Tally::default(),
+    );
 
     let (end, room) = (Instant::now() + duration, Semaphore::new(BYTES_UNDER_WAY_MAX));
     let clients = (0..flags.clients).map(|client| run_client(&log, &room, client, flags.mean_bytes, end));

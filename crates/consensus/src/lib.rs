@@ -23,7 +23,7 @@
 //!
 //! let (mut world, node) = (World::new(1), NodeId(0));
 //! for expected in [5, 10] {
-//!     let settings = Settings { first_voters: vec![node], generation: Default::default() };
+//!     let settings = Settings { first_voters: vec![node], generation: Default::default(), buffer_bytes: 2 << 20 };
 //!     let log = world.start(node, |host| Log::start(host, settings, Sum(0)));
 //!     let sum = world.run(node, |_| async move {
 //!         log.status().wait_for(|status| status.is_leading).await.unwrap();

@@ -30,6 +30,9 @@ pub struct Settings {
     pub first_voters: Vec<NodeId>,
     /// The latest forced recovery. A node must hear from no node that has another.
     pub generation: Generation,
+    /// How much of the newest entries is kept in memory, and may be on its way to this disk or to all followers together.
+    /// The log takes no more than this for each sync, so it sets the rate on a slow or busy disk.
+    pub buffer_bytes: usize,
 }
 
 /// One node's handle on the log. Clones share everything.

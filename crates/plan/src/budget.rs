@@ -5,6 +5,7 @@
 //! | the process: code, stacks, the allocator's waste | 9 |
 //! | the code of the log and the gateway, on a node that has either | 3 |
 //! | connections, and a worker's buffers | 6 |
+//! | the same where the log is alone, as all updates pass through it | 18 |
 //! | the log, where it shares its node; alone, it has all the rest | 10 |
 //! | the gateway, where it shares its node; alone, it has all the rest | 8 |
 //! | each copy of a cell, beyond its own heap: its view and its kept messages | 1 |
@@ -51,10 +52,11 @@ impl Budget {
         let process_bytes = if roles.log || roles.gateway { SERVER_PROCESS_BYTES } else { WORKER_PROCESS_BYTES };
         let (heap_bytes, usual_heap_bytes) = (memory_bytes - process_bytes, USUAL_MEMORY_BYTES - process_bytes);
         let share = |usual_mib: u64| usual_mib * MIB * heap_bytes.min(usual_heap_bytes) / usual_heap_bytes;
-        let network_bytes = share(6);
+        let is_log_alone = roles.log && !roles.gateway && !roles.worker;
+        let network_bytes = share(if is_log_alone { 18 } else { 6 });
         let log_bytes = match roles {
             Roles { log: false, .. } => 0,
-            Roles { gateway: false, worker: false, .. } => heap_bytes - network_bytes,
+            _ if is_log_alone => heap_bytes - network_bytes,
             _ => share(10),
         };
         let rest_bytes = heap_bytes - network_bytes - log_bytes;

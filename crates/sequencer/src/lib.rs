@@ -54,7 +54,10 @@ impl Sequencer {
         let ledger = Ledger::new(&plan, &empty);
         #[cfg(feature = "planted-bugs")]
         let ledger = planted::plant(ledger);
-        let settings = Settings { first_voters: plan.log_nodes(), generation: plan.cluster().generation.clone() };
+        // Frames that the network has no room for are lost, and it sends from less than half of its share.
+        let buffer_bytes = plan.budget(plan.roles(host.id())).network_bytes as usize / 3;
+        let settings =
+            Settings { first_voters: plan.log_nodes(), generation: plan.cluster().generation.clone(), buffer_bytes };
         let log = Log::start(host.clone(), settings, Replicated(ledger));
         let office = Arc::new(Office::new(host, plan, log));
         writes::serve(&office);

@@ -15,7 +15,7 @@ use crate::office::{Office, Tenure, ask_again};
 const HOLD: Duration = Duration::from_millis(700);
 /// How long a client's close may wait for the jobs before it.
 const CLOSE_HOLD: Duration = Duration::from_secs(8);
-/// The most entries of requests that are being committed. Requests that arrive meanwhile share the next.
+/// While this many entries of requests are being committed, the next gathers requests until it is full.
 const ENTRIES_IN_FLIGHT_MAX: usize = 4;
 /// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
 const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
@@ -112,25 +112,42 @@ async fn pack(office: Arc<Office>, mut queue: mpsc::UnboundedReceiver<Queued>) {
     let mut left_over = None;
     loop {
         let first = if left_over.is_some() { left_over.take() } else { queue.recv().await };
-        let (Some(first), Ok(place)) = (first, places.clone().acquire_owned().await) else { return };
-        let mut entry_bytes = first.request.weight_bytes();
-        if entry_bytes < ENTRY_BYTES / 2
+        let Some(first) = first else { return };
+        if first.request.weight_bytes() < ENTRY_BYTES / 2
             && queue.len() < REQUESTS_PER_ENTRY_MAX
             && office.read(Ledger::is_short_of_entries)
         {
             sleep(SPARING_PAUSE).await;
         }
         let mut entry = vec![first];
-        while entry.len() < REQUESTS_PER_ENTRY_MAX && left_over.is_none() {
-            let Ok(next) = queue.try_recv() else { break };
-            entry_bytes += next.request.weight_bytes();
-            if entry_bytes > ENTRY_BYTES { left_over = Some(next) } else { entry.push(next) }
-        }
+        // A full entry gains nothing by waiting, and its requests have their memory already.
+        let place = tokio::select! {
+            biased;
+            next = fill(&mut entry, &mut queue) => {
+                left_over = next;
+                None
+            }
+            place = places.clone().acquire_owned() => place.ok(),
+        };
         tokio::spawn(commit(office.clone(), entry, place));
     }
 }
 
-async fn commit(office: Arc<Office>, entry: Vec<Queued>, _place: OwnedSemaphorePermit) {
+/// Adds requests to `entry` until it is full, and returns the one that did not fit, if any. It is safe to cancel.
+async fn fill(entry: &mut Vec<Queued>, queue: &mut mpsc::UnboundedReceiver<Queued>) -> Option<Queued> {
+    let mut entry_bytes: u64 = entry.iter().map(|queued| queued.request.weight_bytes()).sum();
+    while entry.len() < REQUESTS_PER_ENTRY_MAX {
+        let next = queue.recv().await?;
+        entry_bytes += next.request.weight_bytes();
+        if entry_bytes > ENTRY_BYTES {
+            return Some(next);
+        }
+        entry.push(next);
+    }
+    None
+}
+
+async fn commit(office: Arc<Office>, entry: Vec<Queued>, _place: Option<OwnedSemaphorePermit>) {
     let (requests, replies): (Vec<_>, Vec<_>) = entry.into_iter().map(|queued| (queued.request, queued.reply)).unzip();
     let fates = match office.propose(Command::Save(requests)).await {
         Ok(Answer::Saved(fates)) => fates.into_iter().map(Ok).collect(),

@@ -33,8 +33,6 @@ use crate::types::{Entry, EntryId, ORIGIN, Term, Vote};
 const READ_BYTES_MAX: usize = 512 << 10;
 /// Further reads from the disk wait.
 const READS_AT_ONCE: usize = 2;
-/// A leader whose own disk is this far behind holds proposals back.
-const UNWRITTEN_BYTES_MAX: usize = 2 << 20;
 
 pub(crate) struct LocalCopy {
     host: Host,
@@ -43,6 +41,8 @@ pub(crate) struct LocalCopy {
     memory: Mutex<Memory>,
     queue: mpsc::UnboundedSender<(Change, Done)>,
     unwritten_bytes: watch::Sender<usize>,
+    /// A leader whose own disk is this far behind holds proposals back. Older entries are dropped from memory beyond it.
+    buffer_bytes: usize,
     /// The last entry that is on the disk.
     synced: watch::Sender<EntryId>,
     /// Why the copy is no longer used.
@@ -65,7 +65,7 @@ struct Memory {
 
 impl LocalCopy {
     /// Opens and checks what the disk holds, and writes nothing. `origin` is the state before any entry.
-    pub async fn open(host: &Host, origin: &Saved) -> io::Result<Arc<Self>> {
+    pub async fn open(host: &Host, origin: &Saved, buffer_bytes: usize) -> io::Result<Arc<Self>> {
         let (disk, seed, start) = (host.disk().clone(), host.incarnation(), origin.point.clone());
         let (store, memory) = host.blocking_on(Crew::Log, move || load(disk, seed, start)).await?;
         let (queue, queued) = mpsc::unbounded_channel();
@@ -77,6 +77,7 @@ impl LocalCopy {
             memory: Mutex::new(memory),
             queue,
             unwritten_bytes: watch::Sender::new(0),
+            buffer_bytes,
             spoiled: watch::Sender::new(None),
             in_use: Arc::default(),
             reading: Semaphore::new(READS_AT_ONCE),
@@ -152,7 +153,7 @@ impl LocalCopy {
             memory.recent.push(entry);
             memory.damage = None;
         }
-        memory.recent.shrink(*self.unwritten_bytes.borrow());
+        memory.recent.shrink(self.buffer_bytes, *self.unwritten_bytes.borrow());
         self.enqueue(Change::Append(records), done);
     }
 
@@ -173,7 +174,7 @@ impl LocalCopy {
 
     /// Waits until the disk has caught up enough to take more.
     pub async fn room(&self) {
-        let _ = self.unwritten_bytes.subscribe().wait_for(|&bytes| bytes < UNWRITTEN_BYTES_MAX).await;
+        let _ = self.unwritten_bytes.subscribe().wait_for(|&bytes| bytes < self.buffer_bytes).await;
     }
 
     /// The first entries of `range`: at least one, unless that one is not held.

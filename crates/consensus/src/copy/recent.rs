@@ -5,9 +5,6 @@ use std::collections::VecDeque;
 use super::entry_bytes;
 use crate::types::Entry;
 
-/// Entries that are on the disk are dropped from memory beyond this.
-const BYTES_MAX: usize = 2 << 20;
-
 /// Consecutive entries, up to the last of the log.
 #[derive(Default)]
 pub(super) struct Recent {
@@ -37,10 +34,10 @@ impl Recent {
         self.bytes = self.entries.iter().map(entry_bytes).sum();
     }
 
-    /// Comes down to the cap, but keeps the newest `unwritten_bytes`.
-    pub fn shrink(&mut self, unwritten_bytes: usize) {
+    /// Comes down to `bytes_max`, but keeps the newest `unwritten_bytes`.
+    pub fn shrink(&mut self, bytes_max: usize, unwritten_bytes: usize) {
         while let Some(oldest_bytes) = self.entries.front().map(entry_bytes)
-            && self.bytes > BYTES_MAX
+            && self.bytes > bytes_max
             && self.bytes - oldest_bytes >= unwritten_bytes
         {
             self.bytes -= oldest_bytes;

@@ -88,7 +88,7 @@ impl LocalCopy {
         let parts: Vec<Parts> = split.map(|(head, command)| [encode(&head), command]).collect();
         self.on_disk(move |_, store| store.append(first, &parts)).await?;
         self.unwritten_bytes.send_modify(|unwritten| *unwritten -= bytes);
-        self.memory.lock().recent.shrink(*self.unwritten_bytes.borrow());
+        self.memory.lock().recent.shrink(self.buffer_bytes, *self.unwritten_bytes.borrow());
         self.synced.send_replace(last);
         Ok(())
     }

@@ -26,9 +26,9 @@ use crate::node::Node;
 use crate::timing::{CALL_TIMEOUT, HEARTBEAT_RESEND, SILENCE, transfer_timeout};
 use crate::types::{Types, Vote};
 
-/// No more is sent to a follower while this much, or this many messages, await its answer.
-const WINDOW_BYTES: usize = 1 << 20;
-const WINDOW_MESSAGES: usize = 8;
+/// No more is sent to a follower while its share of the buffer, or this many messages, await its answer.
+const WINDOW_MESSAGES: usize = 16;
+const WINDOW_BYTES_MIN: usize = 1 << 20;
 
 type Appended = Result<AppendResult<Types>, RPCError<Types>>;
 
@@ -106,10 +106,12 @@ impl Link {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin,
     {
+        let follower_count = self.peers.copy.outline(|outline| outline.members().nodes().count()).saturating_sub(1);
+        let window_bytes = (self.peers.node.settings.buffer_bytes / follower_count.max(1)).max(WINDOW_BYTES_MIN);
         let start = (Some(requests), FuturesOrdered::new(), 0);
         stream::unfold(start, move |(mut requests, mut sent, mut sent_bytes)| async move {
             loop {
-                let has_room = sent_bytes < WINDOW_BYTES && sent.len() < WINDOW_MESSAGES;
+                let has_room = sent_bytes < window_bytes && sent.len() < WINDOW_MESSAGES;
                 let next_request = async { Some(requests.as_mut().filter(|_| has_room)?.next().await) };
                 tokio::select! {
                     biased;

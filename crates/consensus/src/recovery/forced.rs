@@ -12,12 +12,13 @@ use crate::types::ORIGIN;
 ///
 /// Raft would overwrite the entries, but not the state at the cut, which may already include some that were lost.
 pub(crate) async fn open(node: &Node) -> io::Result<Arc<LocalCopy>> {
-    let (copy, generation) = (LocalCopy::open(&node.host, &node.origin).await?, &node.settings.generation);
+    let open = || LocalCopy::open(&node.host, &node.origin, node.settings.buffer_bytes);
+    let (copy, generation) = (open().await?, &node.settings.generation);
     let last = copy.damage().map_or_else(|| copy.outline(|outline| outline.last()), |damage| damage.reached);
     if !generation.lost.contains(&node.host.id()) || last == ORIGIN || last.leader_id >= first_term(generation) {
         return Ok(copy);
     }
     tracing::warn!(generation.number, "a forced recovery has given this node's log up, so it starts with none");
     copy.destroy().await?;
-    LocalCopy::open(&node.host, &node.origin).await
+    open().await
 }

@@ -34,7 +34,11 @@ impl Group {
     }
 
     pub fn boot(&mut self, node: NodeId) {
-        let settings = Settings { first_voters: self.first_voters.clone(), generation: self.generation.clone() };
+        let settings = Settings {
+            first_voters: self.first_voters.clone(),
+            generation: self.generation.clone(),
+            buffer_bytes: 2 << 20,
+        };
         let log = self.world.start(node, |host| Log::start(host, settings, Tally::default()));
         self.logs.insert(node, log);
     }
