@@ -11,7 +11,7 @@ It must be at least as new as anything that any gateway has shown before it bega
 | Ask the leader for every read | 5,000 proofs of leadership a second, on the thread that also takes the writes. |
 | **Ask once for all who are waiting** (chosen) | A reader joins only a call that *begins after it arrived*. One under way may miss a result that the reader has just seen elsewhere. |
 
-Only the last was built. A gateway rests 2 ms between calls while readers keep arriving, and not at all for a lone one.
+Only the last was built. A gateway rests 5 ms between calls while readers keep arriving, and not at all for a lone one.
 `min_batch` and `batch=N` are answered from the list that the gateway follows anyway, so they work when it is cut off.
 
 On 128 nodes with 2M edges at 100k updates/s (0464094; single runs; the load average was about 70 on 32 cores):
@@ -24,8 +24,31 @@ On 128 nodes with 2M edges at 100k updates/s (0464094; single runs; the load ave
 | p50 / p99 | | 10 / 63 ms | 15 / 40 ms behind |
 
 The target for lookups is a p99 of 50 ms, and this run missed it. No process was over a quarter busy, but a plain lookup is six
-messages one after another, each of which waited for a core. It has not been measured on a quiet machine. If it still misses
-there, the lookup can be sent for the batch at hand while the leader is being asked.
+messages one after another, each of which waited for a core. So the cell is now asked for the batch at hand *while* the leader is asked (4dafafa), which leaves four.
+
+### The slow lookups were mostly the client's
+
+At full size on one machine the p99 was 266 to 923 ms. Our first guess was that the leader's proof waited for its followers' disks. It does not: syncs of 200 ms left lookups alone.
+We then timed a 10 ms sleep in every event loop. The gateways' and the log's were at most 62 ms late, and the *benchmark's* up to 715 ms.
+
+Linux shares a busy machine first between sessions, and each node is one. During a job about 100 of them want a core, so a client gets a third of one, and it needed 0.85 on average.
+Any client on the cluster's machine would meet that. So workers on loopback addresses now lower their sessions, until together they count as eight.
+
+    roundhouse bench dense --edges 50M --nodes 128 --rate 500k --readers 10k --followers 20 --duration 20s --settle 2s --quality-samples 1
+
+On a 32-core machine with no other work, at 81ad99f's read path with the count made a setting:
+
+| the workers count as | lookups p99, ms | followers p99, ms | freshness p99, ms |
+|---|--:|--:|--:|
+| 119 sessions, as before | 596 | 1062 | 587 |
+| 16 (two runs) | 269, 79 | 646, 208 | 698, 351 |
+| **8** | 65 | 128 | 410 |
+
+That still misses 50 ms. It has a price where other programs want the whole machine: beside about ten sessions of compilers, at 10M edges, three runs each gave lookups of
+122 to 261 ms before and 39 to 93 ms after, but freshness of 247 to 434 ms before and 535 to 1407 ms after. One session for the whole cluster would pay that price eight times over, and was not built.
+
+Two changes came after those runs. The benchmark's followers parse on threads of their own, as their bursts delayed its lookups. And a busy gateway rests 5 ms between its questions, and not 2:
+with readers the leader's event loop was 0.4 of a core.
 
 We had planned a cache of `changes`, as twenty followers ask 49 cells for the same pages ten times a second. That turned out
 to cost 0.4 cores in all, so there is none.

@@ -56,3 +56,24 @@ Seeds 1 to 3, side by side on a busy machine, with a patch that held every frame
 |---|---|---|---|
 | one call (the commit before a6ced06) | 11.1, 11.1, 11.4 | 1086, 1125, 1082 | 1493, 1596, 1470 |
 | **several** (a6ced06) | 5.8, 6.1, 6.0 | 1032, 1001, 984 | 1594, 1461, 1325 |
+
+## 3M a second: the log's syncs
+
+Once the cells had become cheaper, a run of 60 s at 3M a second (614256e with that day's changes to the feed, on a 32-core machine with no other work) saved 2.3M a second at 7.1 CPU-s
+a million. That is 16 cores, so CPU was no longer the limit; acknowledgements were up to 18 s late. At 2M a second on 64 nodes the whole way in cost little: 0.33 CPU-s a million in the gateways,
+0.48 in the log, and 0.49 in the generator.
+
+The log took about half a megabyte for each sync, whatever its memory: four entries in flight, and a window of 1 MiB to each follower. 3M a second is 57 MB, which then needs syncs of under 10 ms,
+and a disk that also takes checkpoints does not give them. Now a full entry never waits for a place, and a log that has its node to itself has a buffer of 6 MiB, and room in the network to send it.
+
+    roundhouse bench dense --nodes 48 --edges 5M --duration 0s --settle 0s --seed N      # with 60 ms added to every fdatasync
+
+| seeds 1 to 3, by turns on a busy machine | load, s | peak memory, MiB |
+|---|---|---|
+| before | 13.1, 12.9, 13.7 | 30, 23, 30 |
+| **after** | 4.5, 4.1, 4.5 | 27, 31, 29 |
+
+On 16 nodes it made no difference (10.4 to 11.5 s), most likely because gateways that share their nodes hold only about two such requests each.
+
+**We have not run 3M a second on a quiet machine since.** There is a second suspect. In a run on the busy machine, writes stopped for 12 s while the kernel wrote back up to 1.9 GB a second. Other work was
+using that disk too, but the cells' kept letters stay unsynced for about half a minute, and on one machine they may pass the kernel's threshold for dirty pages.
