@@ -48,7 +48,8 @@ That still misses 50 ms. It has a price where other programs want the whole mach
 122 to 261 ms before and 39 to 93 ms after, but freshness of 247 to 434 ms before and 535 to 1407 ms after. One session for the whole cluster would pay that price eight times over, and was not built.
 
 Two changes came after those runs. The benchmark's followers parse on threads of their own, as their bursts delayed its lookups. And a busy gateway rests 5 ms between its questions, and not 2:
-with readers the leader's event loop was 0.4 of a core.
+with readers the leader's event loop was 0.4 of a core. With both (60f7a85), three runs of 15 s at 5M edges and a load average of about 20 gave lookups a p99 of 17, 24 and 23 ms, and freshness one of
+122 to 125 ms. A graph of that size has far smaller bursts of changes, and the full size has not been run again.
 
 We had planned a cache of `changes`, as twenty followers ask 49 cells for the same pages ten times a second. That turned out
 to cost 0.4 cores in all, so there is none.

@@ -59,7 +59,7 @@ Seeds 1 to 3, side by side on a busy machine, with a patch that held every frame
 
 ## 3M a second: the log's syncs
 
-Once the cells had become cheaper, a run of 60 s at 3M a second (614256e with that day's changes to the feed, on a 32-core machine with no other work) saved 2.3M a second at 7.1 CPU-s
+Once the cells had become cheaper, a run of 60 s at 3M a second (about d6ea340, on a 32-core machine with no other work) saved 2.3M a second at 7.1 CPU-s
 a million. That is 16 cores, so CPU was no longer the limit; acknowledgements were up to 18 s late. At 2M a second on 64 nodes the whole way in cost little: 0.33 CPU-s a million in the gateways,
 0.48 in the log, and 0.49 in the generator.
 
@@ -71,9 +71,10 @@ and a disk that also takes checkpoints does not give them. Now a full entry neve
 | seeds 1 to 3, by turns on a busy machine | load, s | peak memory, MiB |
 |---|---|---|
 | before | 13.1, 12.9, 13.7 | 30, 23, 30 |
-| **after** | 4.5, 4.1, 4.5 | 27, 31, 29 |
+| **after** (27643c7) | 4.5, 4.1, 4.5 | 27, 31, 29 |
 
-On 16 nodes it made no difference (10.4 to 11.5 s), most likely because gateways that share their nodes hold only about two such requests each.
+On 16 nodes it made no difference (10.4 to 11.5 s), most likely because gateways that share their nodes hold only about two such requests each. On 24 nodes with 20 ms added it was 6.8, 5.9 and
+20.1 s against 7.4, 6.3 and 6.9; the slow run came at about the time of the stall below, and we did not look further. With 32 writers of 1 MiB bodies no log node passed 37 MiB.
 
 **We have not run 3M a second on a quiet machine since.** There is a second suspect. In a run on the busy machine, writes stopped for 12 s while the kernel wrote back up to 1.9 GB a second. Other work was
 using that disk too, but the cells' kept letters stay unsynced for about half a minute, and on one machine they may pass the kernel's threshold for dirty pages.

@@ -103,6 +103,6 @@ checkpoints after a sixth of the usual work, and not two fifths. The two ran sid
 | gap, s, over 18 failures of the leader | least | median | second most | most |
 |---|--:|--:|--:|--:|
 | before | 0.99 | 1.41 | 1.94 | 2.00 |
-| after | 0.90 | 1.28 | 1.51 | 1.83 |
+| after (011ef3b, d6ea340) | 0.90 | 1.28 | 1.51 | 1.83 |
 
 It also showed that slow empty jobs could call for checkpoints, and those for more empty jobs, for ever. A small cluster that must do better should run with `--twins on`.
