@@ -89,8 +89,20 @@ The storm's own result. The search changed too between these commits, but does n
 
 The last two are worse at once because they now end on time; two to four more jobs bring them to 0.95.
 
+On a cluster of 128 nodes with `--round-delay 150ms`, one run each, on 32 cores that were busy with other work (load average 35 to 75). All answers were correct.
+
+| `roundhouse bench` | commit | rounds, median / most | longest gap | longest wait | quality at the end | churn |
+|---|---|--:|--:|--:|--:|--:|
+| `storm --edges 50M --rate 500k --duration 25s --settle 3s` | 449f7a6 | 5 / 8 | 1.87 s | 3.12 s | 0.927 | 1.1% |
+| `dense --edges 50M --rate 500k --duration 15s --settle 3s` | 449f7a6 | 5 / 6 | 1.00 s | 2.11 s (p99 1.96) | 0.966 | 1.5% |
+| `storm --edges 20M --hub both --fault kill --victim worker --rate 200k --duration 40s --settle 10s` | 5ed80e5 | 5 / 8 | 1.73 s | 2.93 s | 0.947 | 1.5% |
+
+The first two begin 3 s after a load, at a quality of 0.92 and with prices that have not settled. The last is a hub, storms, crashes and
+the delay at once. At 50M edges that run did not finish within the two minutes that we gave it, so we have no figure.
+
 ## Misses
 
+- Under a storm every 3 s, quality is still under 0.95 and churn over 0.5%.
 - A line can hear of about 90,000 changed pairs in one exchange, and nothing helps a storm that needs more than its exchanges carry.
   At a fiftieth of the room (263a748), the equal of 500,000 pairs of two-sided stars took up to 16 exchanges on 2×2 and 11 on 3×3. The equal of
   200,000 takes at most 9 there, and so does 500,000 on 4×6 and 9×9 (`tests/rounds.rs`). A first batch of `half` with the equal of
