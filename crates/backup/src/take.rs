@@ -50,7 +50,7 @@ impl Source {
     }
 
     async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
-        let bulletin = self.log.ask(&Heartbeats { pulses: Vec::new(), board_version: 0 }, self.patience).await?;
+        let bulletin = self.log.ask(&Heartbeats::default(), self.patience).await?;
         let board = bulletin.news.and_then(|news| news.update(None)).context("the leader has no board")?;
         board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
         let status = self.log.ask(&GetStatus, self.patience).await?;

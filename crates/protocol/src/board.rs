@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{BoardNews, FromLeader, LogIndex, Sender, Vitals};
+use crate::{Abridged, BoardNews, FromLeader, LogIndex, Roster, Sender, Vitals};
 
 /// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,7 +134,7 @@ pub struct Beacon {
 }
 
 /// A pulse, with proof of how old it is at most. It may have lain in a paused deputy while its node lost its disk.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatedPulse {
     /// What the node said.
     pub pulse: Pulse,
@@ -142,19 +142,39 @@ pub struct DatedPulse {
     pub after: Option<Beacon>,
 }
 
-/// Brings the leader the pulses of a squad of nodes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Brings the leader the pulses that a deputy has heard since its last call.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Heartbeats {
-    /// Only pulses heard since the last call.
+    /// Who calls.
+    pub deputy: NodeId,
+    /// Names this call, and the [`Roster`] that it makes. No other has it, even after a restart.
+    pub serial: u64,
+    /// The call whose roster this one builds on, if any.
+    pub base: Option<u64>,
+    /// The pulses that are sent in full.
     pub pulses: Vec<DatedPulse>,
+    /// The rest, as the roster of `base` abridged them.
+    pub abridged: Option<Abridged>,
     /// The sender's board; 0 if it has none.
     pub board_version: u64,
 }
 call!(24, Heartbeats => FromLeader<Bulletin>);
 
+impl Heartbeats {
+    /// All of its pulses, and the roster that it makes, given that of its base.
+    pub fn read(&self, base: &Roster) -> (Vec<DatedPulse>, Roster) {
+        let restored = self.abridged.iter().flat_map(|abridged| base.restore(abridged));
+        let pulses: Vec<_> = restored.chain(self.pulses.iter().cloned()).collect();
+        let roster = base.with(&pulses);
+        (pulses, roster)
+    }
+}
+
 /// The leader's answer to [`Heartbeats`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bulletin {
+    /// If not, the leader lacks the call's base. It has heard only the pulses in full, and has kept no roster.
+    pub is_understood: bool,
     /// For the next pulses to quote.
     pub beacon: Beacon,
     /// What the sender's board lacks, if anything.

@@ -13,6 +13,7 @@ macro_rules! call {
     };
 }
 
+mod abridged;
 mod admin;
 mod board;
 mod feed;
@@ -22,6 +23,7 @@ mod news;
 mod read;
 mod write;
 
+pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use board::{
     Beacon, Board, Bulletin, Checkpoint, DatedPulse, Heartbeats, Holders, Holding, MeasureBoard, NodeEntry, Pulse,

@@ -8,12 +8,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_host::{Call, Host};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Beacon, BoardNews, DatedPulse, Heartbeats, LogClient};
+use roundhouse_protocol::{Beacon, BoardNews, DatedPulse, FromLeader, LogClient};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::BoardSender;
+use crate::clerk::Clerk;
 
 const FORWARD_PAUSE: Duration = Duration::from_millis(100);
 /// With this many calls to the leader under way, pulses wait for one to end.
@@ -49,6 +51,7 @@ pub(crate) struct Deputy {
     beacon: Mutex<Option<Beacon>>,
     gathered: Mutex<BTreeMap<NodeId, DatedPulse>>,
     has_pulses: Notify,
+    clerk: Mutex<Clerk>,
     /// Calls to the leader are numbered, as they may end out of order.
     last_answered: AtomicU64,
     last_failed: AtomicU64,
@@ -57,8 +60,18 @@ pub(crate) struct Deputy {
 impl Deputy {
     pub(crate) fn start(host: Host, log: LogClient, board: BoardSender) -> Arc<Self> {
         let (beacon, gathered, has_pulses, last_answered, last_failed) = Default::default();
-        let deputy =
-            Arc::new(Self { host: host.clone(), log, board, beacon, gathered, has_pulses, last_answered, last_failed });
+        let clerk = Mutex::new(Clerk::new(host.id(), host.incarnation()));
+        let deputy = Arc::new(Self {
+            host: host.clone(),
+            log,
+            board,
+            beacon,
+            gathered,
+            has_pulses,
+            clerk,
+            last_answered,
+            last_failed,
+        });
         let server = deputy.clone();
         host.serve(move |_, call: Gather| std::future::ready(server.gather(call)));
         let listener = deputy.clone();
@@ -113,20 +126,30 @@ impl Deputy {
             while calls.len() >= if self.is_in_touch() { FORWARDS_MAX } else { 1 } {
                 calls.join_next().await;
             }
-            let pulses = std::mem::take(&mut *self.gathered.lock()).into_values().collect();
-            calls.spawn(self.clone().report(number, Heartbeats { pulses, board_version: self.board_version() }));
+            let pulses = std::mem::take(&mut *self.gathered.lock());
+            calls.spawn(self.clone().report(number, pulses));
             tokio::time::sleep(FORWARD_PAUSE).await;
         }
     }
 
-    async fn report(self: Arc<Self>, number: u64, call: Heartbeats) {
-        // Once only: an old pulse would pass for a sign of life.
-        let Ok(bulletin) = self.log.ask_once(&call, FORWARD_TIMEOUT).await else {
-            self.last_failed.fetch_max(number, Ordering::Relaxed);
-            return;
-        };
-        self.last_answered.fetch_max(number, Ordering::Relaxed);
-        self.sight(bulletin.beacon);
-        bulletin.news.into_iter().for_each(|news| self.adopt(news));
+    async fn report(self: Arc<Self>, number: u64, pulses: BTreeMap<NodeId, DatedPulse>) {
+        let last = if self.deliver(pulses).await.is_ok() { &self.last_answered } else { &self.last_failed };
+        last.fetch_max(number, Ordering::Relaxed);
+    }
+
+    /// Sends the pulses again only if the leader could not read them, and not for long: an old pulse would pass for a
+    /// sign of life.
+    async fn deliver(&self, pulses: BTreeMap<NodeId, DatedPulse>) -> FromLeader<()> {
+        let deadline = Instant::now() + FORWARD_TIMEOUT;
+        loop {
+            let (call, draft) = self.clerk.lock().word(pulses.clone(), self.board_version());
+            let bulletin = self.log.ask_once(&call, deadline - Instant::now()).await?;
+            self.clerk.lock().settle(draft, bulletin.is_understood);
+            self.sight(bulletin.beacon);
+            bulletin.news.into_iter().for_each(|news| self.adopt(news));
+            if bulletin.is_understood || call.abridged.is_none() || Instant::now() >= deadline {
+                return Ok(());
+            }
+        }
     }
 }

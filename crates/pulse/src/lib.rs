@@ -4,6 +4,8 @@
 //! gathered. With two, a deputy's failure does not make its whole squad look dead. Nobody is appointed: a node takes
 //! the first two of its squad that answer and can reach the leader, and is its own deputy if it comes first.
 //!
+//! A deputy abridges the pulses by what the leader knows already, so the leader's bytes follow its calls, not the nodes.
+//!
 //! A reading of the leader's clock comes down the same way. Each pulse quotes the last one, which proves its age.
 //!
 //! ```
@@ -30,6 +32,7 @@
 //! assert_eq!(hearing.try_recv(), Ok(member));
 //! ```
 
+mod clerk;
 mod deputy;
 mod squad;
 

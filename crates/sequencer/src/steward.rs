@@ -29,11 +29,11 @@ pub(crate) fn start(office: &Arc<Office>) {
     tokio::spawn(keep_house(office.clone()));
 }
 
-fn hear(office: &Office, Heartbeats { pulses, board_version }: Heartbeats) -> FromLeader<Bulletin> {
+fn hear(office: &Office, call: Heartbeats) -> FromLeader<Bulletin> {
     office.lead(|ledger, tenure| {
-        let now_ms = tenure.now_ms();
-        pulses.into_iter().for_each(|pulse| tenure.roll.hear(ledger, pulse, now_ms));
-        Bulletin { beacon: tenure.roll.beacon(now_ms), news: BoardNews::of(ledger.board(), board_version) }
+        let (now_ms, news) = (tenure.now_ms(), BoardNews::of(ledger.board(), call.board_version));
+        let is_understood = tenure.roll.hear_squad(ledger, call, now_ms);
+        Bulletin { is_understood, beacon: tenure.roll.beacon(now_ms), news }
     })
 }
 

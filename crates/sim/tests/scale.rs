@@ -14,8 +14,6 @@ use roundhouse_sim::Simulation;
 const SECOND: Duration = Duration::from_secs(1);
 /// How far growth may pass the root. A small cluster has fewer voters, and spends more of its nodes outside the grid.
 const SLACK: f64 = 1.5;
-/// The one count that may grow as fast as the cluster, and no faster: the leader receives every member's pulse.
-const PULSES: (&str, &str) = ("log", "bytes in");
 
 type Chapter = (&'static str, fn(&mut Simulation));
 
@@ -90,12 +88,11 @@ fn count(node_count: u32) -> Counts {
 
 fn assert_growth_within_the_root(small_count: u32, large_count: u32) {
     let (small, large) = (count(small_count), count(large_count));
-    let ratio = f64::from(large_count) / f64::from(small_count);
+    let growth_max = SLACK * (f64::from(large_count) / f64::from(small_count)).sqrt();
     let mut too_fast = Vec::new();
     for (what, &few) in &small {
         let line = format!("{what:?}: {few} at {small_count} nodes, {} at {large_count}", large[what]);
         println!("{line}");
-        let growth_max = if (what.1, what.2) == PULSES { ratio } else { SLACK * ratio.sqrt() };
         too_fast.extend((large[what] as f64 > growth_max * few as f64).then_some(line));
     }
     assert_eq!(too_fast, [""; 0]);
@@ -107,7 +104,7 @@ fn from_64_nodes_to_576() {
 }
 
 #[test]
-#[ignore = "slow, and the pulses fail it: the leader receives up to 4.4 times as much for 3.9 times the nodes"]
+#[ignore = "slow"]
 fn from_256_nodes_to_1000() {
     assert_growth_within_the_root(256, 1000);
 }

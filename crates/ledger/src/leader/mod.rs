@@ -4,6 +4,7 @@ mod health;
 mod pace;
 mod placement;
 mod roll;
+mod rosters;
 mod survey;
 
 pub use pace::{Pace, Turn};

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Beacon, DatedPulse, Holding, Pulse};
+use roundhouse_protocol::{Beacon, DatedPulse, Heartbeats, Holding, Pulse};
 
+use super::rosters::Rosters;
 use crate::Ledger;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
@@ -21,6 +22,7 @@ pub struct Roll {
     since_ms: u64,
     predecessor: Option<NodeId>,
     heard: BTreeMap<NodeId, Heard>,
+    rosters: Rosters,
 }
 
 #[derive(Clone, Debug)]
@@ -43,7 +45,7 @@ impl Heard {
 impl Roll {
     /// The roll of the leader of `term`, which took over from `predecessor` at `now_ms`.
     pub fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
-        Self { term, since_ms: now_ms, predecessor, heard: BTreeMap::new() }
+        Self { term, since_ms: now_ms, predecessor, heard: BTreeMap::new(), rosters: Rosters::default() }
     }
 
     /// What a pulse must quote to prove that it was made after `now_ms`.
@@ -51,8 +53,16 @@ impl Roll {
         Beacon { term: self.term, at_ms: now_ms }
     }
 
+    /// Notes the pulses of a deputy's call, and says whether it could read them all.
+    pub fn hear_squad(&mut self, ledger: &Ledger, call: Heartbeats, now_ms: u64) -> bool {
+        let all = self.rosters.read(&call, now_ms);
+        let is_understood = all.is_some();
+        all.unwrap_or(call.pulses).into_iter().for_each(|pulse| self.hear(ledger, pulse, now_ms));
+        is_understood
+    }
+
     /// Notes a pulse, if it is a member's and has not been overtaken by a later one.
-    pub fn hear(&mut self, ledger: &Ledger, DatedPulse { pulse, after }: DatedPulse, now_ms: u64) {
+    pub fn hear(&mut self, ledger: &Ledger, DatedPulse { mut pulse, after }: DatedPulse, now_ms: u64) {
         if ledger.seats.entry(pulse.node).is_none() {
             self.heard.remove(&pulse.node);
             return;
@@ -62,12 +72,13 @@ impl Roll {
         if made_after_ms.is_some() && last.is_some_and(|last| made_after_ms < last.made_after_ms) {
             return;
         }
-        let steady_since_ms = match last {
-            Some(last) if last.pulse.incarnation == pulse.incarnation && now_ms < last.at_ms + SILENT_MS => {
-                last.steady_since_ms
-            }
-            _ => now_ms,
-        };
+        let same_life = last.filter(|last| last.pulse.incarnation == pulse.incarnation);
+        let steady_since_ms =
+            same_life.filter(|last| now_ms < last.at_ms + SILENT_MS).map_or(now_ms, |last| last.steady_since_ms);
+        // An abridged pulse has the vitals that its deputy last sent, and counts must not seem to go back.
+        if let Some(last) = same_life.filter(|last| last.pulse.vitals.messages > pulse.vitals.messages) {
+            pulse.vitals = last.pulse.vitals;
+        }
         self.heard.insert(pulse.node, Heard { pulse, at_ms: now_ms, made_after_ms, steady_since_ms });
     }
 

@@ -58,6 +58,18 @@ fn a_pulse_from_before_a_disk_was_lost_does_not_make_the_cluster_healthy() {
 }
 
 #[test]
+fn a_nodes_counts_go_back_only_when_it_restarts() {
+    let mut crew = Crew::new(Cluster::of_size(3), MIB);
+    for (incarnation, said, shown) in [(0, 9, 9), (0, 5, 9), (1, 2, 2)] {
+        let mut dated = crew.pulse(NodeId(0));
+        (dated.pulse.incarnation, dated.pulse.vitals.messages) = (incarnation, said);
+        let (ledger, now_ms) = (&crew.bench.ledger, crew.bench.now_ms);
+        crew.roll.hear(ledger, dated, now_ms);
+        assert_eq!(Survey::new(ledger, &crew.roll, now_ms).vitals()[&NodeId(0)].messages, shown);
+    }
+}
+
+#[test]
 fn a_new_leader_waits_less_for_its_predecessor_than_for_others() {
     for predecessor in [Some(NodeId(0)), None] {
         let mut crew = Crew::new(Cluster::of_size(3), MIB);

@@ -1,0 +1,168 @@
+//! Says many pulses in few bytes, by what they have in common and by what the leader has been told before.
+//!
+//! Nothing is rounded or merged: each pulse comes back as its node made it, with its own beacon. Only its vitals are
+//! those that were last sent in full.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Beacon, DatedPulse, Holding, Pulse};
+
+/// The most nodes in a roster, which is a squad of a cluster of 4,096. The pulses of others are sent in full.
+const ROSTER_NODES_MAX: usize = Places::BITS as usize;
+/// The most holdings in one list of an abridged pulse. A pulse with more is sent in full.
+const HOLDINGS_MAX: usize = 1_024;
+
+/// A set of places in a list, one bit for each.
+type Places = u64;
+
+/// The last pulse of each node, as of one call from a deputy. The deputy and the leader each work it out from the call.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roster(BTreeMap<NodeId, Arc<Pulse>>);
+
+/// Pulses that can be read only with the [`Roster`] that abridged them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Abridged {
+    /// Whose they are, as places in the roster.
+    nodes: Places,
+    after: Column<Option<Beacon>>,
+    board_version: Column<u64>,
+    running: Column<Change>,
+    keeping: Column<Change>,
+}
+
+/// One field of several pulses, with each value said once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Column<T> {
+    usual: T,
+    others: Vec<(T, Places)>,
+}
+
+/// A list of holdings, or `None` if it is as before. It seldom names a cell, so it is the same for many nodes.
+type Change = Option<Vec<AtBatch>>;
+
+/// The holdings of one measure at one batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct AtBatch {
+    measure: MeasureId,
+    batch: Batch,
+    /// `None` for all the cells of the measure that were in the list before.
+    cells: Option<BTreeSet<CellId>>,
+}
+
+impl Roster {
+    /// Whether it will take no more nodes.
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= ROSTER_NODES_MAX
+    }
+
+    /// This roster, after `pulses` have been heard.
+    pub(crate) fn with(&self, pulses: &[DatedPulse]) -> Self {
+        let mut next = self.clone();
+        for DatedPulse { pulse, .. } in pulses {
+            if !next.is_full() || next.0.contains_key(&pulse.node) {
+                next.0.insert(pulse.node, Arc::new(pulse.clone()));
+            }
+        }
+        next
+    }
+
+    /// Abridges those of `pulses` that it can, and leaves the rest: those of nodes that are new to it or have restarted.
+    pub fn abridge(&self, pulses: &mut BTreeMap<NodeId, DatedPulse>) -> Option<Abridged> {
+        let (mut nodes, mut rows) = (0, Vec::new());
+        for (place, (node, old)) in self.0.iter().enumerate() {
+            if pulses.get(node).is_some_and(|new| can_abridge(old, &new.pulse)) {
+                nodes |= 1 << place;
+                rows.extend(pulses.remove(node).map(|new| (old, new)));
+            }
+        }
+        Some(Abridged {
+            nodes,
+            after: Column::of(rows.iter().map(|(_, new)| new.after))?,
+            board_version: Column::of(rows.iter().map(|(_, new)| new.pulse.board_version))?,
+            running: Column::of(rows.iter().map(|(old, new)| change(&old.running, &new.pulse.running)))?,
+            keeping: Column::of(rows.iter().map(|(old, new)| change(&old.keeping, &new.pulse.keeping)))?,
+        })
+    }
+
+    /// The pulses that were abridged, with their holdings in order.
+    pub(crate) fn restore<'a>(&'a self, abridged: &'a Abridged) -> impl Iterator<Item = DatedPulse> + 'a {
+        let olds = self.0.values().enumerate().filter(|&(place, _)| has(abridged.nodes, place));
+        olds.enumerate().map(|(row, (_, old))| DatedPulse {
+            after: *abridged.after.get(row),
+            pulse: Pulse {
+                board_version: *abridged.board_version.get(row),
+                running: apply(&old.running, abridged.running.get(row)),
+                keeping: apply(&old.keeping, abridged.keeping.get(row)),
+                ..**old
+            },
+        })
+    }
+}
+
+impl<T: PartialEq> Column<T> {
+    /// `None` if there are no `values`.
+    fn of(values: impl Iterator<Item = T>) -> Option<Self> {
+        let mut others: Vec<(T, Places)> = Vec::new();
+        for (row, value) in values.enumerate() {
+            match others.iter_mut().find(|(known, _)| *known == value) {
+                Some((_, rows)) => *rows |= 1 << row,
+                None => others.push((value, 1 << row)),
+            }
+        }
+        // The rows of the last value would take the most bytes to write.
+        others.sort_by_key(|&(_, rows)| rows);
+        Some(Self { usual: others.pop()?.0, others })
+    }
+
+    fn get(&self, row: usize) -> &T {
+        self.others.iter().find(|&&(_, rows)| has(rows, row)).map_or(&self.usual, |(value, _)| value)
+    }
+}
+
+fn has(places: Places, place: usize) -> bool {
+    places >> place & 1 == 1
+}
+
+fn can_abridge(old: &Pulse, new: &Pulse) -> bool {
+    // No `..`, so that a new field cannot be forgotten.
+    let Pulse { node: _, incarnation, board_version: _, running, keeping, disk_failing, vitals: _ } = new;
+    (old.incarnation, old.disk_failing) == (*incarnation, *disk_failing)
+        && running.len().max(keeping.len()) <= HOLDINGS_MAX
+}
+
+fn change(old: &[Holding], new: &[Holding]) -> Change {
+    (old != new).then(|| {
+        let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+        for held in new {
+            groups.entry((held.measure, held.batch)).or_default().insert(held.cell);
+        }
+        let at_batch = |((measure, batch), cells)| {
+            let cells = Some(cells).filter(|cells| *cells != cells_of(old, measure));
+            AtBatch { measure, batch, cells }
+        };
+        groups.into_iter().map(at_batch).collect()
+    })
+}
+
+fn apply(old: &[Holding], change: &Change) -> Vec<Holding> {
+    let mut new: Vec<_> = match change {
+        None => old.to_vec(),
+        Some(groups) => {
+            let holdings = |&AtBatch { measure, batch, ref cells }| {
+                let cells = cells.clone().unwrap_or_else(|| cells_of(old, measure));
+                cells.into_iter().map(move |cell| Holding { measure, cell, batch })
+            };
+            groups.iter().flat_map(holdings).take(HOLDINGS_MAX).collect()
+        }
+    };
+    new.sort_unstable();
+    new
+}
+
+fn cells_of(holdings: &[Holding], measure: MeasureId) -> BTreeSet<CellId> {
+    holdings.iter().filter(|held| held.measure == measure).map(|held| held.cell).collect()
+}
