@@ -73,12 +73,33 @@ deputies that keep three calls under way sent all three again and again during a
 For the board I considered keeping a list of recent
 differences on each node. Versions in the board need no list, no cap and no agreement on where one difference ends.
 
+## The leader's bytes
+
+One count still grew with N. The leader's calls grow with √N, but each brought a squad's pulses in full: 260 bytes a second for each member. The test let that count grow
+linearly, and from 256 to 1,000 nodes it failed even so. We had put it off because a *merged* pulse must quote its oldest beacon, which spends the slack on which `healthy` rests.
+
+Pulses need not be merged, only said more briefly. Those of one call quote a few beacons, board versions and batches between them, and a node's cells seldom change.
+So a deputy says each value once, with a bit for each pulse that has it, and names cells only where they differ from an earlier call that the leader has answered.
+The leader gets back the very pulses, each with its own beacon, so health, moves and checkpoints are decided as before. A call names the one that it builds on. A leader that lacks
+that one says so, and is told everything again at once.
+
+| simulated: kB into the busiest log node, before (20d8b6a) → after | 64 nodes | 256 | 576 | 1,000 |
+|---|--:|--:|--:|--:|
+| 2 s of rest | 36 → 27 | 132 → 55 | 301 → 84 | 519 → 110 |
+| batches and checkpoints | 99 → 74 | 337 → 144 | 764 → 222 | 1,325 → 306 |
+| an election | 96 → 71 | 354 → 154 | 815 → 251 | 1,419 → 349 |
+| no quorum | 66 → 66 | 265 → 147 | 546 → 251 | 962 → 373 |
+| a worker is replaced | 173 → 130 | 627 → 248 | 1,461 → 381 | 2,502 → 492 |
+
+At rest that is 4.1 times as much for 15.6 times the nodes, whose root is 3.95. The test now holds this count to the same bound as the others.
+
+It has two costs. A new leader hears most of a squad one round trip later. And vitals, which differ for every node, come only with the two pulses of each call that are
+sent in full, by turns: by arithmetic, those of 1,000 nodes are up to a few seconds old. No decision rests on them.
+
 ## What still grows with N
 
-- **The bytes that the leader receives as pulses.** Its calls grow with √N, but each brings a squad's pulses: 260 bytes a second for each member in the simulation,
-  or 0.26 MB/s at 1,000 nodes, beside about 9 MB/s of updates at the brief's rate. This is a miss. Deputies could merge the pulses that say the same, but a merged pulse must quote
-  its oldest beacon, and that spends the slack on which `healthy` rests over a slow network. We did not build it. The test holds this count to linear growth. From 256 to 1,000
-  nodes it is a little over even that (up to 4.4 times for 3.9), so that size, which runs only on request, fails.
+- A new leader is told every member's pulse in full, once, and after that a few bits for each pulse. Both are in the table, whose steepest row grows 5.7 times.
+  Past about 4,000 nodes a squad no longer fits a roster, and pulses are sent in full again.
 - A node that starts is sent the whole board once, as it also reads the whole configuration once. So is every node when the members change.
 
 ## A tenth of the nodes at once
