@@ -12,6 +12,7 @@ One entry for each design decision: the problem, the options with their figures,
 | [wake-ups](wake-ups.md) | what a message costs, and sleeping through most of them |
 | [far-letters](far-letters.md) | letters on a network that is slow of itself |
 | [thousand-nodes](thousand-nodes.md) | what broke at a thousand nodes, and what grew faster than √N |
+| [scale](scale.md) | what showed only on real machines |
 
 | the measures | |
 |---|---|
