@@ -1,8 +1,8 @@
 //! The letters that a cell or a relay has sent, kept so that any of them can be asked for again.
 //!
-//! Each stamp is one record: the length and checksum of its head, the head, and the bodies. There is a file for each
-//! stretch between checkpoints, which is dropped whole. The log bounds the total, by refusing writes when the stable
-//! checkpoint falls too far behind.
+//! Each stamp is one record: the length and checksum of its head, the head, and the bodies. What several bodies begin
+//! with, such as a broadcast to a row, is stored once. There is a file for each stretch between checkpoints, which is
+//! dropped whole. The log bounds the total, by refusing writes when the stable checkpoint falls too far behind.
 
 use std::collections::VecDeque;
 use std::io::{self, BufWriter, Write};
@@ -21,6 +21,8 @@ use crate::damaged;
 const RECORDS_PER_MARK: u64 = 32;
 const PREFIX_BYTES: u64 = 8;
 const HEAD_BYTES_MAX: u32 = 64 << 10;
+/// Bodies are compared, and share their beginnings, in pieces of this size.
+const PIECE_BYTES: usize = 64;
 
 /// One sender's letters. It has one writer, and serves readers meanwhile.
 pub struct Outbox {
@@ -52,9 +54,17 @@ struct Head {
 /// Where one receiver's body lies among the record's bodies.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Slot {
+    /// Its beginning, if an earlier body begins so too.
+    shared: Span,
+    rest: Span,
+    /// Of the whole body.
+    checksum: u32,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Span {
     offset: u32,
     len: u32,
-    checksum: u32,
 }
 
 impl Outbox {
@@ -65,7 +75,7 @@ impl Outbox {
 
     /// Keeps one body for each receiver, and returns them as letters. After an error the outbox must be dropped.
     pub fn append(&self, stamp: Stamp, bodies: Vec<Bytes>) -> io::Result<Vec<Letter>> {
-        let (head, distinct) = lay_out(stamp, &bodies);
+        let (head, parts) = lay_out(stamp, &bodies);
         let head_bytes = postcard::to_stdvec(&head).expect("a head is plain data");
         let record_bytes = PREFIX_BYTES + head_bytes.len() as u64 + u64::from(head.bodies_bytes);
 
@@ -75,7 +85,7 @@ impl Outbox {
         out.write_all(&(head_bytes.len() as u32).to_le_bytes())?;
         out.write_all(&crc32fast::hash(&head_bytes).to_le_bytes())?;
         out.write_all(&head_bytes)?;
-        distinct.into_iter().try_for_each(|body| out.write_all(body))?;
+        parts.into_iter().try_for_each(|part| out.write_all(part))?;
         out.flush()?;
 
         self.index.lock().add(stamp, record_bytes, open.is_none().then_some(file));
@@ -118,11 +128,11 @@ impl Outbox {
                 let (head, bodies_at) = read_head(&*file, unread.start)?;
                 unread.start = bodies_at + u64::from(head.bodies_bytes);
                 let Some(slot) = head.slots.get(receiver).filter(|_| head.stamp >= start) else { continue };
-                total_bytes += slot.len as usize + size_of::<Letter>();
+                total_bytes += (slot.shared.len + slot.rest.len) as usize + size_of::<Letter>();
                 if total_bytes > bytes_max && !letters.is_empty() {
                     return Ok(Resent { letters, newest });
                 }
-                let body = read_checked(&*file, bodies_at + u64::from(slot.offset), slot.len, slot.checksum)?;
+                let body = read_checked(&*file, bodies_at, &[slot.shared, slot.rest], slot.checksum)?;
                 letters.push(Letter { stamp: head.stamp, checksum: slot.checksum, body: body.into() });
             }
         }
@@ -167,23 +177,32 @@ impl Index {
     }
 }
 
-/// Gives each body a slot. A body that goes to a whole row is stored once.
-fn lay_out(stamp: Stamp, bodies: &[Bytes]) -> (Head, Vec<&Bytes>) {
+/// Gives each body a slot, and lists the bytes to store.
+fn lay_out(stamp: Stamp, bodies: &[Bytes]) -> (Head, Vec<&[u8]>) {
     let mut head = Head { stamp, bodies_bytes: 0, slots: Vec::with_capacity(bodies.len()) };
-    let mut distinct = Vec::new();
-    for (position, body) in bodies.iter().enumerate() {
-        let slot = match bodies[..position].iter().position(|earlier| std::ptr::eq(&earlier[..], &body[..])) {
-            Some(earlier) => head.slots[earlier],
-            None => {
-                let slot = Slot { offset: head.bodies_bytes, len: body.len() as u32, checksum: crc32fast::hash(body) };
-                head.bodies_bytes += slot.len;
-                distinct.push(body);
-                slot
-            }
-        };
-        head.slots.push(slot);
+    let mut parts = Vec::new();
+    for body in bodies {
+        let earlier = bodies.iter().zip(&head.slots);
+        if let Some((_, &slot)) = earlier.clone().find(|(other, _)| std::ptr::eq(&other[..], &body[..])) {
+            head.slots.push(slot);
+            continue;
+        }
+        let whole = earlier.filter(|(_, slot)| slot.shared.len == 0);
+        let mut beginnings = whole.map(|(other, slot)| Span { len: common_bytes(body, other), ..slot.rest });
+        let shared = beginnings.find(|span| span.len > 0).unwrap_or_default();
+        let part = &body[shared.len as usize..];
+        let rest = Span { offset: head.bodies_bytes, len: part.len() as u32 };
+        head.slots.push(Slot { shared, rest, checksum: crc32fast::hash(body) });
+        head.bodies_bytes += rest.len;
+        parts.push(part);
     }
-    (head, distinct)
+    (head, parts)
+}
+
+/// How far two bodies begin alike, in whole pieces.
+fn common_bytes(one: &[u8], other: &[u8]) -> u32 {
+    let pieces = one.chunks_exact(PIECE_BYTES).zip(other.chunks_exact(PIECE_BYTES));
+    (pieces.take_while(|(one, other)| one == other).count() * PIECE_BYTES) as u32
 }
 
 /// The head of the record at `offset`, and where its bodies start.
@@ -192,31 +211,64 @@ fn read_head(file: &dyn File, offset: u64) -> io::Result<(Head, u64)> {
     file.read_at(offset, &mut prefix)?;
     let prefix = u64::from_le_bytes(prefix);
     let (len, checksum) = ((prefix as u32).min(HEAD_BYTES_MAX), (prefix >> 32) as u32);
-    let head = read_checked(file, offset + PREFIX_BYTES, len, checksum)?;
+    let head = read_checked(file, offset + PREFIX_BYTES, &[Span { offset: 0, len }], checksum)?;
     let head = postcard::from_bytes(&head).map_err(|_| damaged("the outbox"))?;
     Ok((head, offset + PREFIX_BYTES + u64::from(len)))
 }
 
-fn read_checked(file: &dyn File, offset: u64, len: u32, checksum: u32) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; len as usize];
-    file.read_at(offset, &mut bytes)?;
+/// The bytes of `spans`, which count from `base`, one after another.
+fn read_checked(file: &dyn File, base: u64, spans: &[Span], checksum: u32) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; spans.iter().map(|span| span.len as usize).sum()];
+    let mut unfilled = &mut bytes[..];
+    for span in spans {
+        let part = unfilled.split_off_mut(..span.len as usize).expect("there is room for all");
+        file.read_at(base + u64::from(span.offset), part)?;
+    }
     if crc32fast::hash(&bytes) == checksum { Ok(bytes) } else { Err(damaged("the outbox")) }
 }
 
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use roundhouse_protocol::Stage;
     use roundhouse_sim_machine::SimDisk;
 
     use super::*;
 
+    const STAMP: Stamp = Stamp { after: Batch(3), stage: Stage::Page(0) };
+
+    fn body(broadcast: u8, broadcast_bytes: usize, own: &[u8]) -> Bytes {
+        [&vec![broadcast; broadcast_bytes], own].concat().into()
+    }
+
+    #[test]
+    fn the_broadcasts_of_a_row_and_a_column_are_stored_once_each() {
+        let bodies = [(1, b"a"), (2, b"b"), (2, b"c"), (1, b"d"), (2, b"e")].map(|(line, own)| body(line, 640, own));
+        assert_eq!(lay_out(STAMP, &bodies).0.bodies_bytes, 2 * 640 + 5);
+    }
+
     proptest! {
         #[test]
+        fn bodies_come_back_whatever_they_share(
+            shapes in prop::collection::vec((0..2_u8, 0..300_usize, prop::collection::vec(0..2_u8, 0..100)), 1..9),
+        ) {
+            let mut bodies: Vec<_> = shapes.iter().map(|(line, bytes, own)| body(*line, *bytes, own)).collect();
+            bodies.extend_from_within(..);
+            let outbox = Outbox::new(SimDisk::new(0).mount());
+            let letters = outbox.append(STAMP, bodies.clone()).unwrap();
+            for (receiver, (letter, body)) in letters.into_iter().zip(bodies).enumerate() {
+                prop_assert_eq!((&letter.body, letter.checksum), (&body, crc32fast::hash(&body)));
+                prop_assert_eq!(outbox.read(receiver, STAMP, usize::MAX).unwrap().letters, [letter]);
+            }
+        }
+
+        #[test]
         fn a_damaged_record_is_an_error_and_never_another_letter(place: prop::sample::Index, flip in 1..=255_u8) {
-            let (disk, stamp) = (SimDisk::new(0).mount(), Stamp::first_after(Batch(3)));
+            let disk = SimDisk::new(0).mount();
             let outbox = Outbox::new(disk.clone());
-            outbox.append(stamp, vec![Bytes::from("a letter")]).unwrap();
-            prop_assert_eq!(outbox.read(0, stamp, usize::MAX).unwrap().letters.len(), 1);
+            // Every stored byte is part of the second letter.
+            outbox.append(STAMP, vec![body(1, PIECE_BYTES, b""), body(1, PIECE_BYTES, b"a letter")]).unwrap();
+            prop_assert_eq!(outbox.read(1, STAMP, usize::MAX).unwrap().letters.len(), 1);
             {
                 let file = &mut outbox.index.lock().segments[0].file;
                 let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
@@ -225,7 +277,7 @@ mod tests {
                 *file = disk.scratch().unwrap();
                 file.append(&bytes).unwrap();
             }
-            prop_assert!(outbox.read(0, stamp, usize::MAX).is_err());
+            prop_assert!(outbox.read(1, STAMP, usize::MAX).is_err());
         }
     }
 }
