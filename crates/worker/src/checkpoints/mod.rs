@@ -24,8 +24,9 @@ const FAR_BEHIND_BATCHES: u64 = 8;
 /// How often every checkpoint is read back, so that rot is found while the other copies are sound.
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// All cells checkpoint together, and may share a disk with the log, whose syncs would queue behind them all. So they
-/// take turns, to sync about this much of the grid in a millisecond, in each of its three copies.
-const SYNC_BYTES_PER_MS: u64 = 35_000;
+/// take turns, to sync about this much of the grid in a millisecond, in each of its three copies. Slower is not
+/// gentler: outboxes grow until the last has synced, and a kernel writes them all at once when they are too large.
+const SYNC_BYTES_PER_MS: u64 = 100_000;
 const SYNC_SPREAD_MS_MAX: u64 = 15_000;
 
 /// Checks what an earlier life of this node left on the disk.
