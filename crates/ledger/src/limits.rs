@@ -62,10 +62,10 @@ impl Limits {
 
     /// How much log may pass between checkpoints of cells that take `state_bytes` in all.
     ///
-    /// As much as the state, so that checkpoints write no more than the log does, at every size of graph. What bounds
-    /// a replay is [`checkpoint_every_work_ms`].
+    /// Half the state, which is about the size of its files, so that checkpoints write about as much as the log does.
+    /// More would let the outboxes grow too large. What bounds a replay is [`checkpoint_every_work_ms`].
     pub(crate) fn checkpoint_every_bytes(self, state_bytes: u64) -> u64 {
-        let wanted = self.checkpoint_every_bytes.unwrap_or(state_bytes.max(8 * MIB));
+        let wanted = self.checkpoint_every_bytes.unwrap_or((state_bytes / 2).max(8 * MIB));
         wanted.min(self.log_bytes_max(state_bytes) / 4).max(1)
     }
 
