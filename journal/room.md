@@ -46,6 +46,23 @@ simulation seeds in 20,000 showed it, by up to 2%.
 Since the ledger sets the ramp aside before the job, the job itself may use it too (c74176c). That replaced a second charge, of 24 bytes an insert to
 every cell for ever, which had given a first batch on three nodes only half its working memory.
 
+## A large request must not starve
+
+We assumed that reservations in flight are soon handed back, and so that a 429 ends. They are, but others take their place. The checker
+(`roundhouse-check run full-of-routes --nodes 3 --seed 833`) got 429 for 20,000 inserts for 90 s, with no fault: they fitted the settled need, so there
+was no 507, and 45 small writes a second always had some of the rest reserved. The options were weighed on paper.
+
+| option | why not |
+|---|---|
+| 507 after a few jobs | It would call a cluster full that is only busy, and a loader gives up on 507. |
+| Stop all inserts until the request is in | The matching would stand still for a whole job of betweenness. |
+| The leader holds others back, outside the log | It judges by what is committed, so a burst can pass together and take the room again, each time. |
+| **The log names the request that has waited longest, and others leave room for it** | Chosen (`crates/ledger/src/precedence.rs`). |
+
+A request gets precedence once it has been refused for 2 s, and loses it when it is applied or has not been sent for 5 s. So a writer that pauses for longer
+between tries has no place kept. The measures on a node share equally what it would leave, and it has its place in the open batch too. The same run then passed,
+and went on to 520,000 edges.
+
 ## How much fits
 
 Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 MiB and commit 1fc39ec. One run each; none met a 429.

@@ -5,6 +5,7 @@
 use roundhouse_protocol::{Receipt, Refusal, Request};
 
 use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, RUNS_MAX};
+use crate::precedence::key;
 use crate::{DIAGONAL_UPDATES_MAX, Ledger, REQUESTS_PER_ENTRY_MAX};
 
 /// What the ledger would do with a request.
@@ -105,6 +106,7 @@ impl Ledger {
 
     fn accept(&mut self, request: &Request) -> Receipt {
         self.position += 1;
+        self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
         self.tracks[request.measure.index()].take(request, self.end, self.now_ms);
         if let Some(producer) = &request.producer {
@@ -115,8 +117,11 @@ impl Ledger {
 
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
         let Some(track) = self.tracks.get(request.measure.index()) else { return Some(Obstacle::NoMeasure) };
+        let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
+        let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
+        let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);
         let mut diagonals = track.open_updates.iter().zip(&request.diagonal_updates);
-        let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > DIAGONAL_UPDATES_MAX);
+        let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > updates_max);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
         let can_wait = !self.is_manual || self.is_checkpointing();
         let is_long = self.log_bytes() >= self.limits.log_bytes_max(self.state_bytes())
@@ -124,6 +129,7 @@ impl Ledger {
         let is_out_of_memory = self.log_entries() >= ENTRIES_MAX || track.trail.run_count() >= RUNS_MAX;
         [
             self.room_obstacle(request, now_ms),
+            ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
             (overfills && track.has_updates).then_some(Obstacle::OpenBatch),
             ((is_long && can_wait) || is_out_of_memory).then_some(Obstacle::Log),
         ]

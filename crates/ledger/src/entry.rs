@@ -4,7 +4,7 @@ use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{AdminError, Finished, Receipt, Refusal, Request};
 use serde::{Deserialize, Serialize};
 
-use crate::{Limits, Membership, Move};
+use crate::{Limits, Membership, Move, Precedence};
 
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +45,8 @@ pub enum Command {
     Tick,
     /// Begins the generation of this number, after a forced recovery.
     Begin(u16),
+    /// Has others leave room for a request that keeps being refused, unless one has waited longer.
+    Precede(Precedence),
 }
 
 /// What goes with the end of a batch.

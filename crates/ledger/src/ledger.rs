@@ -12,7 +12,7 @@ use crate::cuts::{Cuts, Point};
 use crate::producers::Producers;
 use crate::seats::Seats;
 use crate::track::Track;
-use crate::{Answer, Command, Entry, Limits, Membership, Stamp, Stretch};
+use crate::{Answer, Command, Entry, Limits, Membership, Precedence, Stamp, Stretch};
 
 /// Everything that the log's nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +28,7 @@ pub struct Ledger {
     /// How many requests have been applied.
     pub(crate) position: u64,
     pub(crate) producers: Producers,
+    pub(crate) precedence: Option<Precedence>,
     pub(crate) tracks: Vec<Track>,
     pub(crate) seats: Seats,
     #[cfg(feature = "planted-bugs")]
@@ -59,6 +60,7 @@ impl Ledger {
             open_batch: Batch(1),
             position: 0,
             producers: Producers::default(),
+            precedence: None,
             tracks: (0..).zip(empty).map(|(id, empty)| Track::new(plan.policy(MeasureId(id)), empty)).collect(),
             seats: Seats::new(plan, empty.len()),
             #[cfg(feature = "planted-bugs")]
@@ -93,7 +95,8 @@ impl Ledger {
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::Limit(limits) => self.limits = *limits,
             Command::Begin(generation) => self.begin(*generation),
-            Command::Save(_) | Command::Tick => {}
+            Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
+            Command::Save(_) | Command::Tick | Command::Precede(_) => {}
         }
         self.cut_what_is_done();
         answer

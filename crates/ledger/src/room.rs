@@ -17,7 +17,7 @@ use roundhouse_rounds::{Outcome, Ramp};
 use serde::{Deserialize, Serialize};
 
 use crate::seats::Member;
-use crate::{Ledger, Obstacle, Task};
+use crate::{Ledger, Obstacle, Precedence, Task};
 
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
@@ -95,15 +95,15 @@ impl Needs {
         open_bytes.into_iter().max().unwrap_or(0)
     }
 
-    /// The claim of each cell, with `more_bytes` reserved as well.
-    fn claim_bytes(&self, more_bytes: &[(CellId, u64)], depth: Depth) -> u64 {
+    /// The claim of each cell, with `more_bytes` reserved as well, and `kept_bytes` in every cell.
+    fn claim_bytes(&self, more_bytes: &[(CellId, u64)], kept_bytes: u64, depth: Depth) -> u64 {
         let open_bytes = match depth {
             Depth::Settled => more_bytes.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0),
             _ => self.open_bytes_max(more_bytes),
         };
         let closed_bytes = if depth >= Depth::InFlight { self.jobs_bytes.iter().sum() } else { 0 };
         let past_bytes = if depth >= Depth::Past { self.peak_bytes } else { 0 };
-        let reserved_bytes = open_bytes.saturating_add(closed_bytes);
+        let reserved_bytes = open_bytes.saturating_add(closed_bytes).saturating_add(kept_bytes);
         (self.settled_bytes + self.ramp.bytes(reserved_bytes)).saturating_add(reserved_bytes).max(past_bytes)
     }
 }
@@ -132,6 +132,33 @@ impl Ledger {
         self.seats.members.values().filter(|member| overflows(member, Depth::Past)).map(obstacle).max()
     }
 
+    /// Whether `request` could keep `first` out, once the jobs that are in flight now have ended.
+    ///
+    /// The measures on a node get equal shares of what `first` would leave there. So neither waits for the other's jobs,
+    /// and both together leave enough.
+    pub(crate) fn is_in_the_way(&self, request: &Request, first: Precedence) -> bool {
+        if request.reserve_bytes.is_empty() || first.reserve_bytes == 0 {
+            return false;
+        }
+        let claim = |measure, more_bytes, depth| {
+            let kept_bytes = if measure == first.measure { first.reserve_bytes } else { 0 };
+            self.track(measure).needs.claim_bytes(more_bytes, kept_bytes, depth)
+        };
+        let least_bytes: Vec<u64> = self.measures().map(|measure| claim(measure, &[], Depth::Settled)).collect();
+        let more_bytes =
+            claim(request.measure, &request.reserve_bytes, Depth::Past) - least_bytes[request.measure.index()];
+        let cells =
+            |member: &Member, measure| member.tenants(Task::Run).filter(|it| it.measure == measure).count() as u64;
+        let mut is_in_the_way = false;
+        for member in self.seats.members.values().filter(|member| cells(member, first.measure) > 0) {
+            // Then `first` is refused for good, and nobody has to wait for it.
+            let Some(left_bytes) = member.room_bytes().checked_sub(sum_on(member, &least_bytes)) else { return false };
+            let shares = self.measures().filter(|&measure| cells(member, measure) > 0).count() as u64;
+            is_in_the_way |= more_bytes.saturating_mul(cells(member, request.measure)) > left_bytes / shares;
+        }
+        is_in_the_way
+    }
+
     /// The sum of the claims on `member`.
     pub(crate) fn claimed_bytes(&self, member: &Member) -> u64 {
         sum_on(member, &self.claims_bytes(Depth::Past, None))
@@ -147,7 +174,7 @@ impl Ledger {
     /// For each measure, the claim of one of its cells once `request` is in.
     fn claims_bytes(&self, depth: Depth, request: Option<&Request>) -> Vec<u64> {
         let more_bytes = |measure| request.filter(|request| request.measure == measure).map(|it| &it.reserve_bytes[..]);
-        let claim = |measure| self.track(measure).needs.claim_bytes(more_bytes(measure).unwrap_or_default(), depth);
+        let claim = |measure| self.track(measure).needs.claim_bytes(more_bytes(measure).unwrap_or_default(), 0, depth);
         self.measures().map(claim).collect()
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
-use roundhouse_ledger::leader::Roll;
+use roundhouse_ledger::leader::{Roll, Waiters};
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Stamp};
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::Plan;
@@ -60,6 +60,7 @@ pub(crate) struct Tenure {
     clock: Duration,
     looked_at: Instant,
     pub roll: Roll,
+    pub waiters: Waiters,
     /// When an insert last found room that only a checkpoint can free.
     pub wanted_room_ms: Option<u64>,
     /// A report that contradicted a published result, in words.
@@ -70,7 +71,7 @@ impl Tenure {
     fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
         let (clock, looked_at) = (Duration::from_millis(now_ms), Instant::now());
         let roll = Roll::new(term, predecessor, now_ms);
-        Self { term, clock, looked_at, roll, wanted_room_ms: None, contradiction: None }
+        Self { term, clock, looked_at, roll, waiters: Waiters::default(), wanted_room_ms: None, contradiction: None }
     }
 
     pub fn now_ms(&self) -> u64 {

@@ -86,7 +86,10 @@ impl Writes {
         office.confirm().await?;
         Ok(match office.lead(|ledger, tenure| judge(ledger, tenure, &request))? {
             Verdict::Repeat(receipt) => Ok(receipt),
-            Verdict::Refuse(obstacle) => Err(obstacle.into()),
+            Verdict::Refuse(obstacle) => {
+                keep_place(office, &request, obstacle).await;
+                Err(obstacle.into())
+            }
             Verdict::Accept => Err(Refusal::Busy),
         })
     }
@@ -98,6 +101,17 @@ fn judge(ledger: &Ledger, tenure: &mut Tenure, request: &Request) -> Verdict {
         tenure.wanted_room_ms = Some(tenure.now_ms());
     }
     verdict
+}
+
+/// Has others leave room for a refused request, if it has waited longest. If that fails, its next try does it.
+async fn keep_place(office: &Office, request: &Request, obstacle: Obstacle) {
+    let claimant = office.lead(|ledger, tenure| {
+        let now_ms = tenure.now_ms();
+        tenure.waiters.refused(ledger, request, obstacle, now_ms)
+    });
+    if let Ok(Some(claimant)) = claimant {
+        let _ = office.propose(Command::Precede(claimant)).await;
+    }
 }
 
 /// Whether the obstacle is likely to be gone within [`HOLD`]. A slow measure's requests would only crowd out others.

@@ -6,7 +6,9 @@ mod placement;
 mod roll;
 mod rosters;
 mod survey;
+mod waiters;
 
 pub use pace::{Pace, Turn};
 pub use roll::Roll;
 pub use survey::Survey;
+pub use waiters::Waiters;

@@ -5,6 +5,7 @@ mod crew;
 mod log;
 mod pace;
 mod placement;
+mod precedence;
 mod producers;
 mod results;
 mod room;
