@@ -21,6 +21,7 @@ pub use producer::{Producer, Sent};
 pub use session::{Gateway, Session};
 pub use settle::{Witness, await_healthy, await_progress, await_published, await_whole_matching, settle};
 pub use workload::{Shape, vertex};
+pub use writers::is_anonymous;
 
 /// How many there are of a kind of client, and what each does.
 type Clients = (usize, fn(&Session, Shape, Rng));

@@ -15,6 +15,11 @@ use crate::reference::Update;
 /// The top 16 bits of the anonymous client's ids. Other clients leave such edges alone.
 const ANONYMOUS_PREFIX: u64 = 0xa707;
 
+/// Whether an id is one of the anonymous client's.
+pub fn is_anonymous(id: u64) -> bool {
+    id >> 48 == ANONYMOUS_PREFIX
+}
+
 /// Inserts and deletes on both graphs, under one sequence of numbers.
 pub fn churn(session: &Session, shape: Shape, mut rng: Rng) {
     let mut producer = Producer::new(session, &mut rng);
@@ -32,7 +37,7 @@ pub fn book_pairs(session: &Session, _: Shape, mut rng: Rng) {
         let gateway = session.any_gateway(&mut rng);
         let Some((_, Content::Pairs(mut pairs))) = session.read(&gateway, Route::Pairs, At::Plain) else { continue };
         let pause = pause_for(pairs.len());
-        pairs.retain(|(left, _)| left >> 48 != ANONYMOUS_PREFIX);
+        pairs.retain(|&(left, _)| !is_anonymous(left));
         let count = if rng.u8(..4) == 0 { 5000 } else { rng.usize(1..200) };
         let booked = rng.choose_multiple(pairs, count).into_iter().map(|(left, right)| Update::Delete(left, right));
         if booked.len() > 0 {

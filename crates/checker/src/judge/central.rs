@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, HashSet};
 use anyhow::{Result, ensure};
 
 use super::history::Sighting;
+use super::labelled::Known;
 use super::{Rule, Verdict};
 use crate::answers::{Content, Ranking};
 use crate::record::Route;
-use crate::reference::{Routes, betweenness};
+use crate::reference::{Routes, betweenness, score_ranges};
 
 const EXACT_VERTICES_MAX: u64 = 4096;
 /// Scores are at most 1, and sums of floats in another order differ by far less than this.
@@ -26,6 +27,25 @@ pub fn check(sightings: &[Sighting], graph: &Routes, solve: bool, verdict: &mut 
             .and_then(|()| truth.as_ref().map_or(Ok(()), |truth| check_scores(ranking, k, truth, verdict)));
         if let Err(error) = outcome {
             verdict.breach(Rule::Betweenness, format!("{}: {error}", sighting.exchange));
+        }
+    }
+}
+
+/// Holds one batch's scores against what cut vertices prove of them.
+pub fn check_by_cuts(sightings: &[Sighting], graph: &Routes, verdict: &mut Verdict) {
+    // The others are checked to be the start of this one, and its vertices to be those of the graph.
+    let Some(Ranking { head, top }) = Known::from(sightings).ranking else { return };
+    let ranges = score_ranges(graph);
+    for (entry, range) in top.iter().filter_map(|entry| Some((entry, ranges.get(&entry.vertex)?))) {
+        let error = (range.start() - entry.score).max(entry.score - range.end());
+        if *range.start() > head.error_bound && range.start() == range.end() {
+            verdict.count("high scores known exactly");
+        }
+        if error > head.error_bound + ROUNDING {
+            verdict.count("scores past the bound");
+        }
+        if error > MISS_FACTOR_MAX * head.error_bound + ROUNDING {
+            verdict.breach(Rule::Betweenness, format!("{entry:?} is outside {range:?} with {head:?}"));
         }
     }
 }

@@ -34,6 +34,7 @@ pub fn check_pairs(sightings: &[Sighting], is_edge: impl Fn(Pair) -> bool, verdi
 
 /// size ≤ maximum ≤ `upper_bound` ≤ (2+ε)·size. The maximum is left out if no graph is given.
 pub fn check_size(summary: &Summary, graph: Option<&Compat>, verdict: &mut Verdict) {
+    verdict.raise("most rounds", summary.rounds);
     if summary.upper_bound.saturating_mul(10) > summary.size.saturating_mul(RATIO_TENTHS) {
         verdict.breach(Rule::P4Good, format!("{summary:?}: the bound is over 2.1 times the size"));
     }

@@ -18,7 +18,7 @@ use crate::reference::{Compat, Routes};
 /// These are the totals for one record, in edges for the matcher and in vertices × edges for Brandes.
 const MATCHER_WORK_MAX: u64 = 10_000_000;
 const BRANDES_WORK_MAX: u64 = 100_000_000;
-/// Brandes would take minutes for even one batch of a larger graph, so its scores go unchecked.
+/// Brandes would take minutes for even one batch of a larger graph, so its cut vertices have to do.
 const BRANDES_VERTICES_MAX: usize = 12_000;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
@@ -67,11 +67,15 @@ fn check_routes(history: &History, verdict: &mut Verdict) {
         }
         let digest = graph.digest();
         digests.batch_of.insert(digest, batch);
-        let is_due = schedule.is_due() && graph.neighbours().len() <= BRANDES_VERTICES_MAX;
+        let is_large = graph.neighbours().len() > BRANDES_VERTICES_MAX;
+        let is_due = schedule.is_due() && !is_large;
         if digests.compare(sightings, (digest, graph.edge_count())) {
             verdict.count("betweenness batches");
             verdict.raise("most routes", graph.edge_count());
             central::check(sightings, &graph, is_due, verdict);
+            if is_large {
+                central::check_by_cuts(sightings, &graph, verdict);
+            }
         }
     }
     digests.blame(history, verdict);

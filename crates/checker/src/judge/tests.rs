@@ -6,7 +6,7 @@ use super::Rule::{self, *};
 use super::{compare, judge};
 use crate::record::*;
 use crate::reference::Update::{Delete, DeleteLeft, Insert};
-use crate::reference::{Pair, Update, mix, pairs_digest};
+use crate::reference::{Pair, Routes, Update, mix, pairs_digest};
 
 const FIRST_EDGES: [Pair; 3] = [(1, 1), (1, 2), (2, 1)];
 const FIRST_PAIRS: [Pair; 2] = [(1, 2), (2, 1)];
@@ -247,6 +247,24 @@ fn wrong_rankings_are_caught() {
     }
     let lost = with(ranking(2), "graph_digest", json!("0000000000000001"));
     assert_breaks(&[P1Saved], &[shows(20, Route::Top(3), At::Plain, lost)]);
+}
+
+#[test]
+fn wrong_scores_are_caught_on_a_graph_too_large_for_brandes() {
+    // The path 1 - 2 - 3 grows into a star around 2.
+    let (spokes, mut star) =
+        (Vec::from_iter((1..=20_000).filter(|&v| v != 2).map(|v| Insert(2, v, 5))), Routes::default());
+    spokes.iter().for_each(|&spoke| star.apply(spoke));
+    let grow = Write { graph: Graph::Routes, sender: None, spelling: Spelling::Csv, updates: spokes.into() };
+    let events = |vertex: u64, score: f64| {
+        let body = json!({"batch": 3, "vertices": 20_000, "edges": 19_999, "samples": 9, "error_bound": 0.01,
+                          "confidence": 0.9, "rounds": 2, "graph_digest": format!("{:016x}", star.digest()),
+                          "top": [{"vertex": vertex, "score": score}]});
+        [at(10, Request::Write(grow.clone()), receipt(3, 30)), shows(20, Route::Top(1), At::Plain, body)]
+    };
+    assert_breaks(&[], &events(2, 0.99));
+    assert_breaks(&[Betweenness], &events(2, 0.95));
+    assert_breaks(&[Betweenness], &events(1, 0.05));
 }
 
 #[test]

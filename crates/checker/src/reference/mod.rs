@@ -2,6 +2,7 @@
 
 mod brandes;
 mod compat;
+mod cuts;
 mod matcher;
 mod routes;
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use brandes::betweenness;
 pub use compat::Compat;
+pub use cuts::score_ranges;
 pub use matcher::maximum_matching;
 pub use routes::Routes;
 

@@ -13,7 +13,7 @@ use crate::record::{Goal, Graph, Step};
 use crate::reference::{Pair, Update, mix};
 
 /// As many updates with 20-digit ids as fit a body of 1 MiB.
-const UPDATES_A_WRITE: u64 = 20_000;
+pub const UPDATES_A_WRITE: u64 = 20_000;
 /// Far past the indices of the usual load.
 const FIRST_INDEX: u64 = 1 << 40;
 /// Three nodes hold at least this many edges.
@@ -47,11 +47,11 @@ pub fn random_edge(index: u64) -> Pair {
     (vertex(FIRST_INDEX + newest), vertex(FIRST_INDEX + mix(index) % newest))
 }
 
-fn insert((left, right): Pair) -> Update {
+pub fn insert((left, right): Pair) -> Update {
     Update::Insert(left, right, 1)
 }
 
-fn delete((left, right): Pair) -> Update {
+pub fn delete((left, right): Pair) -> Update {
     Update::Delete(left, right)
 }
 

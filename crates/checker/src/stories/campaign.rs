@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use super::{Report, Run};
 
-/// Every story, on clusters of 1 to 16 nodes, with and without twins and a slow network. A run's seed comes from its
+/// Every story, on clusters of 1 to 36 nodes, with and without twins and a slow network. A run's seed comes from its
 /// place, so new ones go at the end. Runs of over 60 s are there so that batches expire and the log is cut.
 const CAMPAIGN: &[&str] = &[
     "chaos --nodes 5 --seconds 110 -- --checkpoint-every 256KiB",
@@ -47,6 +47,14 @@ const CAMPAIGN: &[&str] = &[
     "full-of-routes --nodes 3",
     "frenzy --nodes 3 --seconds 24 --depots 4096",
     "members --nodes 5 --seconds 30 -- --checkpoint-every 256KiB",
+    "repeat --nodes 16 --seconds 50 --storms 600000 -- --checkpoint-every 1MiB --twins off --round-delay 20ms",
+    "repeat --nodes 5 --seconds 30 --storms 120000 -- --twins on --round-delay 20ms",
+    "repeat --nodes 16 --seconds 16 --worlds 800000 -- --checkpoint-every 1MiB",
+    "frenzy --nodes 24 --seconds 48 --storms 600000 -- --checkpoint-every 1MiB",
+    "chaos --nodes 36 --seconds 50 --storms 400000 -- --twins off --round-delay 30ms",
+    "frenzy --nodes 5 --seconds 36 --storms 180000",
+    "members --nodes 16 --seconds 20 --storms 300000 -- --checkpoint-every 1MiB",
+    "chaos --nodes 16 --seconds 40 --worlds 800000 -- --checkpoint-every 1MiB",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one.

@@ -1,5 +1,6 @@
 //! Whole runs: start a cluster, tell one story on it under load, let it settle, and judge the record.
 
+mod ballast;
 mod beside;
 mod bulk;
 mod campaign;
@@ -11,12 +12,14 @@ mod throng;
 use std::fmt;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Parser, ValueEnum};
 use fastrand::Rng;
 
+pub use ballast::Ballast;
 pub use beside::{Beside, record_beside};
 pub use campaign::{campaign, run_all};
 pub use remote::{Elsewhere, Remote, record_remote};
@@ -110,6 +113,9 @@ pub struct Run {
     /// How it is loaded.
     #[command(flatten)]
     pub load: Load,
+    /// The large graphs that it holds besides.
+    #[command(flatten)]
+    pub ballast: Ballast,
     /// Further flags for `roundhouse up`.
     #[arg(last = true)]
     pub flags: Vec<String>,
@@ -188,7 +194,13 @@ impl Run {
         let cluster = Cluster::new(binary, &folder, self.nodes, &flags)?;
         let session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
         session.note(&Event::Layout(cluster.layout()));
-        let mut stage = Stage { cluster, session: &session, load: &self.load, rng: Rng::with_seed(self.load.seed) };
+        let mut stage = Stage {
+            cluster,
+            session: &session,
+            load: &self.load,
+            ballast: self.ballast,
+            rng: Rng::with_seed(self.load.seed),
+        };
         let outcome = story(&mut stage).and(stage.cluster.down(&session));
         drop(stage);
         session.finish()?;
@@ -203,7 +215,12 @@ impl fmt::Display for Run {
         let story = self.story.to_possible_value().ok_or(fmt::Error)?;
         let Load { seed, seconds, side, depots } = self.load;
         write!(out, "run {} --nodes {} --seed {seed} --seconds {seconds}", story.get_name(), self.nodes)?;
-        write!(out, " --side {side} --depots {depots} -- {}", self.flags.join(" "))
+        write!(out, " --side {side} --depots {depots}")?;
+        let Ballast { storms, worlds } = self.ballast;
+        if !self.ballast.is_empty() {
+            write!(out, " --storms {storms} --worlds {worlds}")?;
+        }
+        write!(out, " -- {}", self.flags.join(" "))
     }
 }
 
@@ -212,6 +229,7 @@ struct Stage<'a> {
     cluster: Cluster,
     session: &'a Session,
     load: &'a Load,
+    ballast: Ballast,
     rng: Rng,
 }
 
@@ -222,9 +240,17 @@ impl Stage<'_> {
 
     /// The cluster has to heal while the load is still on.
     fn tell_under_load(&mut self, story: fn(&mut Stage) -> Result<()>) -> Result<()> {
-        under_load(self.session, self.load.shape(), &mut self.rng.fork(), || {
-            story(self)?;
-            self.perform(&[Step::AwaitHealthy])
+        let (session, ballast) = (self.session, self.ballast);
+        thread::scope(|scope| {
+            if !ballast.is_empty() {
+                let mut rng = self.rng.fork();
+                ballast.load(session, &mut rng)?;
+                scope.spawn(move || ballast.rage(session, rng));
+            }
+            under_load(session, self.load.shape(), &mut self.rng.fork(), || {
+                story(self)?;
+                self.perform(&[Step::AwaitHealthy])
+            })
         })?;
         ensure!(settle(self.session, None, &mut self.rng), "the cluster did not settle");
         Ok(())

@@ -8,17 +8,19 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 
 use super::Stage;
+use super::ballast::{GREAT_BATCH_UPDATES, storm};
 use crate::answers::{Content, Receipt};
 use crate::clients::{Producer, Sent};
 use crate::nemesis::plan;
 use crate::record::{At, Event, Goal, Graph, Request, Route, Step};
 use crate::reference::{Pair, Update};
 
-/// The contract's size of an open batch, sent in writes that fit a body.
-const LARGE_BATCH_UPDATES: u64 = 200_000;
+/// A great batch is sent in writes that fit a body.
 const UPDATES_A_WRITE: u64 = 10_000;
 /// About how long a batch with its fault takes.
 const BATCH_SECONDS: u64 = 2;
+
+type Batch = Vec<(Graph, Vec<Update>)>;
 
 /// The first batch is the largest that is promised, the third is left open while every node is killed, every fifth is
 /// empty, and now and then a disk is lost.
@@ -26,8 +28,10 @@ pub fn with_faults(stage: &mut Stage) -> Result<()> {
     let layout = stage.cluster.layout();
     let mut producer = Producer::new(stage.session, &mut stage.rng);
     let (mut read_up_to, mut pairs) = (0, Vec::new());
+    let mut ballast = ballast_batches(stage).into_iter();
     for turn in 1..=stage.load.seconds.div_ceil(BATCH_SECONDS) {
-        for (graph, updates) in writes(stage, turn, pairs) {
+        let great_batch = if turn > 1 { ballast.next() } else { None };
+        for (graph, updates) in great_batch.unwrap_or_else(|| writes(stage, turn, pairs)) {
             save(&mut producer, graph, updates)?;
         }
         let before_close = match turn {
@@ -45,17 +49,34 @@ pub fn with_faults(stage: &mut Stage) -> Result<()> {
     stage.perform(&[Step::AwaitHealthy])
 }
 
-/// One batch's writes. Apart from the first, they begin by deleting some of the pairs last published.
-fn writes(stage: &mut Stage, turn: u64, pairs: Vec<Pair>) -> Vec<(Graph, Vec<Update>)> {
+/// The large graphs, if there are any, which fill the batches after the first.
+fn ballast_batches(stage: &Stage) -> Vec<Batch> {
+    let batches = |&graph: &Graph| {
+        let inserts = stage.ballast.inserts(graph);
+        Vec::from_iter(inserts.chunks(GREAT_BATCH_UPDATES as usize).map(|updates| cut_up(graph, updates)))
+    };
+    stage.session.graphs.iter().flat_map(batches).collect()
+}
+
+fn cut_up(graph: Graph, updates: &[Update]) -> Batch {
+    updates.chunks(UPDATES_A_WRITE as usize).map(|write| (graph, write.to_vec())).collect()
+}
+
+/// One batch's writes. Apart from the first, they begin by deleting some of the pairs last published. With `--storms`,
+/// every third is a storm.
+fn writes(stage: &mut Stage, turn: u64, pairs: Vec<Pair>) -> Batch {
     let (shape, graphs, rng) = (stage.load.shape(), &stage.session.graphs, &mut stage.rng);
     if turn == 1 {
-        let in_turn = graphs.iter().cycle().take((LARGE_BATCH_UPDATES / UPDATES_A_WRITE) as usize);
+        let in_turn = graphs.iter().cycle().take((GREAT_BATCH_UPDATES / UPDATES_A_WRITE) as usize);
         return in_turn
             .map(|&graph| (graph, (0..UPDATES_A_WRITE).map(|_| shape.update(graph, rng)).collect()))
             .collect();
     }
     if turn.is_multiple_of(5) {
         return Vec::new();
+    }
+    if stage.ballast.storms > 0 && turn.is_multiple_of(3) {
+        return cut_up(Graph::Compat, &storm(pairs, rng));
     }
     let booked = rng.choose_multiple(pairs, 1000).into_iter().map(|(left, right)| Update::Delete(left, right));
     let mut writes = vec![(Graph::Compat, Vec::from_iter(booked))];
