@@ -32,7 +32,7 @@ of 3M vertices. An insert must still be charged the worst case, but a result may
 - **Waves:** 100 bytes an edge and 54 a vertex. By that sum twenty cells hold 7.6M edges of a grid.
 - **Exact scores:** 18 bytes on every cell for each edge that deletions could leave among 4,096 vertices, bounded from the degrees. Such a graph is then always gathered, and
   never searched by waves. The price is that a very dense graph is refused from about 2.4M edges.
-- **Comfort:** the old figure, but only up to 6 MiB short of the smallest node. Cells on nodes of their own take five eighths five times as fast, as nobody else wants the room.
+- **Comfort:** the old figure, but only up to 6 MiB short of the smallest node, or 12 where the matching may need that ([room](room.md)). Cells on nodes of their own take five eighths five times as fast, as nobody else wants the room.
 
 The first try (e55f4f6) let that ramp run all the way, and charged every insert 20 bytes for exact scores where it had been 10. Reservations then had room for 280,000 inserts a job,
 and on real machines 3M `roads` took 49 to 60 s to load, against 14.6 s. Now the ramp stops sooner, and on own nodes it also pays for exact scores, so an insert is back at 10.

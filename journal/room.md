@@ -63,6 +63,26 @@ A request gets precedence once it has been refused for 2 s, and loses it when it
 between tries has no place kept. The measures on a node share equally what it would leave, and it has its place in the open batch too. The same run then passed,
 and went on to 520,000 edges.
 
+## Optional memory filled the cluster
+
+With 800,000 edges of `routes` and 6,000 of `compat`, sixteen nodes were 98 to 100% full, and refused 5,000 inserts into `compat` for good
+(`roundhouse-check run chaos --nodes 16 --seed 843 --seconds 40 --worlds 800000 -- --checkpoint-every 1MiB`). We suspected cells that faults had moved
+together, but the fullness was 0.99 before the first fault. Twelve cells of betweenness take 48 bytes an edge for comfort, which is optional, and stopped only 6 MiB
+short of the node. The matching's working memory alone grows to 8 MiB. The 6 had been chosen for three nodes, where it is 4.3.
+
+Comfort on a shared node now leaves one and a half times the matching's full working memory, and that run passes. It ends at about 33 MiB in place of 39 from
+sixteen nodes up, at 12 in place of 18 on four to fifteen, and at 17 in place of 18 on three. Nodes of their own are as before. A road network that only just
+contracted in the old room no longer will; those that we tried still do, with the same first bound (the study's `--shared-mib`, one run each):
+
+| `roads` | cells | MiB | rounds, cold | rounds, warm |
+|---|--:|--:|--:|--:|
+| 3,000,000 vertices | 20 | 39 → 33 | 35 → 39 | 12 → 12 |
+| 250,000 | 8 | 18 → 12 | 24 → 28 | 12 → 12 |
+| 150,000 | 4 | 18 → 12 | 23 → 24 | 12 → 12 |
+
+In the failed run betweenness also published nothing for 62 s. That fits repeated replay: a job took 11 to 15 s, its cells have no twins, catching up
+took 9 to 12 s each of three times, and twice the next fault hit a worker within 3 s of that. We did not change it.
+
 ## How much fits
 
 Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 MiB and commit 1fc39ec. One run each; none met a 429.

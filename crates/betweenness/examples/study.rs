@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use clap::Parser;
 use roundhouse_betweenness::Effort;
+use roundhouse_rounds::Measure;
 use roundhouse_workload::reference::{Network, recall};
 use roundhouse_workload::routes::{self, Route, Traffic};
 use rustix::time::{ClockId, clock_gettime};
@@ -31,6 +32,9 @@ struct Arguments {
     /// Give the cells the room of nodes that do nothing else, as from 96 workers up.
     #[arg(long)]
     own_nodes: bool,
+    /// Give them the room of nodes that also run the matching, which leaves them this many MiB for optional work.
+    #[arg(long, conflicts_with = "own_nodes")]
+    shared_mib: Option<u64>,
     /// How many samples to try first, in place of the usual number.
     #[arg(long)]
     samples: Option<u64>,
@@ -150,8 +154,12 @@ fn main() -> Result<()> {
         if arguments.own_nodes {
             measure = measure.on_own_nodes();
         }
+        if let Some(shared_mib) = arguments.shared_mib {
+            let node_bytes = measure.setup().cell_bytes_max;
+            measure = measure.on_shared_nodes(node_bytes, node_bytes.saturating_sub(shared_mib << 20));
+        }
         if let Some(samples) = arguments.make_truth {
-            measure = measure.on_shared_nodes(u64::MAX).with_effort(Effort::of_samples(samples));
+            measure = measure.on_shared_nodes(u64::MAX, 0).with_effort(Effort::of_samples(samples));
         }
         let (mut rig, mut traffic) = (Rig::new(measure), Traffic::new(routes.clone(), 1));
         let result = run(&mut rig, &traffic.load(usize::MAX));

@@ -34,9 +34,13 @@ impl Betweenness {
         Self { layout: Layout { room: self.layout.room.on_own_nodes(), ..self.layout }, ..self }
     }
 
-    /// The same measure for cells on nodes that have only `room_bytes` for all measures.
-    pub fn on_shared_nodes(self, room_bytes: u64) -> Self {
-        Self { layout: Layout { room: self.layout.room.on_shared_nodes(room_bytes), ..self.layout }, ..self }
+    /// The same measure for cells on nodes that have only `room_bytes` for all measures. Work that is optional leaves
+    /// `others_bytes` of that alone.
+    pub fn on_shared_nodes(self, room_bytes: u64, others_bytes: u64) -> Self {
+        Self {
+            layout: Layout { room: self.layout.room.on_shared_nodes(room_bytes, others_bytes), ..self.layout },
+            ..self
+        }
     }
 
     /// Any cell may have edges of a vertex, so its deletion goes to all.

@@ -86,6 +86,8 @@ pub(crate) struct Room {
     /// All that a node has to give, and whether no other cell wants any of it.
     node_bytes: u64,
     is_alone: bool,
+    /// How much of it comfort leaves to the other measures.
+    others_bytes: u64,
 }
 
 impl Room {
@@ -97,11 +99,11 @@ impl Room {
             16.. => EDGE_BYTES + cells.saturating_sub(20) * CORE_BYTES,
         };
         let base_bytes = ((cells - 1) * START_BYTES_PER_CELL).min(setup.cell_bytes_max / 8).max(EMPTY_BYTES);
-        Self { cells, base_bytes, edge_bytes, node_bytes: setup.cell_bytes_max, is_alone: false }
+        Self { cells, base_bytes, edge_bytes, node_bytes: setup.cell_bytes_max, is_alone: false, others_bytes: 0 }
     }
 
-    pub fn on_shared_nodes(self, node_bytes: u64) -> Self {
-        Self { node_bytes, is_alone: false, ..self }
+    pub fn on_shared_nodes(self, node_bytes: u64, others_bytes: u64) -> Self {
+        Self { node_bytes, others_bytes, is_alone: false, ..self }
     }
 
     pub fn on_own_nodes(self) -> Self {
@@ -128,7 +130,8 @@ impl Room {
 
     /// Where it ends.
     fn comfortable_bytes_max(&self) -> u64 {
-        (self.node_bytes - SPARE_BYTES.min(self.node_bytes / 4)).max(self.base_bytes)
+        let left_bytes = SPARE_BYTES.min(self.node_bytes / 4).max(self.others_bytes);
+        self.node_bytes.saturating_sub(left_bytes).max(self.base_bytes)
     }
 
     /// The least that the room is when the graph has `edges`. It is all that contraction counts on.
@@ -222,6 +225,14 @@ mod tests {
     use roundhouse_model::Grid;
 
     use super::*;
+
+    #[test]
+    fn comfort_and_its_ramp_leave_the_other_measures_their_part() {
+        let setup = Setup { seed: 1, grid: Grid::new(3, 4), cell_bytes_max: 48 << 20, epsilon_thousandths: 100 };
+        let room = Room::new(setup).on_shared_nodes(45 << 20, 12 << 20);
+        let outcome = room.outcome(&Summary::default(), Shape { edges: 800_000, vertices: 270_000, excess_degree: 0 });
+        assert_eq!(outcome.cell_bytes + outcome.ramp.bytes_max, 33 << 20);
+    }
 
     #[test]
     fn no_inserts_that_the_log_would_admit_need_more_than_it_reserved() {

@@ -102,7 +102,7 @@ fn every_room_between_the_least_and_the_comfortable() {
     for (routes, first_kib) in shapes.into_iter().zip((0..).step_by(100)) {
         for node_kib in (3_000 + first_kib..7_000).step_by(400) {
             let measure =
-                measure(2, 2, 1).on_shared_nodes(node_kib << 10).with_effort(Effort { rounds_max: 20, ..HASTY });
+                measure(2, 2, 1).on_shared_nodes(node_kib << 10, 0).with_effort(Effort { rounds_max: 20, ..HASTY });
             let mut rig = Rig::new(measure);
             // A load has its reservations to spare, which later jobs do not.
             rig.run(&inserts(routes.clone()));

@@ -40,19 +40,27 @@ pub struct Measures {
 impl Measures {
     /// The measures that `plan` calls for.
     pub fn new(plan: &Plan) -> Self {
+        let matching = Matching::new(plan.setup(MATCHING));
         let effort = Effort::with_delay(plan.cluster().round_delay_ms);
         let betweenness = Betweenness::new(plan.setup(BETWEENNESS)).with_effort(effort);
         let betweenness = Arc::new(match plan.shared_room_bytes() {
-            Some(room_bytes) => betweenness.on_shared_nodes(room_bytes),
+            Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching)),
             None => betweenness.on_own_nodes(),
         });
-        Self { matching: Arc::new(Matching::new(plan.setup(MATCHING))), betweenness: Some(betweenness) }
+        Self { matching: Arc::new(matching), betweenness: Some(betweenness) }
     }
 
     /// All of them, in the order of their ids.
     pub fn all(&self) -> Vec<Arc<dyn Measure>> {
         [Some(self.matching.clone() as _), self.betweenness.clone()].into_iter().flatten().collect()
     }
+}
+
+/// What the optional work of betweenness leaves to the matching on a shared node: all of its working memory, which even
+/// a small graph takes, and half as much again for edges and reservations.
+fn kept_bytes(matching: &Matching) -> u64 {
+    let empty = matching.empty();
+    (empty.cell_bytes + empty.ramp.bytes_max) * 3 / 2
 }
 
 /// All that a node is made from.
