@@ -36,6 +36,7 @@ One entry for each design decision: the problem, the options with their figures,
 | faults | |
 |---|---|
 | [checkpoints](checkpoints.md) | what a checkpoint costs, and how little of it stops a cell |
+| [outboxes](outboxes.md) | keeping sent letters from crowding the log off the disk |
 | [twins](twins.md) | twins, or replay alone |
 | [twin-traffic](twin-traffic.md) | what twins send to whom |
 | [placement](placement.md) | add a copy on a guess, drop one only on proof |

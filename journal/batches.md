@@ -111,7 +111,7 @@ for the measure, however many. It now allows eight in a row, and only before an 
 gap, so a plain test pins that bound.
 
 A checkpoint was due whenever the log had grown by a quarter of the cells' size. At a high rate checkpoints then wrote up to four times as much as the log. Replay is
-bounded by the jobs' working time anyway, so it is now the cells' whole size (98bbfa3). Removing a 16 MiB segment took 60 to 160 ms on a disk that discards what is freed,
+bounded by the jobs' working time anyway, so it became the cells' whole size (98bbfa3), and later [half of it](outboxes.md). Removing a 16 MiB segment took 60 to 160 ms on a disk that discards what is freed,
 and the log's writer did it, for every segment of a cut in a row. Another task does now (3f03586).
 
 What is left, and why:
