@@ -32,7 +32,7 @@ fn survive(routes: Vec<Route>) {
     }
 }
 
-const EDGES: u64 = 120_000;
+const EDGES: u64 = 160_000;
 
 #[test]
 fn an_empty_cell_promises_little() {

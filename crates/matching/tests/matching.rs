@@ -123,7 +123,7 @@ fn a_residual_graph_ten_times_a_solvers_cap_is_shared_among_several() {
     let solver_edges_max = line_bytes / edge_bytes;
     let mut grid = Checked::new(setup(4, (12, 12), 48 * line_bytes));
     let report = grid.run(&inserts((0..10 * solver_edges_max).map(|i| (i / 2, i.div_ceil(2)))));
-    assert!(report.exchanges <= 7, "one pass is enough, gathered or in place");
+    assert_eq!(report.exchanges, 5, "one pass is enough");
     assert!(grid.summary.size > 3 * solver_edges_max, "no three solvers could have found {:?}", grid.summary);
     assert!(report.inbox_bytes_max <= 4 * line_bytes);
 }
