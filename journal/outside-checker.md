@@ -62,6 +62,22 @@ Those two mends were checked in turn by a third reader, and stand.
 - **2968063** is stricter than what it replaced: every check is kept, and the usual ending is added. It differs from the first `throng`
   only at the documented cap. A 429 for a new name *during* the story is still not judged, as it has the same code as being behind.
 
+### The tests that changed between f4fe8a1 and 0ece56c
+
+These are the changes to the tests of the simulation, the two measures and the binary that asked for less than before. Each old form was
+run again on the new code. The simulation's checkers, faults and seeds are as they were, and its limit on a storm's rounds went from 13 to 10.
+
+| change | verdict | the old form |
+|---|---|---|
+| `steered_walks_keep_up_with_large_jobs` asks for 0.98, not 0.985 (e8c9ac1) | **Looser**, but it is the project's target | Fails, at 0.9847 |
+| Waves on a small world need a bound below 1, not 0.6 (e55f4f6) | **Looser**, and a bound of 0.85 from 8 samples says next to nothing. The torus test checks their sums exactly | Fails with the new test's graph and effort, at 0.85 |
+| Decoders may take 8 MiB, not 4 (bbedb91) | **Looser** for messages, in a test that covers far more | Only the `peers` target fails, at 4.9 MiB |
+| Betweenness's room is tested at 120,000 edges, not 160,000 (e55f4f6) | **Looser** for most shapes | Passes, and is back |
+| A large residual graph may take 7 exchanges, not 5 (73597f1) | **Looser** | Passes, and is back |
+| Both measures' tests of room count the ramp as part of a job's reservation (c74176c, e55f4f6) | **Looser** by the ramp, which is right only if the log reserves it too | Not run |
+| The core's bound is tested on a grid with weights up to 30, not 3 (e55f4f6) | As strict | Fails with 24 misses, but by rounding alone: that grid is now solved exactly, with a bound of 0 and an error of 1e-14 |
+| No test has exact scores by waves (e55f4f6) | As strict: such graphs are now gathered, and that is tested in the least room | Not run |
+
 ## By hand
 
 The contract was also read line by line against real clusters of 1, 3 to 8 and 12 nodes, with raw sockets and Python's `urllib`, `requests` and
