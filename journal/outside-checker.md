@@ -64,7 +64,7 @@ Those two mends were checked in turn by a third reader, and stand.
 
 ### The tests that changed between f4fe8a1 and 0ece56c
 
-These are the changes to the tests of the simulation, the two measures and the binary that asked for less than before. Each old form was
+These are the changes to the tests of the simulation, the two measures and the binary that asked for less than before. Most old forms were
 run again on the new code. The simulation's checkers, faults and seeds are as they were, and its limit on a storm's rounds went from 13 to 10.
 
 | change | verdict | the old form |
