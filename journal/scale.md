@@ -37,7 +37,7 @@ The steps now run at nice 5, and a refresh is half the work, which we have not t
 
 One fault costs nothing that shows, and two can. On 30 machines, one paused while another, which held the twins of the same three cells, was still
 replaying after its own failure: a gap of 3.1 s. On 100, a random tenth held both twins of a cell, whose replacement had to replay from the checkpoint:
-9.3 s, during most of which writes were held back too. With a tenth of 600 machines gone that is to be expected for three cells. A third copy would hide it,
+9.3 s, during most of which writes were held back too. On 300, with smaller cells, a tenth cost 2.7 s. With a tenth of 600 machines gone that is to be expected for three cells. A third copy would hide it,
 for half as much memory and CPU again, so we left it.
 
 After that run's power loss, two copies that shared their cores with other nodes took about a minute to catch up. A replay gains only by the speed that it has to spare.
@@ -50,7 +50,17 @@ message also passes through a tunnel. We did not profile it, but that allows 170
 ## Loading routes
 
 Between two runs, loading `roads` went from 15 s to 60, and to 145 with the delay. An insert's reservation had grown, so that writes waited for a job every
-280,000 edges. 62e31a8 takes that back. We have not run it on these machines since.
+280,000 edges. 62e31a8 takes that back: on 300 machines it loaded in 8 s, and in 27 with the delay.
+
+## A large matching is slow to read over a slow network
+
+On 300 machines with the delay, `wide` gave no figures. The benchmark first fetches the whole matching, some 15M pairs, and then the changes since. By then that
+batch had expired, as it may after 60 s. We take the fetch to be bound by round trips from the gateway to the cells, but have not measured it. **Not fixed.**
+
+## A new cluster needs a new id
+
+We emptied all 300 machines for a second run, over three seconds, and kept the configuration. Workers that came up first learned the old cluster's board from those
+that had yet to stop, and waited for its checkpoint for good. It never claimed to be healthy. Losing every disk of the log is beyond the promises, but a clearer message would help.
 
 ## The benchmark's own memory
 
