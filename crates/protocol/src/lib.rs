@@ -17,6 +17,7 @@ mod abridged;
 mod admin;
 mod board;
 mod feed;
+mod heartbeat;
 mod leader;
 mod letters;
 mod news;
@@ -25,11 +26,9 @@ mod write;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
-pub use board::{
-    Beacon, Board, Bulletin, Checkpoint, DatedPulse, Heartbeats, Holders, Holding, MeasureBoard, NodeEntry, Pulse,
-    Roles,
-};
+pub use board::{Board, Checkpoint, Holding, MeasureBoard, NodeEntry, Roles};
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
+pub use heartbeat::{Beacon, Bulletin, DatedPulse, Heartbeats, Holders, Pulse};
 pub use leader::{Leadership, LogClient, WhoLeads};
 pub use letters::{FetchPiece, Letter, Page, Piece, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use news::{Amendment, BoardNews};

@@ -1,0 +1,87 @@
+//! What each node runs and holds. It comes up to the log's leader, by way of a deputy.
+
+use roundhouse_model::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Abridged, BoardNews, FromLeader, Holding, Roster, Vitals};
+
+/// One node's sign of life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// Whose.
+    pub node: NodeId,
+    /// Differs at each of its starts.
+    pub incarnation: u64,
+    /// The board that it has acted on: it runs nothing that this version does not give it.
+    pub board_version: u64,
+    /// The cells that it runs, each with the last job it finished. One that is still being loaded is left out.
+    pub running: Vec<Holding>,
+    /// The checkpoints that it has checked and synced.
+    pub keeping: Vec<Holding>,
+    /// Its disk has just refused a write, so its work is better done elsewhere.
+    pub disk_failing: bool,
+    /// Its memory and traffic, for operators to see.
+    pub vitals: Vitals,
+}
+
+/// A reading of one leader's clock. A pulse that quotes it was made later, whatever any other clock says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beacon {
+    /// The leader's term.
+    pub term: u64,
+    /// The ledger's time.
+    pub at_ms: u64,
+}
+
+/// A pulse, with proof of how old it is at most. It may have lain in a paused deputy while its node lost its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatedPulse {
+    /// What the node said.
+    pub pulse: Pulse,
+    /// The last beacon that it had seen by then.
+    pub after: Option<Beacon>,
+}
+
+/// Brings the leader the pulses that a deputy has heard since its last call.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heartbeats {
+    /// Who calls.
+    pub deputy: NodeId,
+    /// Names this call, and the [`Roster`] that it makes. No other has it, even after a restart.
+    pub serial: u64,
+    /// The call whose roster this one builds on, if any.
+    pub base: Option<u64>,
+    /// The pulses that are sent in full.
+    pub pulses: Vec<DatedPulse>,
+    /// The rest, as the roster of `base` abridged them.
+    pub abridged: Option<Abridged>,
+    /// The sender's board; 0 if it has none.
+    pub board_version: u64,
+}
+call!(24, Heartbeats => FromLeader<Bulletin>);
+
+impl Heartbeats {
+    /// All of its pulses, and the roster that it makes, given that of its base.
+    pub fn read(&self, base: &Roster) -> (Vec<DatedPulse>, Roster) {
+        let restored = self.abridged.iter().flat_map(|abridged| base.restore(abridged));
+        let pulses: Vec<_> = restored.chain(self.pulses.iter().cloned()).collect();
+        let roster = base.with(&pulses);
+        (pulses, roster)
+    }
+}
+
+/// The leader's answer to [`Heartbeats`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bulletin {
+    /// If not, the leader lacks the call's base. It has heard only the pulses in full, and has kept no roster.
+    pub is_understood: bool,
+    /// For the next pulses to quote.
+    pub beacon: Beacon,
+    /// What the sender's board lacks, if anything.
+    pub news: Option<BoardNews>,
+}
+
+/// Asks the leader which nodes last said that they hold a checkpoint, when its keepers do not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holders(pub Holding);
+call!(25, Holders => FromLeader<Vec<NodeId>>);
