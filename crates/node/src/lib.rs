@@ -34,7 +34,7 @@ pub struct Measures {
     /// That of the `compat` graph.
     pub matching: Arc<Matching>,
     /// That of the `routes` graph.
-    pub betweenness: Option<Arc<dyn Measure>>,
+    pub betweenness: Arc<Betweenness>,
 }
 
 impl Measures {
@@ -47,12 +47,12 @@ impl Measures {
             Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching)),
             None => betweenness.on_own_nodes(),
         });
-        Self { matching: Arc::new(matching), betweenness: Some(betweenness) }
+        Self { matching: Arc::new(matching), betweenness }
     }
 
     /// All of them, in the order of their ids.
     pub fn all(&self) -> Vec<Arc<dyn Measure>> {
-        [Some(self.matching.clone() as _), self.betweenness.clone()].into_iter().flatten().collect()
+        vec![self.matching.clone(), self.betweenness.clone()]
     }
 }
 
@@ -106,7 +106,7 @@ impl Node {
         let caught_up = Arc::new(move || {
             sequencer.as_ref().is_none_or(Sequencer::is_caught_up) && worker.as_ref().is_none_or(Worker::is_ready)
         });
-        let Measures { matching, betweenness } = measures;
+        let (matching, betweenness) = (measures.matching, Some(measures.betweenness as _));
         let gateway = roundhouse_gateway::Parts { host, plan, log, board, caught_up, matching, betweenness };
         roles.gateway.then(|| roundhouse_gateway::router(gateway))
     }
