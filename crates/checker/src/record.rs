@@ -9,6 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::reference::Update;
@@ -333,9 +335,21 @@ pub struct Exited {
 
 /// Reads a record from a file.
 pub fn load(path: &Path) -> Result<Vec<Event>> {
+    map_lines(path, Ok)
+}
+
+/// Parses a file with one JSON value a line, on all cores, and gives what `take` makes of each, in their order.
+pub(crate) fn map_lines<T: DeserializeOwned, U: Send>(
+    path: &Path,
+    take: impl Fn(T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
     let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
     let parse = |(index, line): (usize, std::io::Result<String>)| {
-        serde_json::from_str(&line?).with_context(|| format!("line {} of {}", index + 1, path.display()))
+        let taken = (|| take(serde_json::from_str(&line?)?))();
+        Ok((index, taken.with_context(|| format!("line {} of {}", index + 1, path.display()))?))
     };
-    BufReader::new(file).lines().enumerate().map(parse).collect()
+    let lines = BufReader::with_capacity(1 << 20, file).lines().enumerate();
+    let mut values = lines.par_bridge().map(parse).collect::<Result<Vec<_>>>()?;
+    values.sort_unstable_by_key(|&(index, _)| index);
+    Ok(values.into_iter().map(|(_, value)| value).collect())
 }

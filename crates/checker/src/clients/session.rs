@@ -152,6 +152,11 @@ impl Session {
         self.saved[graph as usize].load(Ordering::Relaxed)
     }
 
+    /// Takes note of a receipt's batch.
+    pub fn learn_saved(&self, graph: Graph, batch: u64) {
+        self.saved[graph as usize].fetch_max(batch, Ordering::Relaxed);
+    }
+
     /// Makes and records one round trip. `None` means that the connection was refused.
     pub fn exchange(&self, gateway: &Gateway, request: Request, wire: &Wire, timeout: Duration) -> Option<Exchange> {
         let sent_us = self.now_us();
@@ -165,7 +170,7 @@ impl Session {
     pub fn write(&self, gateway: &Gateway, write: &Write, timeout: Duration) -> Option<Exchange> {
         let exchange = self.exchange(gateway, Request::Write(write.clone()), &Wire::write(write), timeout)?;
         if let Some(Ok(Receipt { batch, .. })) = exchange.success().map(Answer::json) {
-            self.saved[write.graph as usize].fetch_max(batch, Ordering::Relaxed);
+            self.learn_saved(write.graph, batch);
         }
         Some(exchange)
     }

@@ -9,7 +9,7 @@ use super::labelled::Known;
 use super::{Rule, Verdict};
 use crate::answers::{Content, Ranking};
 use crate::record::Route;
-use crate::reference::{Routes, betweenness, score_ranges};
+use crate::reference::{Cuts, Routes, betweenness};
 
 const EXACT_VERTICES_MAX: u64 = 4096;
 /// Scores are at most 1, and sums of floats in another order differ by far less than this.
@@ -35,8 +35,8 @@ pub fn check(sightings: &[Sighting], graph: &Routes, solve: bool, verdict: &mut 
 pub fn check_by_cuts(sightings: &[Sighting], graph: &Routes, verdict: &mut Verdict) {
     // The others are checked to be the start of this one, and its vertices to be those of the graph.
     let Some(Ranking { head, top }) = Known::from(sightings).ranking else { return };
-    let ranges = score_ranges(graph);
-    for (entry, range) in top.iter().filter_map(|entry| Some((entry, ranges.get(&entry.vertex)?))) {
+    let mut cuts = Cuts::new(graph);
+    for (entry, range) in top.iter().filter_map(|entry| Some((entry, cuts.score_range(entry.vertex)?))) {
         let error = (range.start() - entry.score).max(entry.score - range.end());
         if *range.start() > head.error_bound && range.start() == range.end() {
             verdict.count("high scores known exactly");
@@ -51,13 +51,13 @@ pub fn check_by_cuts(sightings: &[Sighting], graph: &Routes, verdict: &mut Verdi
 }
 
 fn check_list(Ranking { head, top }: &Ranking, k: usize, graph: &Routes) -> Result<()> {
-    let vertices = graph.neighbours();
-    ensure!(head.vertices == vertices.len() as u64, "{} vertices, not {}", head.vertices, vertices.len());
+    let vertices = graph.vertex_count();
+    ensure!(head.vertices == vertices, "{} vertices, not {vertices}", head.vertices);
     ensure!((0.9..=1.0).contains(&head.confidence) && head.error_bound >= 0.0, "{head:?} promises too little");
     ensure!(top.len() <= k, "{} entries", top.len());
     let mut listed = HashSet::new();
     for entry in top {
-        ensure!(vertices.contains_key(&entry.vertex) && listed.insert(entry.vertex), "{entry:?} is unknown or twice");
+        ensure!(graph.contains(entry.vertex) && listed.insert(entry.vertex), "{entry:?} is unknown or twice");
     }
     for pair in top.windows(2) {
         ensure!((pair[1].score, pair[0].vertex) < (pair[0].score, pair[1].vertex), "{pair:?} are out of order");

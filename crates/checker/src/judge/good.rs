@@ -1,6 +1,6 @@
 //! P4: a published matching is valid at its batch, and its proved bound is both true and within 2+ε.
 
-use std::collections::HashSet;
+use rayon::prelude::*;
 
 use super::history::Sighting;
 use super::{Rule, Verdict};
@@ -11,7 +11,7 @@ use crate::reference::{Compat, Pair, maximum_matching};
 const RATIO_TENTHS: u64 = 21;
 
 /// Every pair that one batch's reads showed is an edge, and no answer uses a vertex twice.
-pub fn check_pairs(sightings: &[Sighting], is_edge: impl Fn(Pair) -> bool, verdict: &mut Verdict) {
+pub fn check_pairs(sightings: &[Sighting], is_edge: impl Fn(Pair) -> bool + Sync, verdict: &mut Verdict) {
     for sighting in sightings {
         let pairs = match &sighting.content {
             Content::Pairs(pairs) => {
@@ -22,14 +22,19 @@ pub fn check_pairs(sightings: &[Sighting], is_edge: impl Fn(Pair) -> bool, verdi
             Content::Partners(partners) => &Vec::from_iter(partners.left.zip(partners.right)),
             Content::Summary(_) | Content::Ranking(_) => continue,
         };
-        if let Some(pair) = pairs.iter().find(|&&pair| !is_edge(pair)) {
+        if let Some(pair) = pairs.par_iter().find_first(|&&pair| !is_edge(pair)) {
             verdict.breach(Rule::P4Good, format!("{}: {pair:?} is no edge", sighting.exchange));
         }
-        let (mut lefts, mut rights) = (HashSet::new(), HashSet::new());
-        if let Some(pair) = pairs.iter().find(|pair| !lefts.insert(pair.0) || !rights.insert(pair.1)) {
-            verdict.breach(Rule::P4Good, format!("{}: {pair:?} uses a vertex again", sighting.exchange));
+        if let Some(vertex) = used_twice(pairs, |pair| pair.0).or_else(|| used_twice(pairs, |pair| pair.1)) {
+            verdict.breach(Rule::P4Good, format!("{}: vertex {vertex} is used twice", sighting.exchange));
         }
     }
+}
+
+fn used_twice(pairs: &[Pair], side: fn(&Pair) -> u64) -> Option<u64> {
+    let mut vertices = Vec::from_iter(pairs.iter().map(side));
+    vertices.par_sort_unstable();
+    vertices.windows(2).find(|two| two[0] == two[1]).map(|two| two[0])
 }
 
 /// size ≤ maximum ≤ `upper_bound` ≤ (2+ε)·size. The maximum is left out if no graph is given.

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 
+use rayon::prelude::*;
+
 use super::{Rule, Verdict};
 use crate::answers::{Content, Receipt};
 use crate::record::{At, Event, Exchange, Graph, Request, Route, SECOND_US, Write};
@@ -115,10 +117,13 @@ fn submissions<'a>(exchanges: &[&'a Exchange], verdict: &mut Verdict) -> Vec<Sub
 }
 
 fn sightings<'a>(exchanges: &[&'a Exchange], verdict: &mut Verdict) -> BTreeMap<(Graph, u64), Vec<Sighting<'a>>> {
+    let parse = |&exchange: &&'a Exchange| {
+        let Request::Read(route, at) = exchange.request else { return None };
+        Some((exchange, route, at, Content::parse(route, exchange.success()?)))
+    };
     let mut sightings: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for &exchange in exchanges {
-        let (&Request::Read(route, at), Some(answer)) = (&exchange.request, exchange.success()) else { continue };
-        match Content::parse(route, answer) {
+    for (exchange, route, at, parsed) in exchanges.par_iter().filter_map(parse).collect::<Vec<_>>() {
+        match parsed {
             Ok((batch, content)) => {
                 let sighting = Sighting { exchange, route, at, batch, content };
                 sightings.entry((route.graph(), batch)).or_default().push(sighting);

@@ -5,6 +5,7 @@
 //! on P1 if no batch ever had it: then a write was lost, doubled, torn, or applied although it was refused.
 
 use std::collections::HashMap;
+use std::iter;
 
 use super::history::Sighting;
 use super::labelled::Known;
@@ -19,11 +20,12 @@ use crate::reference::{Compat, Routes};
 const MATCHER_WORK_MAX: u64 = 10_000_000;
 const BRANDES_WORK_MAX: u64 = 100_000_000;
 /// Brandes would take minutes for even one batch of a larger graph, so its cut vertices have to do.
-const BRANDES_VERTICES_MAX: usize = 12_000;
+const BRANDES_VERTICES_MAX: u64 = 12_000;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
-    check_compat(history, verdict);
-    check_routes(history, verdict);
+    let mut of_routes = Verdict::default();
+    rayon::join(|| check_compat(history, verdict), || check_routes(history, &mut of_routes));
+    verdict.absorb(of_routes);
 }
 
 fn check_compat(history: &History, verdict: &mut Verdict) {
@@ -34,18 +36,17 @@ fn check_compat(history: &History, verdict: &mut Verdict) {
     let (mut graph, mut digests) = (Compat::default(), Digests::default());
     let mut undecided = Undecided::new(history);
     for (batch, sightings) in batches {
-        while let Some((receipt, write)) = log.next_if(|(receipt, _)| receipt.batch <= batch) {
-            write.updates.iter().for_each(|&update| graph.apply(update));
-            digests.batch_of.insert(graph.digest(), receipt.batch);
-        }
+        let due = iter::from_fn(|| log.next_if(|(receipt, _)| receipt.batch <= batch));
+        let (batches, writes): (Vec<_>, Vec<_>) = due.map(|(receipt, write)| (receipt.batch, &*write.updates)).unzip();
+        digests.batch_of.extend(graph.apply(&writes).into_iter().zip(batches));
         let summary = Known::from(sightings).summary;
         if let Some(summary) = summary.filter(|summary| summary.graph_digest != graph.digest()) {
             undecided.explain(summary.graph_digest, &mut graph, verdict);
         }
-        let is_right = digests.compare(sightings, (graph.digest(), graph.edges().len() as u64));
-        verdict.raise("most edges", graph.edges().len() as u64);
+        let is_right = digests.compare(sightings, (graph.digest(), graph.edge_count()));
+        verdict.raise("most edges", graph.edge_count());
         // Without a digest there is no telling which undecided writes this batch holds.
-        good::check_pairs(sightings, |pair| graph.edges().contains(&pair) || undecided.inserts(pair), verdict);
+        good::check_pairs(sightings, |pair| graph.contains(pair) || undecided.inserts(pair), verdict);
         if let Some(summary) = summary {
             verdict.count("matching batches");
             good::check_size(summary, (schedule.is_due() && is_right).then_some(&graph), verdict);
@@ -65,9 +66,10 @@ fn check_routes(history: &History, verdict: &mut Verdict) {
         while let Some((_, write)) = log.next_if(|(receipt, _)| receipt.batch <= batch) {
             write.updates.iter().for_each(|&update| graph.apply(update));
         }
+        graph.tidy();
         let digest = graph.digest();
         digests.batch_of.insert(digest, batch);
-        let is_large = graph.neighbours().len() > BRANDES_VERTICES_MAX;
+        let is_large = graph.vertex_count() > BRANDES_VERTICES_MAX;
         let is_due = schedule.is_due() && !is_large;
         if digests.compare(sightings, (digest, graph.edge_count())) {
             verdict.count("betweenness batches");

@@ -33,14 +33,14 @@ impl<'a> Undecided<'a> {
         let shifts: Vec<u64> = self.0.iter().map(|write| shift(write, graph)).collect();
         let Some(chosen) = subset_with_sum(&shifts, digest.wrapping_sub(graph.digest())) else { return };
         for at in (0..shifts.len()).rev().filter(|at| chosen >> at & 1 == 1) {
-            self.0.remove(at).updates.iter().for_each(|&update| graph.apply(update));
+            graph.apply(&[&self.0.remove(at).updates]);
             verdict.count("undecided writes that landed");
         }
     }
 }
 
 fn shift(write: &Write, graph: &Compat) -> u64 {
-    let has = |left, right| graph.edges().contains(&(left, right));
+    let has = |left, right| graph.contains((left, right));
     write.updates.iter().fold(0, |sum: u64, update| match *update {
         Update::Insert(left, right, _) if !has(left, right) => sum.wrapping_add(pair_digest((left, right))),
         Update::Delete(left, right) if has(left, right) => sum.wrapping_sub(pair_digest((left, right))),

@@ -54,6 +54,12 @@ impl Verdict {
         self.breaches.entry(rule).or_default().push(what);
     }
 
+    /// Adds what another check found. The two have to keep different figures.
+    pub(super) fn absorb(&mut self, other: Verdict) {
+        other.breaches.into_iter().for_each(|(rule, more)| self.breaches.entry(rule).or_default().extend(more));
+        self.figures.extend(other.figures);
+    }
+
     pub(super) fn count(&mut self, figure: &'static str) {
         *self.figures.entry(figure).or_default() += 1;
     }

@@ -3,19 +3,20 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use super::Routes;
+use super::routes::{Routes, Slot};
 
 /// Every vertex's score as the contract defines it: over ordered pairs, divided by n(n−1).
 pub fn betweenness(routes: &Routes) -> BTreeMap<u64, f64> {
-    let index: BTreeMap<u64, usize> = routes.neighbours().keys().copied().zip(0..).collect();
-    let indexed = |list: &BTreeMap<u64, u32>| list.iter().map(|(v, &weight)| (index[v], u64::from(weight))).collect();
-    let neighbours: Vec<Vec<(usize, u64)>> = routes.neighbours().values().map(indexed).collect();
+    let present = || (0..).zip(routes.neighbours()).filter(|(_, list)| !list.is_empty());
+    let index: BTreeMap<Slot, usize> = present().map(|(slot, _)| slot).zip(0..).collect();
+    let indexed = |list: &[(Slot, u32)]| list.iter().map(|(v, weight)| (index[v], u64::from(*weight))).collect();
+    let neighbours: Vec<Vec<(usize, u64)>> = present().map(|(_, list)| indexed(list)).collect();
     let mut sums = vec![0.0; neighbours.len()];
     for source in 0..neighbours.len() {
         add_dependencies(&neighbours, source, &mut sums);
     }
     let n = neighbours.len() as f64;
-    index.into_iter().map(|(vertex, at)| (vertex, sums[at] / (n * (n - 1.0)))).collect()
+    index.into_iter().map(|(slot, at)| (routes.id(slot), sums[at] / (n * (n - 1.0)))).collect()
 }
 
 fn add_dependencies(neighbours: &[Vec<(usize, u64)>], source: usize, sums: &mut [f64]) {

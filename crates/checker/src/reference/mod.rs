@@ -1,4 +1,4 @@
-//! Slow, obvious versions of both graphs and both measures, written from the contract alone.
+//! Plain versions of both graphs and both measures, written from the contract alone.
 
 mod brandes;
 mod compat;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use brandes::betweenness;
 pub use compat::Compat;
-pub use cuts::score_ranges;
+pub use cuts::Cuts;
 pub use matcher::maximum_matching;
 pub use routes::Routes;
 

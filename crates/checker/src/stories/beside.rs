@@ -3,20 +3,19 @@
 //! Our own writers stay out, as the benchmark checks its answers too and must know every write. It hands over what it
 //! sent and the receipts that it got, and those join the record.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use fastrand::Rng;
 use serde::Deserialize;
 
 use super::remote::Elsewhere;
+use crate::answers::Receipt;
 use crate::clients::{Session, Witness, await_healthy, await_published, await_whole_matching, under_readers};
-use crate::record::{Answer, Event, Exchange, Graph, Request, Spelling, Write};
+use crate::record::{Answer, Event, Exchange, Graph, Request, Spelling, Write, map_lines};
 use crate::reference::Update;
 
 /// A whole matching may have tens of millions of pairs.
@@ -49,6 +48,12 @@ struct Saved {
     csv: String,
 }
 
+impl Saved {
+    fn graph(&self) -> Graph {
+        if self.graph == "compat" { Graph::Compat } else { Graph::Routes }
+    }
+}
+
 /// Reads until the benchmark is done, waits for the cluster to heal, and leaves the record of both for the judge.
 pub fn record_beside(beside: &Beside) -> Result<()> {
     ensure!(!beside.writes.exists(), "{} is left from another run", beside.writes.display());
@@ -60,28 +65,29 @@ pub fn record_beside(beside: &Beside) -> Result<()> {
             thread::sleep(LOOK_EVERY);
         }
     });
+    // The receipts come first, so that we know what has to be published. The rest can wait until the cluster is gone.
+    map_lines(&beside.writes, |saved: Saved| {
+        session.learn_saved(saved.graph(), Receipt::deserialize(&saved.receipt)?.batch);
+        Ok(())
+    })?;
     // A wait that fails is in the record, and so is for the judge to report.
     if await_healthy(&session, Witness::Every, || ()) && await_published(&session) {
         await_whole_matching(&session, &mut rng);
     }
     eprintln!("the cluster is no longer needed");
-    adopt_writes(&session, &beside.writes).with_context(|| format!("reading {}", beside.writes.display()))?;
+    map_lines(&beside.writes, |saved| adopt(&session, saved))?;
     session.finish()
 }
 
-fn adopt_writes(session: &Session, path: &Path) -> Result<()> {
-    for line in BufReader::new(File::open(path)?).lines() {
-        let saved: Saved = serde_json::from_str(&line?)?;
-        let graph = if saved.graph == "compat" { Graph::Compat } else { Graph::Routes };
-        let updates = saved.csv.lines().map(parse).collect::<Result<_>>()?;
-        session.note(&Event::Exchange(Exchange {
-            gateway: 0,
-            sent_us: session.clock_us_at(saved.due_unix_us - CLOCK_SLACK_US),
-            done_us: session.clock_us_at(saved.saved_unix_us + CLOCK_SLACK_US),
-            request: Request::Write(Write { graph, sender: None, spelling: Spelling::Csv, updates }),
-            outcome: Ok(Answer { status: 200, body: saved.receipt.to_string(), ..Answer::default() }),
-        }));
-    }
+fn adopt(session: &Session, saved: Saved) -> Result<()> {
+    let updates = saved.csv.lines().map(parse).collect::<Result<_>>()?;
+    session.note(&Event::Exchange(Exchange {
+        gateway: 0,
+        sent_us: session.clock_us_at(saved.due_unix_us - CLOCK_SLACK_US),
+        done_us: session.clock_us_at(saved.saved_unix_us + CLOCK_SLACK_US),
+        request: Request::Write(Write { graph: saved.graph(), sender: None, spelling: Spelling::Csv, updates }),
+        outcome: Ok(Answer { status: 200, body: saved.receipt.to_string(), ..Answer::default() }),
+    }));
     Ok(())
 }
 
