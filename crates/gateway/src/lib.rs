@@ -42,7 +42,7 @@ use tokio::sync::watch;
 
 use crate::coalesce::Coalesced;
 use crate::places::Places;
-use crate::read::{Cells, Results};
+use crate::read::{Cells, Pager, Results, Storage};
 use crate::write::{Graph, Writer};
 
 pub use guard::guarded;
@@ -83,7 +83,10 @@ struct Gateway {
     graphs: Vec<Graph>,
     /// One for each measure.
     results: Vec<Arc<Results>>,
-    cells: Cells,
+    cells: Arc<Cells>,
+    /// One for each measure.
+    pagers: Vec<Arc<Pager>>,
+    backlogs: Storage,
     writer: Writer,
     status: Coalesced<Option<Status>>,
     vitals: Coalesced<Option<BTreeMap<NodeId, Vitals>>>,
@@ -99,7 +102,11 @@ impl Gateway {
         let long_polls = Places::new(limits.long_polls_max);
         let results = graphs.iter().map(|graph| Results::follow(log.clone(), graph.id, long_polls.clone())).collect();
         let (status, vitals) = (ask_leader(&log, GetStatus), ask_leader(&log, GetVitals));
-        let cells = Cells::new(host.clone(), board, graphs.len(), limits.pages_max);
+        let cells = Arc::new(Cells::new(host.clone(), board));
+        // The matching has the long streams.
+        let share = |graph: &Graph| limits.fetching_bytes / if graph.id == MATCHING { 1 } else { 4 };
+        let pagers = graphs.iter().map(|graph| Arc::new(Pager::new(cells.clone(), share(graph)))).collect();
+        let backlogs = Storage::new(host.disk().clone(), limits.backlog_bytes, limits.fetching_bytes);
         let writer = Writer::new(host, log.clone(), limits.packing_bytes);
         Self {
             plan,
@@ -109,6 +116,8 @@ impl Gateway {
             graphs,
             results,
             cells,
+            pagers,
+            backlogs,
             writer,
             status,
             vitals,

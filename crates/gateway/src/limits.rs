@@ -30,9 +30,11 @@ pub struct Limits {
     pub long_polls_max: usize,
     /// Bodies being packed, and packed requests on their way to the log (3 MiB). More wait their turn, for a while.
     pub packing_bytes: usize,
-    /// Pages of the matching being fetched (6 of up to 192 KiB); another measure has a third as many. More wait their
-    /// turn, for a while.
-    pub pages_max: usize,
+    /// Pages of the matching that have been asked for (1.25 MiB); another measure has a quarter as much. More wait
+    /// their turn, for a while. It is also what a stream can fetch in one round trip.
+    pub fetching_bytes: usize,
+    /// Pages that wait in memory for their streams (256 KiB). The rest wait on disk, in up to three files a stream.
+    pub backlog_bytes: usize,
     /// Connections with TLS (1,024 of 5 KiB, and 17 KiB more for as many as `downloads_max`), which have a second
     /// share of the same size. At the cap the one that has been idle longest is closed.
     pub tls_max: usize,
@@ -57,7 +59,8 @@ impl Limits {
             reads_max: scaled(512),
             long_polls_max: scaled(384),
             packing_bytes: scaled(3 * MIB),
-            pages_max: scaled(6),
+            fetching_bytes: scaled(5 * MIB / 4),
+            backlog_bytes: scaled(MIB / 4),
             tls_max: scaled(1_024),
         }
     }

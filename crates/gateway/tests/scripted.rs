@@ -12,7 +12,7 @@ use roundhouse_matching::{Matching, Summary, digest_term};
 use roundhouse_model::{Batch, Grid, NodeId};
 use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::*;
-use roundhouse_rounds::{Change, Key};
+use roundhouse_rounds::{Change, Key, Setup};
 use roundhouse_sim_machine::{Task, World};
 use tower::ServiceExt;
 
@@ -22,7 +22,7 @@ const COPIES: [NodeId; 2] = [NodeId(2), NodeId(3)];
 const SUMMARY: &str = "/v1/graphs/compat/matching";
 const RECEIPT: Receipt = Receipt { batch: Batch(4), position: 9 };
 
-/// In batch `b`, each left vertex below `b` is matched to `b`.
+/// In batch `b`, each left vertex below `b` is matched to `b`. The cells take the vertices in turn.
 #[derive(Default)]
 struct Script {
     oldest: u64,
@@ -32,10 +32,11 @@ struct Script {
     confirmations: usize,
     /// The copies have not reached this batch.
     unreached: Option<u64>,
-    /// The copies serve no page that starts here.
+    /// The copies serve no page with this vertex.
     unreadable: Option<u64>,
     /// The copies leave out this vertex.
     dropped: Option<u64>,
+    scans: usize,
 }
 
 struct Stage {
@@ -70,7 +71,7 @@ fn play_leader(host: &roundhouse_host::Host, script: Arc<Mutex<Script>>) {
     });
 }
 
-fn play_copy(host: &roundhouse_host::Host, script: Arc<Mutex<Script>>) {
+fn play_copy(host: &roundhouse_host::Host, cell_count: usize, script: Arc<Mutex<Script>>) {
     let lookups = script.clone();
     host.serve(move |_, Lookup { view, key }| {
         let is_reached = lookups.lock().unreached != Some(view.batch.0);
@@ -78,39 +79,47 @@ fn play_copy(host: &roundhouse_host::Host, script: Arc<Mutex<Script>>) {
             is_reached.then_some((key.id < view.batch.0).then_some(view.batch.0)).ok_or(ReadError::Unable),
         )
     });
-    host.serve(move |_, Scan { view, since, start }| {
-        let script = script.lock();
-        let mate = |batch: Batch| (start.id < batch.0).then_some(batch.0);
-        let change = (script.dropped != Some(start.id)).then_some(Change {
-            key: start,
-            old: mate(since),
-            new: mate(view.batch),
-        });
-        let next = (start.id + 1 < view.batch.0).then_some(Key { id: start.id + 1, ..start });
-        let page = ScanPage { changes: change.into_iter().collect(), next };
-        std::future::ready(if script.unreadable == Some(start.id) { Err(ReadError::Unable) } else { Ok(page) })
+    host.serve(move |_, Scan { view, since, start, changes_max }| {
+        let mut script = script.lock();
+        script.scans += 1;
+        let mut ids = (start.id.max(view.cell.index() as u64)..view.batch.0).step_by(cell_count);
+        let change = |id| {
+            let mate = |batch: Batch| (id < batch.0).then_some(batch.0);
+            Change { key: Key { id, ..start }, old: mate(since), new: mate(view.batch) }
+        };
+        let kept = ids.by_ref().filter(|&id| script.dropped != Some(id));
+        let changes: Vec<_> = kept.take(changes_max.into()).map(change).collect();
+        let is_readable = changes.iter().all(|change| script.unreadable != Some(change.key.id));
+        let page = ScanPage { changes: PackedChanges::new(&changes), next: ids.next().map(|id| Key { id, ..start }) };
+        std::future::ready(is_readable.then_some(page).ok_or(ReadError::Unable))
     });
 }
 
 impl Stage {
     fn new(published: &[u64]) -> Self {
+        Self::with_grid(published, Grid::new(1, 1))
+    }
+
+    /// The gateway has the memory of one that shares its node, and the same two nodes run every cell of `grid`.
+    fn with_grid(published: &[u64], grid: Grid) -> Self {
+        let cell_count = grid.cells().count();
         let script = Arc::new(Mutex::new(Script { published: published.to_vec(), ..Script::default() }));
         let mut world = World::new(1);
         world.start(LEADER, |host| play_leader(&host, script.clone()));
         for copy in COPIES {
-            world.start(copy, |host| play_copy(&host, script.clone()));
+            world.start(copy, |host| play_copy(&host, cell_count, script.clone()));
         }
         let plan =
             Arc::new(Plan::new(&Cluster { matching_grid: Some(Grid::new(1, 1)), ..Cluster::of_size(4) }).unwrap());
         let mut board = plan.first_board(1);
-        board.measures[0].runners = vec![COPIES.to_vec()];
+        board.measures[0].runners = vec![COPIES.to_vec(); cell_count];
         let router = world.start(GATEWAY, |host| {
             router(Parts {
                 log: LogClient::start(host.clone(), vec![LEADER]),
                 host,
                 board: tokio::sync::watch::channel(Some(Arc::new(board))).1,
                 caught_up: Arc::new(|| true),
-                matching: Arc::new(Matching::new(plan.setup(MATCHING))),
+                matching: Arc::new(Matching::new(Setup { grid, ..plan.setup(MATCHING) })),
                 betweenness: None,
                 plan,
             })
@@ -234,12 +243,52 @@ fn a_stream_is_whole_or_is_cut_off() {
     assert_eq!(stage.get("/changes?from=3&batch=1"), (200, Some("+,0,1\n-,0,3\n-,1,3\n-,2,3\n".into())));
     assert_eq!(stage.get("/changes?from=3"), (200, Some(String::new())));
 
+    // A short answer is held back until it is whole, so only a long one can go wrong after it has begun.
+    stage.script.lock().published.push(200_000);
     stage.script.lock().dropped = Some(1);
     assert_eq!(stage.get("/pairs"), (200, None));
-    *stage.script.lock() = Script { unreadable: Some(2), ..Script::default() };
-    assert_eq!(stage.get("/pairs?batch=3"), (200, None));
-    stage.script.lock().unreadable = Some(0);
     assert_eq!(stage.get("/pairs?batch=3").0, 503);
+    *stage.script.lock() = Script { unreadable: Some(199_999), ..Script::default() };
+    assert_eq!(stage.get("/pairs?batch=200000"), (200, None));
+    stage.script.lock().unreadable = Some(0);
+    assert_eq!(["/pairs?batch=3", "/pairs?batch=200000"].map(|tail| stage.get(tail).0), [503, 503]);
+}
+
+/// The round trips that a `GET` takes, when each is 150 ms by the simulated clock, and the lines of its answer.
+fn round_trips(stage: &mut Stage, tail: &str) -> (u128, usize) {
+    COPIES.into_iter().for_each(|copy| stage.world.set_distance(copy, 75));
+    let start = stage.world.now();
+    let lines = stage.get(tail).1.expect("it is whole").lines().count();
+    ((stage.world.now() - start).as_millis() / 150, lines)
+}
+
+#[test]
+fn a_far_stream_fetches_its_whole_share_of_memory_in_each_round_trip_and_from_one_copy() {
+    let mut stage = Stage::with_grid(&[0, 1_000_000], Grid::new(8, 8));
+    let (trips, lines) = round_trips(&mut stage, "/pairs?min_batch=1");
+    assert!(lines == 1_000_000 && trips <= 17, "{lines} pairs in {trips} round trips");
+    // Each cell has 16 pages, and only for the first does the gateway not know how long they take.
+    assert!(stage.script.lock().scans <= 64 * 17, "{} scans", stage.script.lock().scans);
+}
+
+#[test]
+fn a_small_change_takes_one_round_trip_however_many_cells_have_a_part() {
+    let mut stage = Stage::with_grid(&[0, 500, 600], Grid::new(12, 12));
+    assert_eq!(round_trips(&mut stage, "/changes?from=500&batch=600"), (1, 1_100));
+}
+
+#[test]
+fn p7_streams_that_nobody_reads_stop_fetching_and_hold_up_no_other() {
+    let mut stage = Stage::with_grid(&[0, 1_000_000], Grid::new(8, 8));
+    let get = || Request::get(format!("{SUMMARY}/pairs")).body(Body::empty()).unwrap();
+    let stalled = [(); 4].map(|()| stage.world.run(GATEWAY, |_| stage.router.clone().oneshot(get())).unwrap());
+    stage.world.run_for(Duration::from_secs(5));
+    assert!(stage.script.lock().scans <= 4 * 64 * 3, "{} scans", stage.script.lock().scans);
+    assert!(round_trips(&mut stage, "/pairs?min_batch=1").0 <= 17);
+
+    let [body, ..] = stalled.map(|response| response.into_body());
+    let late = stage.world.run(GATEWAY, |_| to_bytes(body, usize::MAX)).unwrap();
+    assert_eq!(late.iter().filter(|&&byte| byte == b'\n').count(), 1_000_000);
 }
 
 #[test]

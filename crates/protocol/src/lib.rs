@@ -16,6 +16,7 @@ macro_rules! call {
 mod abridged;
 mod admin;
 mod board;
+mod changes;
 mod feed;
 mod heartbeat;
 mod leader;
@@ -27,6 +28,7 @@ mod write;
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use board::{Board, Checkpoint, Holding, MeasureBoard, NodeEntry, Roles};
+pub use changes::PackedChanges;
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
 pub use heartbeat::{Beacon, Bulletin, DatedPulse, Heartbeats, Holders, Pulse};
 pub use leader::{Leadership, LogClient, WhoLeads};

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, MeasureId, NodeId};
-use roundhouse_rounds::{Change, Key};
+use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, Holding, Vitals};
+use crate::{FromLeader, Holding, PackedChanges, Vitals};
 
 /// Asks the leader for a measure's newest results.
 ///
@@ -106,14 +106,16 @@ pub struct Scan {
     pub since: Batch,
     /// The table, and the first id that is wanted.
     pub start: Key,
+    /// The most changes that are wanted. A page never has more than [`ScanPage::CHANGES_MAX`].
+    pub changes_max: u16,
 }
 call!(129, Scan => Result<ScanPage, ReadError>);
 
-/// Up to [`ScanPage::CHANGES_MAX`] changes, in order of id.
+/// Up to [`Scan::changes_max`] changes, in order of id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanPage {
     /// The changes. There may be none even though more follow.
-    pub changes: Vec<Change>,
+    pub changes: PackedChanges,
     /// Where the next page starts, unless this is the last.
     pub next: Option<Key>,
 }

@@ -44,8 +44,8 @@ fn assert_reads_right(results: &Results, maps: &[Map], since: usize, batch: usiz
     for table in 0..2 {
         let mut start = Some(Key { table, id: 0 });
         while let Some(key) = start {
-            let page = results.scan(Batch(since as u64), Batch(batch as u64), key).unwrap();
-            scanned.extend(page.changes);
+            let page = results.scan(Batch(since as u64), Batch(batch as u64), key, 1 + 500 * batch).unwrap();
+            scanned.extend(page.changes.iter());
             start = page.next;
         }
     }

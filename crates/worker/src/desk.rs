@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Sender, Stamp};
 use roundhouse_store::{Outbox, Results};
 use tokio::sync::{Notify, watch};
 
 use crate::mail::{Inbox, Twin};
+use crate::pins::Pins;
 use crate::site::Site;
 
 /// One copy of a cell or a relay, from its start at a checkpoint until it is stopped. A relay only sends.
@@ -22,6 +24,7 @@ pub(crate) struct Desk {
     pub(crate) twin: Twin,
     /// A cell's view, once it is loaded.
     pub(crate) results: watch::Sender<Option<Results>>,
+    pub(crate) pins: Mutex<Pins<Results>>,
     reached: AtomicU64,
     is_spoilt: AtomicBool,
     spoilage: Arc<Notify>,
@@ -42,6 +45,7 @@ impl Desk {
             inbox: Inbox::new(Stamp::first_after(start)),
             twin: Twin::default(),
             results: watch::Sender::new(None),
+            pins: Mutex::new(Pins::new()),
             reached: AtomicU64::new(start.0),
             is_spoilt: AtomicBool::new(false),
             spoilage: site.spoilage.clone(),

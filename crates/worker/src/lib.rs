@@ -30,6 +30,7 @@ mod cell;
 mod checkpoints;
 mod desk;
 mod mail;
+mod pins;
 mod relay;
 mod report;
 mod serve;

@@ -12,6 +12,7 @@ use roundhouse_store::Results;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::desk::Desk;
 use crate::site::Site;
 
 /// A batch is published when the first cell finishes it, so a read may find another cell a moment short of it.
@@ -89,11 +90,28 @@ impl Server {
     }
 
     async fn lookup(self: Arc<Self>, Lookup { view, key }: Lookup) -> Result<Option<u64>, ReadError> {
-        self.read(view, Batch(0), |results| results.lookup(view.batch, key)).await
+        let (desk, results) = self.reach(view).await?;
+        if !results.remembers(view.batch) {
+            return Err(ReadError::Forgotten);
+        }
+        results.lookup(view.batch, key).map_err(|error| self.spoil(&desk, &error))
     }
 
-    async fn scan(self: Arc<Self>, Scan { view, since, start }: Scan) -> Result<ScanPage, ReadError> {
-        self.read(view, since, |results| results.scan(since, view.batch, start)).await
+    async fn scan(self: Arc<Self>, Scan { view, since, start, changes_max }: Scan) -> Result<ScanPage, ReadError> {
+        let (desk, current) = self.reach(view).await?;
+        let scan = |results: &Results| {
+            results.scan(since, view.batch, start, changes_max.into()).map_err(|error| self.spoil(&desk, &error))
+        };
+        let is_whole = since == Batch(0);
+        if !current.remembers(view.batch) || !current.remembers(since) {
+            let pinned = desk.pins.lock().renew(view.batch, Instant::now());
+            return scan(&pinned.filter(|_| is_whole).ok_or(ReadError::Forgotten)?);
+        }
+        let page = scan(&current)?;
+        if is_whole {
+            desk.pins.lock().note(view.batch, &current, page.next.is_some(), Instant::now());
+        }
+        Ok(page)
     }
 
     async fn bulk<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Option<T> {
@@ -102,13 +120,9 @@ impl Server {
         Some(self.site.host.blocking(read).await)
     }
 
-    /// Reads are short and nearly always served by the page cache, so they stay on the event loop.
-    async fn read<T>(
-        &self,
-        view: Holding,
-        since: Batch,
-        read: impl FnOnce(&Results) -> io::Result<T>,
-    ) -> Result<T, ReadError> {
+    /// A cell's view, once it has the batch. Reading it is short and nearly always served by the page cache, so that
+    /// stays on the event loop.
+    async fn reach(&self, view: Holding) -> Result<(Arc<Desk>, Results), ReadError> {
         let desk = self.site.cell_desk(view.measure, view.cell).ok_or(ReadError::Unable)?;
         if desk.readable_through() < Some(view.batch) {
             let _waiting = self.reads_waiting.try_acquire().map_err(|_| ReadError::Unable)?;
@@ -118,13 +132,12 @@ impl Server {
         }
         let results = desk.results.borrow().clone();
         let results = results.filter(|results| results.through() >= view.batch).ok_or(ReadError::Unable)?;
-        if !results.remembers(view.batch) || !results.remembers(since) {
-            return Err(ReadError::Forgotten);
-        }
-        read(&results).map_err(|error| {
-            self.site.note_disk_error("reading a result", &error);
-            desk.spoil();
-            ReadError::Unable
-        })
+        Ok((desk, results))
+    }
+
+    fn spoil(&self, desk: &Desk, error: &io::Error) -> ReadError {
+        self.site.note_disk_error("reading a result", error);
+        desk.spoil();
+        ReadError::Unable
     }
 }

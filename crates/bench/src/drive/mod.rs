@@ -142,11 +142,12 @@ impl Session {
         let (listeners, inboxes): (Vec<_>, Vec<_>) = workloads.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let (follower, pairs) = results::Follower::start(self, listeners).await?;
         let (loads, batch) = (follower.loads(), follower.subscribe());
+        // At once, for its batch must not expire while the workloads hear of millions of pairs.
+        background.spawn(follower.run());
         let generators = workloads.into_iter().zip(inboxes);
         let inform =
             move || generators.map(|(workload, news)| generator::Generator::new(workload, &pairs, news)).collect();
         let generators = spawn_blocking(inform).await?;
-        background.spawn(follower.run());
         Ok(Markets { generators, loads, followed: batch })
     }
 

@@ -109,7 +109,7 @@ pub(super) fn checkpoints(id: MeasureId) -> Target {
         let file = file_with(&*disk, &[input, &crc32fast::hash(input).to_le_bytes()].concat());
         let Ok((_, history)) = checkpoint::read(&file, which, &*measure, disk.clone()) else { return false };
         let results = history.results();
-        results.remembers(which.batch) && results.scan(Batch(0), which.batch, key).is_ok()
+        results.remembers(which.batch) && results.scan(Batch(0), which.batch, key, usize::MAX).is_ok()
     })
 }
 

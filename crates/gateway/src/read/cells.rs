@@ -9,14 +9,13 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roundhouse_host::{Call, Host};
 use roundhouse_model::NodeId;
-use roundhouse_plan::MATCHING;
-use roundhouse_protocol::{Board, Holding, ReadError};
-use tokio::sync::{Semaphore, watch};
+use roundhouse_protocol::{Board, Holding, Lookup, ReadError};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Error;
 
-/// How long a copy has to itself before the next one is asked too.
+/// How long a copy has a lookup to itself before the next one is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(20);
 /// How long a copy that failed, or was overtaken, is asked last.
 const SHUN_FOR: Duration = Duration::from_secs(2);
@@ -25,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// How long to keep trying.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Patience(Duration);
+pub(crate) struct Patience(pub(super) Duration);
 
 impl Patience {
     /// For a second choice, after the first has already cost time.
@@ -41,16 +40,11 @@ pub(crate) struct Cells {
     host: Host,
     board: watch::Receiver<Option<Arc<Board>>>,
     shunned_until: Mutex<BTreeMap<NodeId, Instant>>,
-    /// For each measure, a permit for each page that may be in memory. A lost cell of one must not hold up another's.
-    pub(super) pages: Vec<Semaphore>,
 }
 
 impl Cells {
-    pub fn new(host: Host, board: watch::Receiver<Option<Arc<Board>>>, measure_count: usize, pages_max: usize) -> Self {
-        // The matching has the long streams.
-        let share = |measure| if measure == MATCHING.index() { pages_max } else { pages_max.div_ceil(3) };
-        let pages = (0..measure_count).map(share).map(Semaphore::new).collect();
-        Self { host, board, shunned_until: Mutex::default(), pages }
+    pub fn new(host: Host, board: watch::Receiver<Option<Arc<Board>>>) -> Self {
+        Self { host, board, shunned_until: Mutex::default() }
     }
 
     /// The newest board that this node has.
@@ -58,14 +52,25 @@ impl Cells {
         self.board.borrow().clone()
     }
 
-    /// The answer to `call` from some copy of `view`'s cell.
-    pub async fn ask<C, T>(&self, view: Holding, call: &C, Patience(patience): Patience) -> Result<T, Error>
+    /// One entry of a view.
+    pub async fn look_up(&self, lookup: Lookup, patience: Patience) -> Result<Option<u64>, Error> {
+        Ok(self.ask(lookup.view, &lookup, HEDGE_AFTER, patience).await?.0)
+    }
+
+    /// The answer to `call` from some copy of `view`'s cell, and how long that copy took.
+    pub(super) async fn ask<C, T>(
+        &self,
+        view: Holding,
+        call: &C,
+        hedge_after: Duration,
+        Patience(patience): Patience,
+    ) -> Result<(T, Duration), Error>
     where
         C: Call<Reply = Result<T, ReadError>>,
     {
         let attempts = async {
             loop {
-                if let Some(answer) = self.ask_copies(&self.copies(view), call).await {
+                if let Some(answer) = self.ask_copies(&self.copies(view), call, hedge_after).await {
                     return answer;
                 }
                 sleep(RETRY_PAUSE).await;
@@ -90,7 +95,7 @@ impl Cells {
     }
 
     /// Asks each copy at most once, and the next as soon as the one before has failed or is late.
-    async fn ask_copies<C, T>(&self, copies: &[NodeId], call: &C) -> Option<T>
+    async fn ask_copies<C, T>(&self, copies: &[NodeId], call: &C, hedge_after: Duration) -> Option<(T, Duration)>
     where
         C: Call<Reply = Result<T, ReadError>>,
     {
@@ -98,17 +103,17 @@ impl Cells {
         let mut asked = 0;
         loop {
             if let Some(&node) = copies.get(asked) {
-                calls.push(async move { (asked, self.host.call(node, call, CALL_TIMEOUT).await) });
+                calls.push(async move { (asked, Instant::now(), self.host.call(node, call, CALL_TIMEOUT).await) });
                 asked += 1;
             }
             tokio::select! {
                 biased;
-                reply = calls.next() => if let (winner, Ok(Ok(answer))) = reply? {
+                reply = calls.next() => if let (winner, began, Ok(Ok(answer))) = reply? {
                     let until = Instant::now() + SHUN_FOR;
                     self.shunned_until.lock().extend(copies[..winner].iter().map(|&loser| (loser, until)));
-                    return Some(answer);
+                    return Some((answer, began.elapsed()));
                 },
-                () = sleep(HEDGE_AFTER), if asked < copies.len() => {}
+                () = sleep(hedge_after), if asked < copies.len() => {}
             }
         }
     }

@@ -1,10 +1,14 @@
 //! Which batch answers a read, and fetching what is in it.
 
+mod backlog;
 mod catalog;
 mod cells;
+mod pager;
 mod pages;
 mod results;
 
+pub(crate) use backlog::Storage;
 pub(crate) use cells::{Cells, Patience};
-pub(crate) use pages::Pages;
+pub(crate) use pager::Pager;
+pub(crate) use pages::{Pages, Span};
 pub(crate) use results::{Results, Wanted};

@@ -10,7 +10,8 @@ use futures::{StreamExt, stream};
 use roundhouse_betweenness::{ENTRIES_PER_RANK, RANKING_CELL, RANKING_TABLE, RANKS_MAX, Ranked, Summary};
 use roundhouse_model::Batch;
 use roundhouse_plan::BETWEENNESS;
-use roundhouse_rounds::Change;
+use roundhouse_protocol::{Holding, Scan, ScanPage};
+use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -18,7 +19,7 @@ use super::extract::{Params, ReadErrors, Which};
 use super::{Shared, hex, labelled};
 use crate::Gateway;
 use crate::error::Error;
-use crate::read::{Pages, Patience, Wanted};
+use crate::read::{Patience, Wanted};
 
 const RANKS_USUAL: usize = 1_000;
 /// How an answer ends after its last vertex.
@@ -86,9 +87,13 @@ pub(super) async fn top(
     let mut head = serde_json::to_vec(&answer).expect("it is plain data");
     head.truncate(head.len() - END.len());
 
-    let cells = (vertices > 0).then_some(RANKING_CELL);
-    let pages = Pages::new(BETWEENNESS, cells.into_iter(), RANKING_TABLE, Batch(0), result.batch);
-    let ranking = Ranking { gateway: gateway.clone(), pages, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
+    let scan = (vertices > 0).then_some(Scan {
+        view: Holding { measure: BETWEENNESS, cell: RANKING_CELL, batch: result.batch },
+        since: Batch(0),
+        start: Key { table: RANKING_TABLE, id: 0 },
+        changes_max: ScanPage::CHANGES_MAX as u16,
+    });
+    let ranking = Ranking { gateway: gateway.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
     let answer = ranking.respond(result.batch).await;
     if let (Err(_), Wanted::Exactly(_)) = (&answer, wanted) {
         // It may have expired meanwhile, which is 410 and not 503.
@@ -100,7 +105,8 @@ pub(super) async fn top(
 /// The vertices of an answer that are still to come.
 struct Ranking {
     gateway: Arc<Gateway>,
-    pages: Pages,
+    /// The next page, if there is one.
+    scan: Option<Scan>,
     /// The answer up to its first vertex, until that is sent.
     head: Vec<u8>,
     /// The entries of a vertex whose page ended early.
@@ -125,9 +131,10 @@ impl Ranking {
 
     async fn next(&mut self, patience: Patience) -> Result<Option<Vec<u8>>, Error> {
         let Some(ranks) = self.ranks else { return Ok(None) };
-        if !self.pages.is_finished() {
-            let sink = |page: &[Change]| self.values.extend(page.iter().filter_map(|change| change.new));
-            self.pages.fetch_wave(&self.gateway.cells, patience, sink).await?;
+        if let Some(scan) = self.scan.take() {
+            let page = self.gateway.pagers[BETWEENNESS.index()].fetch(scan.clone(), patience).await?;
+            self.values.extend(page.changes.iter().filter_map(|change| change.new));
+            self.scan = page.next.map(|start| Scan { start, ..scan });
         }
         let mut text = std::mem::take(&mut self.head);
         for Ranked { vertex, score } in Ranked::from_view(&self.values).take(ranks - self.listed) {
@@ -136,7 +143,7 @@ impl Ranking {
             self.listed += 1;
         }
         self.values = self.values[self.values.len() / ENTRIES_PER_RANK * ENTRIES_PER_RANK..].to_vec();
-        if self.listed == ranks || self.pages.is_finished() {
+        if self.listed == ranks || self.scan.is_none() {
             text.extend(END);
             self.ranks = None;
         }

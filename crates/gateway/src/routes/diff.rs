@@ -1,6 +1,4 @@
-//! The pairs in which two results differ, fetched a wave at a time.
-
-use std::sync::Arc;
+//! The pairs in which two results differ.
 
 use roundhouse_matching::{Side, digest_term};
 use roundhouse_model::Batch;
@@ -11,7 +9,7 @@ use roundhouse_rounds::Measure;
 use super::matching::figures;
 use crate::Gateway;
 use crate::error::Error;
-use crate::read::{Pages, Patience};
+use crate::read::{Pages, Patience, Span};
 
 /// Which of the two results has a pair.
 #[derive(Clone, Copy)]
@@ -22,8 +20,8 @@ pub(super) enum Only {
 
 /// The differences that are still to come.
 pub(super) struct Diff {
-    gateway: Arc<Gateway>,
     pages: Pages,
+    is_finished: bool,
     /// What they must add to the matching's digest. Checking it means that no fault of a cell's disk, and no bug, can
     /// end a wrong stream as if it were whole.
     digest_owed: u64,
@@ -31,35 +29,34 @@ pub(super) struct Diff {
 
 impl Diff {
     /// What leads from `older`, or from no pairs at all, to `newer`.
-    pub fn between(gateway: Arc<Gateway>, older: Option<&Published>, newer: &Published) -> Result<Self, Error> {
+    pub fn between(gateway: &Gateway, older: Option<&Published>, newer: &Published) -> Result<Self, Error> {
         let before = older.map(figures).transpose()?.unwrap_or_default();
         let digest_owed = figures(newer)?.matching_digest.wrapping_sub(before.matching_digest);
         let since = older.map_or(Batch(0), |older| older.batch);
-        let pages = Pages::new(MATCHING, gateway.matching.setup().grid.cells(), Side::Left.table(), since, newer.batch);
-        Ok(Self { gateway, pages, digest_owed })
+        let span = Span { measure: MATCHING, table: Side::Left.table(), since, batch: newer.batch };
+        let (pager, cells) = (gateway.pagers[MATCHING.index()].clone(), gateway.matching.setup().grid.cells());
+        Ok(Self { pages: Pages::start(pager, gateway.backlogs.clone(), span, cells), is_finished: false, digest_owed })
     }
 
     pub fn is_finished(&self) -> bool {
-        self.pages.is_finished()
+        self.is_finished
     }
 
     /// Hands the next pairs to `sink`. After an error they must not be sent.
     pub async fn fetch(&mut self, patience: Patience, mut sink: impl FnMut(Only, u64, u64)) -> Result<(), Error> {
-        let wave = self.pages.fetch_wave(&self.gateway.cells, patience, |page| {
-            for change in page {
-                let left = change.key.id;
-                if let Some(right) = change.old {
-                    sink(Only::Older, left, right);
-                    self.digest_owed = self.digest_owed.wrapping_add(digest_term(left, right));
-                }
-                if let Some(right) = change.new {
-                    sink(Only::Newer, left, right);
-                    self.digest_owed = self.digest_owed.wrapping_sub(digest_term(left, right));
-                }
+        let taken = self.pages.take(patience, |change| {
+            let left = change.key.id;
+            if let Some(right) = change.old {
+                sink(Only::Older, left, right);
+                self.digest_owed = self.digest_owed.wrapping_add(digest_term(left, right));
+            }
+            if let Some(right) = change.new {
+                sink(Only::Newer, left, right);
+                self.digest_owed = self.digest_owed.wrapping_sub(digest_term(left, right));
             }
         });
-        wave.await?;
-        if self.is_finished() && self.digest_owed != 0 {
+        self.is_finished = taken.await?;
+        if self.is_finished && self.digest_owed != 0 {
             tracing::error!("the cells' pairs do not add up to the published digest");
             return Err(Error::unavailable("the pairs within reach do not add up to the published digest"));
         }

@@ -137,7 +137,7 @@ async fn pair_in(
     let view = Holding { measure: MATCHING, cell: gateway.matching.home(side, id), batch: result.batch };
     let mate = match figures(result)?.size {
         0 => None,
-        _ => gateway.cells.ask(view, &Lookup { view, key: Key { table: side.table(), id } }, patience).await?,
+        _ => gateway.cells.look_up(Lookup { view, key: Key { table: side.table(), id } }, patience).await?,
     };
     let batch = result.batch.0;
     let pair = match side {

@@ -51,7 +51,7 @@ impl<S: Sync> FromRequestParts<S> for Style {
 )]
 pub(super) async fn pairs(State(gateway): Shared, wanted: Wanted, style: Style) -> Result<Response, Error> {
     let result = gateway.results[MATCHING.index()].choose(wanted).await?;
-    style.respond(result.batch, Diff::between(gateway, None, &result)?).await
+    style.respond(result.batch, Diff::between(&gateway, None, &result)?).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -83,7 +83,7 @@ pub(super) async fn changes(
     let to = results.choose(wanted).await?;
     let (older, newer, marks) =
         if from.batch <= to.batch { (&from, &to, ["-,", "+,"]) } else { (&to, &from, ["+,", "-,"]) };
-    Style::Lines(marks).respond(to.batch, Diff::between(gateway, Some(older), newer)?).await
+    Style::Lines(marks).respond(to.batch, Diff::between(&gateway, Some(older), newer)?).await
 }
 
 impl Style {

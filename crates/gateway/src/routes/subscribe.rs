@@ -1,7 +1,7 @@
 //! The matching as server-sent events: a snapshot, and then each batch's changes.
 //!
-//! Nothing is queued for a subscriber. It is a place in the readable results, and the next changes are fetched only
-//! once it has taken the last. So a slow one costs nothing, until its place expires and it is dropped.
+//! A subscriber is a place in the readable results, and the next batch's changes are fetched only once it has taken
+//! the last. So a slow one costs no memory, and when its place expires it is dropped.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -90,7 +90,7 @@ impl Subscriber {
         let results = &self.gateway.results[MATCHING.index()];
         match &mut self.step {
             Step::Snapshot => {
-                self.step = Step::Send(Diff::between(self.gateway.clone(), None, &self.result)?);
+                self.step = Step::Send(Diff::between(&self.gateway, None, &self.result)?);
                 Ok(event("snapshot", None, &MatchingSummary::of(&self.result)?))
             }
             Step::Send(diff) => {
@@ -109,7 +109,7 @@ impl Subscriber {
                     return Ok(b": no news\n\n".into());
                 };
                 let next = next.ok_or_else(|| Error::gone("too slow: your batch has expired, so subscribe afresh"))?;
-                self.step = Step::Send(Diff::between(self.gateway.clone(), Some(&self.result), &next)?);
+                self.step = Step::Send(Diff::between(&self.gateway, Some(&self.result), &next)?);
                 self.result = next;
                 Ok(Vec::new())
             }

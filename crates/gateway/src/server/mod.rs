@@ -99,7 +99,7 @@ pub async fn serve(listener: TcpListener, router: Router, limits: Limits, disk: 
 /// Clients must never take the file descriptors that the node needs for its peers and its disk.
 fn waiting_max(limits: Limits) -> usize {
     let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |count| count as usize);
-    let busy = 2 * (limits.uploads_max + limits.downloads_max + limits.writes_max) + limits.reads_max;
+    let busy = 2 * (limits.uploads_max + limits.writes_max) + 5 * limits.downloads_max + limits.reads_max;
     limits.waiting_max.min((descriptors - descriptors / 8).saturating_sub(busy).max(descriptors / 4))
 }
 

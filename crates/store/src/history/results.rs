@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use roundhouse_host::Disk;
 use roundhouse_model::Batch;
-use roundhouse_protocol::ScanPage;
+use roundhouse_protocol::{PackedChanges, ScanPage};
 use roundhouse_rounds::{Change, Key};
 
 use super::block::{self, Packer, Unpacker};
@@ -37,13 +37,15 @@ impl Results {
 
     /// The value of `key` at `batch`.
     pub fn lookup(&self, batch: Batch, key: Key) -> io::Result<Option<u64>> {
-        let page = self.net_changes(Batch(0), batch, key, |other| other == key)?;
-        Ok(page.changes.first().and_then(|change| change.new))
+        let (changes, _) = self.net_changes(Batch(0), batch, key, 1, |other| other == key)?;
+        Ok(changes.first().and_then(|change| change.new))
     }
 
-    /// A page of the net changes from `since` to `batch` in the table of `start`.
-    pub fn scan(&self, since: Batch, batch: Batch, start: Key) -> io::Result<ScanPage> {
-        self.net_changes(since, batch, start, |key| key.table == start.table)
+    /// A page of up to `changes_max` of the net changes from `since` to `batch` in the table of `start`.
+    pub fn scan(&self, since: Batch, batch: Batch, start: Key, changes_max: usize) -> io::Result<ScanPage> {
+        let changes_max = changes_max.clamp(1, ScanPage::CHANGES_MAX);
+        let (changes, next) = self.net_changes(since, batch, start, changes_max, |key| key.table == start.table)?;
+        Ok(ScanPage { changes: PackedChanges::new(&changes), next })
     }
 
     /// How much its runs take, in memory or on disk.
@@ -84,17 +86,19 @@ impl Results {
         Ok(Self { runs: vec![Arc::new(run)], horizon: Batch(u64::from_le_bytes(horizon)), through })
     }
 
+    /// The changes of the `wanted` keys from `start` on, and the key at which it stopped early, if it did.
     fn net_changes(
         &self,
         since: Batch,
         batch: Batch,
         start: Key,
+        changes_max: usize,
         wanted: impl Fn(Key) -> bool,
-    ) -> io::Result<ScanPage> {
+    ) -> io::Result<(Vec<Change>, Option<Key>)> {
         assert!(batch <= self.through && self.remembers(since) && self.remembers(batch));
-        let mut page = ScanPage { changes: Vec::new(), next: None };
+        let (mut changes, mut next) = (Vec::<Change>::new(), None);
         if since >= batch {
-            return Ok(page);
+            return Ok((changes, next));
         }
         // What was condensed is dated batch 0, and counts as a change from the empty graph.
         let is_after_since = |dated: Batch| dated > since || since == Batch(0);
@@ -103,20 +107,20 @@ impl Results {
         for visited in 0.. {
             let Some(version) = merge.peek().filter(|version| wanted(version.change.key)) else { break };
             let key = version.change.key;
-            let is_full = page.changes.len() == ScanPage::CHANGES_MAX || visited >= VERSIONS_PER_PAGE;
+            let is_full = changes.len() == changes_max || visited >= VERSIONS_PER_PAGE;
             if previous_key.replace(key) != Some(key) && is_full {
-                page.next = Some(key);
+                next = Some(key);
                 break;
             }
             if is_after_since(version.batch) && version.batch <= batch {
-                match page.changes.last_mut() {
+                match changes.last_mut() {
                     Some(net) if net.key == key => net.new = version.change.new,
-                    _ => page.changes.push(version.change),
+                    _ => changes.push(version.change),
                 }
             }
             merge.advance()?;
         }
-        page.changes.retain(|Change { old, new, .. }| old != new);
-        Ok(page)
+        changes.retain(|Change { old, new, .. }| old != new);
+        Ok((changes, next))
     }
 }

@@ -1,0 +1,99 @@
+//! Pages that have come from the cells and that the client has yet to take.
+//!
+//! They wait in memory while a shared allowance lasts, and otherwise in scratch files. So a client that stops reading
+//! keeps none of the memory that other streams need to fetch their pages.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use roundhouse_host::{Disk, File};
+use roundhouse_protocol::PackedChanges;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// What all backlogs share.
+#[derive(Clone)]
+pub(crate) struct Storage {
+    disk: Arc<dyn Disk>,
+    allowance: Arc<Semaphore>,
+    /// A file is only appended to, so after this much the next is begun, and the old one goes with its last page.
+    file_bytes_max: usize,
+}
+
+/// One stream's pages, oldest first.
+pub(super) struct Backlog {
+    storage: Storage,
+    pages: VecDeque<Kept>,
+    len_bytes: usize,
+}
+
+enum Kept {
+    Memory { changes: PackedChanges, _allowance: OwnedSemaphorePermit },
+    File { file: Arc<dyn File>, start: usize, end: usize },
+}
+
+impl Storage {
+    pub fn new(disk: Arc<dyn Disk>, allowance_bytes: usize, file_bytes_max: usize) -> Self {
+        Self { disk, allowance: Arc::new(Semaphore::new(allowance_bytes)), file_bytes_max }
+    }
+}
+
+impl Backlog {
+    pub fn new(storage: Storage) -> Self {
+        Self { storage, pages: VecDeque::new(), len_bytes: 0 }
+    }
+
+    pub fn len_bytes(&self) -> usize {
+        self.len_bytes
+    }
+
+    pub fn page_count(&self) -> usize {
+        self.pages.len()
+    }
+
+    /// Adds a page, unless it is empty.
+    pub fn push(&mut self, changes: PackedChanges) -> io::Result<()> {
+        let len_bytes = changes.0.len();
+        if len_bytes == 0 {
+            return Ok(());
+        }
+        let kept = match self.storage.allowance.clone().try_acquire_many_owned(len_bytes as u32) {
+            Ok(_allowance) => Kept::Memory { changes, _allowance },
+            Err(_) => {
+                let (file, start) = self.file_with_room()?;
+                file.append(&changes.0)?;
+                Kept::File { file, start, end: start + len_bytes }
+            }
+        };
+        self.pages.push_back(kept);
+        self.len_bytes += len_bytes;
+        Ok(())
+    }
+
+    /// Takes the oldest page.
+    pub fn pop(&mut self) -> io::Result<Option<PackedChanges>> {
+        let changes = match self.pages.pop_front() {
+            None => return Ok(None),
+            Some(Kept::Memory { changes, .. }) => changes,
+            Some(Kept::File { file, start, end }) => {
+                let mut bytes = vec![0; end - start];
+                file.read_at(start as u64, &mut bytes)?;
+                PackedChanges(bytes.into())
+            }
+        };
+        self.len_bytes -= changes.0.len();
+        Ok(Some(changes))
+    }
+
+    /// The file for the next page, and its length.
+    fn file_with_room(&self) -> io::Result<(Arc<dyn File>, usize)> {
+        let newest = self.pages.iter().rev().find_map(|page| match page {
+            Kept::File { file, end, .. } => Some((file.clone(), *end)),
+            Kept::Memory { .. } => None,
+        });
+        match newest.filter(|&(_, end)| end < self.storage.file_bytes_max) {
+            Some(newest) => Ok(newest),
+            None => Ok((self.storage.disk.scratch()?, 0)),
+        }
+    }
+}

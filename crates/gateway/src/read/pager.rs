@@ -1,0 +1,78 @@
+//! The memory for pages that have been asked for, and the turns at it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_model::Batch;
+use roundhouse_protocol::{PackedChanges, Scan, ScanPage};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use super::{Cells, Patience};
+use crate::error::Error;
+
+/// What a call takes beside its page.
+const CALL_BYTES: usize = 2 << 10;
+/// Calls that wait for a lost cell hold their turns, and must not make the queue behind them wait for ever.
+const TURN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A page is too large to ask two copies for as soon as a lookup would be.
+const HEDGE_AFTER_MIN: Duration = Duration::from_millis(20);
+
+/// Fetches one measure's pages. Each measure has its own, so that a lost cell of one does not hold up another's.
+pub(crate) struct Pager {
+    cells: Arc<Cells>,
+    memory: Semaphore,
+    memory_bytes: usize,
+    /// About how long the copy that answered has lately taken.
+    usual_time: Mutex<Duration>,
+}
+
+/// The right to fetch one page.
+pub(super) struct Turn<'a> {
+    pager: &'a Pager,
+    pub scan: Scan,
+    _memory: SemaphorePermit<'a>,
+}
+
+impl Pager {
+    pub fn new(cells: Arc<Cells>, memory_bytes: usize) -> Self {
+        Self { cells, memory: Semaphore::new(memory_bytes), memory_bytes, usual_time: Mutex::default() }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// How many changes from `since` each of `cell_count` cells can be asked for at the same time.
+    pub fn changes_for_each(&self, cell_count: usize, since: Batch) -> usize {
+        (self.memory_bytes / cell_count.max(1)).saturating_sub(CALL_BYTES) / change_bytes(since)
+    }
+
+    /// One page, which the caller must be rid of before it waits for anything.
+    pub async fn fetch(&self, scan: Scan, patience: Patience) -> Result<ScanPage, Error> {
+        let turn = timeout(TURN_TIMEOUT, self.turn(scan)).await;
+        turn.map_err(|_| Error::unavailable("this gateway has too many pages in hand"))?.fetch(patience).await
+    }
+
+    /// Waits until there is memory for the largest answer to `scan`.
+    pub(super) async fn turn(&self, scan: Scan) -> Turn<'_> {
+        let bytes = (CALL_BYTES + usize::from(scan.changes_max) * change_bytes(scan.since)).min(self.memory_bytes);
+        Turn { pager: self, scan, _memory: self.memory.acquire_many(bytes as u32).await.expect("it is never closed") }
+    }
+}
+
+impl Turn<'_> {
+    pub async fn fetch(&self, patience: Patience) -> Result<ScanPage, Error> {
+        let Pager { cells, usual_time, .. } = self.pager;
+        let hedge_after = HEDGE_AFTER_MIN + 2 * *usual_time.lock();
+        let (page, time) = cells.ask(self.scan.view, &self.scan, hedge_after, patience).await?;
+        let mut usual_time = usual_time.lock();
+        *usual_time = (7 * *usual_time + time) / 8;
+        Ok(page)
+    }
+}
+
+fn change_bytes(since: Batch) -> usize {
+    if since == Batch(0) { PackedChanges::ENTRY_BYTES } else { PackedChanges::CHANGE_BYTES_MAX }
+}
