@@ -13,6 +13,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
+use crate::node::handover;
+
 /// How long nodes are given to stop when asked, and then to die when killed.
 const STOP_PATIENCE: [(Signal, Duration); 2] =
     [(Signal::TERM, Duration::from_secs(5)), (Signal::KILL, Duration::from_secs(60))];
@@ -69,9 +71,7 @@ impl Process {
     /// Whether it has been killed, even if it has yet to end.
     pub fn is_doomed(&self) -> bool {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap_or_default();
-        let pending =
-            status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
-        pending.is_some_and(|signals| signals >> (Signal::KILL.as_raw() - 1) & 1 == 1) || self.ends_by(Instant::now())
+        handover::is_killed(&status) || self.ends_by(Instant::now())
     }
 
     /// Waits for its end, and says whether that came in time.

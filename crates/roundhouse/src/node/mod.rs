@@ -4,6 +4,7 @@
 
 mod courtesy;
 mod door;
+pub mod handover;
 pub mod output;
 mod siblings;
 
@@ -17,17 +18,14 @@ use roundhouse_model::NodeId;
 use roundhouse_node::{Measures, Node};
 use roundhouse_plan::Plan;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use self::door::Door;
+use self::handover::insist;
 use crate::security::Security;
 use crate::{config, system};
 
 const RELEASE_MEMORY_EVERY: Duration = Duration::from_secs(2);
-/// How long a node waits for its previous process, which may have been killed just now, to let go of its ports and its
-/// folder. One that is in the middle of a sync ends only after that.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(10);
-const HANDOVER_PAUSE: Duration = Duration::from_millis(20);
 
 /// The flags of `roundhouse node`.
 #[derive(clap::Args)]
@@ -131,15 +129,4 @@ async fn keep_releasing_memory() {
 async fn bind(address: &str) -> Result<Port> {
     // A name may also be unknown for a moment while its machine boots.
     insist(async || Port::bind(address).await, |_| true).await.with_context(|| format!("cannot listen on {address}"))
-}
-
-/// Repeats `attempt` for a while, as long as it fails in a way that `may_pass`.
-async fn insist<T, E>(attempt: impl AsyncFn() -> Result<T, E>, may_pass: fn(&E) -> bool) -> Result<T, E> {
-    let deadline = Instant::now() + HANDOVER_PATIENCE;
-    loop {
-        match attempt().await {
-            Err(error) if may_pass(&error) && Instant::now() < deadline => sleep(HANDOVER_PAUSE).await,
-            outcome => return outcome,
-        }
-    }
 }
