@@ -69,8 +69,17 @@ impl Cluster {
         self.process_status(node, "VmHWM:").is_some() || self.process_status(node, "Threads:") > Some(1)
     }
 
+    /// Why a node that should be running is not. The cluster's folder may be out of the reader's reach.
+    fn last_words(&self, node: usize) -> String {
+        let output = fs::read_to_string(self.dir.path().join(format!("output/node-{node}.txt"))).unwrap_or_default();
+        let lines: Vec<&str> = output.lines().collect();
+        let status = fs::read_to_string(format!("/proc/{}/stat", self.nodes[node].pid));
+        let (count, last) = (self.nodes.len(), lines[lines.len().saturating_sub(60)..].join("\n"));
+        format!("node {node} of {count} has ended by itself, as {status:?}, after saying:\n{last}")
+    }
+
     pub fn signal(&self, node: usize, signal: Signal) {
-        assert!(self.is_running(node), "node {node} has ended by itself");
+        assert!(self.is_running(node), "{}", self.last_words(node));
         kill_process(Pid::from_raw(self.nodes[node].pid as i32).unwrap(), signal).unwrap();
     }
 
@@ -98,7 +107,8 @@ impl Cluster {
 
     /// Checks that every node is running, and has never passed its cap. Returns the highest peak.
     pub fn check_memory(&self) -> u64 {
-        let peak_kib = |node| self.process_status(node, "VmHWM:").expect("a node has ended by itself");
+        let peak_kib =
+            |node| self.process_status(node, "VmHWM:").unwrap_or_else(|| panic!("{}", self.last_words(node)));
         let peaks_kib: Vec<u64> = (0..self.nodes.len()).map(peak_kib).collect();
         assert!(peaks_kib.iter().all(|&peak_kib| peak_kib <= MEMORY_KIB_MAX), "peaks in KiB: {peaks_kib:?}");
         peaks_kib.into_iter().max().unwrap()
