@@ -21,9 +21,12 @@ pub struct Effort {
     /// A graph of more edges is not gathered even if there is room. It lets the slower ways be tried on graphs whose exact
     /// scores are known.
     pub gathered_edges_max: u64,
+    /// How many hops deep a rim may be, when a grid is searched in bands. A deeper one costs more rounds to find than it
+    /// saves. Zero leaves such graphs to waves.
+    pub rim_hops_max: usize,
     /// About how much a cell may send to search a graph that none can gather. It stays on disk until the next checkpoint.
     pub sent_bytes_per_cell: u64,
-    /// The most rounds that waves may take. The log cannot be cut meanwhile.
+    /// The most rounds that bands or waves may take. The log cannot be cut meanwhile.
     pub rounds_max: u32,
 }
 
@@ -35,14 +38,15 @@ impl Effort {
         visits_per_cell: 100_000_000,
         pairs_max: 1_000_000,
         gathered_edges_max: u64::MAX,
+        rim_hops_max: 48,
         sent_bytes_per_cell: 128 << 20,
-        rounds_max: 10_000,
+        rounds_max: 1_280,
     };
 
-    /// The usual effort, with no more rounds than make three minutes when each is held for `round_delay_ms`. The log has
-    /// room for two such jobs beside the matching's full rate.
+    /// The usual effort, with no more rounds than make a minute and a half when each is held for `round_delay_ms`. The
+    /// log has room for two such jobs beside the matching's full rate.
     pub fn with_delay(round_delay_ms: u64) -> Self {
-        let rounds_max = (180_000 / round_delay_ms.max(1)).clamp(256, Self::USUAL.rounds_max.into()) as u32;
+        let rounds_max = (90_000 / round_delay_ms.max(1)).clamp(256, Self::USUAL.rounds_max.into()) as u32;
         Self { rounds_max, ..Self::USUAL }
     }
 

@@ -25,7 +25,7 @@ pub(super) struct Note {
 }
 
 impl Note {
-    fn of_node(node: u64, anchor: u64, load: u32) -> Self {
+    pub fn of_node(node: u64, anchor: u64, load: u32) -> Self {
         Self { node, other: anchor, weight: load | OF_NODE }
     }
 

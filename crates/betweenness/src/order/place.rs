@@ -7,7 +7,7 @@ const HUB: u32 = 1 << BITS;
 
 /// A point between 0 and 1, and whether the vertex there is a hub. Vertices that are close in the graph mostly have
 /// places that are close. Cells, regions and strata are all equal slices of this one line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
 pub(crate) struct Place(u32);
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::numbering::End;
 use super::{Hop, Plain};
 use crate::directory::Ends;
-use crate::link::Link;
+use crate::link::{Link, Rounds};
 use crate::room::Allowance;
 use crate::table::grow;
 
@@ -91,6 +91,18 @@ impl Lists {
     #[inline]
     pub fn of(&self, vertex: u32) -> &[Hop] {
         &self.hops[self.places(vertex)]
+    }
+
+    /// For each of some vertices of this home, none a giant, lets all its neighbours `hear` a word at their homes.
+    pub fn tell_neighbours<'a>(
+        &'a self,
+        plain: &'a Plain<'_>,
+        link: &'a mut Link,
+        words: impl Iterator<Item = [u32; 2]> + Send + 'a,
+        mut hear: impl FnMut(u32, u32) + Send + 'a,
+    ) -> Rounds<'a, ()> {
+        let told = words.flat_map(|[vertex, word]| self.of(vertex).iter().map(move |hop| [hop.to, word]));
+        link.shuffle(told.map(|it| (plain.numbering.home(it[0]), it)), move |_, [vertex, word]| hear(vertex, word))
     }
 
     /// This cell's piece of the hops of any giant.

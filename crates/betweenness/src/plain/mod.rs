@@ -3,12 +3,14 @@
 //! | | every cell can gather it ([`whole`]) | it stays spread ([`lists`]) |
 //! |---|---|---|
 //! | searches from both ends meet early: a small world | random pairs | random pairs, on fetched lists ([`pairs`]) |
-//! | they do not: a grid, a long path | all targets of random [`sources`] | the same by [`waves`] |
+//! | they do not: a grid, a long path | all targets of random [`sources`] | the same in [`bands`], or failing that by [`waves`] |
 //!
 //! A pair costs about the root of what a source does in a small world, and nearly as much in a grid. No statistic of
 //! the degrees tells the two apart, so some pairs are simply tried.
 
 mod atlas;
+mod bands;
+mod deadline;
 mod leads;
 mod lists;
 mod meet;
@@ -22,6 +24,7 @@ mod whole;
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Coin;
 
+use self::bands::Patch;
 use self::lists::Lists;
 use self::numbering::Numbering;
 use crate::census::Censuses;
@@ -79,10 +82,17 @@ impl<'a> Plain<'a> {
         {
             return estimate;
         }
-        let (lists, allowance) = Lists::spread(self, link, allowance).await;
-        match pairs::search(self, &lists, link, allowance).await {
+        let (mut lists, beside_lists) = Lists::spread(self, link, allowance).await;
+        if let Some(patch) = Patch::gather(self, &lists, link, [beside_lists, allowance]).await {
+            drop(lists);
+            if let Some(estimate) = bands::search(self, patch, link, allowance).await {
+                return estimate;
+            }
+            (lists, _) = Lists::spread(self, link, allowance).await;
+        }
+        match pairs::search(self, &lists, link, beside_lists).await {
             Some(estimate) => estimate,
-            None => waves::search(self, &lists, link, allowance).await,
+            None => waves::search(self, &lists, link, beside_lists).await,
         }
     }
 

@@ -10,8 +10,10 @@ use crate::link::Link;
 use crate::ranking::Best;
 use crate::room::Allowance;
 
-/// Samples that make up 3 / count of all possible ones go unseen one time in twenty, and no variance shows them.
-const UNSEEN_SAMPLES: f64 = 3.0;
+/// Samples that make up this share of all possible ones go unseen one time in twenty, and no variance shows them.
+pub(super) fn unseen_share(count: u64) -> f64 {
+    3.0 / count as f64
+}
 
 /// The shares that one vertex got, and their squares.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -31,16 +33,47 @@ impl Moments {
     pub fn merge(&mut self, other: Self) {
         *self = Self { sum: self.sum + other.sum, squares: self.squares + other.squares };
     }
+
+    /// Adds another part of the shares of the *same* samples. By Minkowski's inequality, the squares are then too large
+    /// if anything.
+    pub fn merge_part(&mut self, other: Self) {
+        let root = self.squares.sqrt() + other.squares.sqrt();
+        *self = Self { sum: self.sum + other.sum, squares: root * root };
+    }
 }
 
 /// What all cells together have drawn.
 #[derive(Clone, Copy)]
 pub(super) struct Drawn {
-    pub count: u64,
-    /// What share that is of all possible samples, if none was drawn twice. Otherwise zero.
-    pub coverage: f64,
-    /// The share of the drawn pairs whose paths were not found. Any score may be short by that much.
-    pub abandoned: f64,
+    count: u64,
+    /// What share of all possible samples that leaves out, if none was drawn twice. Otherwise one.
+    uncovered: f64,
+    /// How far a score may be short for reasons that no variance shows.
+    hidden: f64,
+}
+
+impl Drawn {
+    /// `count` pairs, of which the paths of the `abandoned` were not found.
+    pub fn of_pairs(count: u64, abandoned: u64) -> Self {
+        Self { count, uncovered: 1.0, hidden: unseen_share(count) + abandoned as f64 / count as f64 }
+    }
+
+    /// `count` different sources among `vertices`, each with all its targets.
+    pub fn of_different_sources(count: u64, vertices: usize) -> Self {
+        let uncovered = 1.0 - count as f64 / vertices as f64;
+        Self { count, uncovered, hidden: unseen_share(count) * uncovered }
+    }
+
+    /// `count` sources among `vertices`, from which `unsettled` targets in all were not reached.
+    ///
+    /// Vertices that were not seen as sources were still seen as targets, and a path is the same from either end. So
+    /// what they hide is the pairs among themselves, and at most twice what lies beyond a vertex from the other sources.
+    /// `exposure` is the most that this came to for any vertex, summed over the sources, if it was kept.
+    pub fn of_sources(count: u64, vertices: usize, unsettled: u64, exposure: Option<f64>) -> Self {
+        let (unseen, sources) = (unseen_share(count), count as f64);
+        let hidden = exposure.map_or(unseen, |exposure| unseen.min(unseen * unseen + 2.0 * exposure / sources));
+        Self { count, uncovered: 1.0, hidden: hidden + unsettled as f64 / (vertices - 1) as f64 / sources }
+    }
 }
 
 /// Ranks the vertices, given the moments of this cell's own. `allowance` need not leave room for those.
@@ -71,10 +104,10 @@ pub(super) async fn conclude(
 /// A union bound over normal tails. Those fall so fast with the variance that all vertices together are no more likely
 /// to pass it than `variance_sum / variance_max` vertices of the largest variance, however many there are.
 fn error_bound(drawn: Drawn, variance_max: f64, variance_sum: f64) -> f64 {
-    let (count, uncovered) = (drawn.count as f64, 1.0 - drawn.coverage);
+    let (count, uncovered) = (drawn.count as f64, drawn.uncovered);
     let tails = 2.0 * (variance_sum / variance_max).max(1.0) / (1.0 - CONFIDENCE);
     // The logarithm is taken in whole numbers, as a library's last bits may differ between machines.
     let logarithm = f64::from((tails as u64).ilog2() + 1) * std::f64::consts::LN_2;
     let deviation = (2.0 * logarithm * variance_max * uncovered / (count - 1.0).max(1.0)).sqrt();
-    (deviation + UNSEEN_SAMPLES * uncovered / count + drawn.abandoned).min(1.0)
+    (deviation + drawn.hidden).min(1.0)
 }

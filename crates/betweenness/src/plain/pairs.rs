@@ -22,7 +22,7 @@ use crate::link::Link;
 use crate::room::Allowance;
 
 /// Pairs join for this part of the most rounds, but within these numbers of turns.
-const ROUNDS_PER_DRAWING_TURN: u32 = 32;
+const ROUNDS_PER_DRAWING_TURN: u32 = 16;
 const DRAWING_TURNS: (u32, u32) = (32, 80);
 /// This many turns later the stragglers are abandoned, and after the second figure all that are left.
 const CLOSING_TURNS: (u32, u32) = (20, 96);
@@ -107,8 +107,7 @@ pub(super) async fn search(
     (abandoned * PAIRS_PER_FAILURE < total.drawn).then_some(())?;
     let credits = { searches }.credits.into_iter().map(|errand| (plain.numbering.home(errand.part.vertex()), errand));
     link.shuffle(credits, |_, errand| credit(errand)).await;
-    let drawn = Drawn { count: total.drawn, coverage: 0.0, abandoned: abandoned as f64 / total.drawn as f64 };
-    Some(moments::conclude(plain, link, allowance, own, drawn).await)
+    Some(moments::conclude(plain, link, allowance, own, Drawn::of_pairs(total.drawn, abandoned)).await)
 }
 
 impl<'a> Searches<'a> {

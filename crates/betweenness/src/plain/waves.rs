@@ -13,12 +13,12 @@
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::mix;
 
+use super::deadline::Deadline;
 use super::lists::Lists;
 use super::moments::{self, Drawn, Moments};
 use super::sources::Scaling;
 use super::{Hop, Plain};
 use crate::count::Count;
-use crate::effort::Effort;
 use crate::estimate::Estimate;
 use crate::link::Link;
 use crate::room::Allowance;
@@ -27,8 +27,8 @@ use crate::room::Allowance;
 const SENT_BYTES_PER_EDGE: u64 = 4 * size_of::<Wave>() as u64;
 /// Waves turn back once a cell has sent this many times what the effort aims at.
 const OVERRUN_MAX: u64 = 2;
-/// Another pass is begun only within this part of the most rounds.
-const ROUNDS_PER_USUAL: u32 = 16;
+/// A lane's waves take up to about this many rounds through the narrow window. More lanes would have to turn back.
+const ROUNDS_PER_LANE: u32 = 64;
 
 /// Going out, `value` more paths of length `distance`. Coming back, the flow for each path of that length.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -165,19 +165,20 @@ struct Waves<'a> {
     homes: Homes,
     /// How many visits fire at once, and as many giants of all cells together. The cache is no larger either.
     firings_max: usize,
-    /// The most that a cell should have sent in this job, and the exchanges that the job had before.
+    /// The most that a cell should have sent in this job.
     sent_bytes_max: u64,
-    first_exchange: u32,
+    deadline: Deadline,
 }
 
 /// It always gives an answer, in the least `allowance` that the room promises.
 pub(super) async fn search(plain: &Plain<'_>, lists: &Lists, link: &mut Link, allowance: Allowance) -> Estimate {
-    let (Effort { sent_bytes_per_cell, rounds_max, .. }, vertices) = (plain.layout.effort, plain.vertices as u64);
+    let (sent_bytes_per_cell, vertices) = (plain.layout.effort.sent_bytes_per_cell, plain.vertices as u64);
     let lane_bytes = plain.residents_max() * (size_of::<Visit>() + size_of::<u16>());
     let free = allowance.less(plain.residents_max() * size_of::<Moments>());
     // Besides the waves out and in, the firings and the cache take a window between them. Lanes save more rounds.
     let window_bytes = (free.window_beside_vital(lane_bytes) * 2 / 3).min(allowance.narrowest_window_bytes());
-    let lanes = (free.less(3 * window_bytes).free_bytes() / lane_bytes).max(1) as u64;
+    let lanes_max = (plain.layout.effort.rounds_max / ROUNDS_PER_LANE) as usize;
+    let lanes = (free.less(3 * window_bytes).free_bytes() / lane_bytes).min(lanes_max).max(1) as u64;
     let wanted = (sent_bytes_per_cell / (SENT_BYTES_PER_EDGE * plain.stored_max() as u64)).clamp(1, vertices);
     link.set_window(window_bytes);
 
@@ -189,23 +190,22 @@ pub(super) async fn search(plain: &Plain<'_>, lists: &Lists, link: &mut Link, al
         homes: Homes { first: lists.first, target_share, moments, visits: Vec::new(), hops: Vec::new() },
         firings_max: (window_bytes / 3 / size_of::<Option<Wave>>()).max(link.cells),
         sent_bytes_max: link.sent_bytes() + OVERRUN_MAX * sent_bytes_per_cell,
-        first_exchange: link.exchanges(),
+        deadline: Deadline::new(link, plain.layout.effort),
     };
-    let (mut count, mut unsettled) = (0, 0);
-    while count == 0 || (count < wanted && unsettled == 0 && waves.rounds(link) < rounds_max / ROUNDS_PER_USUAL) {
-        let sources = count..wanted.min(count + lanes);
+    let mut count = 0;
+    let unsettled = loop {
+        let (began, sources) = (link.exchanges(), count..wanted.min(count + lanes));
         count = sources.end;
-        unsettled = waves.pass(link, sources).await;
-    }
-    let drawn = Drawn { count, coverage: 0.0, abandoned: unsettled as f64 * target_share / count as f64 };
+        let unsettled = waves.pass(link, sources).await;
+        if count == wanted || unsettled > 0 || !waves.deadline.allows_another(link, began) {
+            break unsettled;
+        }
+    };
+    let drawn = Drawn::of_sources(count, plain.vertices, unsettled, None);
     moments::conclude(plain, link, allowance, waves.homes.moments, drawn).await
 }
 
 impl Waves<'_> {
-    fn rounds(&self, link: &Link) -> u32 {
-        link.exchanges() - self.first_exchange
-    }
-
     /// Searches from the `sources`-th random vertices, one in each lane. Returns how many targets it did not settle.
     async fn pass(&mut self, link: &mut Link, sources: std::ops::Range<u64>) -> u64 {
         let (own, vertices) = (self.plain.numbering.of(link.me), self.plain.vertices as u64);
@@ -217,11 +217,10 @@ impl Waves<'_> {
             let at = lane * own.len() + source - own.start;
             (visits[at], hops[at]) = (Visit { distance: 0, paths: Count::ONE, pending: Count::ONE }, 1);
         }
-        let (mut depth, mut unsettled) = (1, 0);
+        let (began, mut depth, mut unsettled) = (link.exchanges(), 1, 0);
         while let Report { has_fired: 1, has_overrun, .. } = self.hop(link, Way::Out, depth).await {
             depth += 1;
-            // The way back takes as long again.
-            if has_overrun == 1 || 2 * self.rounds(link) >= self.plain.layout.effort.rounds_max || depth == u16::MAX {
+            if has_overrun == 1 || self.deadline.turns_back(link, began) || depth == u16::MAX {
                 unsettled = lanes * (vertices - 1) - self.homes.turn_back(link, depth).await;
                 break;
             }

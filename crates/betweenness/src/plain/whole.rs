@@ -118,11 +118,8 @@ pub(super) async fn search(plain: &Plain<'_>, link: &mut Link, allowance: Allowa
     link.scatter(|home| all[plain.numbering.of(home)].iter().copied(), |at, moments| own[at].merge(moments)).await;
     drop(all);
     let drawn = match samples {
-        Samples::Sources(count) => Drawn { count, coverage: count as f64 / plain.vertices as f64, abandoned: 0.0 },
-        Samples::Pairs(each, _) => {
-            let (count, abandoned) = (each * link.cells as u64, link.notices::<u64>().into_iter().sum::<u64>());
-            Drawn { count, coverage: 0.0, abandoned: abandoned as f64 / count as f64 }
-        }
+        Samples::Sources(count) => Drawn::of_different_sources(count, plain.vertices),
+        Samples::Pairs(each, _) => Drawn::of_pairs(each * link.cells as u64, link.notices::<u64>().into_iter().sum()),
     };
     Some(moments::conclude(plain, link, allowance, own, drawn).await)
 }
