@@ -8,7 +8,7 @@ use roundhouse_node::Measures;
 use roundhouse_plan::{NodeConfig, Plan};
 
 use crate::config;
-use crate::guest::{self, Target};
+use crate::connect::{self, Target};
 
 /// The flags of `roundhouse backup`.
 #[derive(clap::Args)]
@@ -39,7 +39,7 @@ impl Backup {
     pub fn run(self) -> Result<()> {
         let path = self.target.config_path()?;
         let plan = Plan::new(&config::read(&path)?)?;
-        let manifest = guest::visit(&plan, &path, async |host, log| {
+        let manifest = connect::as_guest(&plan, &path, async |host, log| {
             let source = Source { host, log, measures: Measures::new(&plan).all(), patience: self.target.patience };
             source.back_up(self.batch.map(Batch), &Archive::create(&self.to)?).await
         })?;

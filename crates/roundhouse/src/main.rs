@@ -2,7 +2,7 @@
 
 mod backup;
 mod config;
-mod guest;
+mod connect;
 mod local;
 mod members;
 mod node;

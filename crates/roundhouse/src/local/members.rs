@@ -27,7 +27,7 @@ pub fn start(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<()> {
     })
 }
 
-/// Stops the node `id`, and strikes it from `cluster.json`. Its data stays.
+/// Stops the node `id`, and removes it from `cluster.json`. Its data stays.
 pub fn stop(dir: &Path, id: NodeId) -> Result<()> {
     edit_manifest(dir, id, |_, running| processes::stop(running))
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use roundhouse_model::{Generation, NodeId};
 
-use super::{Roster, Target};
+use super::{Membership, Target};
 
 /// The flags of `roundhouse force-recovery`.
 #[derive(clap::Args)]
@@ -21,18 +21,18 @@ pub struct ForceRecovery {
 impl ForceRecovery {
     /// It takes effect when the nodes next start.
     pub fn run(self) -> Result<()> {
-        let (mut roster, lost) = (Roster::open(self.target)?, Vec::from_iter(self.lost.into_iter().map(NodeId)));
+        let (mut members, lost) = (Membership::open(self.target)?, Vec::from_iter(self.lost.into_iter().map(NodeId)));
         for &node in &lost {
-            ensure!(roster.roles(node)?.log, "node {node} does not hold the log");
+            ensure!(members.roles(node)?.log, "node {node} does not hold the log");
         }
-        let cluster = roster.plan.cluster();
-        let has_survivor = cluster.present().any(|node| roster.plan.roles(node.id).log && !lost.contains(&node.id));
+        let cluster = members.plan.cluster();
+        let has_survivor = cluster.present().any(|node| members.plan.roles(node.id).log && !lost.contains(&node.id));
         ensure!(has_survivor, "at least one log must be kept");
         let number = cluster.generation.number.checked_add(1).context("the cluster has had its last generation")?;
-        roster.edit(|cluster| cluster.generation = Generation { number, lost })?;
+        members.edit(|cluster| cluster.generation = Generation { number, lost })?;
         println!(
             "generation {number} is in {}: stop every node, copy it to all, and start them",
-            roster.path.display()
+            members.path.display()
         );
         eprintln!("warning: what only the lost nodes had saved will be gone for good");
         Ok(())

@@ -2,11 +2,11 @@
 //!
 //! A node has no orderly way to stop. It must survive being killed at any moment, so that is also how it ends.
 
-mod courtesy;
-mod door;
+mod children;
 pub mod handover;
+mod http_port;
 pub mod output;
-mod siblings;
+mod priority;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,8 +20,8 @@ use roundhouse_plan::Plan;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
-use self::door::Door;
 use self::handover::insist;
+use self::http_port::HttpPort;
 use crate::security::Security;
 use crate::{config, system};
 
@@ -75,7 +75,7 @@ impl Run {
             let running = async {
                 match self.id {
                     Some(id) => self.serve(plan, NodeId(id), thrift).await,
-                    None => siblings::run(&self, plan.cluster()).await,
+                    None => children::run(&self, plan.cluster()).await,
                 }
             };
             tokio::select! {
@@ -98,7 +98,7 @@ impl Run {
         let security = Security::of(plan.cluster(), &self.config);
         let port = security.for_nodes(bind(&config.address).await?)?;
         let http = if roles.gateway { Some(bind(&config.http_address()).await?) } else { None };
-        let door = http.map(|http| Door::new(http, &security, &plan, id)).transpose()?;
+        let http = http.map(|http| HttpPort::new(http, &security, &plan, id)).transpose()?;
         let (identity, path) = (Identity { cluster: config::fingerprint(&plan), node: id }, data_dir(&self.dir, id));
         let folder = insist(async || Folder::open(&path, identity), |error| matches!(error, FolderError::Locked)).await;
         let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
@@ -108,10 +108,10 @@ impl Run {
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize, thrift);
         let (measures, disk) = (Measures::new(&plan), host.disk().clone());
         let plan = Arc::new(plan);
-        tokio::spawn(courtesy::give_way(plan.clone(), id));
+        tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
         let routes = Node { host, plan, measures }.start();
-        if let Some((routes, door)) = routes.zip(door) {
-            tokio::spawn(door.serve(routes, disk));
+        if let Some((routes, http)) = routes.zip(http) {
+            tokio::spawn(http.serve(routes, disk));
         }
         system::release_startup_code();
         // A task, so that it also goes on during a long step.

@@ -22,7 +22,7 @@ const NICENESS_MAX: u32 = 19;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Lowers this process's session, if that is its own and node `id` is one of many workers on this machine.
-pub(super) async fn give_way(plan: Arc<Plan>, id: NodeId) {
+pub(super) async fn lower_if_local_worker(plan: Arc<Plan>, id: NodeId) {
     let is_local_worker = |id: NodeId| {
         let roles = plan.roles(id);
         !roles.log && !roles.gateway && plan.cluster().node(id).is_some_and(|node| node.address.starts_with("127."))

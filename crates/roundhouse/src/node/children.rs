@@ -15,9 +15,9 @@ use super::Run;
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 
 /// A node's process, which ends with this one.
-struct Sibling(Child);
+struct NodeProcess(Child);
 
-impl Drop for Sibling {
+impl Drop for NodeProcess {
     fn drop(&mut self) {
         let _already_ended = self.0.kill().and_then(|()| self.0.wait());
     }
@@ -26,22 +26,23 @@ impl Drop for Sibling {
 /// Runs this machine's nodes until all have ended.
 pub(super) async fn run(flags: &Run, cluster: &Cluster) -> Result<()> {
     let program = std::env::current_exe()?;
-    let start = |id| Command::new(&program).args(super::arguments(&flags.config, &flags.dir, id)).spawn().map(Sibling);
+    let start =
+        |id| Command::new(&program).args(super::arguments(&flags.config, &flags.dir, id)).spawn().map(NodeProcess);
     let mut running = BTreeMap::new();
     for id in nodes_here(cluster)? {
         running.insert(id, start(id)?);
     }
     while !running.is_empty() {
         tokio::time::sleep(WATCH_EVERY).await;
-        for (id, mut sibling) in std::mem::take(&mut running) {
-            if let Some(status) = sibling.0.try_wait()? {
+        for (id, mut node) in std::mem::take(&mut running) {
+            if let Some(status) = node.0.try_wait()? {
                 tracing::warn!("node {id} ended ({status})");
                 if !flags.restart {
                     continue;
                 }
-                sibling = start(id)?;
+                node = start(id)?;
             }
-            running.insert(id, sibling);
+            running.insert(id, node);
         }
     }
     bail!("every node on this machine has ended")

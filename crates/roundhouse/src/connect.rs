@@ -1,4 +1,4 @@
-//! Speaks to a cluster as a node would.
+//! Connects to a cluster as a guest: a node that has the nodes' key, but is no member.
 //!
 //! Changes of members and backups do not go through the gateways, so no client's token is enough for them.
 
@@ -41,7 +41,7 @@ impl Target {
 }
 
 /// Does `work` with a host that has a temporary folder for its disk. `plan` was read from `config_path`.
-pub fn visit<T>(plan: &Plan, config_path: &Path, work: impl AsyncFnOnce(Host, LogClient) -> Result<T>) -> Result<T> {
+pub fn as_guest<T>(plan: &Plan, config_path: &Path, work: impl AsyncFnOnce(Host, LogClient) -> Result<T>) -> Result<T> {
     let (folder, security) = (tempfile::tempdir()?, Security::of(plan.cluster(), config_path));
     let node = NodeId(u32::MAX - roundhouse_machine::random() as u32 % GUEST_IDS);
     let identity = config::identity_on_the_network(plan, node);

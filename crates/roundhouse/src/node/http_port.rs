@@ -15,7 +15,7 @@ use rustls::ServerConfig;
 
 use crate::security::Security;
 
-pub(super) struct Door {
+pub(super) struct HttpPort {
     port: Port,
     limits: Limits,
     tokens: Option<Tokens>,
@@ -23,7 +23,7 @@ pub(super) struct Door {
     tls: Option<Arc<ServerConfig>>,
 }
 
-impl Door {
+impl HttpPort {
     /// Reads the keys, so that a node which cannot guard its port never starts.
     pub(super) fn new(port: Port, security: &Security, plan: &Plan, node: NodeId) -> Result<Self> {
         let tokens = security.keys.as_ref().map(Keys::tokens).transpose()?;

@@ -1,0 +1,96 @@
+//! Changing a cluster's members in both places that list them: the configuration file, and the log.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use roundhouse_model::NodeId;
+use roundhouse_plan::{Cluster, NodeConfig, Plan};
+use roundhouse_protocol::{Admin, NodeEntry, Progress, Roles};
+
+use super::Place;
+use crate::connect::{self, Target};
+use crate::{config, local};
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(10);
+const ASK_PAUSE: Duration = Duration::from_millis(250);
+
+/// A cluster's configuration, while it is being changed.
+pub(super) struct Membership {
+    dir: Option<PathBuf>,
+    pub path: PathBuf,
+    patience: Duration,
+    pub plan: Plan,
+}
+
+impl Membership {
+    pub fn open(target: Target) -> Result<Self> {
+        let (path, Target { dir, patience, .. }) = (target.config_path()?, target);
+        let dir =
+            dir.map(|dir| dir.canonicalize().with_context(|| format!("cannot use {}", dir.display()))).transpose()?;
+        Ok(Self { plan: Plan::new(&config::read(&path)?)?, dir, path, patience })
+    }
+
+    pub fn roles(&self, id: NodeId) -> Result<Roles> {
+        ensure!(self.plan.cluster().present().any(|node| node.id == id), "the cluster has no node {id}");
+        Ok(self.plan.roles(id))
+    }
+
+    /// Lists a new node, or finds the one that an interrupted change listed, and sees that it is started.
+    pub fn enlist(&mut self, Place { address, machine }: Place, roles: Roles) -> Result<NodeEntry> {
+        let cluster = self.plan.cluster();
+        let id = cluster.nodes.iter().map(|node| node.id.next()).max().unwrap_or_default();
+        let address = address.map_or_else(|| local::members::address(cluster, id), Ok)?;
+        let listed = cluster.present().find(|node| node.address == address).cloned();
+        let node = match listed {
+            Some(node) if node.joined && node.roles == Some(roles) => node,
+            Some(node) => bail!("node {} has the address {address}", node.id),
+            None => {
+                let node = NodeConfig { machine, roles: Some(roles), joined: true, ..NodeConfig::new(id, address) };
+                self.edit(|cluster| cluster.nodes.push(node.clone()))?;
+                node
+            }
+        };
+        eprintln!("the new node is node {}, at {}", node.id, node.address);
+        match &self.dir {
+            Some(dir) => local::members::start(dir, &self.plan, &node)?,
+            None => eprintln!("copy {} to its machine, and run `roundhouse node` there", self.path.display()),
+        }
+        Ok(self.plan.entry(node.id).expect("it is listed"))
+    }
+
+    pub fn remove(&mut self, id: NodeId) -> Result<()> {
+        self.edit(|cluster| cluster.nodes.iter_mut().for_each(|node| node.left |= node.id == id))?;
+        self.dir.as_deref().map_or(Ok(()), |dir| local::members::stop(dir, id))
+    }
+
+    pub fn edit(&mut self, change: impl FnOnce(&mut Cluster)) -> Result<()> {
+        let mut cluster = self.plan.cluster().clone();
+        change(&mut cluster);
+        self.plan = Plan::new(&cluster)?;
+        local::write_json(&self.path, &cluster).with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Repeats `change` until it is done, or has made no progress for too long.
+    pub fn change(&self, change: &Admin) -> Result<()> {
+        connect::as_guest(&self.plan, &self.path, async |_, log| {
+            let (mut last_words, mut since) = (String::new(), Instant::now());
+            while since.elapsed() < self.patience {
+                let words = match log.ask(change, ASK_TIMEOUT.min(self.patience)).await {
+                    Ok(Ok(Progress::Done)) => return Ok(()),
+                    Ok(Ok(Progress::Moving(count))) => {
+                        format!("{count} cells, relays and checkpoints are left to move")
+                    }
+                    Ok(Err(refusal)) => return Err(refusal.into()),
+                    Err(_) => "waiting for a leader of the log, or for a new log node to start and catch up".to_owned(),
+                };
+                if words != last_words {
+                    eprintln!("{words}");
+                    (last_words, since) = (words, Instant::now());
+                }
+                tokio::time::sleep(ASK_PAUSE).await;
+            }
+            bail!("no progress ({last_words}); moves go on once other workers have room, and it is safe to ask again")
+        })
+    }
+}
