@@ -10,8 +10,8 @@ use serde::Serialize;
 
 use crate::drive::{Load, Pace};
 use crate::record::{Milestones, Record};
-use crate::report::{Census, Readings, Report, RoutesAlone, Traffic, choose_samples};
-use crate::routes::{Planners, Routes, RoutesShape};
+use crate::report::{Counts, Readings, Report, RoutesAlone, Traffic, choose_samples};
+use crate::routes::{Routes, RoutesClients, RoutesShape};
 use crate::target::Target;
 use crate::verify::verify;
 use crate::{Args, runtime, writes};
@@ -41,13 +41,13 @@ async fn measure_routes_alone(args: &Args, shape: RoutesShape) -> Result<RoutesA
     let routes = Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?;
 
     eprintln!("streaming for {:?}", args.duration);
-    let (before_stream, planners) = (target.usage().await?, routes.planners.clone());
+    let (before_stream, routes_clients) = (target.usage().await?, routes.clients.clone());
     let pace = Pace::steady(args.routes.routes_rate, args.duration);
     let (writes, faults) = (routes.stream(args.routes.routes_rate, pace), target.inject_faults(args, &session, pace));
     background.during(async { tokio::try_join!(writes, faults) }).await?;
     let readings = target.readings(before_load, before_stream).await?;
     drop((background, target));
-    Ok(RoutesAlone::new(planners.report(pace.start).await?, readings))
+    Ok(RoutesAlone::new(routes_clients.report(pace.start).await?, readings))
 }
 
 async fn measure_and_check(args: &Args) -> Result<Report> {
@@ -56,9 +56,10 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     let (load, workloads) = Load::generate(move || graph.workloads(seed)).await?;
 
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let Measured { record, milestones, readings, traffic, planners } = measure(args, &target, load, workloads).await?;
+    let Measured { record, milestones, readings, traffic, routes_clients } =
+        measure(args, &target, load, workloads).await?;
     if let Some(path) = &args.writes {
-        let routes = planners.as_ref().map(|planners| planners.record.lock());
+        let routes = routes_clients.as_ref().map(|clients| clients.record.lock());
         let routes = routes.as_ref().map_or(&[][..], |routes| &routes.sent);
         writes::save(path, [(Graph::Compat, &record.sent), (Graph::Routes, routes)]).context("saving the writes")?;
     }
@@ -67,8 +68,8 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     eprintln!("checking {} results", record.seen.len());
     let (name, samples) = (args.graph.name(), choose_samples(&record, milestones, args.quality_samples));
     let epsilon = args.cluster.epsilon;
-    let routes = match planners {
-        Some(planners) => Some(planners.report(milestones.stream_start).await?),
+    let routes = match routes_clients {
+        Some(clients) => Some(clients.report(milestones.stream_start).await?),
         None => None,
     };
     let check = move || {
@@ -84,7 +85,7 @@ struct Measured {
     milestones: Milestones,
     readings: Option<Readings>,
     traffic: Option<Traffic>,
-    planners: Option<Planners>,
+    routes_clients: Option<RoutesClients>,
 }
 
 async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Workload>) -> Result<Measured> {
@@ -93,7 +94,7 @@ async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Worklo
         Some(shape) => Some(Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?),
         None => None,
     };
-    let planners = routes.as_ref().map(|routes| routes.planners.clone());
+    let routes_clients = routes.as_ref().map(|routes| routes.clients.clone());
 
     eprintln!("loading");
     let (before_load, load_start) = (target.usage().await?, Instant::now());
@@ -104,7 +105,7 @@ async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Worklo
 
     eprintln!("streaming for {:?}", args.duration);
     let (before_stream, client) = (target.usage().await?, session.client(false)?);
-    let first_census = Census::take(&client).await;
+    let first_counts = Counts::take(&client).await;
     let (storm_every, storm_pairs) = (args.graph.storm_period(), args.graph.storm_pairs);
     let pace = Pace { storm_every, storm_pairs, ..Pace::steady(args.rate, args.duration) };
     let writes = async {
@@ -121,9 +122,9 @@ async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Worklo
     let reads = session.read(&args.readers, &markets.loads, pace);
     background.during(async { tokio::try_join!(writes, route_writes, faults, reads) }).await?;
 
-    let traffic = first_census.zip(Census::take(&client).await).map(|(first, last)| Traffic::between(&first, &last));
+    let traffic = first_counts.zip(Counts::take(&client).await).map(|(first, last)| Traffic::between(&first, &last));
     let readings = target.readings(before_load, before_stream).await?;
     let record = std::mem::take(&mut *session.record.lock());
     let milestones = Milestones { load_start, loaded, stream_start: pace.start };
-    Ok(Measured { record, milestones, readings, traffic, planners })
+    Ok(Measured { record, milestones, readings, traffic, routes_clients })
 }

@@ -12,7 +12,7 @@ use crate::drive::{Background, Load, Pace, Session};
 use crate::local::Started;
 use crate::record::Record;
 use crate::report::{Spread, millis};
-use crate::routes::{Planners, Routes, RoutesRecord, RoutesShape};
+use crate::routes::{Routes, RoutesClients, RoutesRecord, RoutesShape};
 use crate::runtime;
 
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
@@ -72,7 +72,7 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     println!("    curl {url}\n    curl {url}/left/{}", markets.loads.pick());
     println!("    curl 'http://{}/v1/graphs/routes/betweenness?k=5'\n", session.gateways[0]);
     println!("The nodes are listed in {}/cluster.json. Press Ctrl-C to stop.\n", cluster.dir().display());
-    background.spawn(display(session.clone(), routes.planners.clone()));
+    background.spawn(display(session.clone(), routes.clients.clone()));
     background.spawn(routes.stream(ROUTES_RATE, Pace::steady(ROUTES_RATE, duration)));
     background.during(session.stream(markets.generators, Pace::steady(rate, duration), PRODUCERS)).await?;
     ensure!(!session.record.lock().gave_up, "the cluster did not keep up: try a lower --rate");
@@ -80,7 +80,7 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
 }
 
 /// Keeps two lines current on a terminal, and prints line after line anywhere else.
-async fn display(session: Session, planners: Planners) -> Result<()> {
+async fn display(session: Session, routes_clients: RoutesClients) -> Result<()> {
     let spinner = ProgressBar::new_spinner();
     loop {
         tokio::time::sleep(REFRESH_EVERY).await;
@@ -96,7 +96,7 @@ async fn display(session: Session, planners: Planners) -> Result<()> {
         let result = newest.matching;
         let (batch, pairs, edges) = (result.batch, HumanCount(result.size), HumanCount(result.edges));
         let line = format!("batch {batch} | {pairs} pairs | {edges} edges | freshness p99 {freshness}");
-        let line = format!("{line}\n{}", top_depots(&planners));
+        let line = format!("{line}\n{}", top_depots(&routes_clients));
         if spinner.is_hidden() {
             println!("{line}");
         } else {
@@ -107,8 +107,8 @@ async fn display(session: Session, planners: Planners) -> Result<()> {
 }
 
 /// The best few of the newest result. All else is forgotten.
-fn top_depots(planners: &Planners) -> String {
-    let mut record = planners.record.lock();
+fn top_depots(routes_clients: &RoutesClients) -> String {
+    let mut record = routes_clients.record.lock();
     let newest = record.seen.pop();
     *record = RoutesRecord { sent: Vec::new(), seen: Vec::from_iter(newest) };
     let best = record.seen.iter().flat_map(|(_, result)| result.top.iter().take(DEPOTS_SHOWN));

@@ -8,15 +8,15 @@ use tokio::signal::unix::{SignalKind, signal};
 const THREADS: usize = 4;
 
 /// For the followers of changes, who all parse each result at the same moment.
-const THREADS_APART: usize = 2;
+const FOLLOWER_THREADS: usize = 2;
 
 /// Threads for clients that compute in bursts. On the run's own threads they would delay the other clients' requests,
 /// and that time would be put down to the cluster.
-pub struct Apart(Option<Runtime>);
+pub struct FollowerThreads(Option<Runtime>);
 
-impl Apart {
+impl FollowerThreads {
     pub fn start() -> Result<Self> {
-        Ok(Self(Some(Builder::new_multi_thread().worker_threads(THREADS_APART).enable_all().build()?)))
+        Ok(Self(Some(Builder::new_multi_thread().worker_threads(FOLLOWER_THREADS).enable_all().build()?)))
     }
 
     /// Starts `client`, which ends at the latest when these threads are dropped.
@@ -29,7 +29,7 @@ impl Apart {
     }
 }
 
-impl Drop for Apart {
+impl Drop for FollowerThreads {
     /// A runtime may not be waited for from inside another.
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);

@@ -12,7 +12,7 @@ use tokio::time::timeout_at;
 use super::{Background, Pace, Session};
 use crate::ReaderArgs;
 use crate::record::{Fetched, Read};
-use crate::runtime::Apart;
+use crate::runtime::FollowerThreads;
 
 /// So many that no cache of answers helps.
 const LOADS_MAX: usize = 1 << 20;
@@ -56,10 +56,10 @@ impl Session {
             let times = std::iter::successors(Some(first), move |due| Some(*due + period));
             tasks.spawn(self.clone().look_up(loads.clone(), at, times.take_while(move |&due| due < end)));
         }
-        let apart = Apart::start()?;
+        let threads = FollowerThreads::start()?;
         for _ in 0..args.followers {
             let following = self.clone().follow_changes();
-            tasks.spawn(apart.run(async move { timeout_at(end.into(), following).await.unwrap_or(Ok(())) }));
+            tasks.spawn(threads.run(async move { timeout_at(end.into(), following).await.unwrap_or(Ok(())) }));
         }
         tasks.finish().await
     }

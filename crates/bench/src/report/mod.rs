@@ -18,7 +18,7 @@ use crate::verify::Verified;
 pub use spread::Spread;
 use stream::Stream;
 pub use text::line;
-pub use traffic::{Census, Traffic};
+pub use traffic::{Counts, Traffic};
 
 #[derive(Serialize)]
 pub struct Report {

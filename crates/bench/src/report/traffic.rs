@@ -10,13 +10,13 @@ use serde::Serialize;
 use super::line;
 
 /// Every node's counts at one moment.
-pub struct Census {
+pub struct Counts {
     batch: Batch,
     leader: Option<NodeId>,
     members: Vec<Member>,
 }
 
-impl Census {
+impl Counts {
     /// `None` for a cluster that does not list its nodes, as the baseline commit does not.
     pub async fn take(client: &Client) -> Option<Self> {
         let (matching, status, members) =
@@ -48,7 +48,7 @@ struct Busiest {
 
 impl Traffic {
     /// A node that was silent at either moment is left out, and one that restarted in between is undercounted.
-    pub fn between(before: &Census, after: &Census) -> Self {
+    pub fn between(before: &Counts, after: &Counts) -> Self {
         let batch_count = (after.batch.0 - before.batch.0).max(1);
         let earlier: BTreeMap<_, _> = before.members.iter().map(|member| (member.id, member.vitals)).collect();
         let mut roles = BTreeMap::<String, Busiest>::new();
