@@ -108,9 +108,12 @@ impl Layout {
         let number = |role, column: Option<usize>| match column.map(|column| table.field(column)) {
             None | Some(Field::Missing) => Ok(None),
             Some(field) => whole(field).map(Some).with_context(|| {
-                let is_real = matches!(field, Field::Real(_) | Field::Text([.., b'.', b'0']));
-                let limit = if is_real { REAL_EXACT_BELOW as u64 - 1 } else { u64::MAX };
-                format!("{role} is {field}, which is not a whole number from 0 to {limit}")
+                let (least, most) = match field {
+                    _ if role == "weight" => (1, u32::MAX.into()),
+                    Field::Real(_) | Field::Text([.., b'.', b'0']) => (0, REAL_EXACT_BELOW as u64 - 1),
+                    _ => (0, u64::MAX),
+                };
+                format!("{role} is {field}, which is not a whole number from {least} to {most}")
             }),
         };
         let src = number("src", Some(self.src))?.context("src is missing")?;

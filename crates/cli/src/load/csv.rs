@@ -15,7 +15,7 @@ const ROW_BYTES_MAX: u64 = 16 << 20;
 /// How a CSV file is written.
 #[derive(Clone, clap::Args)]
 pub struct Dialect {
-    /// What separates CSV's fields. [default: the first of comma, tab, semicolon and space that the first line has]
+    /// What separates CSV's fields. [default: the commonest of , ; | and tab in the first line, or else spaces]
     #[arg(long, value_name = "CHARACTER", value_parser = one_byte)]
     delimiter: Option<u8>,
     /// Whether CSV's first line names its columns. [default: true if no field of it is a number]
@@ -36,6 +36,8 @@ pub struct CsvTable {
     is_read_ahead: bool,
     comment_lines: u64,
     has_short_rows: bool,
+    /// Whether a run of spaces is one delimiter, as in a file whose columns are lined up. No field is then empty.
+    is_aligned: bool,
 }
 
 /// The file and one more newline, so that only a row with an open quote is ended by the end of the input.
@@ -62,7 +64,7 @@ impl CsvTable {
         let (mut bytes, mut first_line, mut comment_lines) = (BufReader::new(bytes), Vec::new(), 0);
         // Published edge lists often open with comments. Further down, `#` is more likely a spreadsheet's `#N/A`.
         while bytes.by_ref().take(ROW_BYTES_MAX).read_until(b'\n', &mut first_line)? > 0
-            && matches!(first_line.trim_ascii(), [] | [b'#'] | [b'#', b' ', ..])
+            && matches!(first_line.trim_ascii(), [] | [b'#' | b'%'] | [b'#' | b'%', b' ', ..])
         {
             first_line.clear();
             comment_lines += 1;
@@ -74,23 +76,33 @@ impl CsvTable {
             first_line.iter().all(is_text),
             "it is not CSV in UTF-8, gzipped CSV or Parquet; unpack or convert it, and pipe it to `load -`"
         );
-        let delimiter = dialect.delimiter.or(b",\t; ".iter().copied().find(|byte| first_line.contains(byte)));
+        let delimiter = dialect.delimiter.unwrap_or_else(|| delimiter_of(&first_line));
         let bytes = Box::new(Cursor::new(first_line).chain(bytes).chain(&b"\n"[..]));
         let reader = ReaderBuilder::new()
-            .delimiter(delimiter.unwrap_or(b','))
+            .delimiter(delimiter)
             // If it knew of CRLF, the reader would count each LF with the next row. Trimming removes the CR.
             .terminator(Terminator::Any(b'\n'))
             .has_headers(false)
             .flexible(true)
             .from_reader(Feed { bytes, row_bytes: 0, has_ended: false });
-        let (heading, row) = (Heading::Bare(0), ByteRecord::new());
-        let mut table = Self { reader, heading, row, is_read_ahead: false, comment_lines, has_short_rows: false };
+        let (heading, row, is_aligned) =
+            (Heading::Bare(0), ByteRecord::new(), dialect.delimiter.is_none() && delimiter == b' ');
+        let mut table =
+            Self { reader, heading, row, is_read_ahead: false, comment_lines, has_short_rows: false, is_aligned };
         if table.advance()? {
             table.heading = heading_of(&table.row, dialect.header);
             table.is_read_ahead = !matches!(table.heading, Heading::Names(_));
         }
         Ok(table)
     }
+}
+
+/// A tie goes against the comma, since files with semicolons have those in their numbers.
+fn delimiter_of(line: &[u8]) -> u8 {
+    let unquoted = || line.trim_ascii().split(|&byte| byte == b'"').step_by(2).flatten();
+    let count = |delimiter: &u8| unquoted().filter(|&byte| byte == delimiter).count();
+    let commonest = b",|;\t".iter().copied().max_by_key(count).filter(|delimiter| count(delimiter) > 0);
+    commonest.unwrap_or(if count(&b' ') > 0 { b' ' } else { b',' })
 }
 
 fn heading_of(first: &ByteRecord, has_header: Option<bool>) -> Heading {
@@ -124,7 +136,11 @@ impl Table for CsvTable {
                 return Ok(false);
             }
             ensure!(!self.reader.get_ref().has_ended, "{}: a quote is never closed", self.place());
-            self.is_read_ahead = self.row.len() > 1 || !self.row[0].trim_ascii().is_empty();
+            let is_filled = |field: &&[u8]| !field.trim_ascii().is_empty();
+            if self.is_aligned && !self.row.iter().all(|field| is_filled(&field)) {
+                self.row = self.row.iter().filter(is_filled).collect();
+            }
+            self.is_read_ahead = self.row.len() > 1 || self.row.iter().any(|field| is_filled(&field));
         }
         Ok(true)
     }

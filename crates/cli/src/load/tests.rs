@@ -39,6 +39,10 @@ fn columns_are_found_where_there_is_one_reading() {
         ("", "\u{feff}dst,note,src\r\n1,\"a,b\",\"2\"\r\n", "insert,2,1"),
         ("", "# From a survey.\n#\n1\t2\n\n3\t4\n", "insert,1,2 insert,3,4"),
         ("", "src;dst;weight\n1;2;9\n", "insert,1,2"),
+        ("--src 1 --dst 2", "load;carrier;price, in euros\n1;2;3,5\n", "insert,1,2"),
+        ("", "\"a;b;c\",d\n1,2\n", "insert,1,2"),
+        ("", "load|carrier\n1|2\n", "insert,1,2"),
+        ("", "% bip unweighted\n% 2 10 3\n  1   2 \r\n \n 10   3\n", "insert,1,2 insert,10,3"),
         ("", "1.0,2.0\n3,4.0\n", "insert,1,2 insert,3,4"),
         ("", "insert,1,2\ndelete_left,1\n", "insert,1,2 delete_left,1"),
         ("", "op,src,dst\ndelete_right,2,\ndelete,1,2\n", "delete_right,2 delete,1,2"),
@@ -55,6 +59,8 @@ fn other_files_are_refused_before_any_row() {
     check(&[
         ("", ",load,carrier\n0,1,2\n", "! choose columns with --src and --dst: it has ``, `load`, `carrier`"),
         ("", "0,1,2\n", "! choose columns with --src and --dst: it has no header, and the columns 1 to 3"),
+        // Its second line gives the sizes, and would pass for an edge.
+        ("", "%%MatrixMarket a b\n3 3 1\n", "! choose columns with --src and --dst: it has `%%MatrixMarket`, `a`, `b`"),
         ("--src a --dst 3", "a,b\n1,2\n", "! there is no column `3`: it has `a`, `b`"),
         ("--delete", "insert,1,2\n", "! its rows name their own ops, so --delete does not apply"),
         ("--skip 2", "1,2\n", "! it has only 1 rows to skip"),
@@ -84,6 +90,8 @@ fn a_bad_row_is_reported_with_its_line() {
         ("", "src,dst,note\n1,2,\"a\nb\"\n,4,\"c\nd\"\n", "insert,1,2 ! line 4: src is missing"),
         ("", "src,dst,note\n1,2,x\n3,4,\"y\n5,6,z\n", "insert,1,2 ! line 3: a quote is never closed"),
         ("", "insert,1,2,5\n", "! line 1: this graph has no weights other than 1"),
+        ("--graph routes", "1;2;3,5\n", "! line 1: weight is `3,5`, which is not a whole number from 1 to 4294967295"),
+        ("--graph routes", "1 2 3\n4  6\n", "insert,1,2,3 ! line 2: it should have 3 fields, not 2"),
         ("--graph routes", "1,2\n3,3\n", "insert,1,2 ! line 2: the graph has no self-loops"),
     ]);
 }
