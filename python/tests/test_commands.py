@@ -53,6 +53,14 @@ def test_a_bad_row_ends_the_load_exactly_there(cluster: Cluster) -> None:
     assert cluster.json("matching")["edges"] == cluster.saved_updates() == ROWS
 
 
+def test_bad_rows_that_are_left_out_still_count_as_rows(cluster: Cluster) -> None:
+    lines = b"".join(b"%d,1\n" % load if load % 4 else b"0,oops\n" for load in range(ROWS))
+    done = cluster.run("load", "-", "--skip-bad-rows", stdin=lines + b'"never closed', fails=True)
+    assert b"Bad rows left out: 10,000." in done.stdout and b"--skip 40000" in done.stdout
+    assert b"left out line 5: dst is `oops`" in done.stderr
+    assert cluster.saved_updates() == 30_000
+
+
 def test_bad_parquet_is_named(cluster: Cluster, tmp_path: Path) -> None:
     file = tmp_path / "edges.parquet"
     for sources, saved_rows, error in [
@@ -75,7 +83,7 @@ def test_a_file_that_makes_the_parquet_library_panic_is_an_error(cluster: Cluste
 
 
 def test_a_check_finds_a_bad_row_and_saves_nothing(cluster: Cluster) -> None:
-    assert cluster.json("load", "-", "--check", stdin=b"1,2\n3,4\n") == {"good_rows": 2}
+    assert cluster.json("load", "-", "--check", stdin=b"1,2\n3,4\n") == {"good_rows": 2, "bad_rows": 0}
     assert b"line 2: dst is missing" in cluster.run("load", "-", "--check", stdin=b"1,2\n3,\n", fails=True).stderr
     assert cluster.saved_updates() == 0
 

@@ -47,8 +47,8 @@ pub struct Load {
 impl Load {
     /// Hands the file's updates to `take`, up to the first bad row, and saves nothing.
     pub fn read(&self, mut take: impl FnMut(Update)) -> Result<()> {
-        self.source.read(&ProgressBar::hidden(), |update| {
-            take(update);
+        self.source.read(&ProgressBar::hidden(), |row| {
+            row.into_iter().for_each(&mut take);
             true
         })
     }
@@ -58,13 +58,13 @@ impl Load {
     }
 
     async fn count(self, out: &mut impl Write) -> Result<()> {
-        let (mut rows, mut count) = (self.source.start(ProgressBar::hidden()), 0);
-        while rows.recv().await.transpose()?.is_some() {
-            count += 1;
+        let (mut rows, mut good, mut bad) = (self.source.start(ProgressBar::hidden()), 0, 0);
+        while let Some(row) = rows.recv().await.transpose()? {
+            *(if row.is_some() { &mut good } else { &mut bad }) += 1;
         }
         Ok(match self.json {
-            true => write_json(out, &serde_json::json!({ "good_rows": count })),
-            false => writeln!(out, "All {} rows are good. None is saved.", HumanCount(count)),
+            true => write_json(out, &serde_json::json!({ "good_rows": good, "bad_rows": bad })),
+            false => writeln!(out, "Good rows: {}. Bad rows: {}. None is saved.", HumanCount(good), HumanCount(bad)),
         }?)
     }
 

@@ -12,8 +12,10 @@ use serde::Serialize;
 pub struct Report {
     graph: &'static str,
     skipped_rows: u64,
-    /// These follow the skipped ones, without a gap.
+    /// These and the bad rows follow the skipped ones, without a gap.
     pub saved_rows: u64,
+    /// Those that `--skip-bad-rows` left out.
+    pub bad_rows: u64,
     pub first_batch: Option<Batch>,
     pub last_batch: Option<Batch>,
     /// The request for the rows after the saved ones, if its outcome is unknown.
@@ -32,18 +34,30 @@ pub struct Doubt {
 impl Report {
     pub fn new(graph: Graph, skipped_rows: u64, in_doubt: Option<Doubt>) -> Self {
         let graph = graph.name();
-        Self { graph, skipped_rows, saved_rows: 0, first_batch: None, last_batch: None, in_doubt, error: None }
+        Self {
+            graph,
+            skipped_rows,
+            saved_rows: 0,
+            bad_rows: 0,
+            first_batch: None,
+            last_batch: None,
+            in_doubt,
+            error: None,
+        }
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let done = self.skipped_rows + self.saved_rows;
+        let done = self.skipped_rows + self.saved_rows + self.bad_rows;
         if let Some((first, last)) = self.first_batch.zip(self.last_batch) {
-            write!(f, "Saved {} to {}, in ", rows(self.skipped_rows, self.saved_rows), self.graph)?;
+            write!(f, "Saved {} to {}, in ", rows(self.skipped_rows, done - self.skipped_rows), self.graph)?;
             if first == last { write!(f, "batch {last}.") } else { write!(f, "batches {first} to {last}.") }?;
         } else {
             write!(f, "No row is {}saved.", if self.in_doubt.is_some() { "known to be " } else { "" })?;
+        }
+        if self.bad_rows > 0 {
+            write!(f, " Bad rows left out: {}.", HumanCount(self.bad_rows))?;
         }
         match &self.in_doubt {
             Some(doubt) => write!(

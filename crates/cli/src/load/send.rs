@@ -11,6 +11,7 @@ use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
 
 use super::report::{Doubt, Report};
+use super::source::Row;
 
 /// After a signal, the request in flight has this long to get its receipt.
 const GRACE: Duration = Duration::from_secs(2);
@@ -51,29 +52,33 @@ impl Sender {
     }
 
     /// Sends every update up to the first error. A request takes whatever has been read, so a slow pipe is not held up.
-    pub async fn send_all(&mut self, mut rows: Receiver<Result<Update>>) -> Result<()> {
+    pub async fn send_all(&mut self, mut rows: Receiver<Result<Row>>) -> Result<()> {
         if let Some(doubt) = self.report.in_doubt.clone() {
-            let mut updates = Vec::new();
-            while updates.len() < doubt.rows {
-                updates.push(self.stop.unless(rows.recv()).await?.context("the file ends within the rows to settle")??);
+            let mut request = Vec::new();
+            while request.len() < doubt.rows {
+                request.push(self.stop.unless(rows.recv()).await?.context("the file ends within the rows to settle")??);
             }
-            self.send(&updates).await?;
+            self.send(&request).await?;
         }
         let mut taken = Vec::new();
         while self.stop.unless(rows.recv_many(&mut taken, Body::UPDATES_MAX)).await? > 0 {
-            let mut updates = Vec::with_capacity(taken.len());
-            let reading = taken.drain(..).try_for_each(|row| row.map(|update| updates.push(update)));
-            if !updates.is_empty() {
-                self.send(&updates).await?;
-            }
+            let mut request = Vec::with_capacity(taken.len());
+            let reading = taken.drain(..).try_for_each(|row| row.map(|row| request.push(row)));
+            self.send(&request).await?;
             reading?;
         }
         Ok(())
     }
 
-    async fn send(&mut self, updates: &[Update]) -> Result<()> {
+    async fn send(&mut self, rows: &[Row]) -> Result<()> {
+        let updates: Vec<Update> = rows.iter().flatten().copied().collect();
+        let bad_count = (rows.len() - updates.len()) as u64;
+        if updates.is_empty() {
+            self.report.bad_rows += bad_count;
+            return Ok(());
+        }
         let (outcome, signalled) = {
-            let mut request = pin!(self.producer.send(self.graph, updates));
+            let mut request = pin!(self.producer.send(self.graph, &updates));
             match self.stop.unless(&mut request).await {
                 Ok(outcome) => (Some(outcome), Ok(())),
                 Err(signal) => (timeout(GRACE, request).await.ok(), Err(signal)),
@@ -83,6 +88,7 @@ impl Sender {
             Some(Ok(receipt)) => {
                 self.report.in_doubt = None;
                 self.report.saved_rows += updates.len() as u64;
+                self.report.bad_rows += bad_count;
                 self.report.first_batch.get_or_insert(receipt.batch);
                 self.report.last_batch = Some(receipt.batch);
                 let [saved, rate] = [1., self.started.elapsed().as_secs_f64()]
@@ -93,7 +99,7 @@ impl Sender {
             Some(Err(Error::Refused { .. })) => {}
             _ => {
                 let (producer, seq) = (self.producer.name().into(), self.producer.next_seq());
-                self.report.in_doubt = Some(Doubt { producer, seq, rows: updates.len() });
+                self.report.in_doubt = Some(Doubt { producer, seq, rows: rows.len() });
             }
         }
         outcome.transpose()?;

@@ -11,6 +11,9 @@ use super::columns::Choice;
 use super::csv::Dialect;
 use super::input;
 
+/// Further bad rows are only counted.
+const BAD_ROWS_NAMED_MAX: u64 = 20;
+
 /// Which updates to make of which file.
 #[derive(Clone, clap::Args)]
 pub struct Source {
@@ -26,7 +29,13 @@ pub struct Source {
     /// Leaves out this many rows at the start, such as those that an earlier load saved. A header is not a row.
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     pub skip: u64,
+    /// Leaves out the rows that are no valid update, and names them. Without it, the first such row ends the load.
+    #[arg(long)]
+    skip_bad_rows: bool,
 }
+
+/// A row's update, or `None` for a bad row that is left out. That keeps its place, as `--skip` and `--settle` count rows.
+pub type Row = Option<Update>;
 
 fn graph_named(name: &str) -> Result<Graph> {
     Graph::ALL.into_iter().find(|graph| graph.name() == name).context("it is compat or routes")
@@ -34,7 +43,7 @@ fn graph_named(name: &str) -> Result<Graph> {
 
 impl Source {
     /// Reads on a thread of its own. Nothing waits for that, since it may be stuck on a quiet pipe.
-    pub fn start(self, progress: ProgressBar) -> mpsc::Receiver<Result<Update>> {
+    pub fn start(self, progress: ProgressBar) -> mpsc::Receiver<Result<Row>> {
         let (queue, rows) = mpsc::channel(2 * Body::UPDATES_MAX);
         std::thread::spawn(move || {
             let (weak_queue, name) = (queue.downgrade(), self.file.display().to_string());
@@ -42,13 +51,13 @@ impl Source {
                 drop(weak_queue.upgrade().map(|queue| queue.blocking_send(Err(error.context(name.clone())))));
             };
             report_panics(fail.clone());
-            self.read(&progress, |update| queue.blocking_send(Ok(update)).is_ok()).unwrap_or_else(fail);
+            self.read(&progress, |row| queue.blocking_send(Ok(row)).is_ok()).unwrap_or_else(fail);
         });
         rows
     }
 
-    /// Hands the updates to `take` in order, until it says no, the file ends or a row is bad.
-    pub fn read(&self, progress: &ProgressBar, mut take: impl FnMut(Update) -> bool) -> Result<()> {
+    /// Hands the rows to `take` in order, until it says no, the file ends or an error ends the load.
+    pub fn read(&self, progress: &ProgressBar, mut take: impl FnMut(Row) -> bool) -> Result<()> {
         let mut table = input::open(&self.file, &self.dialect, progress)?;
         if table.heading().is_empty() && self.skip == 0 {
             return Ok(());
@@ -58,8 +67,19 @@ impl Source {
         for skipped in 0..self.skip {
             anyhow::ensure!(table.advance()?, "it has only {skipped} rows to skip");
         }
+        let mut bad_count = 0;
         while table.advance()? {
-            if !take(layout.update(&*table).with_context(|| table.place())?) {
+            let row = match layout.update(&*table).with_context(|| table.place()) {
+                Err(error) if self.skip_bad_rows => {
+                    bad_count += 1;
+                    if bad_count <= BAD_ROWS_NAMED_MAX {
+                        progress.suspend(|| eprintln!("left out {error:#}"));
+                    }
+                    None
+                }
+                update => Some(update?),
+            };
+            if !take(row) {
                 break;
             }
         }

@@ -97,6 +97,15 @@ fn a_bad_row_is_reported_with_its_line() {
 }
 
 #[test]
+fn bad_rows_are_left_out_on_request_but_a_damaged_file_still_ends_the_load() {
+    check(&[
+        ("--skip-bad-rows", "a,b\n1,2\n,\n3,4,5\n6,7\nTotal,2\n", "insert,1,2 insert,6,7"),
+        ("--skip-bad-rows --skip 2", "1,2\nx,y\n3,4\n", "insert,3,4"),
+        ("--skip-bad-rows", "1,2\n3,\"4\n5,6\n", "insert,1,2 ! line 2: a quote is never closed"),
+    ]);
+}
+
+#[test]
 fn a_truncated_gzip_never_yields_half_a_row() {
     let text: String = (1000..1200).map(|id| format!("{id},{id}\n")).collect();
     let mut encoder = GzEncoder::new(Vec::new(), Default::default());
