@@ -20,6 +20,7 @@ def test_every_kind_of_table_gives_the_same_edges(client: Client) -> None:
         (pd.DataFrame({"load": loads, "carrier": [10.0, 20.0]}, index=["a", "b"]), {}),
         (pd.DataFrame({"note": [1, "mixed"], "dst": pd.Categorical(carriers), "src": loads}), {}),
         (pl.DataFrame({"c": carriers, "l": [str(load) for load in loads], "weight": 5}), {"src": "l", "dst": "c"}),
+        ({"load": loads, "carrier": carriers}, {}),
         (pa.table({"src": pa.array(loads, pa.uint64()), "dst": pa.array(carriers, pa.int8())}), {}),
     ]
     for table, columns in cases:
@@ -66,6 +67,15 @@ def test_the_widest_rows_fit_their_requests(client: Client) -> None:
 def test_what_would_become_other_edges_is_never_sent(edges: Any, complaint: str) -> None:
     with pytest.raises(ValueError, match=complaint):
         Client("127.0.0.1:1", patience_s=0).insert("compat", edges)
+
+
+@pytest.mark.parametrize("edges", [["12", "34"], [b"12"], (1, 2), "edges.csv", {"src": "12", "dst": "34"}])
+def test_text_is_never_taken_apart_into_ids(edges: Any) -> None:
+    client = Client("127.0.0.1:1", patience_s=0)
+    with pytest.raises(TypeError):
+        client.insert("compat", edges)
+    with pytest.raises(TypeError):
+        client.delete_vertices("left", "12")  # type: ignore[arg-type]
 
 
 def test_a_refusal_says_how_much_is_saved(client: Client) -> None:

@@ -115,6 +115,8 @@ class Client:
 
     def delete_vertices(self, kind: Literal["left", "right", "routes"], vertices: Iterable[int]) -> Receipt:
         """Removes every edge of these vertices, of one side of `compat` or of `routes`."""
+        if kind not in ("left", "right", "routes"):
+            raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
         graph, op = ("routes", "delete_vertex") if kind == "routes" else ("compat", f"delete_{kind}")
         return self._producer.send(graph, vertex_updates(op, vertices))
 

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import os
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Sized
 from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -23,8 +24,8 @@ class ArrowStream(Protocol):
 Graph: TypeAlias = Literal["compat", "routes"]
 """`compat` is bipartite, and has a matching. `routes` is undirected and weighted, and has betweenness."""
 
-Edges: TypeAlias = "ArrowStream | pandas.DataFrame | networkx.Graph[Any] | Iterable[Sequence[int]]"
-"""A table, a NetworkX graph, or tuples of (src, dst) or (src, dst, weight)."""
+Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[Sequence[int]]"
+"""A table, a dict of columns, a NetworkX graph, or tuples of (src, dst) or (src, dst, weight)."""
 
 _EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
 
@@ -53,6 +54,8 @@ def edge_updates(
 
 def vertex_updates(op: str, vertices: Iterable[int]) -> pa.Table:
     """The same `op` for every vertex."""
+    if isinstance(vertices, str | bytes):
+        raise TypeError("the vertices are a list of ids")
     return _with_op(op, pa.table({"src": _ids({"vertices": list(vertices)}, "vertices")}))
 
 
@@ -80,7 +83,14 @@ def _columns(data: Any) -> dict[str, Any]:
     if hasattr(data, "__arrow_c_stream__"):
         table = pa.table(data)
         return dict(zip(table.column_names, table.columns, strict=True))
+    if isinstance(data, str | os.PathLike):
+        raise TypeError("the edges are a table or tuples: read the file first, or give it to `roundhouse load`")
+    if isinstance(data, Mapping) and all(isinstance(name, str) for name in data):
+        return dict(data)
     rows = list(data)
+    # Text has a length and items too, so that "12" would pass for the edge (1, 2).
+    if any(issubclass(kind, str | bytes) or not issubclass(kind, Sized) for kind in set(map(type, rows))):
+        raise TypeError("each edge must be a tuple: (src, dst), or (src, dst, weight)")
     widths = {len(row) for row in rows} or {2}
     if widths not in ({2}, {3}):
         raise ValueError("the edges must all be (src, dst), or all be (src, dst, weight)")
@@ -91,6 +101,8 @@ def _column(columns: Mapping[str, Any], name: str) -> Any:
     if name not in columns:
         raise ValueError(f"there is no column {name!r} among {list(columns)}")
     values = columns[name]
+    if isinstance(values, str | bytes):
+        raise TypeError(f"{name!r} must be a column, not one value")
     if not isinstance(values, pa.ChunkedArray):
         try:
             values = pa.array(values)
