@@ -64,6 +64,7 @@ impl Archive {
     pub fn at(place: &str) -> Result<Self> {
         let Some(rest) = place.strip_prefix("s3://") else {
             ensure!(!place.contains("://"), "a backup is in a folder, or at s3://BUCKET/PREFIX");
+            ensure!(std::path::Path::new(place).is_dir(), "there is no folder {place}");
             let store = LocalFileSystem::new_with_prefix(place)?.with_fsync(true);
             return Ok(Self { store: Box::new(store), prefix: Path::default() });
         };

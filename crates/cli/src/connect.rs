@@ -51,9 +51,10 @@ impl Connect {
 }
 
 /// Spares a person whose cluster is not running a minute of waiting without a word.
-async fn explain_silence(client: Client, patience: Duration) {
+pub async fn explain_silence(client: Client, patience: Duration) {
     let client = client.with_options(Options { patience: SILENCE_MAX, ..Options::default() });
     if let Err(error @ Error::Unavailable(_)) = client.status().await {
-        eprintln!("Is the cluster up? This tries for {}. So far, {error}", humantime::format_duration(patience));
+        let patience = humantime::format_duration(patience);
+        eprintln!("Is the cluster up? If it has keys, give its CA file. This tries for {patience}. So far, {error}");
     }
 }

@@ -17,6 +17,7 @@ mod watch;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
+pub use connect::explain_silence;
 
 /// A command, with its flags.
 #[derive(clap::Parser)]

@@ -37,7 +37,9 @@ impl ClusterFile {
     /// Reads the file at `path`, or the `cluster.json` in that folder.
     pub fn read(path: &Path) -> Result<Self, Error> {
         let path = if path.is_dir() { path.join("cluster.json") } else { path.to_owned() };
-        let unreadable = |error: &dyn std::fmt::Display| Error::BadInput(format!("{}: {error}", path.display()));
+        let unreadable = |error: &dyn std::fmt::Display| {
+            Error::BadInput(format!("{} is no cluster that `roundhouse up` started: {error}", path.display()))
+        };
         serde_json::from_slice(&std::fs::read(&path).map_err(|e| unreadable(&e))?).map_err(|e| unreadable(&e))
     }
 

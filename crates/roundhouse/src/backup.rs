@@ -1,14 +1,19 @@
 //! `roundhouse backup` and `restore`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use roundhouse_backup::{Archive, Manifest, Source};
 use roundhouse_client::{Client, Options};
 use roundhouse_model::Batch;
 use roundhouse_node::Measures;
 use roundhouse_plan::{NodeConfig, Plan};
+use roundhouse_protocol::{GetStatus, LogClient};
 
 use crate::config;
 use crate::connect::{self, Target};
+
+const SILENCE_MAX: Duration = Duration::from_secs(3);
 
 /// The flags of `roundhouse backup`.
 #[derive(clap::Args)]
@@ -40,6 +45,7 @@ impl Backup {
         let path = self.target.config_path()?;
         let plan = Plan::new(&config::read(&path)?)?;
         let manifest = connect::as_guest(&plan, &path, async |host, log| {
+            tokio::spawn(explain_silent_log(log.clone()));
             let source = Source { host, log, measures: Measures::new(&plan).all(), patience: self.target.patience };
             source.back_up(self.batch.map(Batch), &Archive::create(&self.to)?).await
         })?;
@@ -59,8 +65,16 @@ impl Restore {
         let restore =
             roundhouse_backup::Restore { closes_batches: plan.cluster().manual_batches, is_repeat: self.again };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.spawn(roundhouse_cli::explain_silence(client.clone(), self.target.patience));
         report("restored", &runtime.block_on(async { restore.run(&Archive::at(&self.from)?, &client).await })?);
         Ok(())
+    }
+}
+
+/// Spares a person whose cluster is not running minutes of waiting without a word.
+async fn explain_silent_log(log: LogClient) {
+    if log.ask(&GetStatus, SILENCE_MAX).await.is_err() {
+        eprintln!("Is the cluster up? This is waiting for a leader of its log.");
     }
 }
 

@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use roundhouse_host::Host;
 use roundhouse_machine::{Folder, Port};
 use roundhouse_model::NodeId;
@@ -23,7 +23,7 @@ const NETWORK_BYTES: usize = 8 << 20;
 #[derive(clap::Args)]
 pub struct Target {
     /// The folder of a cluster that `up` started.
-    #[arg(long, required_unless_present = "config", conflicts_with = "config")]
+    #[arg(long, env = "ROUNDHOUSE_DIR", required_unless_present = "config")]
     pub dir: Option<PathBuf>,
     /// The configuration of any other cluster. If the command changes it, copy it to every machine afterwards.
     #[arg(long, value_name = "FILE")]
@@ -36,7 +36,12 @@ pub struct Target {
 impl Target {
     /// Where its configuration is.
     pub fn config_path(&self) -> Result<PathBuf> {
-        self.dir.as_deref().map(local::config_path).or(self.config.clone()).context("give --dir or --config")
+        match (&self.dir, &self.config) {
+            (Some(dir), None) => Ok(local::config_path(dir)),
+            (None, Some(config)) => Ok(config.clone()),
+            // If one of two came from the environment, choosing either could change the wrong cluster.
+            _ => bail!("give exactly one of --dir (ROUNDHOUSE_DIR) and --config"),
+        }
     }
 }
 

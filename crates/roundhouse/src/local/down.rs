@@ -12,7 +12,7 @@ const PASSES_MAX: usize = 10;
 #[derive(clap::Args)]
 pub struct Down {
     /// The cluster's folder.
-    #[arg(long)]
+    #[arg(long, env = "ROUNDHOUSE_DIR")]
     pub dir: PathBuf,
 }
 
@@ -26,6 +26,9 @@ impl Down {
         for _ in 0..PASSES_MAX {
             let running = processes::find(&super::config_path(&dir))?;
             if running.is_empty() {
+                if stopped_count == 0 && !super::config_path(&dir).exists() {
+                    eprintln!("warning: {} holds no cluster that `up` started", dir.display());
+                }
                 return Ok(stopped_count);
             }
             stopped_count += running.len();

@@ -21,7 +21,7 @@ pub struct Up {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(NODES_MAX)))]
     pub nodes: Option<u32>,
     /// The cluster's folder.
-    #[arg(long)]
+    #[arg(long, env = "ROUNDHOUSE_DIR")]
     pub dir: PathBuf,
     /// The rest of its configuration.
     #[command(flatten)]
@@ -59,7 +59,7 @@ impl Up {
             return Err(error);
         }
         let urls: Vec<String> = manifest.gateways().map(|address| format!("http://{address}")).collect();
-        println!("{} nodes are up, and serve clients at {}", manifest.nodes.len(), urls.join(" "));
+        println!("The cluster is up. It serves clients, and its console, at {}", urls.join(" "));
         Ok(())
     }
 
