@@ -7,7 +7,7 @@ unsynced writes, but only on our own model of a disk.
 the outside checker's clients for seven minutes:
 
 ```sh
-roundhouse node --config cluster.json --dir /data --id N            # on each machine
+roundhouse node --config config.json --dir /data --id N            # on each machine
 roundhouse-check record --gateways a:7400,b:7400,c:7400 --seconds 430 --seed 8 --record run.jsonl
 roundhouse-check judge run.jsonl
 ```
