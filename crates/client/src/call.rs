@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::error::with_causes;
 use crate::{Client, Error};
 
-/// To start one more, the oldest is dropped.
+/// To start one more, the oldest is dropped, and its outcome stays unknown.
 const ATTEMPTS_IN_FLIGHT_MAX: usize = 3;
 /// Each failure after the first adds this to the time between the starts of two attempts.
 const BACKOFF_STEP: Duration = Duration::from_millis(10);
@@ -98,7 +98,7 @@ impl Client {
             if now >= next_start {
                 let mut rotation = self.shared.rotation.lock();
                 attempts.iter().for_each(|slow| rotation.failed(slow.gateway, now));
-                in_doubt |= !attempts.is_empty();
+                in_doubt |= attempts.len() == ATTEMPTS_IN_FLIGHT_MAX;
                 let gateway = rotation.pick(now, self.options.sticky);
                 attempts.truncate(ATTEMPTS_IN_FLIGHT_MAX - 1);
                 attempts.push_front(Attempt {
@@ -125,6 +125,11 @@ impl Client {
             last_word = match outcome {
                 Ok(answer) => return Ok(answer),
                 Err(Setback::TurnedAway(error)) if in_doubt => error.to_string(),
+                // If the attempts that are under way are turned away too, nothing is in doubt. So give them time.
+                Err(Setback::TurnedAway(error)) if !attempts.is_empty() => {
+                    next_start = Instant::now() + self.options.hedge_after * ATTEMPTS_IN_FLIGHT_MAX as u32;
+                    error.to_string()
+                }
                 Err(Setback::TurnedAway(error) | Setback::Refused(error)) => return Err(error),
                 Err(Setback::Unknown(why)) if call.repeat == Repeat::Unsafe => return Err(Error::Unavailable(why)),
                 Err(Setback::Unknown(why) | Setback::Unreachable(why)) => why,

@@ -17,6 +17,8 @@ enum Reply {
     /// A 200 of batch 41. The chunk `!` cuts the connection.
     Chunks(&'static [&'static str]),
     Status(u16),
+    /// The status, but only once another request has come.
+    Overtaken(u16),
     Silence,
 }
 
@@ -43,11 +45,17 @@ impl Script {
 
     async fn answer(&self, gateway: usize, uri: Uri, body: String) -> Response<axum::body::Body> {
         self.requests.lock().push((gateway, uri.to_string(), body));
+        let count = self.requests.lock().len();
         let reply = self.replies.lock().pop_front().unwrap_or(Reply::Silence);
         let response = Response::builder().header("Roundhouse-Batch", 41).header("Retry-After", 1);
+        while matches!(reply, Reply::Overtaken(_)) && self.requests.lock().len() == count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         match reply {
             Reply::Silence => std::future::pending().await,
-            Reply::Status(status) => response.status(status).body(r#"{"error": {"code": "c", "message": "m"}}"#.into()),
+            Reply::Status(status) | Reply::Overtaken(status) => {
+                response.status(status).body(r#"{"error": {"code": "c", "message": "m"}}"#.into())
+            }
             Reply::Chunks(chunks) => {
                 let send = |&chunk| async move {
                     tokio::task::yield_now().await;
@@ -108,6 +116,20 @@ async fn a_want_of_room_or_of_a_token_ends_a_write_only_if_no_attempt_is_in_doub
         assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
         assert_eq!(script.seqs(), ["1"; 4]);
     }
+}
+
+#[tokio::test]
+async fn a_slow_refusal_leaves_no_doubt_once_every_attempt_has_had_its_own() {
+    let replies = [vec![Reply::Overtaken(507)], vec![Reply::Status(507); 1_000]].concat();
+    let (_, client) = Script::serve(&replies, Options::default()).await;
+    let outcome = client.producer().send(Graph::Compat, ONE_EDGE).await;
+    assert!(matches!(outcome, Err(Error::Refused { status: 507, .. })), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_refusal_ends_no_write_while_an_earlier_attempt_is_under_way() {
+    let (_, client) = Script::serve(&[Reply::Silence, Reply::Status(507), SAVED], Options::default()).await;
+    assert_eq!(client.producer().send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
 }
 
 #[tokio::test]
