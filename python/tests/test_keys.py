@@ -1,7 +1,7 @@
 """Both clients against a node that wants TLS and a token."""
 
 import json
-import socket
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,20 +11,18 @@ from conftest import PROGRAM
 
 from roundhouse import Client, Refused, Unavailable
 
-HOST = "127.0.78.1"
+# An address that belongs to this process. The usual ports are below those that Linux hands out to connections.
+HOST = f"127.14.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
 
 
 @pytest.fixture
 def gateway(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
     """Its address. Its keys are in the folder `keys`."""
     monkeypatch.chdir(tmp_path)
-    with socket.create_server((HOST, 0)) as one, socket.create_server((HOST, 0)) as other:
-        address, http = (f"{HOST}:{held.getsockname()[1]}" for held in (one, other))
-    config = {"keys": "keys", "nodes": [{"id": 0, "address": address, "http": http}]}
-    Path("config.json").write_text(json.dumps(config))
+    Path("config.json").write_text(json.dumps({"keys": "keys", "hosts": [HOST]}))
     subprocess.run([PROGRAM, "keys", "--config", "config.json"], check=True)
     with subprocess.Popen([PROGRAM, "node", "--config", "config.json", "--dir", ".", "--id", "0"]) as node:
-        yield http
+        yield f"{HOST}:7400"
         node.kill()
 
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
@@ -12,32 +12,43 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+/// The first node's own port, and its gateway's. Linux hands out only higher ones, so no connection can have taken them.
+const PORTS: [u16; 2] = [7300, 7400];
+
 /// A cluster that is run from a configuration, as on several machines.
 struct Site {
     dir: TempDir,
-    /// Each node's own port, and its gateway's.
-    ports: Vec<[u16; 2]>,
+    host: String,
     nodes: Vec<Child>,
 }
 
 impl Site {
-    /// Three nodes on `host`, which no other test uses.
-    fn new(host: &str, mut settings: Value) -> Self {
-        let held = [(); 3].map(|()| [(); 2].map(|()| TcpListener::bind((host, 0)).unwrap()));
-        let ports = Vec::from_iter(held.map(|pair| pair.map(|held| held.local_addr().unwrap().port())));
-        let node = |(id, [own, http]): (usize, &[u16; 2])| json!({"id": id, "address": format!("{host}:{own}"), "http": format!("{host}:{http}")});
-        settings["nodes"] = ports.iter().enumerate().map(node).collect();
+    fn new(host: String, settings: &Value) -> Self {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join("config.json"), settings.to_string()).unwrap();
-        Self { dir, ports, nodes: Vec::new() }
+        Self { dir, host, nodes: Vec::new() }
     }
 
-    fn with_keys(host: &str) -> Self {
-        let mut site = Self::new(host, json!({"keys": "keys", "manual_batches": true}));
+    /// A node that would listen on every address, at any free ports.
+    fn open_to_all(mut settings: Value) -> Self {
+        settings["nodes"] = json!([{"id": 0, "address": "0.0.0.0:0", "http": "0.0.0.0:0"}]);
+        Self::new("0.0.0.0".into(), &settings)
+    }
+
+    /// Three running nodes, on an address that belongs to this process and to the test of this `number`.
+    fn with_keys(number: u8) -> Self {
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let host = format!("127.{number}.{high}.{low}");
+        let settings = json!({"hosts": [host], "nodes_per_host": 3, "keys": "keys", "manual_batches": true});
+        let mut site = Self::new(host, &settings);
         assert!(site.run("keys").status.success());
         let start = |id| site.command(&format!("node --dir . --id {id}")).stderr(Stdio::null()).spawn().unwrap();
         site.nodes = (0..3).map(start).collect();
         site
+    }
+
+    fn gateway(&self) -> String {
+        format!("{}:{}", self.host, PORTS[1])
     }
 
     fn command(&self, words: &str) -> Command {
@@ -54,9 +65,9 @@ impl Site {
         fs::read_to_string(self.dir.path().join(format!("keys/{right}.token"))).unwrap().trim().into()
     }
 
-    fn client(&self, host: &str, token: Option<String>) -> Client {
+    fn client(&self, token: Option<String>) -> Client {
         let access = Access { token, ca_file: Some(self.dir.path().join("keys/ca.pem")) };
-        Client::with_access([format!("{host}:{}", self.ports[0][1])], &access).unwrap()
+        Client::with_access([self.gateway()], &access).unwrap()
     }
 }
 
@@ -81,22 +92,21 @@ fn complaint(output: Output) -> String {
 
 #[test]
 fn a_node_leaves_loopback_only_with_tls_or_by_the_operators_word() {
-    assert!(complaint(Site::new("0.0.0.0", json!({})).run("node --dir . --id 0")).contains(r#""insecure": true"#));
-    let site = Site::new("0.0.0.0", json!({"keys": "keys"}));
+    assert!(complaint(Site::open_to_all(json!({})).run("node --dir . --id 0")).contains(r#""insecure": true"#));
+    let site = Site::open_to_all(json!({"keys": "keys"}));
     assert!(complaint(site.run("node --dir . --id 0")).contains("node.pem"));
     site.run("keys");
     fs::remove_file(site.dir.path().join("keys/gateway.pem")).unwrap();
     assert!(complaint(site.run("node --dir . --id 0")).contains("gateway.pem"));
     assert_eq!(site.run("keys").stdout, b"made gateway.pem\n");
     // It gets past its ports, and stops at a data folder that cannot be made.
-    let site = Site::new("0.0.0.0", json!({"insecure": true}));
+    let site = Site::open_to_all(json!({"insecure": true}));
     assert!(complaint(site.run("node --dir config.json --id 0")).contains("cannot use config.json/node-0"));
 }
 
 #[tokio::test]
 async fn each_token_allows_its_own_and_no_more() {
-    const HOST: &str = "127.0.77.1";
-    let site = Site::with_keys(HOST);
+    let site = Site::with_keys(11);
     let updates = Vec::from_iter((0..30_000).map(|id| Update::insert(id, id)));
     for (token, expected) in [
         (Some(site.token("admin")), [200, 200, 200]),
@@ -105,24 +115,24 @@ async fn each_token_allows_its_own_and_no_more() {
         (Some(site.token("admin")[1..].into()), [401; 3]),
         (None, [401; 3]),
     ] {
-        let client = site.client(HOST, token);
+        let client = site.client(token);
         let read = status(client.matching(At::Latest).await);
         let write = status(client.producer().send(Graph::Compat, &updates).await);
         assert_eq!([read, write, status(client.close_batch().await)], expected);
     }
-    let reader = site.client(HOST, Some(site.token("read")));
+    let reader = site.client(Some(site.token("read")));
     let matching = reader.matching(At::AtLeast(Batch(1))).await.unwrap();
     let (_, pairs) = reader.all_pairs(At::Exactly(matching.batch)).await.unwrap();
     assert_eq!((matching.edges, matching.size), (updates.len() as u64, pairs.len() as u64));
 
     let impatient = Options { patience: Duration::from_secs(1), ..Options::default() };
     let plain = Access { token: Some(site.token("read")), ca_file: None };
-    let plain = Client::with_access([format!("{HOST}:{}", site.ports[0][1])], &plain).unwrap();
+    let plain = Client::with_access([site.gateway()], &plain).unwrap();
     assert_eq!(status(plain.with_options(impatient).status().await), 0);
 
     let tls = client_tls(Some(&site.dir.path().join("keys/ca.pem"))).unwrap();
     let browser = reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls).build().unwrap();
-    let url = |path| format!("https://{HOST}:{}{path}", site.ports[0][1]);
+    let url = |path| format!("https://{}{path}", site.gateway());
     for (request, expected) in [
         (browser.get(url("/healthz")), 200),
         (browser.get(url("/metrics")), 401),
@@ -136,9 +146,8 @@ async fn each_token_allows_its_own_and_no_more() {
 
 #[tokio::test]
 async fn only_who_has_the_nodes_key_changes_the_members() {
-    const HOST: &str = "127.0.77.2";
-    let site = Site::with_keys(HOST);
-    site.client(HOST, Some(site.token("read"))).matching(At::Latest).await.unwrap();
+    let site = Site::with_keys(12);
+    site.client(Some(site.token("read"))).matching(At::Latest).await.unwrap();
     assert!(complaint(site.run("drain --id 2")).contains("at least 3 workers"), "the leader has answered");
     fs::remove_file(site.dir.path().join("keys/node.pem")).unwrap();
     site.run("keys");
@@ -148,17 +157,17 @@ async fn only_who_has_the_nodes_key_changes_the_members() {
 /// Each stranger begins a handshake message of the largest size, and sends all but the end of it.
 #[tokio::test]
 async fn half_sent_handshakes_leave_a_node_serving_and_under_its_cap() {
-    const HOST: &str = "127.0.77.3";
-    let site = Site::with_keys(HOST);
-    let client = site.client(HOST, Some(site.token("write")));
+    let site = Site::with_keys(13);
+    let client = site.client(Some(site.token("write")));
     client.matching(At::Latest).await.unwrap();
     let message = [&[1, 0, 0xff, 0xf0][..], &[0; 60_000]].concat();
     let record = |part: &[u8]| [&[22, 3, 1][..], &(part.len() as u16).to_be_bytes(), part].concat();
     let wire: Vec<u8> = message.chunks(16_000).flat_map(record).collect();
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-    let stranger = |port| TcpStream::connect((HOST, port)).inspect(|mut socket| drop(socket.write_all(&wire))).unwrap();
-    let _strangers = Vec::from_iter((0..1500).flat_map(|_| site.ports[0]).map(stranger));
+    let stranger =
+        |port| TcpStream::connect((&*site.host, port)).inspect(|mut socket| drop(socket.write_all(&wire))).unwrap();
+    let _strangers = Vec::from_iter((0..1500).flat_map(|_| PORTS).map(stranger));
 
     client.producer().send(Graph::Compat, &[Update::insert(1, 1)]).await.unwrap();
     let facts = fs::read_to_string(format!("/proc/{}/status", site.nodes[0].id())).unwrap();
