@@ -17,7 +17,7 @@ struct Dir(TempDir);
 
 impl Dir {
     fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self(tempfile::tempdir_in(std::env::temp_dir().canonicalize().unwrap()).unwrap())
     }
 
     fn run(&self, words: &str) -> Output {
@@ -49,8 +49,15 @@ fn pid(node: &Value) -> u32 {
     node["pid"].as_u64().unwrap() as u32
 }
 
-fn is_running(pid: u32) -> bool {
-    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
+/// Whether the process `pid` is `node`. Once a node has ended, any other process or thread may be given its id.
+fn runs(pid: u32, node: &Value) -> bool {
+    let words = node["command"].as_array().unwrap().iter().map(|word| word.as_str().unwrap());
+    let own = String::from_iter(words.skip(1).take_while(|&word| word != "--output").flat_map(|word| [word, "\0"]));
+    fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.contains(&own))
+}
+
+fn is_running(node: &Value) -> bool {
+    runs(pid(node), node)
 }
 
 fn signal(pid: u32, signal: Signal) {
@@ -59,7 +66,7 @@ fn signal(pid: u32, signal: Signal) {
 
 fn kill(node: &Value) {
     signal(pid(node), Signal::KILL);
-    while is_running(pid(node)) {
+    while is_running(node) {
         std::thread::yield_now();
     }
 }
@@ -82,7 +89,7 @@ fn up_starts_only_what_is_not_running_and_keeps_its_settings() {
     }
     let second = dir.up("--nodes 3 --seed 5");
     assert_eq!([0, 1, 2].map(|id| first[id] == second[id]), [true, false, true]);
-    assert!(second.iter().map(pid).all(is_running));
+    assert!(second.iter().all(is_running));
 }
 
 #[test]
@@ -101,13 +108,17 @@ fn down_finds_a_paused_node_that_someone_else_restarted_and_spares_other_cluster
     let (nodes, other) = (dir.up("--nodes 3"), other_dir.up("--nodes 1"));
     kill(&nodes[0]);
     let mut restarted = command(&nodes[0]).spawn().unwrap();
+    // A process has no command line for a moment after it is spawned.
+    while !runs(restarted.id(), &nodes[0]) && restarted.try_wait().unwrap().is_none() {
+        std::thread::yield_now();
+    }
     assert_eq!(pid(&dir.up("")[0]), restarted.id());
     assert!(!command(&nodes[0]).output().unwrap().status.success(), "a node runs twice");
 
     signal(restarted.id(), Signal::STOP);
     assert!(dir.run("down").status.success());
     assert!(restarted.try_wait().unwrap().is_some_and(|status| status.success()));
-    assert!(!nodes.iter().map(pid).any(is_running) && is_running(pid(&other[0])));
+    assert!(!nodes.iter().any(is_running) && is_running(&other[0]));
 }
 
 #[test]
@@ -156,9 +167,10 @@ fn one_command_runs_all_the_nodes_of_this_machine() {
     let mut messages = BufReader::new(parent.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert_eq!(messages.by_ref().filter(|line| line.contains("starting node")).take(3).count(), 3);
     let nodes = dir.up("");
+    assert!(nodes.iter().all(is_running));
     signal(parent.id(), Signal::TERM);
     messages.for_each(drop);
-    assert!(parent.wait().unwrap().success() && !nodes.iter().map(pid).any(is_running));
+    assert!(parent.wait().unwrap().success() && !nodes.iter().any(is_running));
 }
 
 #[test]
