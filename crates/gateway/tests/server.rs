@@ -38,13 +38,9 @@ fn start() -> SocketAddr {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
     let address = listener.local_addr().unwrap();
-    let folder = Arc::new(
-        Folder::open(
-            &std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("server-{}", address.port())),
-            Identity { cluster: 1, node: NodeId(0) },
-        )
-        .unwrap(),
-    );
+    // A new one, since a folder that an earlier run has left may be of another format.
+    let path = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
+    let folder = Arc::new(Folder::open(&path, Identity { cluster: 1, node: NodeId(0) }).unwrap());
     std::thread::spawn(move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             serve(listener.try_into().unwrap(), router, limits(), folder).await.unwrap();
