@@ -25,5 +25,9 @@ damaged letter. A checkpoint's outer checksum is made good after the damage, or 
 
 Reading the decoders to write the targets showed one more: a backup's manifest that listed no graphs restored nothing, and succeeded.
 
+**Memory.** An input may cost a decoder 4 MiB. For a while the limit was 8 MiB for all, for the sake of one target: the port for other
+nodes sets aside a frame's stated length, up to 6 MiB, before the bytes have come. That target now has a limit of its own. Over the
+3,000 inputs of `cargo test` it took 4.9 MiB at most, and no other took more than 181 KiB.
+
 Not reached: what a node *does* with a well-formed call that is nonsense, and the insides of frames and log entries by way
 of their checksums (those are fed to their decoders directly). The outbox's file has no name, so only its own property test damages it.

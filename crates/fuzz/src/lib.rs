@@ -2,8 +2,8 @@
 //!
 //! A [`Target`] is a decoder, reached through its crate's public interface, and some sound inputs. The real encoders make
 //! those at the start, so they never fall behind a format. Whatever its input, a decoder must end, stay within
-//! [`HEAP_BYTES_MAX`], and not panic (`journal/fuzzing.md` has two exceptions). `cargo test` feeds each target seeded damage to its samples, and `guide.sh` hands
-//! it to libFuzzer.
+//! [`HEAP_BYTES_MAX`], and not panic; `journal/fuzzing.md` has the exceptions. `cargo test` feeds each target seeded
+//! damage to its samples, and `guide.sh` hands it to libFuzzer.
 //!
 //! ```
 //! let mut target = roundhouse_fuzz::Target::named("text_bodies").unwrap();
@@ -20,8 +20,8 @@ use std::path::Path;
 pub use damage::damage;
 pub use targets::NAMES;
 
-/// The most that one input may cost. serde believes a length up to 1 MiB before it has seen the items, and lists nest.
-pub const HEAP_BYTES_MAX: u64 = 8 << 20;
+/// The most that one input may cost. serde may believe a length up to 1 MiB before it has seen the items, and lists nest.
+pub const HEAP_BYTES_MAX: u64 = 4 << 20;
 
 /// Says whether it took its input for a sound one.
 type Decode = Box<dyn FnMut(&[u8]) -> bool>;

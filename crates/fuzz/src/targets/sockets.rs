@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_gateway::{Limits, guarded, serve, serve_tls};
-use roundhouse_host::{Host, Notice};
+use roundhouse_host::{FRAME_BYTES_MAX, Host, Notice};
 use roundhouse_keys::{Keys, client_tls};
 use roundhouse_machine::{Folder, Identity, Port};
 use roundhouse_model::NodeId;
@@ -135,14 +135,16 @@ pub(super) fn peers() -> Target {
             error = eavesdrop(tap, &address, &mut wire) => panic!("{error:?}"),
         }
     });
-    Target::new([sample], move |wire| {
+    let target = Target::new([sample], move |wire| {
         runtime.block_on(async {
             let mut socket = TcpStream::connect(&address).await.expect("the node listens");
             let _may_have_hung_up = socket.write_all(wire).await.and(socket.shutdown().await);
             drop(timeout(ANSWER_TIMEOUT, socket.read_to_end(&mut Vec::new())).await.expect("the node hangs"));
         });
         std::iter::from_fn(|| heard.try_recv().ok()).count() > 0
-    })
+    });
+    // A frame's length is believed, up to the largest that a node may send. Its memory comes out of the network's budget.
+    Target { heap_bytes_max: FRAME_BYTES_MAX as u64 + (1 << 20), ..target }
 }
 
 /// Passes one connection on to `address`, and adds what the caller sends to `wire`.
