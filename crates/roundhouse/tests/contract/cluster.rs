@@ -1,10 +1,12 @@
 //! A cluster in a temporary folder, handled as an outside program would.
 
 use std::fs;
+use std::io::read_to_string;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
+use procfs::process::Process;
 use roundhouse_client::{ClusterFile, NodeEntry};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -18,6 +20,8 @@ pub struct Cluster {
     flags: String,
     pub nodes: Vec<NodeEntry>,
     pub gateways: Vec<Gateway>,
+    /// Each node's folder in `/proc`, held open. A process id may go to a stranger once the node has ended.
+    processes: Vec<Option<Process>>,
     restarted: Vec<Child>,
 }
 
@@ -34,7 +38,8 @@ impl Cluster {
     pub fn new(node_count: usize, flags: &str) -> Self {
         let (dir, flags) =
             (TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), format!("--nodes {node_count} {flags}"));
-        let mut cluster = Self { dir, flags, nodes: Vec::new(), gateways: Vec::new(), restarted: Vec::new() };
+        let (nodes, gateways, processes, restarted) = Default::default();
+        let mut cluster = Self { dir, flags, nodes, gateways, processes, restarted };
         cluster.up();
         cluster
     }
@@ -44,6 +49,7 @@ impl Cluster {
         assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
         let file = ClusterFile::read(&self.dir.path().join("cluster.json")).unwrap();
         self.gateways = file.gateways().map(Gateway::new).collect();
+        self.processes = file.nodes.iter().map(|node| Process::new(node.pid as i32).ok()).collect();
         self.nodes = file.nodes;
     }
 
@@ -60,7 +66,7 @@ impl Cluster {
 
     /// A number from a node's `/proc/PID/status`, unless the node has ended.
     fn process_status(&self, node: usize, field: &str) -> Option<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.nodes[node].pid)).ok()?;
+        let status = read_to_string(self.processes[node].as_ref()?.open_relative("status").ok()?).ok()?;
         status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().next()?.parse().ok()
     }
 
@@ -94,6 +100,7 @@ impl Cluster {
         let command = &self.nodes[node].command;
         let child = Command::new(&command[0]).args(&command[1..]).stdin(Stdio::null()).spawn().unwrap();
         self.nodes[node].pid = child.id();
+        self.processes[node] = Process::new(child.id() as i32).ok();
         self.restarted.push(child);
     }
 
