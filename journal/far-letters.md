@@ -13,8 +13,8 @@ In the simulation, with 25 nodes, no twins and 150 to 180 ms on every frame, ove
 
 | | requests for letters | bytes sent again | bytes posted |
 |---|--:|--:|--:|
-| fixed patience | 21,631 | 13.6 MB | 8.6 MB |
-| **learned** | 5,630 | 1.1 MB | 8.6 MB |
+| fixed patience (bbedb91) | 21,631 | 13.6 MB | 8.6 MB |
+| **learned** (d65494a) | 5,630 | 1.1 MB | 8.6 MB |
 
 It did not make those jobs faster (the whole story took 42 s before and 44 s after), since simulated bytes are free. The requests that remain include those of idle cells,
 which ask their relay for a page about once a second.

@@ -15,7 +15,7 @@ whichever log node answered first, and the leader is the first to know of a comm
 
     roundhouse bench dense --edges 50M --nodes 128 --rate 3M --markets 2 --nice 19 --duration 30s --settle 1s --quality-samples 1
 
-The two commits ran by turns on a 32-core virtual machine, whose host took up to a third of its CPU. My limit of 170 s a run
+The two commits ran by turns on a 32-core virtual machine, whose host took up to a third of its CPU. Our limit of 170 s a run
 was too short: it stopped two runs before the change and one after it while their answers were being checked, so they gave no figures.
 They were the slower ones. In the other three all answers were correct.
 
@@ -54,7 +54,7 @@ Seeds 1 to 3, side by side on a busy machine, with a patch that held every frame
 
 | | load, s | freshness p50, ms | p99, ms |
 |---|---|---|---|
-| one call (the commit before a6ced06) | 11.1, 11.1, 11.4 | 1086, 1125, 1082 | 1493, 1596, 1470 |
+| one call (afeeb2d) | 11.1, 11.1, 11.4 | 1086, 1125, 1082 | 1493, 1596, 1470 |
 | **several** (a6ced06) | 5.8, 6.1, 6.0 | 1032, 1001, 984 | 1594, 1461, 1325 |
 
 ## 3M a second: the log's syncs
@@ -70,7 +70,7 @@ and a disk that also takes checkpoints does not give them. Now a full entry neve
 
 | seeds 1 to 3, by turns on a busy machine | load, s | peak memory, MiB |
 |---|---|---|
-| before | 13.1, 12.9, 13.7 | 30, 23, 30 |
+| before (60f7a85) | 13.1, 12.9, 13.7 | 30, 23, 30 |
 | **after** (27643c7) | 4.5, 4.1, 4.5 | 27, 31, 29 |
 
 On 16 nodes it made no difference (10.4 to 11.5 s), most likely because gateways that share their nodes hold only about two such requests each. On 24 nodes with 20 ms added it was 6.8, 5.9 and

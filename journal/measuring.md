@@ -32,7 +32,7 @@ had other work as well, one run each:
 | its generator threads at nice -15 | 10.2 s | 0.76 cores |
 | the nodes at nice 19, sessions included (`--nice 19`) | 0 | 1.28 cores |
 
-My wrong guess was that threads compete. With `sched_autogroup_enabled`, Linux shares the CPU first between sessions,
+Our wrong guess was that threads compete. With `sched_autogroup_enabled`, Linux shares the CPU first between sessions,
 and every node is a session. The whole benchmark had the weight of one node, whatever its threads' priority.
 
 `--nice` is not the default, since it also lets any other program on the machine push the cluster aside: in that run

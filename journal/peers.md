@@ -13,7 +13,7 @@ Both are in `b0af9e5`. These are three runs each at 2M edges and 50k updates a s
 | edges that come first at both ends, in one random order (the textbook's greedy) | 3.7, 2.8, 9.3 | 1,068–1,122 | 0.75 |
 | **each free load proposes, and each carrier accepts one** (kept) | 1.2, 0.86, 0.85 | 691–704 | 0.79 |
 
-I expected the first to win, because one random order changes few pairs for each update. But it must keep every edge
+We expected the first to win, because one random order changes few pairs for each update. But it must keep every edge
 sorted at both of its ends in every round, and the second only at one.
 
 Either way the matching is a function of the graph alone, so it cannot keep a pair just because it was there before. One booking changes
@@ -21,7 +21,7 @@ who proposes to whom in every later round.
 
 ## A third form, which beats us
 
-I had left out feeding the last matching back in, as that is our own design of repairing residual edges, written in another system. But it is a dozen lines of
+We had left out feeding the last matching back in, as that is our own design of repairing residual edges, written in another system. But it is a dozen lines of
 ordinary differential, anyone who needed the speed would write it, and a ratio that held only until they did would mislead. So `feedback` is a peer too.
 
 A trial at 50M edges on a quiet 32-core machine (2ab265c), with one run of 2 to 3 s at each rate:
@@ -36,7 +36,7 @@ A trial at 50M edges on a quiet 32-core machine (2ab265c), with one run of 2 to 
 That is two hundred times the rate, so our lead over the fixed point comes from keeping pairs, and not from our runtime. What Roundhouse spends beyond `feedback` buys
 the step from 0.84 to 0.985 of the maximum, a replicated log, twins, and nodes of 64 MiB.
 
-Both forms get every core, vertices as 32-bit numbers that cost them nothing to assign, and an allocator that never returns a page. I did not measure those last two alone.
+Both forms get every core, vertices as 32-bit numbers that cost them nothing to assign, and an allocator that never returns a page. We did not measure those last two alone.
 
 What failed: loading `feedback` in one batch. The next batch must take all 50M edges out of the fixed point again, which had not ended after a minute on a busy machine.
 It is now loaded 500,000 edges at a time.

@@ -11,7 +11,7 @@ Ciphertext cannot be peeked at, so TLS does not fit under it.
 | a second server, on hyper | two sets of caps and of behaviour to keep right |
 | **decrypt each client into a loopback connection to the one server** | one file; it costs a copy, and buffers for each client |
 
-We built only the last, at first on tokio-rustls. By its limits a stranger could make a gateway hold about 90 KiB, so one
+We built only the last, at first on tokio-rustls (last in 1ad47ad). By its limits a stranger could make a gateway hold about 90 KiB, so one
 kept only 64 such clients, or 400 with a node to itself. The longest idle gave way.
 
 `bench dense --edges 1M --rate 50k --duration 10s` against nine nodes, at 435e125 in the test profile. These are single runs

@@ -67,10 +67,10 @@ checkpoints, election, loss of quorum and replacement of a worker. It allows 1.5
 | a log node's peers without a quorum, before | 63 | 168 | 331 |
 | after | 49 | 117 | 217 |
 
-I first let a node pass over four deputies. The test then failed, as a large squad still crowded onto its fifth. It later caught a fifth thing:
+We first let a node pass over four deputies. The test then failed, as a large squad still crowded onto its fifth. It later caught a fifth thing:
 deputies that keep three calls under way sent all three again and again during an election. One that is out of touch now keeps one.
 
-For the board I considered keeping a list of recent
+For the board we considered keeping a list of recent
 differences on each node. Versions in the board need no list, no cap and no agreement on where one difference ends.
 
 ## The leader's bytes

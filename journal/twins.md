@@ -80,8 +80,8 @@ cell's runner first, and waited 2 s for no answer. It now asks the keepers first
 
 | gap at each pause, s (busy machine) | seed 1 | seed 2 | seed 3 |
 |---|---|---|---|
-| runners first | 1.10, 1.23, **3.00**, **2.96** | 1.08, 1.03, **2.81**, **2.95** | 1.28, **3.03**, **2.85**, 0.13 |
-| keepers first | 0.92, 1.05, 0.89, 0.99 | 1.07, 0.91, 1.00, 1.05 | 1.01, 1.09, 0.97, 0.15 |
+| runners first (877bf7a) | 1.10, 1.23, **3.00**, **2.96** | 1.08, 1.03, **2.81**, **2.95** | 1.28, **3.03**, **2.85**, 0.13 |
+| keepers first (fe12eef) | 0.92, 1.05, 0.89, 0.99 | 1.07, 0.91, 1.00, 1.05 | 1.01, 1.09, 0.97, 0.15 |
 
 The runs on 128 nodes were not repeated with this. It should bring their pauses down to about their kills, which also miss 2 s, so the choice stands.
 
@@ -102,7 +102,7 @@ checkpoints after a sixth of the usual work, and not two fifths. The two ran sid
 
 | gap, s, over 18 failures of the leader | least | median | second most | most |
 |---|--:|--:|--:|--:|
-| before | 0.99 | 1.41 | 1.94 | 2.00 |
+| before (51e39b4) | 0.99 | 1.41 | 1.94 | 2.00 |
 | after (011ef3b, d6ea340) | 0.90 | 1.28 | 1.51 | 1.83 |
 
 It also showed that slow empty jobs could call for checkpoints, and those for more empty jobs, for ever. A small cluster that must do better should run with `--twins on`.

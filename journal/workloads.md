@@ -25,7 +25,7 @@ lack carriers, and popularity with a heavy tail. All figures are from
 After 50M more updates, `dense` still had exactly 50M edges, degrees of 5 / 51 / 817 / 11,945, and greedy at 0.758.
 
 Two things that they do not test:
-- **`wide` is easy to match well.** At a mean degree of 2.5, pairing off leaves solves nearly all of it. I expected
+- **`wide` is easy to match well.** At a mean degree of 2.5, pairing off leaves solves nearly all of it. We expected
   classes to make it harder, and they did not: greedy reached 0.887 with two classes and 0.888 with one. It tests
   memory. `half`, `paths` and `layers` test quality on sparse graphs.
 - **`dense` says nothing about `upper_bound`.** Its maximum matches the whole of the smaller side, which has 1.4% fewer
@@ -51,7 +51,7 @@ bookings take vertices that have edges.
 | it adds a cancelling entry to the carrier's list, and lists are fetched ahead (`dd78ecb`) | 3.73M, 3.55M, 3.51M |
 | the same with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 5.39M, 5.14M, 5.30M |
 
-I had guessed 10M a second. What is left is misses of the cache and the TLB. On a busy machine one thread fell to 2.8M,
+We had guessed 10M a second. What is left is misses of the cache and the TLB. On a busy machine one thread fell to 2.8M,
 so higher rates use `--markets`, which splits the graph into unconnected parts with a thread each.
 
 An id is a bijective scramble of (place, generation). So ids never repeat, and a published pair leads back to its places
