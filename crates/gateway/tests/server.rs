@@ -129,6 +129,21 @@ fn a_body_in_tiny_chunks_never_stalls_on_half_a_line() {
     assert!(rest(socket).unwrap().ends_with(&"hello".repeat(20_000)));
 }
 
+/// The same for half a request, which the end of a full window nearly always cuts off.
+#[test]
+fn a_flood_of_pipelined_requests_never_stalls_on_half_of_one() {
+    let post = |bytes| format!("POST /hello HTTP/1.1\r\nContent-Length: {bytes}\r\n\r\n{}", "x".repeat(bytes));
+    let padded = format!("GET /hello HTTP/1.1\r\nPadding: {}\r\n\r\n", "x".repeat(7_000));
+    let address = start();
+    for (requests, count) in [(post(4_000), 2_000), (padded.clone(), 1_000), (post(100_000) + &padded.repeat(9), 100)] {
+        let socket = open(address, "");
+        let (mut writer, sent) = (socket.try_clone().unwrap(), requests.repeat(count) + CLOSE);
+        let sent_count = sent.matches("HTTP/1.1").count();
+        std::thread::spawn(move || writer.write_all(sent.as_bytes()));
+        assert_eq!(rest(socket).unwrap().matches("HTTP/1.1").count(), sent_count);
+    }
+}
+
 #[test]
 fn a_broken_stream_never_looks_whole() {
     let address = start();

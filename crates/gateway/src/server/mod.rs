@@ -15,6 +15,7 @@ mod spool;
 mod tls;
 
 use std::io;
+use std::net::TcpStream as IdleSocket;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ use tower::ServiceExt;
 
 use self::head::{Framing, Manners};
 use self::lobby::{Arrival, Lobby};
-use self::receive::Failure;
+use self::receive::{Failure, Received, Start};
 use self::socket::Client;
 use self::spool::Spooler;
 pub use self::tls::serve_tls;
@@ -51,7 +52,7 @@ struct Server {
     /// Requests with a body and those without take turns apart, so that a flood of one does not hold up the other.
     reads: Arc<Semaphore>,
     writes: Arc<Semaphore>,
-    to_lobby: mpsc::UnboundedSender<std::net::TcpStream>,
+    to_lobby: mpsc::UnboundedSender<IdleSocket>,
 }
 
 /// Serves `router` to the clients of `listener`, with scratch files on `disk`. It ends only if it cannot poll sockets.
@@ -83,10 +84,10 @@ pub async fn serve(listener: TcpListener, router: Router, limits: Limits, disk: 
                 sockets.drain(..).for_each(|socket| lobby.admit(socket, waiting_max.saturating_sub(queued)));
             }
             arrivals = lobby.arrivals() => {
-                for arrival in arrivals? {
-                    match arrival.framing.ok().filter(Framing::is_small) {
-                        Some(framing) => drop(queues[usize::from(framing.has_body())].try_send(arrival)),
-                        None => drop(tokio::spawn(server.clone().attend(arrival, None))),
+                for Arrival { socket, framing } in arrivals? {
+                    match framing.ok().filter(Framing::is_small) {
+                        Some(framing) => drop(queues[usize::from(framing.has_body())].try_send((socket, framing))),
+                        None => drop(tokio::spawn(server.clone().attend(socket, Start::Head(framing)))),
                     }
                 }
                 // Lets the new tasks take their places, and displace others, before there are more of them.
@@ -117,37 +118,43 @@ impl Server {
     }
 
     /// Small requests wait for their turn in a queue, while their bytes are still the kernel's.
-    async fn call_in_turn(self: Arc<Self>, mut queued: mpsc::Receiver<Arrival>, turns: Arc<Semaphore>) {
-        while let Some(arrival) = queued.recv().await {
-            let turn = turns.clone().acquire_owned().await.ok();
-            tokio::spawn(self.clone().attend(arrival, turn));
+    async fn call_in_turn(self: Arc<Self>, mut queued: mpsc::Receiver<(IdleSocket, Framing)>, turns: Arc<Semaphore>) {
+        while let Some((socket, framing)) = queued.recv().await
+            && let Ok(turn) = turns.clone().acquire_owned().await
+        {
+            tokio::spawn(self.clone().attend(socket, Start::Whole(framing, turn)));
         }
     }
 
-    /// Answers one request, and sends its connection back to the lobby if it can take another.
-    async fn attend(self: Arc<Self>, Arrival { socket, framing }: Arrival, turn: Option<Turn>) -> io::Result<()> {
-        let socket = TcpStream::from_std(socket)?;
-        let received = match framing {
-            Ok(framing) => self.receive(&socket, framing, turn).await.map(|received| (received, framing.manners)),
-            Err(malformed) => Err(malformed.into()),
-        };
+    /// Answers a request, and sends its connection back to the lobby if it can take another.
+    async fn attend(self: Arc<Self>, socket: IdleSocket, start: Start) -> io::Result<()> {
+        let (socket, mut next) = (TcpStream::from_std(socket)?, Some(start));
+        while let Some(start) = next {
+            if !self.answer(&socket, start).await?.keeps_alive {
+                return Ok(());
+            }
+            next = Start::left_over(&socket);
+        }
+        let _ = self.to_lobby.send(socket.into_std()?);
+        Ok(())
+    }
+
+    async fn answer(&self, socket: &TcpStream, start: Start) -> io::Result<Manners> {
+        let received = self.receive(socket, start).await;
         let is_refused = received.is_err();
         let (response, manners) = match received {
-            Ok(((request, _turn), manners)) => {
+            Ok(Received { request, manners, turn: _turn }) => {
                 let Ok(response) = Box::pin(self.router.clone().oneshot(request)).await;
                 (response, manners)
             }
             Err(Failure::Refused(error)) => (error.into_response(), Manners::LAST),
             Err(Failure::Disconnected(error)) => return Err(error),
         };
-        let mut client = Client::new(&socket, &self.downloads);
+        let mut client = Client::new(socket, &self.downloads);
         send::respond(&mut client, &self.spooler, response, manners).await?;
         if is_refused {
             client.hear_out().await?;
         }
-        if manners.keeps_alive {
-            let _ = self.to_lobby.send(socket.into_std()?);
-        }
-        Ok(())
+        Ok(manners)
     }
 }

@@ -7,8 +7,8 @@ use axum::http::Request;
 use httparse::{EMPTY_HEADER, Status};
 use tokio::net::TcpStream;
 
-use super::head::{self, Framing, Malformed};
-use super::socket::{self, Client};
+use super::head::{self, Framing, Malformed, Manners};
+use super::socket::{self, Client, PEEK_BYTES};
 use super::spool::Spool;
 use super::{Server, Turn};
 use crate::BODY_BYTES_MAX;
@@ -46,35 +46,94 @@ fn cannot_spool(error: io::Error) -> Failure {
     Failure::Refused(Error::unavailable(format!("this node's disk cannot hold the body: {error}")))
 }
 
+/// A request that can be worked on.
+pub(super) struct Received {
+    pub request: Request<Body>,
+    pub manners: Manners,
+    pub turn: Turn,
+}
+
+/// How much of a request is in the kernel.
+pub(super) enum Start {
+    /// All of it. It is small, and has had to wait for its turn there.
+    Whole(Framing, Turn),
+    /// Its head, which may be wrong.
+    Head(Result<Framing, Malformed>),
+    /// Too little to tell, and that came with the request before it.
+    ///
+    /// It cannot wait there. The kernel charges for all of a large packet until its last byte has been read, and so may
+    /// never make room for the rest.
+    Fragment,
+}
+
+impl Start {
+    /// What a client has sent behind a request that has been answered, if the lobby must not wait for the rest.
+    pub fn left_over(socket: &TcpStream) -> Option<Self> {
+        let is_fragment = |bytes: &[u8]| Some(!bytes.is_empty() && head::frame_small(bytes).is_none());
+        socket::try_peek(socket, is_fragment).unwrap_or(false).then_some(Self::Fragment)
+    }
+}
+
 impl Server {
-    /// The request that `framing` describes, and its turn to be worked on. A small one has its turn already.
-    pub(super) async fn receive(
-        &self,
-        socket: &TcpStream,
-        framing: Framing,
-        turn: Option<Turn>,
-    ) -> Result<(Request<Body>, Turn), Failure> {
-        let head_bytes = framing.head_bytes as usize;
-        if let Some(turn) = turn {
-            let request = socket::try_read(socket, framing.known_bytes(), |bytes| match bytes.len() {
-                count if count < framing.known_bytes() => Err(Malformed::Syntax),
-                _ => head::request(&bytes[..head_bytes], bytes[head_bytes..].to_vec().into()),
-            });
-            return Ok((request??, turn));
-        }
+    /// Takes the request that begins with `start`.
+    pub(super) async fn receive(&self, socket: &TcpStream, start: Start) -> Result<Received, Failure> {
         let mut client = Client::new(socket, &self.uploads);
+        match start {
+            Start::Whole(framing, turn) => {
+                let head_bytes = framing.head_bytes as usize;
+                let request = socket::try_read(socket, framing.known_bytes(), |bytes| match bytes.len() {
+                    count if count < framing.known_bytes() => Err(Malformed::Syntax),
+                    _ => head::request(&bytes[..head_bytes], bytes[head_bytes..].to_vec().into()),
+                });
+                Ok(Received { request: request??, manners: framing.manners, turn })
+            }
+            Start::Head(framing) => self.receive_rest(client, framing?, Vec::new()).await,
+            Start::Fragment => {
+                let (framing, taken) = self.take_until_framed(&mut client).await?;
+                self.receive_rest(client, framing, taken).await
+            }
+        }
+    }
+
+    /// Takes bytes until they frame a request together with those in the kernel. Returns those that it took.
+    async fn take_until_framed(&self, client: &mut Client<'_>) -> Result<(Framing, Vec<u8>), Failure> {
+        let mut spool = self.spooler.spool(PEEK_BYTES).map_err(cannot_spool)?;
+        loop {
+            let look = |fresh: &[u8]| {
+                let framed = |taken: Vec<u8>| head::frame_small(&[&taken, fresh].concat()).map(|it| (it, taken));
+                (!fresh.is_empty()).then(|| (fresh.len(), spool.peek(PEEK_BYTES).map(framed)))
+            };
+            let (fresh_bytes, framed) = client.wait(socket::peek(client.socket, look)).await?;
+            if let Some((framing, taken)) = framed.map_err(cannot_spool)? {
+                return Ok((framing?, taken));
+            }
+            copy(client, fresh_bytes, &mut spool).await?;
+        }
+    }
+
+    /// Spools the request of which `taken` has left the kernel, and waits for its turn.
+    async fn receive_rest(
+        &self,
+        mut client: Client<'_>,
+        framing: Framing,
+        taken: Vec<u8>,
+    ) -> Result<Received, Failure> {
+        let head_bytes = framing.head_bytes as usize;
         let bytes_max = head_bytes + framing.body_bytes.map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
         let mut spool = self.spooler.spool(bytes_max).map_err(cannot_spool)?;
+        spool.append(&taken).map_err(cannot_spool)?;
+        drop(taken);
         if framing.expects_continue {
             client.try_write(&mut &b"HTTP/1.1 100 Continue\r\n\r\n"[..])?;
         }
-        copy(&mut client, framing.known_bytes(), &mut spool).await?;
+        copy(&mut client, framing.known_bytes() - spool.unread_bytes(), &mut spool).await?;
         if framing.body_bytes.is_none() {
             copy_chunks(&mut client, &mut spool).await?;
         }
-        let turn = client.wait(async { self.writes.clone().acquire_owned().await.map_err(io::Error::other) }).await?;
+        let turns = if framing.has_body() { &self.writes } else { &self.reads };
+        let turn = client.wait(async { turns.clone().acquire_owned().await.map_err(io::Error::other) }).await?;
         let head = spool.take(head_bytes).map_err(cannot_spool)?;
-        Ok((head::request(&head, Body::new(spool))?, turn))
+        Ok(Received { request: head::request(&head, Body::new(spool))?, manners: framing.manners, turn })
     }
 }
 

@@ -18,7 +18,8 @@ use tokio::time::timeout;
 use super::head::{HEAD_BYTES_MAX, SMALL_BODY_BYTES_MAX};
 use crate::places::{Place, Places};
 
-const PEEK_BYTES: usize = HEAD_BYTES_MAX + SMALL_BODY_BYTES_MAX;
+/// The longest small request.
+pub(super) const PEEK_BYTES: usize = HEAD_BYTES_MAX + SMALL_BODY_BYTES_MAX;
 const READ_BYTES: usize = 64 << 10;
 /// A client that neither sends nor takes anything for this long, in the middle of a message, is dropped.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
