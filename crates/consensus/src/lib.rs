@@ -50,6 +50,7 @@ pub mod planted;
 mod raft;
 mod recovery;
 mod replace;
+mod rounds;
 mod serve;
 mod state_machine;
 mod status;

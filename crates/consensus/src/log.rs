@@ -1,7 +1,6 @@
 //! The handle through which a node uses the log.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use openraft::ReadPolicy;
@@ -9,13 +8,14 @@ use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
 use parking_lot::RwLock;
 use roundhouse_host::Host;
 use roundhouse_model::{Generation, NodeId};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::replace::Replacer;
+use crate::rounds::Rounds;
 use crate::timing::PROPOSAL_TIMEOUT;
-use crate::types::{Command, Payload, Raft, encode};
+use crate::types::{Command, Payload, Raft, Term, Types, encode};
 use crate::{Failure, StateMachine, Status, Unreadable};
 
 /// The largest encoded command. Proposing a larger one is a bug.
@@ -41,10 +41,10 @@ pub struct Log<M>(Arc<Shared<M>>);
 struct Shared<M> {
     node: Arc<Node>,
     state: Arc<RwLock<M>>,
-    /// How many rounds of [`Log::confirm`] have begun.
-    rounds_begun: AtomicU64,
-    /// The last one that has ended, and the index that it confirmed. Whoever holds this may run the next.
-    last_round: Mutex<(u64, Result<u64, Failure>)>,
+    /// Each ends in the index that it confirmed.
+    confirmations: Rounds<Result<u64, Failure>>,
+    /// Each ends in the term in which this node led.
+    vouchers: Rounds<Result<Term, Failure>>,
 }
 
 impl<M> Clone for Log<M> {
@@ -60,7 +60,7 @@ impl<M: StateMachine> Log<M> {
         let node = Arc::new(Node::new(host, settings, state.clone()));
         crate::serve::serve(&node);
         tokio::spawn(crate::life::run(node.clone()));
-        Self(Arc::new(Shared { node, state, rounds_begun: AtomicU64::new(0), last_round: Mutex::new((0, Ok(0))) }))
+        Self(Arc::new(Shared { node, state, confirmations: Rounds::new(), vouchers: Rounds::new() }))
     }
 
     /// Appends `command`, and answers once a majority has synced it and this node has applied it.
@@ -91,14 +91,19 @@ impl<M: StateMachine> Log<M> {
     /// It takes a round of messages to a majority that begins after the call. Callers that wait together share one.
     /// Read the state before awaiting anything else.
     pub async fn confirm(&self) -> Result<(), Failure> {
-        let needed = self.0.rounds_begun.load(Ordering::Relaxed) + 1;
-        let mut last_round = self.0.last_round.lock().await;
-        if last_round.0 < needed {
-            let round = self.0.rounds_begun.fetch_add(1, Ordering::Relaxed) + 1;
-            *last_round = (round, self.confirm_alone().await);
-        }
+        let index = self.0.confirmations.join(self.confirm_alone()).await?;
         // The node may have started over, and its state gone back, while this caller waited for its turn.
-        if last_round.1? <= *self.0.node.applied.borrow() { Ok(()) } else { Err(Failure::Unsure) }
+        if index <= *self.0.node.applied.borrow() { Ok(()) } else { Err(Failure::Unsure) }
+    }
+
+    /// Returns once this node's state holds all that any node's held on a return from this, before the call.
+    ///
+    /// That is enough for reads that must never go backward. Unlike [`Log::confirm`], it does not wait for entries that
+    /// are committed and not yet applied, and so never for the disk. Read the state before awaiting anything else.
+    pub async fn vouch(&self) -> Result<(), Failure> {
+        let term = self.0.vouchers.join(self.vouch_alone()).await?;
+        // An entry of its own term comes after all that earlier leaders had, and the round shows that there is no later.
+        if *self.0.node.applied_term.lock() == term { Ok(()) } else { Err(Failure::Unsure) }
     }
 
     /// Looks at the state. It holds only committed commands, but goes back to the cut if the node must start over.
@@ -144,13 +149,17 @@ impl<M: StateMachine> Log<M> {
 
     async fn confirm_alone(&self) -> Result<u64, Failure> {
         let raft = self.raft()?;
-        match self.while_leading(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await? {
-            Ok(confirmed) => Ok(confirmed.index()),
-            Err(RaftError::APIError(LinearizableReadError::ForwardToLeader(to))) => {
-                Err(Failure::NotLeader(to.leader_id.map(NodeId)))
-            }
-            Err(_) => Err(Failure::Unsure),
-        }
+        let confirmed = self.while_leading(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+        Ok(confirmed.map_err(unproved)?.index())
+    }
+
+    async fn vouch_alone(&self) -> Result<Term, Failure> {
+        let (raft, copy) = (self.raft()?, self.0.node.life().copy.ok_or(Failure::NotLeader(None))?);
+        let term = copy.vote().leader_id;
+        let proof = self.while_leading(raft.get_read_linearizer(ReadPolicy::ReadIndex)).await?;
+        let _not_waited_for = proof.map_err(unproved)?;
+        // Terms only rise, so if it is still the same, the round was made in it.
+        if copy.vote().leader_id == term { Ok(term) } else { Err(Failure::Unsure) }
     }
 
     /// openraft, if this node is the leader.
@@ -168,5 +177,12 @@ impl<M: StateMachine> Log<M> {
             done = timeout(PROPOSAL_TIMEOUT, work) => done.map_err(|_| Failure::Unsure),
             _ = status.wait_for(|status| !status.is_leading) => Err(Failure::Unsure),
         }
+    }
+}
+
+fn unproved(error: RaftError<Types, LinearizableReadError<Types>>) -> Failure {
+    match error {
+        RaftError::APIError(LinearizableReadError::ForwardToLeader(to)) => Failure::NotLeader(to.leader_id.map(NodeId)),
+        _ => Failure::Unsure,
     }
 }

@@ -232,7 +232,7 @@ fn a_paused_copy_costs_one_hedge_and_is_then_asked_last() {
         assert_eq!(stage.get("/left/1?batch=2"), (200, Some(r#"{"batch":2,"left":1,"right":2}"#.into())));
         (stage.world.now() - start).as_millis()
     });
-    assert!((20..50).contains(&waits_ms[0]) && waits_ms[1] < 20, "{waits_ms:?}");
+    assert!((10..20).contains(&waits_ms[0]) && waits_ms[1] < 10, "{waits_ms:?}");
 }
 
 #[test]
@@ -252,6 +252,16 @@ fn a_stream_is_whole_or_is_cut_off() {
     assert_eq!(stage.get("/pairs?batch=200000"), (200, None));
     stage.script.lock().unreadable = Some(0);
     assert_eq!(["/pairs?batch=3", "/pairs?batch=200000"].map(|tail| stage.get(tail).0), [503, 503]);
+}
+
+#[test]
+fn a_batch_that_expires_while_it_is_being_read_is_gone_and_not_unavailable() {
+    let mut stage = Stage::new(&[0, 1, 3]);
+    *stage.script.lock() = Script { unreached: Some(1), unreadable: Some(0), ..Script::default() };
+    let readers = ["/left/0?batch=1", "/pairs?batch=1", "/changes?from=1&batch=3"].map(|tail| stage.begin_get(tail));
+    stage.world.run_for(Duration::from_secs(1));
+    stage.script.lock().oldest = 3;
+    assert_eq!(readers.map(|reader| stage.finish(reader).0), [410; 3]);
 }
 
 /// The round trips that a `GET` takes, when each is 150 ms by the simulated clock, and the lines of its answer.

@@ -11,7 +11,7 @@ use crate::{FromLeader, Holding, PackedChanges, Vitals};
 
 /// Asks the leader for a measure's newest results.
 ///
-/// The leader first proves to a majority that it still leads, so the answer has all that was published before the call.
+/// The leader first proves to a majority that it still leads, so the answer has all that any gateway was told before.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Newest {
     /// Whose results.

@@ -142,8 +142,17 @@ impl Office {
 
     /// Returns once the ledger holds everything that was committed before the call.
     pub async fn confirm(&self) -> FromLeader<()> {
-        // A failed proof did nothing, so the caller is free to ask another node.
-        self.log.confirm().await.map_err(|_| NotServed::NotLeader(self.status.borrow().leader))
+        self.log.confirm().await.map_err(|_| self.unproved())
+    }
+
+    /// Returns once the ledger holds all that any leader has shown after a call of this, before this call.
+    pub async fn vouch(&self) -> FromLeader<()> {
+        self.log.vouch().await.map_err(|_| self.unproved())
+    }
+
+    /// A failed proof did nothing, so the caller is free to ask another node.
+    fn unproved(&self) -> NotServed {
+        NotServed::NotLeader(self.status.borrow().leader)
     }
 
     /// Waits, as the leader, until `is_ready` holds or `deadline` has passed. Says whether it holds.

@@ -50,7 +50,7 @@ async fn newest(office: Arc<Office>, Newest { measure, after, wait_ms }: Newest)
     }
     let deadline = Instant::now() + Duration::from_millis(wait_ms.into()).min(NEWEST_WAIT_MAX);
     office.lead_until(deadline, |ledger, _| Some(ledger.newest(measure)) > after).await?;
-    office.confirm().await?;
+    office.vouch().await?;
     // Not a plain read: a node whose disk has just failed steps down, and its ledger goes back to the cut.
     office.lead(|ledger, _| ledger.publishing(measure, after))
 }

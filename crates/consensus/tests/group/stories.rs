@@ -7,6 +7,7 @@ use roundhouse_model::NodeId;
 use roundhouse_sim_machine::{DiskCopy, Weather};
 
 use crate::group::{Group, SECOND};
+use crate::tally::Command;
 use crate::tally::Tally;
 
 const FAR: Weather = Weather { delay_ms: 70..=75, ..Weather::CALM };
@@ -90,6 +91,26 @@ fn a_deaf_leader_confirms_nothing_and_is_replaced() {
     assert!(group.world.now() - cut_at < 2 * SECOND);
     let command = group.command(0);
     assert!(matches!(group.propose(old, command), Err(Failure::NotLeader(_))));
+}
+
+#[test]
+fn a_leader_vouches_while_its_disk_holds_up_what_it_applies_but_not_once_it_is_cut_off() {
+    let mut group = Group::start(6, 3);
+    let leader = group.wait_for_health();
+    group.world.set_slowness(leader, 2_000);
+    // Saving the state at a cut point holds up the entries after it, which the followers' disks commit meanwhile.
+    let command = group.command(0);
+    let _proposals = [Command::Checkpoint, command].map(|command| group.spawn_proposal(leader, command));
+    group.run_for(Duration::from_millis(30));
+    let [vouching, confirming] = [(); 2].map(|()| group.log(leader));
+    let mut confirmed = group.world.spawn(leader, |_| async move { confirming.confirm().await });
+    assert_eq!(group.world.run(leader, |_| async move { vouching.vouch().await }), Ok(()));
+    group.run_for(Duration::from_millis(30));
+    assert_eq!(confirmed.poll(), None);
+
+    group.world.cut(&group.others(leader), &[leader]);
+    let log = group.log(leader);
+    assert_eq!(group.world.run(leader, |_| async move { log.vouch().await }), Err(Failure::Unsure));
 }
 
 #[test]

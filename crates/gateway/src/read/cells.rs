@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::error::Error;
 
 /// How long a copy has a lookup to itself before the next one is asked too.
-const HEDGE_AFTER: Duration = Duration::from_millis(20);
+const HEDGE_AFTER: Duration = Duration::from_millis(10);
 /// How long a copy that failed, or was overtaken, is asked last.
 const SHUN_FOR: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_millis(1500);

@@ -101,6 +101,11 @@ impl Results {
         }
     }
 
+    /// What to tell a client when reading `batch` ended in `error`: 410 if it has expired meanwhile.
+    pub fn explain(&self, batch: Batch, error: Error) -> Error {
+        if self.follower.catalog.borrow().standing(batch) == Standing::Expired { expired(batch) } else { error }
+    }
+
     async fn at_least(&self, batch: Batch, wait: Duration) -> Result<Published, Error> {
         let suitable = || self.at_hand().filter(|result| result.batch >= batch);
         if suitable().is_none() && !wait.is_zero() {
@@ -124,11 +129,11 @@ impl Results {
             Standing::Readable(result) => Ok(result),
             Standing::Skipped => Err(Error::not_found(format!("this measure skipped batch {batch}"))),
             Standing::Unheard => Err(Error::not_found(format!("batch {batch} has not been published"))),
-            Standing::Expired => Err(Error::gone(format!("batch {batch} is no longer readable"))),
+            Standing::Expired => Err(expired(batch)),
         }
     }
 
-    /// Makes sure that the catalog has all that was published before now.
+    /// Makes sure that the catalog has all that any gateway had heard of before now.
     async fn confirm(&self) -> Result<(), Error> {
         let patience = SILENCE_MAX.saturating_sub(self.follower.heard_at.lock().elapsed()).max(BRIEF_WAIT);
         let confirmed = timeout(patience, async { while !self.confirmation.ask().await {} }).await;
@@ -138,6 +143,10 @@ impl Results {
             )
         })
     }
+}
+
+fn expired(batch: Batch) -> Error {
+    Error::gone(format!("batch {batch} is no longer readable"))
 }
 
 impl Follower {

@@ -94,12 +94,7 @@ pub(super) async fn top(
         changes_max: ScanPage::CHANGES_MAX as u16,
     });
     let ranking = Ranking { gateway: gateway.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
-    let answer = ranking.respond(result.batch).await;
-    if let (Err(_), Wanted::Exactly(_)) = (&answer, wanted) {
-        // It may have expired meanwhile, which is 410 and not 503.
-        results.choose(wanted).await?;
-    }
-    answer
+    ranking.respond(result.batch).await.map_err(|error| results.explain(result.batch, error))
 }
 
 /// The vertices of an answer that are still to come.

@@ -1,9 +1,11 @@
 //! The matching's headline, and the mate of one vertex.
 
+use std::pin::pin;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use futures::future::{OptionFuture, join};
+use futures::future::{Either, select};
 use roundhouse_matching::{Side, Summary};
 use roundhouse_plan::MATCHING;
 use roundhouse_protocol::{Holding, Lookup, Published};
@@ -102,29 +104,39 @@ pub(super) async fn right(State(gateway): Shared, Segment(id): Segment, wanted: 
 async fn pair(gateway: &Gateway, side: Side, id: &str, wanted: Wanted) -> Result<Response, Error> {
     let id = decimal(id.as_bytes()).ok_or_else(|| Error::bad_request("an id is a decimal number below 2^64"))?;
     let results = &gateway.results[MATCHING.index()];
-    // While the leader is asked, the cell is too: the result at hand nearly always turns out to be the newest.
-    let guess = results.at_hand().filter(|_| wanted == Wanted::Newest);
-    let guessing = guess.as_ref().map(|guess| pair_in(gateway, guess, side, id, Patience::BRIEF));
-    let (result, guessed) = join(results.choose(wanted), OptionFuture::from(guessing)).await;
-    let result = result?;
-    if let Some(Ok(answer)) = guessed.filter(|_| guess.is_some_and(|guess| guess.batch == result.batch)) {
-        return Ok(answer);
-    }
-    let answer = pair_in(gateway, &result, side, id, Patience::USUAL).await;
-    match (&answer, wanted) {
-        // It may have expired meanwhile, which is 410 and not 503.
-        (Err(_), Wanted::Exactly(_)) => drop(results.choose(wanted).await?),
-        // In a partition, the copies within reach may have stopped just short of the newest result.
-        (Err(_), Wanted::AtLeast(oldest, _)) => {
-            for older in results.before(result.batch, oldest, SECOND_CHOICES_MAX) {
-                if let Ok(answer) = pair_in(gateway, &older, side, id, Patience::BRIEF).await {
-                    return Ok(answer);
+    match wanted {
+        Wanted::Newest => newest_pair(gateway, side, id).await,
+        Wanted::Exactly(batch) => {
+            let answer = pair_in(gateway, &results.choose(wanted).await?, side, id, Patience::USUAL).await;
+            answer.map_err(|error| results.explain(batch, error))
+        }
+        Wanted::AtLeast(oldest, _) => {
+            let result = results.choose(wanted).await?;
+            let mut answer = pair_in(gateway, &result, side, id, Patience::USUAL).await;
+            if answer.is_err() {
+                // In a partition, the copies within reach may have stopped just short of the newest result.
+                let mut older = results.before(result.batch, oldest, SECOND_CHOICES_MAX).into_iter();
+                while let Some(older) = older.next().filter(|_| answer.is_err()) {
+                    answer = pair_in(gateway, &older, side, id, Patience::BRIEF).await;
                 }
             }
+            answer
         }
-        _ => {}
     }
-    answer
+}
+
+/// Asks the cell while the leader is asked: the result at hand nearly always turns out to be the newest.
+async fn newest_pair(gateway: &Gateway, side: Side, id: u64) -> Result<Response, Error> {
+    let results = &gateway.results[MATCHING.index()];
+    let ask = async |result| pair_in(gateway, &result, side, id, Patience::USUAL).await;
+    let Some(guess) = results.at_hand() else { return ask(results.choose(Wanted::Newest).await?).await };
+    let guessed_batch = guess.batch;
+    let (choosing, guessing) = (pin!(results.choose(Wanted::Newest)), pin!(ask(guess)));
+    let (result, guessing) = match select(choosing, guessing).await {
+        Either::Left((result, guessing)) => (result?, Either::Left(guessing)),
+        Either::Right((answer, choosing)) => (choosing.await?, Either::Right(std::future::ready(answer))),
+    };
+    if result.batch == guessed_batch { guessing.await } else { ask(result).await }
 }
 
 async fn pair_in(

@@ -50,8 +50,10 @@ impl<S: Sync> FromRequestParts<S> for Style {
     ),
 )]
 pub(super) async fn pairs(State(gateway): Shared, wanted: Wanted, style: Style) -> Result<Response, Error> {
-    let result = gateway.results[MATCHING.index()].choose(wanted).await?;
-    style.respond(result.batch, Diff::between(&gateway, None, &result)?).await
+    let results = &gateway.results[MATCHING.index()];
+    let result = results.choose(wanted).await?;
+    let answer = style.respond(result.batch, Diff::between(&gateway, None, &result)?).await;
+    answer.map_err(|error| results.explain(result.batch, error))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -83,7 +85,8 @@ pub(super) async fn changes(
     let to = results.choose(wanted).await?;
     let (older, newer, marks) =
         if from.batch <= to.batch { (&from, &to, ["-,", "+,"]) } else { (&to, &from, ["+,", "-,"]) };
-    Style::Lines(marks).respond(to.batch, Diff::between(&gateway, Some(older), newer)?).await
+    let answer = Style::Lines(marks).respond(to.batch, Diff::between(&gateway, Some(older), newer)?).await;
+    answer.map_err(|error| results.explain(older.batch, error))
 }
 
 impl Style {
