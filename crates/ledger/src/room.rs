@@ -95,15 +95,18 @@ impl Needs {
         open_bytes.into_iter().max().unwrap_or(0)
     }
 
-    /// The claim of each cell, with `more_bytes` reserved as well, and `kept_bytes` in every cell.
-    fn claim_bytes(&self, more_bytes: &[(CellId, u64)], kept_bytes: u64, depth: Depth) -> u64 {
+    /// What is reserved in each cell, with `more_bytes` as well.
+    fn reserved_bytes(&self, more_bytes: &[(CellId, u64)], depth: Depth) -> u64 {
         let open_bytes = match depth {
             Depth::Settled => more_bytes.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0),
             _ => self.open_bytes_max(more_bytes),
         };
-        let closed_bytes = if depth >= Depth::InFlight { self.jobs_bytes.iter().sum() } else { 0 };
+        open_bytes.saturating_add(if depth >= Depth::InFlight { self.jobs_bytes.iter().sum() } else { 0 })
+    }
+
+    /// The claim of a cell in which `reserved_bytes` are reserved.
+    fn claim_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
         let past_bytes = if depth >= Depth::Past { self.peak_bytes } else { 0 };
-        let reserved_bytes = open_bytes.saturating_add(closed_bytes).saturating_add(kept_bytes);
         (self.settled_bytes + self.ramp.bytes(reserved_bytes)).saturating_add(reserved_bytes).max(past_bytes)
     }
 }
@@ -142,7 +145,8 @@ impl Ledger {
         }
         let claim = |measure, more_bytes, depth| {
             let kept_bytes = if measure == first.measure { first.reserve_bytes } else { 0 };
-            self.track(measure).needs.claim_bytes(more_bytes, kept_bytes, depth)
+            let needs = &self.track(measure).needs;
+            needs.claim_bytes(needs.reserved_bytes(more_bytes, depth).saturating_add(kept_bytes), depth)
         };
         let least_bytes: Vec<u64> = self.measures().map(|measure| claim(measure, &[], Depth::Settled)).collect();
         let more_bytes =
@@ -174,7 +178,10 @@ impl Ledger {
     /// For each measure, the claim of one of its cells once `request` is in.
     fn claims_bytes(&self, depth: Depth, request: Option<&Request>) -> Vec<u64> {
         let more_bytes = |measure| request.filter(|request| request.measure == measure).map(|it| &it.reserve_bytes[..]);
-        let claim = |measure| self.track(measure).needs.claim_bytes(more_bytes(measure).unwrap_or_default(), 0, depth);
+        let claim = |measure| {
+            let needs = &self.track(measure).needs;
+            needs.claim_bytes(needs.reserved_bytes(more_bytes(measure).unwrap_or_default(), depth), depth)
+        };
         self.measures().map(claim).collect()
     }
 }
