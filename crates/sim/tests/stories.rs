@@ -255,3 +255,44 @@ fn a_full_cluster_refuses_inserts_takes_deletes_and_then_has_room_again() {
     assert_eq!(sim.summary_through(receipt.batch).edges, 2000);
     sim.finish().unwrap();
 }
+
+/// That is beyond the promises, but the operator should not be left to guess why nothing is published.
+#[test]
+fn workers_that_outlive_every_disk_of_the_log_are_named() {
+    let mut sim = start(Cluster { checkpoint_every_bytes: Some(2000), ..Cluster::of_size(9) });
+    for updates in exchange(1000).chunks(300) {
+        sim.save(updates.to_vec());
+        sim.run_for(2 * SECOND);
+    }
+    for node in sim.machines.log_nodes() {
+        sim.machines.world.cut_power(node);
+        sim.machines.world.disk(node).wipe();
+    }
+    sim.machines.start_all();
+    sim.run_for(30 * SECOND);
+    let Answer::Health(health) = sim.ask(NodeId(0), Ask::Status) else { panic!("there is no status") };
+    assert!(health.problems.iter().any(|problem| problem.contains("follow an earlier log")), "{health:?}");
+}
+
+/// The simulated cells compute in next to no time, so this is the part of the 2 s that is not left for their replay.
+#[test]
+fn three_nodes_publish_again_about_a_second_after_their_leader_fails() {
+    let mut gaps_ms = Vec::new();
+    for seed in 0..60 {
+        let mut sim = Simulation::start(&Cluster::of_size(3), seed);
+        let [leader, survivor, _] = log_nodes(&mut sim);
+        sim.run_for(Duration::from_millis(17 * seed));
+        let receipt = sim.save(exchange(10));
+        let failed_at = sim.machines.world.now();
+        if seed % 2 == 0 {
+            sim.machines.world.kill(leader)
+        } else {
+            sim.machines.world.set_paused(leader, true)
+        }
+        let shown = Ask::Read(What::Summary, When::AtLeast(receipt.batch));
+        while status(sim.ask(survivor, shown)) != 200 {}
+        gaps_ms.push((sim.machines.world.now() - failed_at).as_millis());
+    }
+    gaps_ms.sort();
+    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms < 100), "{gaps_ms:?}");
+}

@@ -25,7 +25,8 @@ impl Survey<'_> {
             (ran_ms > limit_ms)
                 .then(|| format!("{} has worked on batch {batch} for {} s", measure_name(measure), ran_ms / 1000))
         });
-        let mut all = stalls.chain(self.ledger.seats.duties().filter_map(|duty| self.shortfall(duty)));
+        let shortfalls = self.ledger.seats.duties().filter_map(|duty| self.shortfall(duty));
+        let mut all = self.strangers().into_iter().chain(stalls).chain(shortfalls);
         let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
         problems.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
         problems
@@ -40,6 +41,18 @@ impl Survey<'_> {
     pub fn vitals(&self) -> BTreeMap<NodeId, Vitals> {
         let live = self.ledger.seats.members.keys().filter(|&&node| self.is_live(node));
         live.filter_map(|&node| Some((node, self.roll.heard(node)?.pulse.vitals))).collect()
+    }
+
+    /// Boards come only from the log, so a node that has a later one than the leader's had it from another log.
+    fn strangers(&self) -> Option<String> {
+        let version = self.ledger.board().version;
+        let is_ahead = |&node: &NodeId| self.roll.heard(node).is_some_and(|heard| heard.pulse.board_version > version);
+        let mut strangers = self.ledger.seats.members.keys().copied().filter(is_ahead);
+        let (first, more) = (strangers.next()?, strangers.count());
+        Some(format!(
+            "node {first} and {more} more follow an earlier log with this cluster's id, whose disks were emptied or \
+             lost. Put those disks back; or stop all nodes before starting any, and start them with empty folders"
+        ))
     }
 
     fn shortfall(&self, duty: Duty) -> Option<String> {
