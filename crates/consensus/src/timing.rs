@@ -12,10 +12,11 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(75);
 pub(crate) const HEARTBEAT_RESEND: Duration = Duration::from_millis(100);
 /// For this long after hearing from its leader, a follower votes for no one else.
 pub(crate) const LOYALTY: Duration = Duration::from_millis(500);
-/// A follower that has not heard from a leader for some time in this range campaigns.
-pub(crate) const PATIENCE: Range<Duration> = Duration::from_millis(550)..Duration::from_millis(750);
+/// A follower that has not heard from a leader for some time in this range campaigns. It can be narrow, as two
+/// campaigns at once never split the vote.
+pub(crate) const PATIENCE: Range<Duration> = Duration::from_millis(550)..Duration::from_millis(650);
 /// A node that has just recovered, or has found too few voters, tries after some time in this range.
-pub(crate) const CAMPAIGN_PAUSE: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(250);
+pub(crate) const CAMPAIGN_PAUSE: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(150);
 /// A node that has not been heard for this long is out of touch.
 pub(crate) const SILENCE: Duration = Duration::from_millis(700);
 /// How long a small call may take.

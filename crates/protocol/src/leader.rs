@@ -61,6 +61,11 @@ impl LogClient {
         self.0.leader.borrow().map(|leadership| leadership.node)
     }
 
+    /// Waits until this client hears of another leader, or of a first one.
+    pub async fn next_leader(&self) {
+        let _it_is_never_closed = self.0.leader.subscribe().changed().await;
+    }
+
     /// Follows the replacement of a log node.
     pub fn set_log_nodes(&self, log_nodes: Vec<NodeId>) {
         self.0.log_nodes.send_replace(log_nodes);

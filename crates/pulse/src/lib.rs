@@ -44,7 +44,7 @@ use roundhouse_host::Host;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Board, DatedPulse, LogClient, Pulse};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use deputy::{Deputy, Gather, Gathered};
 use squad::Squad;
@@ -67,7 +67,7 @@ pub fn start(
     pulse: impl Fn() -> Option<Pulse> + Send + 'static,
 ) {
     let mut boards = board.subscribe();
-    let deputy = Deputy::start(host.clone(), log, board);
+    let deputy = Deputy::start(host.clone(), log.clone(), board);
     let squad = Arc::new(Mutex::new(Squad::new(host.id(), &founders)));
     tokio::spawn(async move {
         loop {
@@ -82,7 +82,8 @@ pub fn start(
                 let call = Gather { dated: DatedPulse { pulse: pulse.clone(), after }, board_version };
                 tokio::spawn(beat(host.clone(), deputy.clone(), squad.clone(), node, call));
             }
-            sleep(PULSE_PAUSE).await;
+            // A new leader can give the last one's work only to nodes that it has heard from.
+            let _ = timeout(PULSE_PAUSE, log.next_leader()).await;
         }
     });
 }

@@ -58,6 +58,7 @@ pub(crate) struct Tenure {
     term: u64,
     /// The ledger's clock. It goes on from the last leader's last entry, so it loses time and never gains any.
     clock: Duration,
+    began_ms: u64,
     looked_at: Instant,
     pub roll: Roll,
     pub waiters: Waiters,
@@ -71,11 +72,24 @@ impl Tenure {
     fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
         let (clock, looked_at) = (Duration::from_millis(now_ms), Instant::now());
         let roll = Roll::new(term, predecessor, now_ms);
-        Self { term, clock, looked_at, roll, waiters: Waiters::default(), wanted_room_ms: None, contradiction: None }
+        Self {
+            term,
+            clock,
+            began_ms: now_ms,
+            looked_at,
+            roll,
+            waiters: Waiters::default(),
+            wanted_room_ms: None,
+            contradiction: None,
+        }
     }
 
     pub fn now_ms(&self) -> u64 {
         self.clock.as_millis() as u64
+    }
+
+    pub fn age_ms(&self) -> u64 {
+        self.now_ms() - self.began_ms
     }
 }
 

@@ -9,11 +9,14 @@ use std::time::Duration;
 use roundhouse_ledger::leader::{Pace, Survey, Turn};
 use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
 use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, Heartbeats, Holders};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::office::{Office, Tenure, ask_again};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(100);
+/// The same in a leader's first second, when results may be waiting for it to move the last leader's cells.
+const FIRST_LOOK_PAUSE: Duration = Duration::from_millis(20);
+const FIRST_LOOKS_MS: u64 = 1_000;
 /// The time between two rounds of moves that can wait. Every node is told of each.
 const UPKEEP_PAUSE_MS: u64 = 500;
 /// For this long after an insert needed a checkpoint, jobs get one. It spans the pause of a measure that skips batches.
@@ -61,7 +64,7 @@ async fn close_batches(office: Arc<Office>) {
 
 async fn keep_house(office: Arc<Office>) {
     let limits = Limits::of(office.plan.cluster());
-    let (mut upkept_ms, mut learned_version) = (0, 0);
+    let (mut upkept_ms, mut learned_version, mut status) = (0, 0, office.status.clone());
     loop {
         // A follower too must know where a new voter is, even if no leader is there to tell it.
         office.read(|ledger| {
@@ -74,7 +77,9 @@ async fn keep_house(office: Arc<Office>) {
         if let Ok(Some(command)) = office.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
             carry_out(&office, command).await;
         }
-        sleep(LOOK_PAUSE).await;
+        let is_new = office.lead(|_, tenure| tenure.age_ms() < FIRST_LOOKS_MS) == Ok(true);
+        // A tenure begins with the first look at it, so that should come at once.
+        let _ = timeout(if is_new { FIRST_LOOK_PAUSE } else { LOOK_PAUSE }, status.changed()).await;
     }
 }
 

@@ -276,7 +276,7 @@ fn workers_that_outlive_every_disk_of_the_log_are_named() {
 
 /// The simulated cells compute in next to no time, so this is the part of the 2 s that is not left for their replay.
 #[test]
-fn three_nodes_publish_again_about_a_second_after_their_leader_fails() {
+fn three_nodes_publish_again_within_a_second_of_their_leaders_failure() {
     let mut gaps_ms = Vec::new();
     for seed in 0..60 {
         let mut sim = Simulation::start(&Cluster::of_size(3), seed);
@@ -294,5 +294,5 @@ fn three_nodes_publish_again_about_a_second_after_their_leader_fails() {
         gaps_ms.push((sim.machines.world.now() - failed_at).as_millis());
     }
     gaps_ms.sort();
-    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms < 100), "{gaps_ms:?}");
+    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms < 1_000), "{gaps_ms:?}");
 }

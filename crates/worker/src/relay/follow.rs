@@ -1,5 +1,6 @@
 //! Reads the committed log from whichever log node answers.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -13,6 +14,8 @@ use crate::site::Site;
 
 /// After this much silence the next log node is asked as well. A paused node looks just like a quiet log.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
+/// The same for a new relay. A job may be waiting for it, because the very node that it would ask first has failed.
+const FIRST_HEDGE_AFTER: Duration = Duration::from_millis(40);
 const STAND_IN_FOR: Duration = Duration::from_secs(3);
 
 pub(super) struct Follower<'a> {
@@ -32,6 +35,7 @@ impl<'a> Follower<'a> {
     /// The next stretch of the log. If that has been cut this waits for ever, and the supervisor starts a new relay.
     pub(super) async fn next(&mut self) -> Vec<FeedItem> {
         let first_choice = self.preferences().next();
+        let mut patience = if self.line.is_some() { HEDGE_AFTER } else { FIRST_HEDGE_AFTER };
         let mut lines = Vec::from_iter(self.line.take().filter(|line| Some(line.node) == first_choice));
         let mut wants_another = lines.is_empty();
         let (line, feed) = loop {
@@ -44,7 +48,7 @@ impl<'a> Follower<'a> {
             }
             let first_answer =
                 select_all(lines.iter_mut().map(|line| line.next().boxed())).map(|(feed, at, _)| (feed, at));
-            if let Ok((Some(feed), at)) = timeout(HEDGE_AFTER, first_answer).await {
+            if let Ok((Some(feed), at)) = timeout(replace(&mut patience, HEDGE_AFTER), first_answer).await {
                 break (lines.swap_remove(at), feed);
             }
             let log_nodes = self.site.log.log_nodes();
