@@ -93,17 +93,18 @@ pub enum Content {
 }
 
 impl Content {
+    pub fn pairs(mut pairs: Vec<Pair>) -> Content {
+        pairs.sort_unstable();
+        Content::Pairs(pairs)
+    }
+
     /// Parses the 200 of a read into its label and what it shows.
     pub fn parse(route: Route, answer: &Answer) -> Result<(u64, Content)> {
         let batch = answer.batch.context("no Roundhouse-Batch header")?;
         let content = match route {
             Route::Summary => Content::Summary(answer.json()?),
-            Route::Pairs => {
-                let mut pairs = answer.body.lines().map(pair).collect::<Result<Vec<_>>>()?;
-                pairs.sort_unstable();
-                Content::Pairs(pairs)
-            }
-            Route::Changes(_) => Content::Changes(changes(&answer.body)?),
+            Route::Pairs => Content::pairs(answer.body.lines().map(pair).collect::<Result<_>>()?),
+            Route::Changes(_) => Content::Changes(changes(answer.body.lines())?),
             Route::Left(_) | Route::Right(_) => Content::Partners(answer.json()?),
             Route::Top(_) => Content::Ranking(answer.json()?),
         };
@@ -116,6 +117,52 @@ impl Content {
         ensure!(stated == batch, "the header says batch {batch} and the body {stated}");
         Ok((batch, content))
     }
+}
+
+/// A piece of a subscription.
+#[derive(Debug)]
+pub enum Piece {
+    /// The changes that lead to a batch: from nothing if they follow a snapshot, else from the batch before.
+    Batch { snapshot: Option<Summary>, changes: Changes, summary: Summary },
+    /// The end of the stream, with its error's code.
+    Dropped(String),
+}
+
+impl Piece {
+    /// Whether this server-sent event is the last of its piece.
+    pub fn is_ended_by(event: &str) -> bool {
+        matches!(field(event, "event").last(), Some("batch" | "dropped"))
+    }
+
+    /// Parses events, each of which ends with an empty line. Those without a name only keep the connection alive.
+    pub fn parse(events: &str) -> Result<Piece> {
+        let (mut snapshot, mut lines) = (None, Vec::new());
+        for event in events.split("\n\n") {
+            let data = || Vec::from_iter(field(event, "data")).join("\n");
+            match field(event, "event").last() {
+                None => {}
+                Some("snapshot") => (snapshot, lines) = (Some(serde_json::from_str(&data())?), Vec::new()),
+                Some("changes") => lines.extend(field(event, "data")),
+                Some("batch") => {
+                    let (summary, id): (Summary, _) = (serde_json::from_str(&data())?, field(event, "id").last());
+                    ensure!(id == Some(&summary.batch.to_string()), "batch {} has the id {id:?}", summary.batch);
+                    return Ok(Piece::Batch { snapshot, changes: changes(lines)?, summary });
+                }
+                Some("dropped") => {
+                    let body: serde_json::Value = serde_json::from_str(&data())?;
+                    return Ok(Piece::Dropped(body["error"]["code"].as_str().context("no error code")?.to_owned()));
+                }
+                Some(other) => bail!("there is no event {other:?}"),
+            }
+        }
+        bail!("neither a batch nor an error")
+    }
+}
+
+/// The values of an event's lines with this name.
+fn field<'a>(event: &'a str, name: &str) -> impl Iterator<Item = &'a str> {
+    let values = event.lines().filter_map(move |line| line.strip_prefix(name)?.strip_prefix(':'));
+    values.map(|value| value.strip_prefix(' ').unwrap_or(value))
 }
 
 impl Answer {
@@ -138,9 +185,9 @@ fn pair(line: &str) -> Result<Pair> {
     ends.with_context(|| format!("line {line:?} is no pair"))
 }
 
-fn changes(body: &str) -> Result<Changes> {
+fn changes<'a>(lines: impl IntoIterator<Item = &'a str>) -> Result<Changes> {
     let mut changes = Changes::default();
-    for line in body.lines() {
+    for line in lines {
         match line.split_once(',') {
             Some(("-", rest)) => changes.removed.push(pair(rest)?),
             Some(("+", rest)) => changes.added.push(pair(rest)?),
@@ -150,7 +197,7 @@ fn changes(body: &str) -> Result<Changes> {
     Ok(changes)
 }
 
-fn digest<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+pub fn digest<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
     let text = String::deserialize(from)?;
     let value = u64::from_str_radix(&text, 16).ok().filter(|value| format!("{value:016x}") == text);
     value.ok_or_else(|| D::Error::custom("a digest is 16 lower-case hex digits"))

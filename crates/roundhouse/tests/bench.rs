@@ -89,7 +89,7 @@ fn the_outside_checker_judges_a_run_and_would_notice_a_write_that_nobody_sent() 
     let run = |words: &str| roundhouse(words, folder.path()).output().unwrap();
     assert!(run("up --nodes 3 --dir cluster").status.success());
     let gateways = ClusterFile::read(&folder.path().join("cluster")).unwrap().gateways().map(String::from).collect();
-    let cluster = Elsewhere { gateways, record: folder.path().join("record"), patience: 60 };
+    let cluster = Elsewhere { gateways, record: folder.path().join("record"), keys: None, patience: 60 };
     let beside = Beside { cluster, writes: folder.path().join("writes"), seed: 1 };
     let path = beside.cluster.record.clone();
     let checker = std::thread::spawn(move || record_beside(&beside));

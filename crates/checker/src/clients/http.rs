@@ -4,9 +4,11 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use ureq::Agent;
+use ureq::http::Response;
+use ureq::{Agent, Body, RequestBuilder};
 
-use crate::record::{Answer, At, Graph, Route, Spelling, Write};
+use super::keys::{Keys, bearer};
+use crate::record::{Answer, At, Route, Spelling, Write};
 use crate::reference::Update;
 
 /// A matching of a million pairs takes 42 MB.
@@ -16,19 +18,23 @@ pub const CSV: &str = "text/csv";
 pub const JSON: &str = "application/json";
 
 /// A request as it goes on the wire: a POST if it has a body, else a GET.
+#[derive(Default)]
 pub struct Wire {
     pub path: String,
     /// The content type and the bytes.
     pub body: Option<(&'static str, Vec<u8>)>,
+    /// The `Authorization` header or its absence, in place of the token that the request needs.
+    pub authorization: Option<Option<String>>,
+    pub last_event_id: Option<u64>,
 }
 
 impl Wire {
     pub fn get(path: impl Into<String>) -> Self {
-        Wire { path: path.into(), body: None }
+        Wire { path: path.into(), ..Wire::default() }
     }
 
     pub fn post(path: impl Into<String>, content_type: &'static str, body: impl Into<Vec<u8>>) -> Self {
-        Wire { path: path.into(), body: Some((content_type, body.into())) }
+        Wire { body: Some((content_type, body.into())), ..Wire::get(path) }
     }
 
     pub fn read(route: Route, at: At) -> Self {
@@ -52,7 +58,7 @@ impl Wire {
     }
 
     pub fn write(write: &Write) -> Self {
-        let graph = if write.graph == Graph::Compat { "compat" } else { "routes" };
+        let graph = write.graph.name();
         let query = write.sender.as_ref().map(|(producer, seq)| format!("?producer={producer}&seq={seq}"));
         let path = format!("/v1/graphs/{graph}/updates{}", query.unwrap_or_default());
         let lines = || Vec::from_iter(write.updates.iter().map(|&update| csv_line(update))).into_iter();
@@ -91,29 +97,73 @@ fn json_object(update: Update, id: fn(u64) -> Value) -> Value {
     Value::from_iter(fields.into_iter().filter_map(|(name, value)| Some((name, value?))))
 }
 
-/// An agent that keeps connections open, and neither retries, redirects nor uses a proxy.
-pub fn agent() -> Agent {
-    let config = Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None);
-    config.max_idle_connections(128).max_idle_connections_per_host(8).build().into()
+/// Keeps connections open, and neither retries, redirects nor uses a proxy. With keys it speaks TLS.
+pub struct Link {
+    agent: Agent,
+    pub keys: Option<Keys>,
 }
 
-/// Sends a request. `None` means that the connection was refused, so that surely nothing was sent.
-pub fn round_trip(agent: &Agent, address: &str, wire: &Wire, timeout: Duration) -> Option<Result<Answer, String>> {
-    let url = format!("http://{address}{}", wire.path);
-    let response = match &wire.body {
-        None => agent.get(url).config().timeout_global(Some(timeout)).build().call(),
-        Some((content_type, body)) => {
-            agent.post(url).content_type(*content_type).config().timeout_global(Some(timeout)).build().send(body)
-        }
-    };
-    let answer = response.and_then(|mut response| {
-        let header = |name| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
-        let (batch, retry_after) = (header("roundhouse-batch").and_then(|it| it.parse().ok()), header("retry-after"));
-        let body = response.body_mut().with_config().limit(ANSWER_BYTES_MAX).lossy_utf8(true).read_to_string()?;
-        Ok(Answer { status: response.status().as_u16(), batch, retry_after, body })
-    });
-    match answer {
-        Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => None,
-        answer => Some(answer.map_err(|error| error.to_string())),
+impl Link {
+    pub fn new(keys: Option<Keys>) -> Self {
+        let config = Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None);
+        let config = config.tls_config(keys.as_ref().map(Keys::tls).unwrap_or_default());
+        Link { agent: config.max_idle_connections(128).max_idle_connections_per_host(8).build().into(), keys }
     }
+
+    /// Sends a request. `None` means that the connection was refused, so that surely nothing was sent.
+    pub fn round_trip(&self, address: &str, wire: &Wire, timeout: Duration) -> Option<Result<Answer, String>> {
+        match self.open(address, wire, timeout, Some(timeout)).and_then(read_answer) {
+            Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => None,
+            answer => Some(answer.map_err(|error| error.to_string())),
+        }
+    }
+
+    /// Sends a request, and gives the answer as soon as its head is there.
+    pub fn open(
+        &self,
+        address: &str,
+        wire: &Wire,
+        head_timeout: Duration,
+        whole_timeout: Option<Duration>,
+    ) -> Result<Response<Body>, ureq::Error> {
+        let url = format!("{}://{address}{}", if self.keys.is_some() { "https" } else { "http" }, wire.path);
+        let timeouts = [Some(head_timeout), whole_timeout];
+        match &wire.body {
+            None => self.prepare(self.agent.get(url), wire, timeouts).call(),
+            Some((kind, body)) => self.prepare(self.agent.post(url), wire, timeouts).content_type(*kind).send(body),
+        }
+    }
+
+    fn prepare<T>(
+        &self,
+        mut request: RequestBuilder<T>,
+        wire: &Wire,
+        [head, whole]: [Option<Duration>; 2],
+    ) -> RequestBuilder<T> {
+        if let Some(authorization) = wire.authorization.clone().unwrap_or_else(|| self.least_token(wire)) {
+            request = request.header("authorization", authorization);
+        }
+        if let Some(id) = wire.last_event_id {
+            request = request.header("last-event-id", id);
+        }
+        request.config().timeout_connect(head).timeout_recv_response(head).timeout_global(whole).build()
+    }
+
+    /// The weakest token that is promised to be enough.
+    fn least_token(&self, wire: &Wire) -> Option<String> {
+        let keys = self.keys.as_ref()?;
+        match wire.path.as_str() {
+            "/healthz" => None,
+            "/v1/batches" => Some(bearer(&keys.admin)),
+            _ => Some(bearer(if wire.body.is_some() { &keys.write } else { &keys.read })),
+        }
+    }
+}
+
+/// Reads an answer to its end.
+pub fn read_answer(mut response: Response<Body>) -> Result<Answer, ureq::Error> {
+    let header = |name| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
+    let (batch, retry_after) = (header("roundhouse-batch").and_then(|it| it.parse().ok()), header("retry-after"));
+    let body = response.body_mut().with_config().limit(ANSWER_BYTES_MAX).lossy_utf8(true).read_to_string()?;
+    Ok(Answer { status: response.status().as_u16(), batch, retry_after, body })
 }

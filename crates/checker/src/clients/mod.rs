@@ -1,7 +1,10 @@
 //! The clients: threads that load a cluster through its public routes, and record everything that they see.
 
 mod crowd;
+mod followers;
 mod http;
+mod intruder;
+mod keys;
 mod probes;
 mod producer;
 mod readers;
@@ -24,16 +27,23 @@ pub use workload::{Shape, vertex};
 pub use writers::is_anonymous;
 
 /// How many there are of a kind of client, and what each does.
-type Clients = (usize, fn(&Session, Shape, Rng));
+pub type Clients = (usize, fn(&Session, Shape, Rng));
 
 const WRITERS: [Clients; 4] =
     [(4, writers::churn), (1, writers::book_pairs), (1, writers::anonymous), (1, probes::misbehave)];
 const READERS: [Clients; 4] =
     [(2, readers::tour), (2, readers::glance), (1, readers::look_back), (1, readers::watch_status)];
 
+/// The intruder has nothing to do in a cluster without keys.
+const INTRUDER: Clients = (1, intruder::intrude);
+/// The subscribers for a cluster on this machine.
+pub const FOLLOWERS_HERE: &[Clients] = &[(1, followers::hop), (1, followers::stay)];
+/// Those for one whose machines may lose power, and so leave a connection open for ever.
+pub const FOLLOWERS_ELSEWHERE: &[Clients] = &[(2, followers::hop)];
+
 /// Runs `story` while all kinds of clients load the cluster, and then lets each finish the write that it is in.
 pub fn under_load<T>(session: &Session, shape: Shape, rng: &mut Rng, story: impl FnOnce() -> T) -> T {
-    among(&[WRITERS, READERS].concat(), session, shape, rng, story)
+    among(&[&WRITERS, &READERS, &[INTRUDER][..], session.followers].concat(), session, shape, rng, story)
 }
 
 /// Runs `story` while clients read a cluster that somebody else writes to.

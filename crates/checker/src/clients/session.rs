@@ -12,9 +12,11 @@ use anyhow::{Context, Result};
 use fastrand::Rng;
 use parking_lot::Mutex;
 
-use super::http::{self, CSV, Wire};
+use super::Clients;
+use super::http::{CSV, Link, Wire};
+use super::keys::Keys;
 use crate::answers::{Closed, Content, Receipt, Status};
-use crate::record::{Answer, At, Event, Exchange, Goal, Graph, NodeId, Request, Route, Waited, Write};
+use crate::record::{Answer, At, Event, Exchange, Goal, Graph, NodeId, Request, Route, Trespass, Waited, Write};
 
 /// How long a client waits for an answer. Pauses and cuts last longer, so that many outcomes are unknown.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -37,8 +39,10 @@ pub struct Session {
     pub graphs: Vec<Graph>,
     /// How long a client waits for a whole matching, or for its changes.
     pub stream_timeout: Duration,
+    /// The clients that subscribe while the load is on.
+    pub followers: &'static [Clients],
     gateways: Mutex<Vec<Gateway>>,
-    agent: ureq::Agent,
+    pub(super) link: Link,
     epoch: Instant,
     epoch_unix_us: u64,
     /// The record, or the first error in writing it.
@@ -58,8 +62,9 @@ impl Session {
             patience,
             graphs,
             stream_timeout: STREAM_TIMEOUT,
+            followers: &[],
             gateways: Mutex::new(gateways),
-            agent: http::agent(),
+            link: Link::new(None),
             epoch,
             epoch_unix_us: SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64,
             record: Mutex::new(Ok(BufWriter::new(file))),
@@ -67,6 +72,12 @@ impl Session {
             seen: [(); 2].map(|()| Mutex::new(vec![(epoch, 0)])),
             saved: Default::default(),
         })
+    }
+
+    /// Has clients speak TLS and show tokens, with the files that `roundhouse keys` left in this folder.
+    pub fn use_keys(&mut self, folder: &Path) -> Result<()> {
+        self.link = Link::new(Some(Keys::load(folder)?));
+        Ok(())
     }
 
     /// Completes the record.
@@ -89,6 +100,11 @@ impl Session {
         if let Ok(Err(error)) = record.as_mut().map(|file| writeln!(file, "{line}")) {
             *record = Err(error);
         }
+    }
+
+    /// Records an attempt at something that has to be refused.
+    pub fn note_trespass(&self, what: &str, got_in: bool) {
+        self.note(&Event::Trespass(Trespass { what: what.to_owned(), at_us: self.now_us(), got_in }));
     }
 
     pub fn gateways(&self) -> Vec<Gateway> {
@@ -160,7 +176,7 @@ impl Session {
     /// Makes and records one round trip. `None` means that the connection was refused.
     pub fn exchange(&self, gateway: &Gateway, request: Request, wire: &Wire, timeout: Duration) -> Option<Exchange> {
         let sent_us = self.now_us();
-        let outcome = http::round_trip(&self.agent, &gateway.address, wire, timeout)?;
+        let outcome = self.link.round_trip(&gateway.address, wire, timeout)?;
         let event =
             Event::Exchange(Exchange { gateway: gateway.node, sent_us, done_us: self.now_us(), request, outcome });
         self.note(&event);

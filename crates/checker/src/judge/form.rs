@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 
 use super::{History, Rule, Verdict};
 use crate::answers::{Closed, Status};
-use crate::record::{Answer, At, Request, Route};
+use crate::record::{Answer, At, Follow, Request, Route};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     for exchange in &history.exchanges {
@@ -28,9 +28,12 @@ fn check_answer(request: &Request, answer: &Answer) -> Result<()> {
     let allowed: &[u16] = match request {
         Request::Write(_) => &[200, 409, 429, 503, 507],
         Request::Read(Route::Changes(_), _) | Request::Read(_, At::Exact(_)) => &[200, 404, 410, 503],
-        Request::Read(..) | Request::Status | Request::CaughtUp => &[200, 503],
+        Request::Follow(Follow { from: Some(_), .. }) => &[200, 404, 410, 503],
+        Request::Read(..) | Request::Follow(_) | Request::Status | Request::CaughtUp => &[200, 503],
         Request::CloseBatch => &[200, 429, 503],
         Request::Probe(probe) => &[probe.status, 429, 503],
+        // Its status is a matter of access.
+        Request::Intrude(_) => &[answer.status],
     };
     ensure!(allowed.contains(&answer.status), "got {}, expected one of {allowed:?}", answer.status);
     ensure!(answer.status != 429 || answer.retry_after.is_some(), "no Retry-After");

@@ -6,8 +6,8 @@ use std::fmt;
 use rayon::prelude::*;
 
 use super::{Rule, Verdict};
-use crate::answers::{Content, Receipt};
-use crate::record::{At, Event, Exchange, Graph, Request, Route, SECOND_US, Write};
+use crate::answers::{Content, Piece, Receipt};
+use crate::record::{At, Event, Exchange, Follow, Graph, Request, Route, SECOND_US, Write};
 
 pub struct History<'a> {
     pub events: &'a [Event],
@@ -17,6 +17,8 @@ pub struct History<'a> {
     pub submissions: Vec<Submission<'a>>,
     /// Every successful read, by the graph and the batch of its label.
     pub sightings: BTreeMap<(Graph, u64), Vec<Sighting<'a>>>,
+    /// Every piece of a subscription that arrived whole.
+    pub pieces: Vec<(&'a Exchange, Follow, Piece)>,
     shown: [RunningMax<u64>; 2],
 }
 
@@ -44,17 +46,27 @@ impl<'a> History<'a> {
         let mut exchanges: Vec<&Exchange> = exchanges.collect();
         exchanges.sort_by_key(|exchange| exchange.sent_us);
         let submissions = submissions(&exchanges, verdict);
-        let sightings = sightings(&exchanges, verdict);
+        let (mut sightings, pieces) = (sightings(&exchanges, verdict), pieces(&exchanges, verdict));
+        for sighting in pieces.iter().flat_map(|(exchange, follow, piece)| as_reads(exchange, *follow, piece)) {
+            sightings.entry((Graph::Compat, sighting.batch)).or_default().push(sighting);
+        }
         let shown = [Graph::Compat, Graph::Routes].map(|graph| {
             let of_graph = sightings.range((graph, 0)..=(graph, u64::MAX)).flat_map(|(_, seen)| seen);
             RunningMax::new(of_graph.map(|sighting| (sighting.exchange.done_us, sighting.batch)))
         });
-        History { events, exchanges, submissions, sightings, shown }
+        History { events, exchanges, submissions, sightings, pieces, shown }
     }
 
     /// The newest batch that this graph's measure had shown anyone before a moment. Batch 0 is always published.
     pub fn shown_before(&self, graph: Graph, moment_us: u64) -> u64 {
         self.shown[graph as usize].before(moment_us).unwrap_or(0)
+    }
+
+    /// The last batch whose graph can be known. A named write that stayed undecided (which already breaks P8) may touch
+    /// any edge, so that is the last one that was shown before it was sent.
+    pub fn horizon(&self, graph: Graph) -> u64 {
+        let mut named = self.submissions.iter().filter(|it| it.write.graph == graph && it.write.sender.is_some());
+        named.find(|it| it.is_undecided()).map_or(u64::MAX, |it| self.shown_before(graph, it.first_sent_us()))
     }
 
     /// Whether a newer batch had already been shown when this read began.
@@ -134,6 +146,30 @@ fn sightings<'a>(exchanges: &[&'a Exchange], verdict: &mut Verdict) -> BTreeMap<
     sightings
 }
 
+fn pieces<'a>(exchanges: &[&'a Exchange], verdict: &mut Verdict) -> Vec<(&'a Exchange, Follow, Piece)> {
+    let parse = |&exchange: &&'a Exchange| {
+        let Request::Follow(follow) = exchange.request else { return None };
+        let piece = Piece::parse(&exchange.success()?.body);
+        let piece = piece.map_err(|error| verdict.breach(Rule::Form, format!("{exchange}: {error:#}")));
+        Some((exchange, follow, piece.ok()?))
+    };
+    exchanges.iter().filter_map(parse).collect()
+}
+
+/// The reads that would have shown the same as a piece of a subscription.
+fn as_reads<'a>(exchange: &'a Exchange, follow: Follow, piece: &Piece) -> Vec<Sighting<'a>> {
+    let Piece::Batch { snapshot, changes, summary } = piece else { return Vec::new() };
+    let batch = summary.batch;
+    let at = if follow.from.is_none() { At::Plain } else { At::Exact(batch) };
+    // Batch 0 has no pairs, so a snapshot is the change from there, and can only be wrong if it removes any.
+    let (route, content) = match follow.from.filter(|_| snapshot.is_none()) {
+        None if changes.removed.is_empty() => (Route::Pairs, Content::pairs(changes.added.clone())),
+        from => (Route::Changes(from.unwrap_or(0)), Content::Changes(changes.clone())),
+    };
+    let reads = [(Route::Summary, Content::Summary(summary.clone())), (route, content)];
+    reads.map(|(route, content)| Sighting { exchange, route, at, batch, content }).into()
+}
+
 /// Answers "what is the greatest value among those with a smaller key?".
 pub struct RunningMax<T>(Vec<(u64, T)>);
 
@@ -162,7 +198,7 @@ impl fmt::Display for Exchange {
         write!(out, "[{:.6}..{:.3} s, node {}] ", seconds(self.sent_us), seconds(self.done_us), self.gateway)?;
         match &self.request {
             Request::Write(write) => write!(out, "write to {:?} by {:?}", write.graph, write.sender)?,
-            Request::Probe(probe) => write!(out, "{}", probe.name)?,
+            Request::Probe(probe) | Request::Intrude(probe) => write!(out, "{}", probe.name)?,
             other => write!(out, "{other:?}")?,
         }
         match &self.outcome {

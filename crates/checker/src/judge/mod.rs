@@ -3,8 +3,11 @@
 //! It accuses only on certain evidence. Two events are ordered only if one was done before the other was sent, and a
 //! write without a receipt may have been applied at any later time, or never.
 
+mod access;
+mod backup;
 mod bounded;
 mod central;
+mod followed;
 mod form;
 mod forward;
 mod good;
@@ -40,6 +43,9 @@ pub fn judge(record: &[Event]) -> Verdict {
     bounded::check(&history, &mut verdict);
     live::check(&history, &mut verdict);
     retention::check(&history, &mut verdict);
+    followed::check(&history, &mut verdict);
+    access::check(&history, &mut verdict);
+    backup::check(&history, &mut verdict);
     verdict
 }
 

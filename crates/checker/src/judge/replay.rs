@@ -12,7 +12,7 @@ use super::labelled::Known;
 use super::undecided::Undecided;
 use super::{History, Rule, Verdict, central, good};
 use crate::answers::Content;
-use crate::record::Graph;
+use crate::record::{Fingerprint, Graph};
 use crate::reference::{Compat, Routes};
 
 /// The exact measures are slow, so a large graph is solved only at every so many batches, and at the last.
@@ -83,12 +83,9 @@ fn check_routes(history: &History, verdict: &mut Verdict) {
     digests.blame(history, verdict);
 }
 
-/// The batches whose graph can be known. A named write that stayed undecided (which already breaks P8) may touch any
-/// edge, so the graph is known only up to the last batch that was shown before it was sent.
 fn decidable_batches<'a>(history: &'a History, graph: Graph) -> Vec<(u64, &'a [Sighting<'a>])> {
-    let mut named = history.submissions.iter().filter(|it| it.write.graph == graph && it.write.sender.is_some());
-    let horizon = named.find(|it| it.is_undecided()).map(|it| history.shown_before(graph, it.first_sent_us()));
-    history.batches(graph).filter(|&(batch, _)| horizon.is_none_or(|horizon| batch <= horizon)).collect()
+    let horizon = history.horizon(graph);
+    history.batches(graph).filter(|&(batch, _)| batch <= horizon).collect()
 }
 
 /// Spreads a budget of work evenly over a known number of batches, counting back from the last.
@@ -108,9 +105,6 @@ impl Schedule {
         self.remaining.is_multiple_of(self.stride)
     }
 }
-
-/// A graph's digest and its number of edges.
-type Fingerprint = (u64, u64);
 
 /// Wrong digests are kept until the replay is over, since one may turn out to belong to a later batch.
 #[derive(Default)]

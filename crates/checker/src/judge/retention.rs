@@ -1,8 +1,10 @@
 //! A published batch is never denied with 404, and is not gone with 410 until 60 s after a newer one was published.
+//! That holds for a subscriber too, whether it is refused or dropped as `gone`.
 
 use super::history::RunningMax;
 use super::{History, Rule, Verdict};
-use crate::record::{At, Request, Route, SECOND_US};
+use crate::answers::Piece;
+use crate::record::{At, Follow, Request, Route, SECOND_US};
 
 const RETENTION_US: u64 = 60 * SECOND_US;
 
@@ -10,9 +12,14 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     // Clients cannot see when a batch is published, but it cannot be before its last write was first sent.
     let filled_us =
         RunningMax::new(history.submissions.iter().filter_map(|it| Some((it.receipt()?.batch, it.first_sent_us()))));
-    for exchange in &history.exchanges {
-        let (&Request::Read(route, at), Some(status @ (404 | 410))) = (&exchange.request, exchange.status()) else {
-            continue;
+    let refused =
+        history.exchanges.iter().filter_map(|&it| Some((it, it.status().filter(|it| [404, 410].contains(it))?)));
+    let gone = history.pieces.iter().filter(|(.., piece)| matches!(piece, Piece::Dropped(code) if code == "gone"));
+    for (exchange, status) in refused.chain(gone.map(|&(exchange, ..)| (exchange, 410))) {
+        let (route, at) = match exchange.request {
+            Request::Read(route, at) => (route, at),
+            Request::Follow(Follow { from: Some(from), .. }) => (Route::Changes(from), At::Plain),
+            _ => continue,
         };
         let graph = route.graph();
         let is_deserved = |batch: u64| {

@@ -31,6 +31,12 @@ pub enum Rule {
     Retention,
     /// `healthy` is never claimed more than 2 s after it has stopped being true.
     Status,
+    /// A subscriber gets every published batch, in order, and can resume on any gateway.
+    Subscription,
+    /// Without the right token or key, nothing is read or applied.
+    Access,
+    /// A backup holds both graphs as of one batch that is new enough, and can be restored.
+    Backup,
     /// Statuses, headers and bodies are those of the contract.
     Form,
 }

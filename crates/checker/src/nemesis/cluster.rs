@@ -1,22 +1,22 @@
 //! A local cluster, handled only through `up`, `down` and what `cluster.json` says.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+use super::command::{logged, run_to_end};
+use super::operator::Operator;
 use super::process::Process;
 use crate::clients::{Gateway, Session};
 use crate::record::{Change, Event, Exited, Goal, Layout, NodeId, Peak};
 
 /// A node that ends by itself is a breach, and is started again so that the run can find more. This many end the run.
 const REVIVALS_MAX: usize = 5;
-const COMMAND_PATIENCE: Duration = Duration::from_secs(90);
 const DOWN_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
@@ -36,7 +36,8 @@ struct Node {
 }
 
 pub struct Cluster {
-    binary: PathBuf,
+    operator: Operator,
+    has_keys: bool,
     folder: PathBuf,
     up: Command,
     /// A shell that runs `down` when its input ends, so that even a killed checker leaves no node behind.
@@ -60,7 +61,8 @@ impl Cluster {
         down.args(["-c", r#"read _; exec "$0" down --dir "$1""#]).args([binary, &dir]);
         let (folder, running, restarted) = (folder.to_owned(), Vec::new(), Vec::new());
         let mut cluster = Cluster {
-            binary: binary.to_owned(),
+            operator: Operator::new(binary, &folder),
+            has_keys: false,
             folder,
             up,
             down,
@@ -76,8 +78,24 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Stops the cluster, has keys made for it, and starts it again. Gives their folder.
+    pub fn lock(&mut self, session: &Session) -> Result<PathBuf> {
+        self.down(session)?;
+        let keys = self.operator.make_keys()?;
+        self.has_keys = true;
+        self.up().map(|()| keys)
+    }
+
+    pub fn operator(&self) -> Operator {
+        self.operator.clone()
+    }
+
+    /// `up` itself speaks no TLS, so nodes with keys are started by their `command`.
     fn up(&mut self) -> Result<()> {
         self.janitor = Some(self.down.spawn()?);
+        if self.has_keys {
+            return (0..self.nodes.len()).try_for_each(|node| self.start(node));
+        }
         run_to_end(&mut self.up)?;
         self.nodes.clear();
         self.read_manifest()
@@ -102,10 +120,9 @@ impl Cluster {
             Change::Replace(node) => ("replace", Some(node)),
         };
         self.note_peaks(leaver.as_slice(), session);
-        let mut command = Command::new(&self.binary);
-        command.args([name, "--dir"]).arg(self.folder.join("cluster"));
+        let mut command = self.operator.command(name)?;
         command.args(leaver.map(|node| format!("--id={}", self.nodes[node].id)));
-        run_to_end(logged(&mut command, &self.folder.join("changes.log"))?)?;
+        run_to_end(&mut command)?;
         self.read_manifest()?;
         session.set_gateways(self.gateways());
         Ok(())
@@ -208,21 +225,4 @@ impl Drop for Cluster {
             child.wait().ok();
         }
     }
-}
-
-fn run_to_end(command: &mut Command) -> Result<()> {
-    let mut child = command.spawn().with_context(|| format!("running {command:?}"))?;
-    let began = Instant::now();
-    while child.try_wait()?.is_none() && began.elapsed() < COMMAND_PATIENCE {
-        thread::sleep(Duration::from_millis(20));
-    }
-    child.kill()?;
-    ensure!(child.wait()?.success(), "{command:?} failed or hung: see its log");
-    Ok(())
-}
-
-/// Appends all that a command prints to a file.
-fn logged<'a>(command: &'a mut Command, log: &Path) -> Result<&'a mut Command> {
-    let file = File::options().create(true).append(true).open(log)?;
-    Ok(command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file))
 }

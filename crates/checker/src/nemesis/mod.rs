@@ -1,9 +1,11 @@
 //! The nemesis: starts a local cluster with `roundhouse up`, and does to it what a list of steps says.
 
 mod cluster;
+mod command;
 mod disk;
 mod firewall;
 pub mod frenzy;
+mod operator;
 pub mod plan;
 mod process;
 
@@ -13,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 pub use cluster::Cluster;
+pub use operator::backed_up;
 
 use crate::clients::{Session, Witness, await_healthy, await_progress};
 use crate::record::{Event, Fault, Step};

@@ -6,6 +6,9 @@ mod cuts;
 mod matcher;
 mod routes;
 
+use std::str::FromStr;
+
+use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
 pub use brandes::betweenness;
@@ -30,6 +33,26 @@ pub enum Update {
     DeleteRight(u64),
     /// Every edge of a vertex of `routes`.
     DeleteVertex(u64),
+}
+
+impl FromStr for Update {
+    type Err = anyhow::Error;
+
+    /// Reads a line of CSV as the contract spells it.
+    fn from_str(line: &str) -> Result<Update> {
+        let mut fields = line.split(',');
+        let op = fields.next().unwrap_or_default();
+        let numbers: Vec<u64> = fields.map(str::parse).collect::<Result<_, _>>()?;
+        Ok(match (op, &numbers[..]) {
+            ("insert", &[src, dst]) => Update::Insert(src, dst, 1),
+            ("insert", &[src, dst, weight]) => Update::Insert(src, dst, weight.try_into()?),
+            ("delete", &[src, dst]) => Update::Delete(src, dst),
+            ("delete_left", &[src]) => Update::DeleteLeft(src),
+            ("delete_right", &[src]) => Update::DeleteRight(src),
+            ("delete_vertex", &[src]) => Update::DeleteVertex(src),
+            _ => bail!("{line:?} is no update"),
+        })
+    }
 }
 
 /// The contract's `mix`: splitmix64's output for the state `x`.

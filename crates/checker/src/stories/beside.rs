@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use fastrand::Rng;
 use serde::Deserialize;
@@ -16,7 +16,6 @@ use super::remote::Elsewhere;
 use crate::answers::Receipt;
 use crate::clients::{Session, Witness, await_healthy, await_published, await_whole_matching, under_readers};
 use crate::record::{Answer, Event, Exchange, Graph, Request, Spelling, Write, map_lines};
-use crate::reference::Update;
 
 /// A whole matching may have tens of millions of pairs.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(120);
@@ -80,7 +79,7 @@ pub fn record_beside(beside: &Beside) -> Result<()> {
 }
 
 fn adopt(session: &Session, saved: Saved) -> Result<()> {
-    let updates = saved.csv.lines().map(parse).collect::<Result<_>>()?;
+    let updates = saved.csv.lines().map(str::parse).collect::<Result<_>>()?;
     session.note(&Event::Exchange(Exchange {
         gateway: 0,
         sent_us: session.clock_us_at(saved.due_unix_us - CLOCK_SLACK_US),
@@ -89,19 +88,4 @@ fn adopt(session: &Session, saved: Saved) -> Result<()> {
         outcome: Ok(Answer { status: 200, body: saved.receipt.to_string(), ..Answer::default() }),
     }));
     Ok(())
-}
-
-fn parse(line: &str) -> Result<Update> {
-    let mut fields = line.split(',');
-    let op = fields.next().unwrap_or_default();
-    let numbers: Vec<u64> = fields.map(str::parse).collect::<Result<_, _>>()?;
-    Ok(match (op, &numbers[..]) {
-        ("insert", &[src, dst]) => Update::Insert(src, dst, 1),
-        ("insert", &[src, dst, weight]) => Update::Insert(src, dst, weight.try_into()?),
-        ("delete", &[src, dst]) => Update::Delete(src, dst),
-        ("delete_left", &[src]) => Update::DeleteLeft(src),
-        ("delete_right", &[src]) => Update::DeleteRight(src),
-        ("delete_vertex", &[src]) => Update::DeleteVertex(src),
-        _ => bail!("{line:?} is no update"),
-    })
 }

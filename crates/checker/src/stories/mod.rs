@@ -1,5 +1,6 @@
 //! Whole runs: start a cluster, tell one story on it under load, let it settle, and judge the record.
 
+mod backups;
 mod ballast;
 mod beside;
 mod bulk;
@@ -24,7 +25,7 @@ pub use beside::{Beside, record_beside};
 pub use campaign::{campaign, run_all};
 pub use remote::{Elsewhere, Remote, record_remote};
 
-use crate::clients::{Session, Shape, closing_batches, settle, under_load};
+use crate::clients::{FOLLOWERS_HERE, Session, Shape, closing_batches, settle, under_load};
 use crate::judge::{Verdict, compare, judge};
 use crate::nemesis::{Cluster, perform};
 use crate::record::{self, Event, Graph, Step};
@@ -73,6 +74,8 @@ pub enum Story {
     Cornered,
     /// Tens of thousands of producers write once each, and the first ones repeat after a restart.
     Throng,
+    /// Backups one after another in chaos. The last is restored into a cluster of another size, among faults.
+    Backups,
 }
 
 /// How the graphs are loaded.
@@ -90,6 +93,9 @@ pub struct Load {
     /// Vertices of `routes`, or 0 to leave that graph alone.
     #[arg(long, default_value_t = 200)]
     pub depots: u64,
+    /// Adds clients that subscribe to the matching.
+    #[arg(long)]
+    pub followers: bool,
 }
 
 impl Load {
@@ -116,6 +122,9 @@ pub struct Run {
     /// The large graphs that it holds besides.
     #[command(flatten)]
     pub ballast: Ballast,
+    /// Gives it keys, so that all traffic has TLS and tokens, and adds clients that lack them.
+    #[arg(long)]
+    pub keys: bool,
     /// Further flags for `roundhouse up`.
     #[arg(last = true)]
     pub flags: Vec<String>,
@@ -162,6 +171,12 @@ impl Run {
             Story::FullOfRoutes => |stage: &mut Stage| bulk::full(stage, Graph::Routes, bulk::random_edge),
             Story::Hub => bulk::hub,
             Story::Crowd => bulk::crowd,
+            Story::Backups => {
+                self.record(binary, "run", report, |stage| stage.tell_under_load(backups::take))?;
+                let other = Run { nodes: if self.nodes == 3 { 5 } else { 3 }, ..self.clone() };
+                let from = report.folder.join("run/backup");
+                return other.record(binary, "restored", report, |stage| backups::restore(stage, &from)).map(drop);
+            }
             Story::Repeat => {
                 let mut manual = self.clone();
                 manual.flags.push(MANUAL.to_owned());
@@ -191,9 +206,16 @@ impl Run {
         ensure!(!folder.exists(), "{} is left from an earlier run", folder.display());
         fs::create_dir_all(&folder)?;
         let flags = [&["--seed".to_owned(), self.load.seed.to_string()], self.flags.as_slice()].concat();
-        let cluster = Cluster::new(binary, &folder, self.nodes, &flags)?;
-        let session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
+        let mut cluster = Cluster::new(binary, &folder, self.nodes, &flags)?;
+        let mut session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
+        session.followers = if self.load.followers { FOLLOWERS_HERE } else { &[] };
         session.note(&Event::Layout(cluster.layout()));
+        if self.keys {
+            let keys = cluster.lock(&session)?;
+            session.use_keys(&keys)?;
+            perform(&[Step::AwaitHealthy], &mut cluster, &session)?;
+            cluster.operator().send_strangers(&session)?;
+        }
         let mut stage = Stage {
             cluster,
             session: &session,
@@ -213,12 +235,15 @@ impl Run {
 impl fmt::Display for Run {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let story = self.story.to_possible_value().ok_or(fmt::Error)?;
-        let Load { seed, seconds, side, depots } = self.load;
+        let Load { seed, seconds, side, depots, followers } = self.load;
         write!(out, "run {} --nodes {} --seed {seed} --seconds {seconds}", story.get_name(), self.nodes)?;
         write!(out, " --side {side} --depots {depots}")?;
         let Ballast { storms, worlds } = self.ballast;
         if !self.ballast.is_empty() {
             write!(out, " --storms {storms} --worlds {worlds}")?;
+        }
+        for (flag, _) in [("--followers", followers), ("--keys", self.keys)].iter().filter(|(_, is_on)| *is_on) {
+            write!(out, " {flag}")?;
         }
         write!(out, " -- {}", self.flags.join(" "))
     }

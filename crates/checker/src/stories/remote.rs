@@ -9,7 +9,7 @@ use fastrand::Rng;
 
 use super::Load;
 use crate::answers::Content;
-use crate::clients::{Gateway, Session, Witness, await_healthy, settle, under_load};
+use crate::clients::{FOLLOWERS_ELSEWHERE, Gateway, Session, Witness, await_healthy, settle, under_load};
 use crate::record::{At, Goal, Graph, Route};
 
 /// A cluster on other machines. Its graphs have to be empty.
@@ -21,6 +21,9 @@ pub struct Elsewhere {
     /// The file to write the record to.
     #[arg(long)]
     pub record: PathBuf,
+    /// Its folder of keys, if it has any. `ca.pem` and the three tokens are read.
+    #[arg(long)]
+    pub keys: Option<PathBuf>,
     /// How many seconds the cluster is given to heal once the load is over.
     #[arg(long, default_value_t = 240)]
     pub patience: u64,
@@ -42,7 +45,8 @@ impl Elsewhere {
     pub(super) fn open(&self, graphs: Vec<Graph>, rng: &mut Rng) -> Result<Session> {
         let gateways = self.gateways.iter().cloned().enumerate().map(|(node, address)| Gateway { node, address });
         let patience = Duration::from_secs(self.patience);
-        let session = Session::new(gateways.collect(), graphs, patience, &self.record)?;
+        let mut session = Session::new(gateways.collect(), graphs, patience, &self.record)?;
+        self.keys.iter().try_for_each(|keys| session.use_keys(keys))?;
         let mut first = None;
         session.insist(Goal::Published(Graph::Compat, 0), patience, || {
             first = session.read(&session.any_gateway(rng), Route::Summary, At::Plain);
@@ -57,7 +61,8 @@ impl Elsewhere {
 /// Loads the cluster for a while, waits for it to heal and settle, and leaves the record for the judge.
 pub fn record_remote(remote: &Remote) -> Result<()> {
     let mut rng = Rng::with_seed(remote.load.seed);
-    let session = remote.cluster.open(remote.load.graphs(), &mut rng)?;
+    let mut session = remote.cluster.open(remote.load.graphs(), &mut rng)?;
+    session.followers = if remote.load.followers { FOLLOWERS_ELSEWHERE } else { &[] };
     let has_healed = under_load(&session, remote.load.shape(), &mut rng, || {
         session.rest(Duration::from_secs(remote.load.seconds));
         await_healthy(&session, Witness::Every, || ())

@@ -1,5 +1,7 @@
 //! A small honest record, and doctored copies of it that prove that every check can fail.
 
+mod beyond;
+
 use serde_json::{Value, json};
 
 use super::Rule::{self, *};

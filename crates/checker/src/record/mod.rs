@@ -3,6 +3,8 @@
 //! All times are microseconds on the recorder's one monotonic clock. `sent_us` is taken before a request leaves and
 //! `done_us` after its answer has arrived, so "A was done before B was sent" is certain whenever the record says so.
 
+mod faults;
+
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -12,6 +14,8 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+pub use faults::{Change, Damage, Direction, Fault, Step};
 
 use crate::reference::Update;
 
@@ -37,6 +41,10 @@ pub enum Event {
     Peak(Peak),
     /// A node's process ended although nobody had asked it to.
     Exited(Exited),
+    /// A run of `roundhouse backup`.
+    Backup(Backup),
+    /// An attempt at something that has to be refused, other than an ordinary request.
+    Trespass(Trespass),
 }
 
 /// The shape of a local cluster.
@@ -57,6 +65,13 @@ pub enum Graph {
     Compat,
     /// The weighted graph, with its betweenness.
     Routes,
+}
+
+impl Graph {
+    /// Its name in the contract.
+    pub fn name(self) -> &'static str {
+        if self == Graph::Compat { "compat" } else { "routes" }
+    }
 }
 
 /// A request that may have reached a node. One whose connection was refused is not recorded.
@@ -98,6 +113,8 @@ pub enum Request {
     Write(Write),
     /// A well-formed read.
     Read(Route, At),
+    /// One piece of a subscription. Its answer is the events up to the next `batch` or `dropped`, as they came.
+    Follow(Follow),
     /// `GET /v1/status`.
     Status,
     /// `GET /healthz`.
@@ -106,6 +123,17 @@ pub enum Request {
     CloseBatch,
     /// A request at or past the edge of the contract, which must leave both graphs as they were.
     Probe(Probe),
+    /// A request without the token that it needs. It deserves its status whatever state the node is in.
+    Intrude(Probe),
+}
+
+/// Where a subscriber stood when a piece of its stream came. All pieces of a stream count as sent when it was opened.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Follow {
+    /// The batch whose matching it had, unless it asked for a snapshot.
+    pub from: Option<u64>,
+    /// Whether this is the stream's first piece.
+    pub is_first: bool,
 }
 
 /// A well-formed write.
@@ -198,85 +226,6 @@ pub struct Answer {
     pub body: String,
 }
 
-/// A step of the nemesis, which took effect at some moment between its two times.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Fault {
-    /// Before the step began.
-    pub began_us: u64,
-    /// After it was seen to be in force.
-    pub done_us: u64,
-    /// What was done.
-    pub step: Step,
-}
-
-/// Something that the nemesis can do. A fault story is a list of these.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Step {
-    /// `kill -9`, all at once.
-    Kill(Vec<NodeId>),
-    /// Runs killed nodes again through their `command`.
-    Start(Vec<NodeId>),
-    /// `roundhouse down`, and then `roundhouse up` on the same folder.
-    DownAndUp,
-    /// Runs an operator's command to its end.
-    Change(Change),
-    /// SIGSTOP.
-    Pause(Vec<NodeId>),
-    /// SIGCONT.
-    Resume(Vec<NodeId>),
-    /// Copies a node's disk, for a later [`Damage::OlderCopy`].
-    CopyDisk(NodeId),
-    /// Harms a killed node's disk.
-    Damage(NodeId, Damage),
-    /// Cuts the first group of nodes off from the second.
-    Cut(Vec<NodeId>, Vec<NodeId>, Direction),
-    /// Ends the cut.
-    Heal,
-    /// Lets this many milliseconds pass.
-    Sleep(u64),
-    /// Waits until every gateway says `healthy`, after which one more disk may be lost.
-    AwaitHealthy,
-    /// Waits only for the first gateway to say so, which is as much as a hasty operator would do.
-    AwaitFirstHealthy,
-    /// Waits until new writes are saved and published although a fault is still in force.
-    AwaitProgress,
-}
-
-/// The commands that change a cluster's members.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Change {
-    /// `roundhouse add`.
-    Add,
-    /// `roundhouse drain`.
-    Drain(NodeId),
-    /// `roundhouse replace`.
-    Replace(NodeId),
-}
-
-/// The ways to lose a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Damage {
-    /// Emptied.
-    Wipe,
-    /// Replaced by its last copy.
-    OlderCopy,
-    /// Bytes flipped at places drawn from this seed.
-    FlipBytes(u64),
-    /// Files cut short at places drawn from this seed.
-    Truncate(u64),
-}
-
-/// Which packets a cut drops.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Direction {
-    /// All of them.
-    Both,
-    /// Those from the first group to the second.
-    OneWay,
-    /// Only those of connections that the first group opens: it can still be called, and can answer.
-    Calls,
-}
-
 /// The end of a wait.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Waited {
@@ -309,6 +258,12 @@ pub enum Goal {
     RoomAgain,
     /// The cluster holds as many edges as it is promised to before it is full.
     Capacity,
+    /// A subscriber is brought up to this batch.
+    Followed(u64),
+    /// A backup is taken of a healthy cluster.
+    BackedUp,
+    /// A backup is restored into a new cluster.
+    Restored,
     /// `down` leaves no node running.
     Stopped,
 }
@@ -331,6 +286,44 @@ pub struct Exited {
     pub node: NodeId,
     /// When it was noticed.
     pub at_us: u64,
+}
+
+/// A graph's digest and its number of edges.
+pub type Fingerprint = (u64, u64);
+
+/// A run of `roundhouse backup`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Backup {
+    /// Before the command was started.
+    pub began_us: u64,
+    /// After it had ended.
+    pub done_us: u64,
+    /// Whether it said that it had succeeded.
+    pub succeeded: bool,
+    /// If it left a `backup.json`: what is in the backup, or why that cannot be read.
+    pub archive: Option<Result<Archive, String>>,
+}
+
+/// What is in a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Archive {
+    /// The batch that `backup.json` names.
+    pub batch: u64,
+    /// What it says of `compat` and of `routes`.
+    pub stated: [Fingerprint; 2],
+    /// The graphs that the files really make.
+    pub held: [Fingerprint; 2],
+}
+
+/// An attempt at something that has to be refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trespass {
+    /// What was tried.
+    pub what: String,
+    /// When it was over.
+    pub at_us: u64,
+    /// Whether it succeeded.
+    pub got_in: bool,
 }
 
 /// Reads a record from a file.

@@ -1,0 +1,84 @@
+//! The nemesis's part of the record.
+
+use serde::{Deserialize, Serialize};
+
+use super::NodeId;
+
+/// A step of the nemesis, which took effect at some moment between its two times.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    /// Before the step began.
+    pub began_us: u64,
+    /// After it was seen to be in force.
+    pub done_us: u64,
+    /// What was done.
+    pub step: Step,
+}
+
+/// Something that the nemesis can do. A fault story is a list of these.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Step {
+    /// `kill -9`, all at once.
+    Kill(Vec<NodeId>),
+    /// Runs killed nodes again through their `command`.
+    Start(Vec<NodeId>),
+    /// `roundhouse down`, and then `roundhouse up` on the same folder.
+    DownAndUp,
+    /// Runs an operator's command to its end.
+    Change(Change),
+    /// SIGSTOP.
+    Pause(Vec<NodeId>),
+    /// SIGCONT.
+    Resume(Vec<NodeId>),
+    /// Copies a node's disk, for a later [`Damage::OlderCopy`].
+    CopyDisk(NodeId),
+    /// Harms a killed node's disk.
+    Damage(NodeId, Damage),
+    /// Cuts the first group of nodes off from the second.
+    Cut(Vec<NodeId>, Vec<NodeId>, Direction),
+    /// Ends the cut.
+    Heal,
+    /// Lets this many milliseconds pass.
+    Sleep(u64),
+    /// Waits until every gateway says `healthy`, after which one more disk may be lost.
+    AwaitHealthy,
+    /// Waits only for the first gateway to say so, which is as much as a hasty operator would do.
+    AwaitFirstHealthy,
+    /// Waits until new writes are saved and published although a fault is still in force.
+    AwaitProgress,
+}
+
+/// The commands that change a cluster's members.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// `roundhouse add`.
+    Add,
+    /// `roundhouse drain`.
+    Drain(NodeId),
+    /// `roundhouse replace`.
+    Replace(NodeId),
+}
+
+/// The ways to lose a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Damage {
+    /// Emptied.
+    Wipe,
+    /// Replaced by its last copy.
+    OlderCopy,
+    /// Bytes flipped at places drawn from this seed.
+    FlipBytes(u64),
+    /// Files cut short at places drawn from this seed.
+    Truncate(u64),
+}
+
+/// Which packets a cut drops.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Direction {
+    /// All of them.
+    Both,
+    /// Those from the first group to the second.
+    OneWay,
+    /// Only those of connections that the first group opens: it can still be called, and can answer.
+    Calls,
+}
