@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{self, BufWriter, Write as _};
 use std::path::Path;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -47,7 +46,7 @@ pub struct Session {
     epoch_unix_us: u64,
     /// The record, or the first error in writing it.
     record: Mutex<io::Result<BufWriter<File>>>,
-    load_stopped: OnceLock<Instant>,
+    load_stopped: Mutex<Option<Instant>>,
     /// For each graph, when each batch was first seen, in ascending order.
     seen: [Mutex<Vec<(Instant, u64)>>; 2],
     /// For each graph, the highest batch on a receipt.
@@ -68,7 +67,7 @@ impl Session {
             epoch,
             epoch_unix_us: SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64,
             record: Mutex::new(Ok(BufWriter::new(file))),
-            load_stopped: OnceLock::new(),
+            load_stopped: Mutex::new(None),
             seen: [(); 2].map(|()| Mutex::new(vec![(epoch, 0)])),
             saved: Default::default(),
         })
@@ -121,12 +120,19 @@ impl Session {
     }
 
     pub fn stop_load(&self) {
-        self.load_stopped.get_or_init(Instant::now);
+        self.load_stopped.lock().get_or_insert_with(Instant::now);
+    }
+
+    /// Makes ready for another load, on a cluster that has lost all batches after this one.
+    pub fn rewind(&self, batch: u64) {
+        *self.load_stopped.lock() = None;
+        self.seen.iter().for_each(|seen| seen.lock().retain(|&(_, seen)| seen <= batch));
+        self.saved.iter().for_each(|saved| saved.store(0, Ordering::Relaxed));
     }
 
     /// How long ago the load was told to stop.
     pub fn overtime(&self) -> Option<Duration> {
-        self.load_stopped.get().map(Instant::elapsed)
+        self.load_stopped.lock().map(|stopped| stopped.elapsed())
     }
 
     /// Sleeps, unless the load is stopped first. Says whether the load goes on.

@@ -8,6 +8,7 @@ mod backup;
 mod bounded;
 mod central;
 mod followed;
+mod forced;
 mod form;
 mod forward;
 mod good;
@@ -28,10 +29,19 @@ pub(crate) use undecided::UNDECIDED_MAX;
 pub use verdict::{Rule, Verdict};
 
 use crate::record::Event;
+use forced::Fork;
 use history::History;
 
 /// Checks one record against every rule that a single record can break.
 pub fn judge(record: &[Event]) -> Verdict {
+    let Some(fork) = Fork::find(record) else { return judge_unforked(record) };
+    let mut verdict = judge_unforked(fork.abandoned);
+    verdict.absorb(judge_unforked(&fork.continued));
+    fork.check(&mut verdict);
+    verdict
+}
+
+fn judge_unforked(record: &[Event]) -> Verdict {
     let mut verdict = Verdict::default();
     let history = History::read(record, &mut verdict);
     form::check(&history, &mut verdict);

@@ -37,6 +37,8 @@ pub enum Rule {
     Access,
     /// A backup holds both graphs as of one batch that is new enough, and can be restored.
     Backup,
+    /// After a forced recovery, a batch that was lost answers 404, and its number is not used again.
+    Forced,
     /// Statuses, headers and bodies are those of the contract.
     Form,
 }
@@ -60,7 +62,7 @@ impl Verdict {
         self.breaches.entry(rule).or_default().push(what);
     }
 
-    /// Adds what another check found. The two have to keep different figures.
+    /// Adds what another check found. Where both have a figure, the other's stands.
     pub(super) fn absorb(&mut self, other: Verdict) {
         other.breaches.into_iter().for_each(|(rule, more)| self.breaches.entry(rule).or_default().extend(more));
         self.figures.extend(other.figures);

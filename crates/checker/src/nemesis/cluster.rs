@@ -128,6 +128,11 @@ impl Cluster {
         Ok(())
     }
 
+    pub(super) fn force_recovery(&self, lost: &[NodeId]) -> Result<()> {
+        let lost = Vec::from_iter(lost.iter().map(|&node| self.nodes[node].id.to_string())).join(",");
+        run_to_end(self.operator.command("force-recovery")?.args(["--lost", &lost, "--accept-data-loss"]))
+    }
+
     /// Reads every node's peak memory for the last time, and checks that `down` stops them all.
     pub fn down(&mut self, session: &Session) -> Result<()> {
         self.revive(session)?;

@@ -32,6 +32,7 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
             Step::Start(nodes) => nodes.iter().try_for_each(|&node| cluster.start(node))?,
             Step::DownAndUp => cluster.down_and_up(session)?,
             Step::Change(change) => cluster.change(*change, session)?,
+            Step::Force { lost, .. } => cluster.force_recovery(lost)?,
             Step::Pause(nodes) => cluster.processes(nodes).try_for_each(|process| process.pause())?,
             Step::Resume(nodes) => cluster.processes(nodes).for_each(|process| process.resume()),
             Step::CopyDisk(node) => disk::copy(cluster.data_dir(*node), &cluster.disk_copy(*node))?,

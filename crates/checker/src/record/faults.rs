@@ -26,6 +26,13 @@ pub enum Step {
     DownAndUp,
     /// Runs an operator's command to its end.
     Change(Change),
+    /// `roundhouse force-recovery`, on a cluster that is stopped.
+    Force {
+        /// The log nodes whose logs are given up.
+        lost: Vec<NodeId>,
+        /// Since when the others had been dead, so that all that was saved or published from then on is lost.
+        since_us: u64,
+    },
     /// SIGSTOP.
     Pause(Vec<NodeId>),
     /// SIGCONT.

@@ -55,13 +55,20 @@ const CAMPAIGN: &[&str] = &[
     "frenzy --nodes 5 --seconds 36 --storms 180000",
     "members --nodes 16 --seconds 20 --storms 300000 -- --checkpoint-every 1MiB",
     "chaos --nodes 16 --seconds 40 --worlds 800000 -- --checkpoint-every 1MiB",
+    "backups --nodes 9 --seconds 45 --storms 300000 -- --checkpoint-every 1MiB",
+    "backups --nodes 3 --seconds 25 --keys -- --checkpoint-every 256KiB",
+    "frenzy --nodes 9 --seconds 36 --keys -- --checkpoint-every 256KiB",
+    "chaos --nodes 5 --seconds 40 --keys -- --manual-batches",
+    "forced --nodes 3 --seconds 20",
+    "forced --nodes 9 --seconds 20",
 ];
 
-/// The runs of the whole campaign. Each has its own seed, made from this one.
+/// The runs of the whole campaign. Each has its own seed, made from this one, and subscribers among its clients.
 pub fn campaign(seed: u64) -> Result<Vec<Run>> {
     let seeded = |(arguments, place): (&&str, u64)| {
         let mut run = Run::from_arguments(arguments)?;
         run.load.seed = seed.wrapping_mul(100).wrapping_add(place);
+        run.load.followers = true;
         Ok(run)
     };
     CAMPAIGN.iter().zip(0..).map(seeded).collect()

@@ -6,6 +6,7 @@ mod beside;
 mod bulk;
 mod campaign;
 mod faults;
+mod forced;
 mod remote;
 mod repeat;
 mod throng;
@@ -76,6 +77,8 @@ pub enum Story {
     Throng,
     /// Backups one after another in chaos. The last is restored into a cluster of another size, among faults.
     Backups,
+    /// A forced recovery gives up a majority of the log, and writes that were saved and published. Then chaos.
+    Forced,
 }
 
 /// How the graphs are loaded.
@@ -161,6 +164,7 @@ impl Run {
             Story::OneOut => faults::one_out,
             Story::Cornered => bulk::cornered,
             Story::Throng => return self.record(binary, "run", report, throng::throng).map(drop),
+            Story::Forced => return self.record(binary, "run", report, forced::forced).map(drop),
             Story::OldDisk => faults::old_disk,
             Story::LostForGood => faults::lost_for_good,
             Story::EveryDisk => faults::every_disk,

@@ -1,4 +1,4 @@
-//! The same for what is promised beyond the contract: subscriptions, tokens and backups.
+//! The same for what is promised beyond the contract: subscriptions, tokens, backups and forced recovery.
 
 use super::*;
 use crate::record::Backup as Taken;
@@ -95,4 +95,22 @@ fn a_backup_has_to_be_whole_new_and_of_one_batch() {
     ] {
         assert_breaks(&[Rule::Backup], &[event]);
     }
+}
+
+#[test]
+fn what_a_forced_recovery_gives_up_has_to_stay_lost() {
+    const NEW: u64 = 1_000_000_000_000;
+    let doomed = [(2, 1), (3, 3), (4, 4)];
+    let read = |second, batch, edges| shows(second, Route::Summary, ANY, summary(batch, edges, &SECOND_EDGES));
+    let force = fault(80, Step::Force { lost: vec![0, 1], since_us: 71 * SECOND_US });
+    let before = |edges| [at(72, write(None, &[Insert(4, 4, 1)]), receipt(3, 30)), read(73, 3, edges), force.clone()];
+    let then = |events: &[Event]| [&before(&doomed), events].concat();
+    let ask = |status| at(90, Request::Read(Route::Summary, At::Exact(3)), error(status));
+    let save = |batch| at(81, write(None, &[Delete(8, 8)]), receipt(batch, 1));
+    assert_breaks(&[], &then(&[ask(404), ask(503), save(NEW), read(90, NEW, &SECOND_EDGES)]));
+    assert_breaks(&[P2Labelled], &before(&SECOND_EDGES));
+    assert_breaks(&[P1Saved], &then(&[read(90, NEW, &doomed)]));
+    assert_breaks(&[Forced], &then(&[read(90, 3, &SECOND_EDGES)]));
+    assert_breaks(&[Forced], &then(&[ask(410)]));
+    assert_breaks(&[Forced], &then(&[save(4), read(90, NEW, &SECOND_EDGES)]));
 }

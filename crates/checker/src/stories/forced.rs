@@ -1,0 +1,51 @@
+//! A forced recovery that really loses saved writes, which the workers have already applied and published.
+
+use anyhow::{Result, ensure};
+
+use super::{Stage, faults};
+use crate::clients::{Producer, Sent, await_published};
+use crate::record::{At, Damage, Graph, Route, Step};
+
+const DOOMED_WRITES: usize = 10;
+
+/// After a calm load, a minority of the log dies. The majority saves some more, and is then given up: one of it loses
+/// its disk, and the rest return with theirs. The load then goes on, in chaos.
+pub fn forced(stage: &mut Stage) -> Result<()> {
+    let (session, layout) = (stage.session, stage.cluster.layout());
+    stage.tell_under_load(|stage| stage.perform(&[Step::Sleep(5000)]))?;
+    let kept = session.newest(Graph::Compat).max(session.newest(Graph::Routes));
+    let mut log = layout.log.clone();
+    stage.rng.shuffle(&mut log);
+    let (survivors, lost) = log.split_at(log.len() / 2);
+    stage.perform(&[Step::AwaitHealthy, Step::Kill(survivors.to_vec())])?;
+    let since_us = session.now_us();
+    session.set_gateways(stage.cluster.gateways().into_iter().filter(|it| !survivors.contains(&it.node)).collect());
+    let doomed = save_doomed(stage)?;
+
+    let all = Vec::from_iter(0..layout.nodes);
+    let force = Step::Force { lost: lost.to_vec(), since_us };
+    stage.perform(&[Step::Kill(all.clone()), Step::Damage(lost[0], Damage::Wipe), force, Step::Start(all)])?;
+    session.set_gateways(stage.cluster.gateways());
+    session.rewind(kept);
+    let ask_for_doomed = || {
+        for gateway in session.gateways() {
+            doomed.iter().for_each(|&(route, batch)| drop(session.ask(&gateway, route, At::Exact(batch))));
+        }
+    };
+    ask_for_doomed();
+    stage.perform(&[Step::AwaitHealthy])?;
+    ask_for_doomed();
+    stage.tell_under_load(faults::chaos)
+}
+
+/// Saves some writes and sees each published. Gives the reads that showed them.
+fn save_doomed(stage: &mut Stage) -> Result<Vec<(Route, u64)>> {
+    let (session, shape) = (stage.session, stage.load.shape());
+    let (mut producer, mut doomed) = (Producer::new(session, &mut stage.rng), Vec::new());
+    for &graph in session.graphs.iter().cycle().take(DOOMED_WRITES) {
+        let is_saved = matches!(producer.send(graph, shape.updates(graph, &mut stage.rng)), Sent::Saved(_));
+        ensure!(is_saved && await_published(session), "a majority of the log did not carry on");
+        doomed.push((if graph == Graph::Compat { Route::Summary } else { Route::Top(10) }, session.newest(graph)));
+    }
+    Ok(doomed)
+}
