@@ -81,6 +81,7 @@ impl Node {
         cluster.nodes.iter().for_each(|node| host.net().learn(node.id, &node.address));
         let log = LogClient::start(host.clone(), plan.log_contacts());
         let (board_sender, board) = watch::channel(None);
+        let (rest_sender, is_at_rest) = watch::channel(false);
 
         let sequencer = roles.log.then(|| {
             let (host, plan, measures) = (host.clone(), plan.clone(), measures.all());
@@ -92,16 +93,23 @@ impl Node {
                 host: host.clone(),
                 log: log.clone(),
                 board: board.clone(),
+                is_at_rest,
                 measures: measures.all(),
                 round_delay: Duration::from_millis(cluster.round_delay_ms),
             })
         });
 
-        let mut members: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
-        members.sort();
+        let mut founders: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
+        founders.sort();
         let pulsing = worker.clone();
-        let pulse = move || pulsing.as_ref().map(Worker::pulse);
-        roundhouse_pulse::start(host.clone(), log.clone(), members, board_sender, pulse);
+        roundhouse_pulse::start(roundhouse_pulse::Parts {
+            host: host.clone(),
+            log: log.clone(),
+            founders,
+            board: board_sender,
+            is_at_rest: rest_sender,
+            pulse: Box::new(move || pulsing.as_ref().map(Worker::pulse)),
+        });
 
         let caught_up = Arc::new(move || {
             sequencer.as_ref().is_none_or(Sequencer::is_caught_up) && worker.as_ref().is_none_or(Worker::is_ready)

@@ -24,6 +24,13 @@ pub struct Pulse {
     pub vitals: Vitals,
 }
 
+impl Pulse {
+    /// The time between two of a node's pulses.
+    pub const PAUSE_MS: u64 = 250;
+    /// The same while the cluster is at rest. A node's failure must still show within two seconds.
+    pub const RESTING_PAUSE_MS: u64 = 750;
+}
+
 /// A reading of one leader's clock. A pulse that quotes it was made later, whatever any other clock says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beacon {
@@ -75,6 +82,8 @@ impl Heartbeats {
 pub struct Bulletin {
     /// If not, the leader lacks the call's base. It has heard only the pulses in full, and has kept no roster.
     pub is_understood: bool,
+    /// Whether nothing has happened for a while. The pulses of this call may then be followed by slow ones.
+    pub is_at_rest: bool,
     /// For the next pulses to quote.
     pub beacon: Beacon,
     /// What the sender's board lacks, if anything.

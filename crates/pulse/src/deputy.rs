@@ -2,31 +2,36 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_host::{Call, Host};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Beacon, BoardNews, DatedPulse, FromLeader, LogClient};
+use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, FromLeader, LogClient};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::BoardSender;
 use crate::clerk::Clerk;
+use crate::{BoardSender, RESTING_PAUSE};
 
 const FORWARD_PAUSE: Duration = Duration::from_millis(100);
 /// With this many calls to the leader under way, pulses wait for one to end.
 const FORWARDS_MAX: usize = 3;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
+/// A deputy whose leader takes longer to answer does not rest, as slow pulses would leave too little time for their way.
+const PROMPT_ANSWER_MAX: Duration = Duration::from_millis(200);
+/// At rest a squad's pulses all come within about this time, and go on in one call.
+const BURST: Duration = Duration::from_millis(40);
 
 /// Hands a deputy one pulse.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Gather {
     pub(crate) dated: DatedPulse,
     pub(crate) board_version: u64,
+    /// Whether the answer may be held back until the next pulse is due, if the cluster is still at rest.
+    pub(crate) may_wait: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,6 +42,8 @@ pub(crate) struct Gathered {
     pub(crate) beacon: Option<Beacon>,
     /// Whether its last call to the leader was answered.
     pub(crate) is_in_touch: bool,
+    /// Whether that answer was that the cluster is at rest.
+    pub(crate) is_at_rest: bool,
 }
 
 impl Call for Gather {
@@ -48,35 +55,44 @@ pub(crate) struct Deputy {
     host: Host,
     log: LogClient,
     board: BoardSender,
-    beacon: Mutex<Option<Beacon>>,
-    gathered: Mutex<BTreeMap<NodeId, DatedPulse>>,
-    has_pulses: Notify,
     clerk: Mutex<Clerk>,
+    state: Mutex<State>,
+    has_pulses: Notify,
+    is_holding: Notify,
+    /// Has all the answers given that are being held back.
+    release: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    beacon: Option<Beacon>,
+    gathered: BTreeMap<NodeId, DatedPulse>,
     /// Calls to the leader are numbered, as they may end out of order.
-    last_answered: AtomicU64,
-    last_failed: AtomicU64,
+    call_count: u64,
+    /// The latest of them to have ended, and how it did.
+    last_ended: (u64, Contact),
+}
+
+/// How a call to the leader ended.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Contact {
+    Lost,
+    #[default]
+    Busy,
+    AtRest,
 }
 
 impl Deputy {
     pub(crate) fn start(host: Host, log: LogClient, board: BoardSender) -> Arc<Self> {
-        let (beacon, gathered, has_pulses, last_answered, last_failed) = Default::default();
+        let (state, has_pulses, is_holding, release) = Default::default();
         let clerk = Mutex::new(Clerk::new(host.id(), host.incarnation()));
-        let deputy = Arc::new(Self {
-            host: host.clone(),
-            log,
-            board,
-            beacon,
-            gathered,
-            has_pulses,
-            clerk,
-            last_answered,
-            last_failed,
-        });
+        let deputy = Arc::new(Self { host: host.clone(), log, board, clerk, state, has_pulses, is_holding, release });
         let server = deputy.clone();
-        host.serve(move |_, call: Gather| std::future::ready(server.gather(call)));
+        host.serve(move |_, call: Gather| server.clone().gather(call));
         let listener = deputy.clone();
         host.listen(move |_, news: BoardNews| listener.adopt(news));
         tokio::spawn(deputy.clone().forward());
+        tokio::spawn(deputy.clone().pace_rest());
         deputy
     }
 
@@ -95,61 +111,104 @@ impl Deputy {
     }
 
     pub(crate) fn beacon(&self) -> Option<Beacon> {
-        *self.beacon.lock()
+        self.state.lock().beacon
     }
 
     /// Any other term is news, as terms can go back if an operator forces a recovery.
     pub(crate) fn sight(&self, beacon: Beacon) {
-        let mut known = self.beacon.lock();
+        let known = &mut self.state.lock().beacon;
         if known.is_none_or(|known| known.term != beacon.term || known.at_ms < beacon.at_ms) {
             *known = Some(beacon);
         }
     }
 
-    fn gather(&self, Gather { dated, board_version }: Gather) -> Gathered {
-        self.gathered.lock().insert(dated.pulse.node, dated);
-        self.has_pulses.notify_one();
-        let news = self.board.borrow().as_ref().and_then(|board| BoardNews::of(board, board_version));
-        Gathered { news, beacon: self.beacon(), is_in_touch: self.is_in_touch() }
+    fn contact(&self) -> Contact {
+        self.state.lock().last_ended.1
     }
 
-    fn is_in_touch(&self) -> bool {
-        self.last_answered.load(Ordering::Relaxed) >= self.last_failed.load(Ordering::Relaxed)
+    async fn gather(self: Arc<Self>, Gather { dated, board_version, may_wait }: Gather) -> Gathered {
+        self.state.lock().gathered.insert(dated.pulse.node, dated);
+        self.has_pulses.notify_one();
+        if may_wait && self.contact() == Contact::AtRest && board_version >= self.board_version() {
+            self.is_holding.notify_one();
+            self.release.notified().await;
+        }
+        let news = self.board.borrow().as_ref().and_then(|board| BoardNews::of(board, board_version));
+        let (is_in_touch, is_at_rest) = (self.contact() != Contact::Lost, self.contact() == Contact::AtRest);
+        Gathered { news, beacon: self.beacon(), is_in_touch, is_at_rest }
+    }
+
+    /// Gives the answers that are held back, each time with a new beacon.
+    async fn pace_rest(self: Arc<Self>) {
+        loop {
+            self.is_holding.notified().await;
+            let began = Instant::now();
+            if timeout(PROMPT_ANSWER_MAX, self.clone().report(BTreeMap::new())).await.is_err() {
+                let contact = &mut self.state.lock().last_ended.1;
+                *contact = Contact::Busy.min(*contact);
+            }
+            self.release.notify_waiters();
+            sleep_until(began + RESTING_PAUSE).await;
+        }
     }
 
     /// Does not wait for one answer before the next call. On a slow network that would age every pulse and beacon.
     async fn forward(self: Arc<Self>) {
         let mut calls = JoinSet::new();
-        for number in 1.. {
+        loop {
             self.has_pulses.notified().await;
+            if self.contact() == Contact::AtRest {
+                sleep(BURST).await;
+            }
             // Without a leader each call is sent again and again, to log nodes that are busy with an election.
-            while calls.len() >= if self.is_in_touch() { FORWARDS_MAX } else { 1 } {
+            while calls.len() >= if self.contact() == Contact::Lost { 1 } else { FORWARDS_MAX } {
                 calls.join_next().await;
             }
-            let pulses = std::mem::take(&mut *self.gathered.lock());
-            calls.spawn(self.clone().report(number, pulses));
-            tokio::time::sleep(FORWARD_PAUSE).await;
+            let pulses = std::mem::take(&mut self.state.lock().gathered);
+            if !pulses.is_empty() {
+                calls.spawn(self.clone().report(pulses));
+                sleep(FORWARD_PAUSE).await;
+            }
         }
     }
 
-    async fn report(self: Arc<Self>, number: u64, pulses: BTreeMap<NodeId, DatedPulse>) {
-        let last = if self.deliver(pulses).await.is_ok() { &self.last_answered } else { &self.last_failed };
-        last.fetch_max(number, Ordering::Relaxed);
+    async fn report(self: Arc<Self>, pulses: BTreeMap<NodeId, DatedPulse>) {
+        let (began, number) = (Instant::now(), self.state.lock().number_call());
+        let contact = match self.deliver(pulses).await {
+            Ok(bulletin) if bulletin.is_at_rest && began.elapsed() < PROMPT_ANSWER_MAX => Contact::AtRest,
+            Ok(_) => Contact::Busy,
+            Err(_) => Contact::Lost,
+        };
+        self.state.lock().end_call(number, contact);
+        if self.contact() != Contact::AtRest {
+            self.release.notify_waiters();
+        }
     }
 
     /// Sends the pulses again only if the leader could not read them, and not for long: an old pulse would pass for a
     /// sign of life.
-    async fn deliver(&self, pulses: BTreeMap<NodeId, DatedPulse>) -> FromLeader<()> {
+    async fn deliver(&self, pulses: BTreeMap<NodeId, DatedPulse>) -> FromLeader<Bulletin> {
         let deadline = Instant::now() + FORWARD_TIMEOUT;
         loop {
             let (call, draft) = self.clerk.lock().word(pulses.clone(), self.board_version());
-            let bulletin = self.log.ask_once(&call, deadline - Instant::now()).await?;
+            let mut bulletin = self.log.ask_once(&call, deadline - Instant::now()).await?;
             self.clerk.lock().settle(draft, bulletin.is_understood);
             self.sight(bulletin.beacon);
-            bulletin.news.into_iter().for_each(|news| self.adopt(news));
+            bulletin.news.take().into_iter().for_each(|news| self.adopt(news));
             if bulletin.is_understood || call.abridged.is_none() || Instant::now() >= deadline {
-                return Ok(());
+                return Ok(bulletin);
             }
         }
+    }
+}
+
+impl State {
+    fn number_call(&mut self) -> u64 {
+        self.call_count += 1;
+        self.call_count
+    }
+
+    fn end_call(&mut self, number: u64, contact: Contact) {
+        self.last_ended = self.last_ended.max((number, contact));
     }
 }

@@ -8,12 +8,17 @@
 //!
 //! A reading of the leader's clock comes down the same way. Each pulse quotes the last one, which proves its age.
 //!
+//! While the leader says that the cluster is at rest, a deputy holds its answers back, and gives them all at once with
+//! a new reading. A node answers each with its next pulse. So it wakes once for a pulse and not three times, and as that
+//! pulse quotes a reading that is moments old, a third as many prove as much.
+//!
 //! ```
 //! use std::sync::mpsc::channel;
 //! use std::time::Duration;
 //!
 //! use roundhouse_model::NodeId;
 //! use roundhouse_protocol::{Heartbeats, Leadership, LogClient, NotServed, WhoLeads};
+//! use roundhouse_pulse::Parts;
 //! use roundhouse_sim_machine::World;
 //!
 //! let (mut world, [leader, member], (heard, hearing)) = (World::new(1), [NodeId(0), NodeId(1)], channel());
@@ -26,7 +31,8 @@
 //! });
 //! world.start(member, |host| {
 //!     let log = LogClient::start(host.clone(), vec![leader]);
-//!     roundhouse_pulse::start(host, log, vec![leader, member], Default::default(), || None);
+//!     let (founders, board, is_at_rest) = (vec![leader, member], Default::default(), Default::default());
+//!     roundhouse_pulse::start(Parts { host, log, founders, board, is_at_rest, pulse: Box::new(|| None) });
 //! });
 //! world.run_for(Duration::from_secs(1));
 //! assert_eq!(hearing.try_recv(), Ok(member));
@@ -34,80 +40,40 @@
 
 mod clerk;
 mod deputy;
+mod member;
 mod squad;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use roundhouse_host::Host;
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, DatedPulse, LogClient, Pulse};
+use roundhouse_protocol::{Board, LogClient, Pulse};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
 
-use deputy::{Deputy, Gather, Gathered};
-use squad::Squad;
-
-const PULSE_PAUSE: Duration = Duration::from_millis(250);
-const GATHER_TIMEOUT: Duration = Duration::from_millis(600);
+const PULSE_PAUSE: Duration = Duration::from_millis(Pulse::PAUSE_MS);
+const RESTING_PAUSE: Duration = Duration::from_millis(Pulse::RESTING_PAUSE_MS);
 
 /// The newest board that a node has heard of, if any.
 pub type BoardSender = watch::Sender<Option<Arc<Board>>>;
 
-/// Starts this node's heartbeat, which keeps `board`, the network's addresses and the log's members up to date.
-///
-/// `founders` are the members to assume until there is a board. `pulse` gives a worker's pulse, or `None` on a node
-/// that is no worker.
-pub fn start(
-    host: Host,
-    log: LogClient,
-    founders: Vec<NodeId>,
-    board: BoardSender,
-    pulse: impl Fn() -> Option<Pulse> + Send + 'static,
-) {
-    let mut boards = board.subscribe();
-    let deputy = Deputy::start(host.clone(), log.clone(), board);
-    let squad = Arc::new(Mutex::new(Squad::new(host.id(), &founders)));
-    tokio::spawn(async move {
-        loop {
-            if boards.has_changed().is_ok_and(|has_changed| has_changed)
-                && let Some(board) = &*boards.borrow_and_update()
-            {
-                squad.lock().set_members(board.nodes.iter().map(|node| node.id));
-            }
-            let (board_version, after) = (deputy.board_version(), deputy.beacon());
-            let pulse = pulse().unwrap_or_else(|| idle_pulse(&host, board_version));
-            for node in squad.lock().deputies(Instant::now()) {
-                let call = Gather { dated: DatedPulse { pulse: pulse.clone(), after }, board_version };
-                tokio::spawn(beat(host.clone(), deputy.clone(), squad.clone(), node, call));
-            }
-            // A new leader can give the last one's work only to nodes that it has heard from.
-            let _ = timeout(PULSE_PAUSE, log.next_leader()).await;
-        }
-    });
+/// What a node's heartbeat is made from.
+pub struct Parts {
+    /// Its machine. The network's addresses are kept up to date.
+    pub host: Host,
+    /// The way to the log, whose members are kept up to date.
+    pub log: LogClient,
+    /// The members to assume until there is a board.
+    pub founders: Vec<NodeId>,
+    /// Where it puts each new board.
+    pub board: BoardSender,
+    /// Where it says whether the cluster is at rest: no job is under way, and every cell has finished the last.
+    pub is_at_rest: watch::Sender<bool>,
+    /// Gives a worker's pulse, or `None` on a node that is no worker.
+    pub pulse: Box<dyn Fn() -> Option<Pulse> + Send + Sync>,
 }
 
-async fn beat(host: Host, own: Arc<Deputy>, squad: Arc<Mutex<Squad>>, deputy: NodeId, call: Gather) {
-    let Ok(Gathered { news, beacon, is_in_touch }) = host.call(deputy, &call, GATHER_TIMEOUT).await else {
-        return squad.lock().shun(deputy, Instant::now());
-    };
-    if is_in_touch {
-        beacon.into_iter().for_each(|beacon| own.sight(beacon));
-    } else {
-        squad.lock().doubt(deputy, Instant::now());
-    }
-    news.into_iter().for_each(|news| own.adopt(news));
-}
-
-fn idle_pulse(host: &Host, board_version: u64) -> Pulse {
-    Pulse {
-        node: host.id(),
-        incarnation: host.incarnation(),
-        board_version,
-        running: Vec::new(),
-        keeping: Vec::new(),
-        disk_failing: false,
-        vitals: host.vitals(),
-    }
+/// Starts this node's heartbeat.
+pub fn start(parts: Parts) {
+    member::Member::start(parts);
 }

@@ -1,6 +1,6 @@
 //! Whom a node sends its pulse to. No I/O, and no clock of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roundhouse_model::NodeId;
@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 /// Up to this many nodes, each talks to the leader itself.
 const DIRECT_MAX: usize = 12;
-const DEPUTY_COUNT: usize = 2;
+pub(crate) const DEPUTY_COUNT: usize = 2;
 const SHUN: Duration = Duration::from_secs(3);
 /// The most deputies that are passed over for being out of touch with the leader. While there is no leader they all
 /// are, and every node would end up calling the log itself, just when that is trying to hold an election.
@@ -19,11 +19,13 @@ pub(crate) struct Squad {
     /// The members of this node's squad that come before it.
     seniors: Vec<NodeId>,
     shunned_until: BTreeMap<NodeId, Instant>,
+    /// The deputies whose last answer was that the cluster is at rest.
+    resting: BTreeSet<NodeId>,
 }
 
 impl Squad {
     pub(crate) fn new(own: NodeId, members: &[NodeId]) -> Self {
-        let mut squad = Self { own, seniors: Vec::new(), shunned_until: BTreeMap::new() };
+        let mut squad = Self { own, seniors: Vec::new(), shunned_until: BTreeMap::new(), resting: BTreeSet::new() };
         squad.set_members(members.iter().copied());
         squad
     }
@@ -41,7 +43,19 @@ impl Squad {
     pub(crate) fn deputies(&mut self, now: Instant) -> Vec<NodeId> {
         self.shunned_until.retain(|_, until| *until > now);
         let willing = self.seniors.iter().copied().filter(|node| !self.shunned_until.contains_key(node));
-        willing.chain([self.own]).take(DEPUTY_COUNT).collect()
+        let deputies: Vec<_> = willing.chain([self.own]).take(DEPUTY_COUNT).collect();
+        self.resting.retain(|node| deputies.contains(node));
+        deputies
+    }
+
+    pub(crate) fn is_resting(&self, deputy: NodeId) -> bool {
+        self.resting.contains(&deputy)
+    }
+
+    /// Notes whether `deputy` has said that the cluster is at rest, and returns whether all the deputies now have.
+    pub(crate) fn note_rest(&mut self, deputy: NodeId, is_at_rest: bool, now: Instant) -> bool {
+        let _was_news = if is_at_rest { self.resting.insert(deputy) } else { self.resting.remove(&deputy) };
+        self.deputies(now).len() == self.resting.len()
     }
 
     /// Passes over a deputy that answers and cannot reach the leader, unless that seems to be the leader's fault.
@@ -82,7 +96,7 @@ mod tests {
     fn while_no_deputy_can_reach_a_leader_a_node_does_not_try_them_all() {
         let members: Vec<_> = (0..1000).map(NodeId).collect();
         let (mut squad, start) = (Squad::new(NodeId(0), &members), Instant::now());
-        let mut tried = std::collections::BTreeSet::new();
+        let mut tried = BTreeSet::new();
         for now in (0..300).map(|beat| start + beat * crate::PULSE_PAUSE) {
             for deputy in squad.deputies(now) {
                 tried.insert(deputy);

@@ -34,9 +34,8 @@ pub(crate) fn start(office: &Arc<Office>) {
 
 fn hear(office: &Office, call: Heartbeats) -> FromLeader<Bulletin> {
     office.lead(|ledger, tenure| {
-        let (now_ms, news) = (tenure.now_ms(), BoardNews::of(ledger.board(), call.board_version));
-        let is_understood = tenure.roll.hear_squad(ledger, call, now_ms);
-        Bulletin { is_understood, beacon: tenure.roll.beacon(now_ms), news }
+        let now_ms = tenure.now_ms();
+        tenure.roll.hear_squad(ledger, call, now_ms)
     })
 }
 

@@ -18,9 +18,10 @@
 //! use roundhouse_worker::{Parts, Worker};
 //!
 //! let (mut world, (_boards, board)) = (World::new(1), tokio::sync::watch::channel(None));
+//! let (_rests, is_at_rest) = tokio::sync::watch::channel(false);
 //! let worker = world.start(NodeId(1), |host| {
 //!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
-//!     Worker::start(Parts { host, log, board, measures: Vec::new(), round_delay: Duration::ZERO })
+//!     Worker::start(Parts { host, log, board, is_at_rest, measures: Vec::new(), round_delay: Duration::ZERO })
 //! });
 //! world.run_for(Duration::from_secs(1));
 //! assert!(!worker.is_ready() && worker.pulse().running.is_empty(), "it runs nothing until it has a board");
@@ -55,6 +56,8 @@ pub struct Parts {
     pub log: LogClient,
     /// The newest board that this node has heard of, if any.
     pub board: watch::Receiver<Option<Arc<Board>>>,
+    /// Whether the leader has lately said that no job is under way, and that every cell has finished the last.
+    pub is_at_rest: watch::Receiver<bool>,
     /// The cluster's measures, in order of id.
     pub measures: Vec<Arc<dyn Measure>>,
     /// How long every message between workers is held, to stand in for a slow network.

@@ -26,6 +26,7 @@ pub(crate) struct Site {
     pub(crate) host: Host,
     pub(crate) log: LogClient,
     pub(crate) board: watch::Receiver<Option<Arc<Board>>>,
+    is_at_rest: watch::Receiver<bool>,
     pub(crate) measures: Vec<Arc<dyn Measure>>,
     pub(crate) round_delay: Duration,
     pub(crate) shelf: Arc<Shelf>,
@@ -39,7 +40,7 @@ pub(crate) struct Site {
 }
 
 impl Site {
-    pub(crate) fn new(Parts { host, log, board, measures, round_delay }: Parts) -> Self {
+    pub(crate) fn new(Parts { host, log, board, is_at_rest, measures, round_delay }: Parts) -> Self {
         Self {
             shelf: Arc::new(Shelf::new(host.disk().clone())),
             desks: Mutex::default(),
@@ -49,6 +50,7 @@ impl Site {
             host,
             log,
             board,
+            is_at_rest,
             measures,
             round_delay,
         }
@@ -70,6 +72,11 @@ impl Site {
     /// Looks at the board. Nothing that calls this runs before there is one.
     pub(crate) fn with_whole_board<T>(&self, look: impl FnOnce(&Board) -> T) -> T {
         look(self.board.borrow().as_ref().expect("work starts from a board"))
+    }
+
+    /// Returns once the cluster is not at rest.
+    pub(crate) async fn stirring(&self) {
+        let _or_shutting_down = self.is_at_rest.clone().wait_for(|is_at_rest| !is_at_rest).await.is_err();
     }
 
     /// Holds a message between workers for the round delay.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Beacon, DatedPulse, Heartbeats, Holding, Pulse};
+use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, Heartbeats, Holding, Pulse};
 
 use super::rosters::Rosters;
 use crate::Ledger;
@@ -14,12 +14,18 @@ pub(super) const SILENT_MS: u64 = 1_200;
 const PROOF_AGE_MS_MAX: u64 = 1_800;
 /// No follower campaigns until its leader has been silent for this long.
 const ELECTION_MS_MIN: u64 = 550;
+/// The cluster is at rest once no job, no board and no pulse has brought anything new for this long.
+const REST_AFTER_MS: u64 = 5_000;
+/// A smaller cluster never rests. It has little to save, and may have no twins to cover for a failure that is seen late.
+const RESTING_MEMBERS_MIN: usize = 16;
 
 /// What one leader has heard.
 #[derive(Clone, Debug)]
 pub struct Roll {
     term: u64,
     since_ms: u64,
+    /// The last time that the cluster was seen to have something to do.
+    stirred_ms: u64,
     predecessor: Option<NodeId>,
     heard: BTreeMap<NodeId, Heard>,
     rosters: Rosters,
@@ -29,6 +35,8 @@ pub struct Roll {
 pub(super) struct Heard {
     pub pulse: Pulse,
     pub at_ms: u64,
+    /// How much later than usual the next may come, because the cluster was at rest.
+    leave_ms: u64,
     /// A time before it was made, if it quotes this leader.
     made_after_ms: Option<u64>,
     /// Since when it has neither restarted nor been silent.
@@ -40,12 +48,24 @@ impl Heard {
     pub fn is_recent(&self, now_ms: u64) -> bool {
         self.made_after_ms.is_some_and(|after_ms| now_ms < after_ms + PROOF_AGE_MS_MAX)
     }
+
+    fn silence_ms(&self, now_ms: u64) -> u64 {
+        now_ms.saturating_sub(self.at_ms + self.leave_ms)
+    }
+
+    fn says_the_same(&self, pulse: &Pulse) -> bool {
+        // No `..`, so that a new field cannot be forgotten.
+        let Pulse { node: _, incarnation, board_version, running, keeping, disk_failing, vitals: _ } = &self.pulse;
+        (*incarnation, *board_version, *disk_failing) == (pulse.incarnation, pulse.board_version, pulse.disk_failing)
+            && (running, keeping) == (&pulse.running, &pulse.keeping)
+    }
 }
 
 impl Roll {
     /// The roll of the leader of `term`, which took over from `predecessor` at `now_ms`.
     pub fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
-        Self { term, since_ms: now_ms, predecessor, heard: BTreeMap::new(), rosters: Rosters::default() }
+        let (heard, rosters) = Default::default();
+        Self { term, since_ms: now_ms, stirred_ms: now_ms, predecessor, heard, rosters }
     }
 
     /// What a pulse must quote to prove that it was made after `now_ms`.
@@ -53,12 +73,20 @@ impl Roll {
         Beacon { term: self.term, at_ms: now_ms }
     }
 
-    /// Notes the pulses of a deputy's call, and says whether it could read them all.
-    pub fn hear_squad(&mut self, ledger: &Ledger, call: Heartbeats, now_ms: u64) -> bool {
+    /// Notes the pulses of a deputy's call, and answers it.
+    pub fn hear_squad(&mut self, ledger: &Ledger, call: Heartbeats, now_ms: u64) -> Bulletin {
+        let news = BoardNews::of(ledger.board(), call.board_version);
+        if news.is_some() || ledger.tracks.iter().any(|track| !track.in_flight.is_empty()) {
+            self.stirred_ms = now_ms;
+        }
         let all = self.rosters.read(&call, now_ms);
         let is_understood = all.is_some();
         all.unwrap_or(call.pulses).into_iter().for_each(|pulse| self.hear(ledger, pulse, now_ms));
-        is_understood
+        Bulletin { is_understood, is_at_rest: self.is_at_rest(ledger, now_ms), beacon: self.beacon(now_ms), news }
+    }
+
+    fn is_at_rest(&self, ledger: &Ledger, now_ms: u64) -> bool {
+        ledger.seats.members.len() >= RESTING_MEMBERS_MIN && now_ms >= self.stirred_ms + REST_AFTER_MS
     }
 
     /// Notes a pulse, if it is a member's and has not been overtaken by a later one.
@@ -73,13 +101,20 @@ impl Roll {
             return;
         }
         let same_life = last.filter(|last| last.pulse.incarnation == pulse.incarnation);
-        let steady_since_ms =
-            same_life.filter(|last| now_ms < last.at_ms + SILENT_MS).map_or(now_ms, |last| last.steady_since_ms);
+        let steady = same_life.filter(|last| last.silence_ms(now_ms) < SILENT_MS);
+        let steady_since_ms = steady.map_or(now_ms, |last| last.steady_since_ms);
         // An abridged pulse has the vitals that its deputy last sent, and counts must not seem to go back.
         if let Some(last) = same_life.filter(|last| last.pulse.vitals.messages > pulse.vitals.messages) {
             pulse.vitals = last.pulse.vitals;
         }
-        self.heard.insert(pulse.node, Heard { pulse, at_ms: now_ms, made_after_ms, steady_since_ms });
+        // A resting cell does not ask for pages, so there can be no rest while one may have missed any.
+        let is_behind =
+            |cell: &Holding| ledger.measures().any(|it| it == cell.measure && cell.batch < ledger.newest(it));
+        if steady.is_none_or(|last| !last.says_the_same(&pulse)) || pulse.running.iter().any(is_behind) {
+            self.stirred_ms = now_ms;
+        }
+        let leave_ms = if self.is_at_rest(ledger, now_ms) { Pulse::RESTING_PAUSE_MS - Pulse::PAUSE_MS } else { 0 };
+        self.heard.insert(pulse.node, Heard { pulse, at_ms: now_ms, leave_ms, made_after_ms, steady_since_ms });
     }
 
     /// The nodes that last said that they have `checkpoint`, those heard most lately first.
@@ -98,7 +133,7 @@ impl Roll {
     pub(super) fn silence_ms(&self, node: NodeId, now_ms: u64) -> u64 {
         let earlier_ms = if self.predecessor == Some(node) { ELECTION_MS_MIN } else { 0 };
         match self.heard(node) {
-            Some(heard) => now_ms.saturating_sub(heard.at_ms),
+            Some(heard) => heard.silence_ms(now_ms),
             None => now_ms.saturating_sub(self.since_ms) + earlier_ms,
         }
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roundhouse_model::{CellId, NodeId};
 use roundhouse_protocol::{Letter, Resend, Route, Sender, Stage, Stamp};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::chase::{Ask, Chase, Delays};
 use super::mailbox::Mailbox;
@@ -90,7 +90,17 @@ impl<'a> Collector<'a> {
             let is_calm_round = matches!(stamp.stage, Stage::Round(_)) && !self.chase.has_asked();
             let awaited = inbox.mailbox.lock().awaited();
             self.hush(|sender| is_calm_round && Some(sender) != awaited);
-            let _ = timeout_at(look_again_at, inbox.news.notified()).await;
+            let overdue = async {
+                sleep_until(look_again_at).await;
+                if stamp.stage == Stage::Page(0) {
+                    self.site.stirring().await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = inbox.news.notified() => {}
+                () = overdue => {}
+            }
         };
         if let Some(ready_at) = ready_at.filter(|&at| at > Instant::now()) {
             self.hush(|_| false);
