@@ -9,6 +9,7 @@ mod frame;
 mod handshake;
 mod incoming;
 mod lobby;
+mod names;
 mod outgoing;
 mod peers;
 mod port;

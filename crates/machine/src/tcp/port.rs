@@ -1,16 +1,17 @@
 //! A node's own address: listening on it, and connecting out from it.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use roundhouse_keys::NodeTls;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
+
+use super::names::resolve;
 
 /// A fresh try finds a healed network sooner than the kernel's own, ever rarer, ones.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const RESOLVE_TIMEOUT: Duration = Duration::from_secs(5);
 const BACKLOG: u32 = 4096;
 
 /// A listening socket.
@@ -82,12 +83,6 @@ impl Dialler {
         }
         timeout(CONNECT_TIMEOUT, socket.connect(remote)).await?
     }
-}
-
-/// Prefers IPv4, so that both ends pick the same one of a name's addresses.
-async fn resolve(address: &str) -> io::Result<SocketAddr> {
-    let found = timeout(RESOLVE_TIMEOUT, lookup_host(address)).await??;
-    found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| io::Error::new(ErrorKind::NotFound, "the name has no address"))
 }
 
 fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
