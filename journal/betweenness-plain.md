@@ -4,7 +4,7 @@ The first version searched such a graph from a few sources, by waves, as soon as
 promises and little else. A small world of 100,000 vertices on eight cells took 793 rounds and 3.1 GB of letters for a bound of 0.24. A complete graph
 of 2,000 vertices would have filled a disk, and nothing limited a job's rounds, while the log cannot be cut until it ends.
 
-All figures are from `crates/betweenness/examples/study.rs`, single runs on a busy machine (load average 50 to 160): trust the counts, and not the seconds.
+All figures are from `crates/betweenness/examples/accuracy.rs`, single runs on a busy machine (load average 50 to 160): trust the counts, and not the seconds.
 
 ## Pairs or sources
 

@@ -7,16 +7,16 @@
 # FOLDER keeps the graph and the two halves of the truth, which the first run takes some minutes to make.
 set -eu
 folder=$1 seed=${2:-1} threads=${3:-8}
-cargo build --quiet --release -p roundhouse-betweenness --example study
-study() { target/release/examples/study roads --vertices 3000000 "$@"; }
+cargo build --quiet --release -p roundhouse-betweenness --example accuracy
+accuracy() { target/release/examples/accuracy roads --vertices 3000000 "$@"; }
 
 if [ ! -e "$folder/roads.csv" ]; then
     mkdir -p "$folder"
-    study --grid 1x1 --make-truth 32768 --first-seed 101 > "$folder/roads-1.csv" &
-    study --grid 1x1 --make-truth 32768 --first-seed 102 > "$folder/roads-2.csv"
+    accuracy --grid 1x1 --make-truth 32768 --first-seed 101 > "$folder/roads-1.csv" &
+    accuracy --grid 1x1 --make-truth 32768 --first-seed 102 > "$folder/roads-2.csv"
     wait $!
-    study --print-graph > "$folder/roads.csv"
+    accuracy --print-graph > "$folder/roads.csv"
 fi
 python3 peers/estimate_betweenness.py "$folder/roads.csv" "$folder/roads-1.csv" "$folder/roads-2.csv" 512 "$seed" "$threads" &
-study --grid 4x5 --own-nodes --first-seed "$seed" --truth "$folder/roads-1.csv,$folder/roads-2.csv" --updates 100,25000
+accuracy --grid 4x5 --own-nodes --first-seed "$seed" --truth "$folder/roads-1.csv,$folder/roads-2.csv" --updates 100,25000
 wait $!

@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::{RANKS, RoutesRecord, RoutesShape};
 use crate::report::{Spread, line, millis};
 
-/// Exact scores for a larger graph would take minutes. The betweenness crate's `study` judges those.
+/// Exact scores for a larger graph would take minutes. The betweenness crate's `accuracy` judges those.
 const EXACT_VERTICES_MAX: u64 = 25_000;
 
 #[derive(Serialize)]

@@ -1,6 +1,6 @@
 //! Runs the measure in one process, and prints each job's rounds, work, memory and accuracy.
 //!
-//! `cargo run --release -p roundhouse-betweenness --example study -- roads --vertices 3000000 --grid 4x5`
+//! `cargo run --release -p roundhouse-betweenness --example accuracy -- roads --vertices 3000000 --grid 4x5`
 
 #[path = "../tests/support/mod.rs"]
 mod support;
