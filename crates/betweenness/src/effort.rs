@@ -55,23 +55,25 @@ impl Effort {
         Self { samples, samples_max: samples, visits_per_cell: 1 << 40, pairs_max: 64 * samples, ..Self::USUAL }
     }
 
+    /// Whether contracting the whole graph takes no longer than searching its core.
+    pub(crate) fn is_quick_to_contract(self, vertices: u64) -> bool {
+        vertices < 128 * self.samples
+    }
+
     /// How many samples to try first. A graph of middling size has the room and the time for twice as many.
     pub(crate) fn first_samples(self, vertices: u64) -> u64 {
-        let is_middling = (16 * self.samples..128 * self.samples).contains(&vertices);
+        let is_middling = vertices >= 16 * self.samples && self.is_quick_to_contract(vertices);
         (self.samples * if is_middling { 2 } else { 1 }).min(self.samples_max)
     }
 
     /// By how much to multiply `samples`, when they left a core of `core_size` vertices and edges of `graph`.
     ///
-    /// It means contracting everything again, so it is done only where the core is much too small, or where there are
-    /// hubs. Neighbours then take very different routes, and a sample stands less well for its stratum.
+    /// It is as many as there is time for, and at least twice as many where there are hubs.
+    /// Neighbours then take very different routes, and a sample stands less well for its stratum.
     pub(crate) fn samples_factor(self, samples: u64, core_size: u64, graph: Shape, cells: u64) -> u64 {
         // The core grows no faster than the samples, so the cost of searching it no faster than their square.
         let affordable = (self.visits_per_cell * cells.min(CELLS_COUNTED_MAX) / (samples * core_size).max(1)).isqrt();
-        let wanted = match affordable {
-            1 | 2 => 1 + u64::from(graph.excess_degree > 0),
-            _ => affordable,
-        };
+        let wanted = affordable.max(1 + u64::from(affordable > 0 && graph.excess_degree > 0));
         wanted.min(self.samples_max.min(graph.vertices / 64) / samples).max(1)
     }
 }

@@ -74,9 +74,9 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> Opt
     Some(std::mem::replace(&mut share.ranking, ranking))
 }
 
-/// What `allowance` leaves free on the fullest cell, but for picking the best.
-fn left_of(allowance: Allowance, censuses: &Censuses) -> Allowance {
-    allowance.less(censuses.max(|cell| cell.held_bytes) + Best::bytes(censuses.vertices()))
+/// What `allowance` leaves free on the cell with the most `kept_bytes`, but for picking the best.
+fn left_of(allowance: Allowance, censuses: &Censuses, kept_bytes: fn(&Census) -> u64) -> Allowance {
+    allowance.less(censuses.max(kept_bytes) + Best::bytes(censuses.vertices()))
 }
 
 impl Job<'_> {
@@ -157,6 +157,7 @@ impl Job<'_> {
             own.is_contracted = 1;
             own.core = Part { vertices: listed.len() as u64, edges: regions.core_edges().len() as u64 };
             own.mass_max = listed.iter().map(|vertex| u64::from(vertex.mass)).max().unwrap_or(0);
+            own.cached_bytes = regions.cached_bytes() as u64;
             own.expansion_bytes = regions.expansion_bytes(&listed) as u64;
         }
         own.held_bytes = (share.held_bytes() + 2 * size_of_val(&listed[..])) as u64;
@@ -168,9 +169,20 @@ impl Job<'_> {
 
     /// Searches the core, if all cells have contracted and it fits.
     async fn search_core(&mut self, censuses: &Censuses, listed: &[Listed]) -> Option<Estimate> {
-        let (core, regions) = (censuses.core()?, self.share.regions.as_ref()?);
-        let gathering = Gathering::new(self.share.layout, regions, censuses);
-        let estimate = gathering.run(self.link, left_of(self.allowance, censuses), listed).await?;
+        let (core, regions, layout) = (censuses.core()?, self.share.regions.as_mut()?, self.share.layout);
+        let gathering = Gathering::new(layout, censuses);
+        let windows = gathering.windows(left_of(self.allowance, censuses, |cell| cell.held_bytes));
+        // Where contracting everything is quick, the samples are worth more than what it saves the next job.
+        let sheds = windows.is_none() && layout.effort.is_quick_to_contract(censuses.vertices());
+        let when_shed = left_of(self.allowance, censuses, |cell| cell.held_bytes - cell.cached_bytes);
+        let windows = if sheds { gathering.windows(when_shed) } else { windows }?;
+        if sheds {
+            regions.shed();
+        }
+        let estimate = gathering.run(self.link, windows, regions, listed).await;
+        if sheds {
+            regions.uncontract();
+        }
         self.summary.core_edges = core.edges;
         Some(estimate)
     }
@@ -217,7 +229,7 @@ impl Job<'_> {
     async fn renew(&mut self, bare: &Censuses) -> Option<()> {
         let Self { share, link, batch, .. } = self;
         let (edges, vertices) = (bare.max(|cell| cell.stored.edges), bare.max(|cell| cell.stored.vertices));
-        let (layout, allowance) = (share.layout, left_of(self.allowance, bare));
+        let (layout, allowance) = (share.layout, left_of(self.allowance, bare, |cell| cell.held_bytes));
         let lookup_bytes = edges * Ends::<Place>::EDGE_BYTES;
         // The order shares out the edges only roughly.
         let window_bytes =
@@ -239,7 +251,8 @@ impl Job<'_> {
         let Share { layout, store, directory, patience, .. } = &mut *self.share;
         let coin = layout.coin(Purpose::Source).with(self.batch);
         let plain = Plain::new(*layout, (store, directory), bare, self.total.lightest as u32, coin);
-        let estimate = plain.search(self.link, left_of(Allowance::new(layout.room.bytes(bare.shape())), bare)).await;
+        let allowance = Allowance::new(layout.room.bytes(bare.shape()));
+        let estimate = plain.search(self.link, left_of(allowance, bare, |cell| cell.held_bytes)).await;
         if self.link.exchanges() > SLOW_EXCHANGES {
             *patience = 0;
         }

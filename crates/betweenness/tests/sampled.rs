@@ -6,7 +6,7 @@ use roundhouse_betweenness::Effort;
 use roundhouse_workload::reference::{Network, recall};
 use roundhouse_workload::routes::{self, Traffic};
 
-use self::support::{Rig, assert_covered, inserts, measure, true_scores};
+use self::support::{HASTY, Rig, assert_covered, inserts, measure, true_scores};
 
 #[test]
 fn roads_stay_within_the_bound_as_they_change() {
@@ -60,6 +60,24 @@ fn reloaded_cells_go_on_bit_for_bit() {
     assert_eq!(steady.reload(), reloaded.reload());
     assert!(rounds[1] <= 40 && rounds[2..7].iter().all(|&warm| warm <= 12), "{rounds:?}");
     assert!((13..=40).contains(&rounds[7]), "the order was not renewed: {rounds:?}");
+}
+
+/// In some of these rooms the cells shed what their regions have cached, so that a warm job has to contract them all.
+#[test]
+fn cells_that_are_short_of_room_keep_their_order_and_go_on_bit_for_bit() {
+    let sheds = |node_kib: u64| {
+        let cramped = || Rig::new(measure(2, 2, 5).on_shared_nodes(node_kib << 10, 0).with_effort(HASTY));
+        let (mut steady, mut reloaded, mut traffic) = (cramped(), cramped(), Traffic::new(routes::roads(40_000, 5), 5));
+        let [cold, warm] = [traffic.load(usize::MAX), traffic.stream(3)].map(|updates| {
+            let result = steady.run(&updates);
+            assert_eq!(result, reloaded.run(&updates));
+            reloaded.reload();
+            result
+        });
+        warm.rounds < cold.rounds - 8 && warm.summary.contraction_work > cold.summary.contraction_work / 10 * 9
+    };
+    let shedding: Vec<u64> = (3_800..6_000).step_by(250).filter(|&node_kib| sheds(node_kib)).collect();
+    assert!((1..6).contains(&shedding.len()), "{shedding:?}");
 }
 
 #[test]

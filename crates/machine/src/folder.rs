@@ -16,7 +16,7 @@ use rustix::fs::{FlockOperation, flock};
 use crate::Identity;
 
 /// The version of everything under a data folder.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// A smaller file is freed in less time than it takes to have another thread do it.
 const SLOW_TO_FREE_BYTES: u64 = 4 << 20;
 

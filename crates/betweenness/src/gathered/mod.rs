@@ -24,9 +24,8 @@ use crate::room::Allowance;
 const NUMBERING_BYTES: usize = 40;
 
 /// One search of the core.
-pub(crate) struct Gathering<'a> {
+pub(crate) struct Gathering {
     layout: Layout,
-    regions: &'a Regions,
     /// Of the whole graph, eliminated ones included.
     vertices: u64,
     /// Where each cell's vertices and edges begin in the core, and at last its size.
@@ -35,10 +34,10 @@ pub(crate) struct Gathering<'a> {
     expansion_bytes: usize,
 }
 
-impl<'a> Gathering<'a> {
-    pub fn new(layout: Layout, regions: &'a Regions, censuses: &Censuses) -> Self {
+impl Gathering {
+    pub fn new(layout: Layout, censuses: &Censuses) -> Self {
         let (starts, expansion_bytes) = (censuses.starts(|cell| cell.core), censuses.max(|cell| cell.expansion_bytes));
-        Self { layout, regions, vertices: censuses.vertices(), starts, expansion_bytes }
+        Self { layout, vertices: censuses.vertices(), starts, expansion_bytes }
     }
 
     fn total(&self) -> Part {
@@ -52,7 +51,7 @@ impl<'a> Gathering<'a> {
     /// The windows for the graph, the flows and the best vertices, if `allowance` is enough for all of it on any cell.
     ///
     /// The search takes the most, but exchanges nothing, so the windows may be wider than it would leave room for.
-    fn windows(&self, allowance: Allowance) -> Option<[usize; 3]> {
+    pub fn windows(&self, allowance: Allowance) -> Option<[usize; 3]> {
         let (cells, vertices, edges) = (self.layout.cells, self.total().vertices as usize, self.total().edges as usize);
         let (graph_bytes, flows_bytes) = (Graph::bytes(vertices, edges), self.total().size() * size_of::<Flow>());
         let sums_bytes = (0..cells).map(|cell| self.flow_count(cell)).max().unwrap_or(0) * size_of::<Flow>();
@@ -65,12 +64,12 @@ impl<'a> Gathering<'a> {
         Some([allowance.inbox_beside(arriving_bytes, cells)?, back, allowance.inbox_beside(0, cells)?])
     }
 
-    /// Searches the core, of which this cell has the vertices `listed`, unless that needs more than `allowance`.
-    pub async fn run(&self, link: &mut Link, allowance: Allowance, listed: &[Listed]) -> Option<Estimate> {
-        let [out_bytes, back_bytes, best_bytes] = self.windows(allowance)?;
+    /// Searches the core, of which this cell has the vertices `listed` and the edges of `regions`.
+    pub async fn run(&self, link: &mut Link, windows: [usize; 3], regions: &Regions, listed: &[Listed]) -> Estimate {
+        let [out_bytes, back_bytes, best_bytes] = windows;
         link.set_window(out_bytes);
-        let (graph, numbers) = self.gather(link, listed).await;
-        let (flows, spread) = self.search(graph, &numbers);
+        let (graph, numbers) = self.gather(link, listed, regions.core_edges()).await;
+        let (flows, spread) = self.search(graph, &numbers, regions.cut.batch);
         link.set_window(back_bytes);
         let own_flows = self.return_flows(link, flows, numbers).await;
 
@@ -81,17 +80,17 @@ impl<'a> Gathering<'a> {
         };
         let (vertex_flows, edge_flows) = own_flows.split_at(listed.len());
         listed.iter().zip(vertex_flows).for_each(|(vertex, flow)| credit(vertex.id, flow));
-        self.regions.expand(edge_flows, &mut credit);
+        regions.expand(edge_flows, &mut credit);
         drop(own_flows);
         link.set_window(best_bytes);
         link.post(peaks);
         let ranking = best.merge(link).await;
         let error_bound = spread.error_bound(self.vertices, Peaks::ceiling(&link.notices()));
-        Some(Estimate { ranking, samples: spread.sources, error_bound })
+        Estimate { ranking, samples: spread.sources, error_bound }
     }
 
     /// Returns the graph, and the number in it of each listed vertex, cell after cell.
-    async fn gather(&self, link: &mut Link, listed: &[Listed]) -> (Graph, Vec<u32>) {
+    async fn gather(&self, link: &mut Link, listed: &[Listed], edges: &[Shortcut]) -> (Graph, Vec<u32>) {
         let (vertex_count, edge_count) = (self.total().vertices as usize, self.total().edges as usize);
         let (mut spans, mut counts) = (vec![Span::default(); edge_count], vec![Count::ZERO; edge_count]);
         let (mut numbers, mut masses) = (vec![0; vertex_count], vec![0; vertex_count]);
@@ -100,7 +99,7 @@ impl<'a> Gathering<'a> {
 
         // A vertex travels as a loop whose length is its mass, so that all goes in one stream.
         let loops = listed.iter().map(|vertex| Shortcut::of_edge(vertex.id, vertex.id, vertex.mass));
-        let records = loops.chain(self.regions.core_edges().iter().copied());
+        let records = loops.chain(edges.iter().copied());
         link.broadcast(records, |sender, Shortcut { ends, length, count }| {
             let ends = ends.map(|id| {
                 let fresh = known.len() as u32;
@@ -120,10 +119,10 @@ impl<'a> Gathering<'a> {
         (Graph::new(spans, counts, masses), numbers)
     }
 
-    /// Follows this cell's share of the sources.
-    fn search(&self, mut graph: Graph, numbers: &[u32]) -> (Flows, Spread) {
+    /// Follows this cell's share of the sources, which are drawn for the order that was made at `batch`.
+    fn search(&self, mut graph: Graph, numbers: &[u32], batch: u64) -> (Flows, Spread) {
         let (Layout { me, cells, .. }, core_size) = (self.layout, self.total().size() as u64);
-        let strata = Strata::new(numbers, &mut graph.masses, core_size, self.layout, self.regions.cut.batch);
+        let strata = Strata::new(numbers, &mut graph.masses, core_size, self.layout, batch);
         let (mut flows, mut search) = (Flows::new(&graph), Search::new(&graph));
         for at in me * strata.count / cells..(me + 1) * strata.count / cells {
             search.run(strata.source(at), &strata.unit(at), &mut flows);

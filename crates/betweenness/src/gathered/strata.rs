@@ -13,6 +13,9 @@ use crate::estimate::source_count;
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 
+/// Fewer cells than this make a job slower and not its sample smaller, as a city needs that many for its best thousand.
+const CELLS_COUNTED_MIN: usize = 3;
+
 /// A vertex of the core, and how many vertices it stands for.
 #[derive(Clone, Copy)]
 struct Sample {
@@ -56,7 +59,7 @@ impl Strata {
         samples.extend(vertices.iter().map(|&vertex| Sample { vertex, mass: masses[vertex as usize] }));
         samples.retain(|sample| sample.mass > 0);
         let (all, affordable_alone) = (samples.len() as u64, layout.effort.visits_per_cell / core_size);
-        let affordable = source_count(all, affordable_alone * layout.cells as u64);
+        let affordable = source_count(all, affordable_alone * layout.cells.max(CELLS_COUNTED_MIN) as u64);
         if all > affordable_alone && affordable >= all / 2 {
             halve(&mut samples, masses, source_coin.with(all));
             let both_ends = std::f64::consts::SQRT_2;

@@ -53,6 +53,8 @@ pub(super) struct Contraction {
     /// One for each input, unless the inputs are the graph's own edges.
     feeds: Vec<Feed>,
     slot_count: u32,
+    /// It outlasts [`Contraction::shed`].
+    output_count: usize,
 }
 
 impl Contraction {
@@ -72,7 +74,16 @@ impl Contraction {
         let fed_count = if is_leaf { 0 } else { input.len() };
         if Region::bytes(input.len(), ids.len()) > bytes_max {
             let feeds = (0..fed_count as u32).map(|slot| Feed { slot, share: 1.0 }).collect();
-            return (Self { slot_count: input.len() as u32, output: input, splits: Vec::new(), feeds }, 0);
+            return (
+                Self {
+                    slot_count: input.len() as u32,
+                    output_count: input.len(),
+                    output: input,
+                    splits: Vec::new(),
+                    feeds,
+                },
+                0,
+            );
         }
 
         let mut region = Region::new(ids.len(), input.len());
@@ -116,7 +127,8 @@ impl Contraction {
             let edge = region.edges[edge as usize];
             Shortcut { ends: { edge.ends }.map(|end| ids[end as usize]), length: edge.length, count: edge.count }
         };
-        (Self { output: survivors.iter().map(shortcut).collect(), splits, feeds: Vec::new(), slot_count }, slots)
+        let (output, output_count) = (survivors.iter().map(shortcut).collect(), survivors.len());
+        (Self { output, splits, feeds: Vec::new(), slot_count, output_count }, slots)
     }
 
     /// The least that making one takes, which is when its region is left as it is.
@@ -128,19 +140,28 @@ impl Contraction {
         self.output
     }
 
+    /// Frees the output, which only the region around this one is made from. It can still be expanded.
+    pub fn shed(&mut self) {
+        self.output = Vec::new();
+    }
+
+    pub fn output_count(&self) -> usize {
+        self.output_count
+    }
+
     pub fn bytes(&self) -> usize {
         size_of_val(&self.output[..]) + size_of_val(&self.splits[..]) + size_of_val(&self.feeds[..])
     }
 
-    /// What [`Contraction::expand`] takes.
-    pub fn expansion_bytes(&self) -> usize {
-        (self.slot_count as usize + self.feeds.len()) * size_of::<Flow>()
+    /// What [`Contraction::expand`] takes while it runs, and what it returns besides.
+    pub fn expansion_bytes(&self) -> [usize; 2] {
+        [self.slot_count as usize, self.feeds.len()].map(|count| count * size_of::<Flow>())
     }
 
     /// Given the flows on the output, credits each eliminated vertex once, and returns the flows on the input.
     pub fn expand(&self, output_flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) -> Vec<Flow> {
         let mut flows = vec![Flow::default(); self.slot_count as usize];
-        flows[..self.output.len()].copy_from_slice(output_flows);
+        flows[..self.output_count].copy_from_slice(output_flows);
         for splits in self.splits.chunk_by(|x, y| x.via == y.via) {
             let mut through = Flow::default();
             for split in splits {
@@ -166,7 +187,8 @@ impl Contraction {
     }
 
     pub fn load(saved: &mut dyn Read) -> io::Result<Self> {
-        let (output, splits, feeds) = (saved::read_list(saved)?, saved::read_list(saved)?, saved::read_list(saved)?);
-        Ok(Self { output, splits, feeds, slot_count: saved::read(saved)? })
+        let output: Vec<Shortcut> = saved::read_list(saved)?;
+        let (splits, feeds) = (saved::read_list(saved)?, saved::read_list(saved)?);
+        Ok(Self { output_count: output.len(), output, splits, feeds, slot_count: saved::read(saved)? })
     }
 }

@@ -134,6 +134,21 @@ impl Regions {
         self.tree.expansion_bytes() + (listed.len() + self.core_edges().len()) * size_of::<Flow>()
     }
 
+    /// What [`Regions::shed`] frees.
+    pub fn cached_bytes(&self) -> usize {
+        self.tree.cached_bytes()
+    }
+
+    /// Frees what only spares the next job some work. [`Regions::uncontract`] must follow in the same job.
+    pub fn shed(&mut self) {
+        self.tree.shed();
+    }
+
+    /// Leaves all regions to be contracted again.
+    pub fn uncontract(&mut self) {
+        self.tree = Tree::new(self.cut.leaves as usize);
+    }
+
     fn leaf(&self, place: Place) -> usize {
         place.slice(self.layout.cells, self.cut.leaves as usize)
     }

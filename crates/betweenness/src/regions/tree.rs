@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::contraction::{Contraction, Shortcut};
 use super::eliminate::Standing;
 use crate::flow::Flow;
+use crate::saved;
 
 /// A region has up to two parts. With four, a small batch redoes a quarter more, as the top regions are larger.
 const FAN_BITS: usize = 1;
@@ -49,7 +50,21 @@ impl Tree {
 
     /// What [`Tree::expand`] takes.
     pub fn expansion_bytes(&self) -> usize {
-        self.levels.iter().filter_map(|nodes| nodes.iter().map(|node| node.contraction.expansion_bytes()).max()).sum()
+        self.levels.iter().fold(0, |below_bytes, nodes| {
+            let needs = nodes.iter().map(|node| node.contraction.expansion_bytes());
+            needs.map(|[own_bytes, input_bytes]| input_bytes + own_bytes.max(below_bytes)).max().unwrap_or(0)
+        })
+    }
+
+    /// What [`Tree::shed`] frees.
+    pub fn cached_bytes(&self) -> usize {
+        let inner = self.levels.iter().flatten().rev().skip(1);
+        inner.map(|node| size_of_val(&node.contraction.output[..])).sum()
+    }
+
+    /// Frees what only spares the next job some work. After [`Tree::expand`], the tree must be made anew.
+    pub fn shed(&mut self) {
+        self.levels.iter_mut().flatten().rev().skip(1).for_each(|node| node.contraction.shed());
     }
 
     fn region(&self, level: usize, index: usize) -> &Contraction {
@@ -112,19 +127,22 @@ impl Tree {
         let input_flows = self.region(level, index).expand(flows, credit);
         let mut rest = &input_flows[..];
         for part in if level == 0 { 0..0 } else { self.parts(level, index) } {
-            let own = rest.split_off(..self.region(level - 1, part).output.len()).expect("each input has a flow");
+            let own = rest.split_off(..self.region(level - 1, part).output_count()).expect("each input has a flow");
             self.expand_region(level - 1, part, own, credit);
         }
     }
 
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        self.levels.iter().flatten().try_for_each(|node| node.contraction.save(out))
+        self.levels.iter().flatten().try_for_each(|node| {
+            saved::write(out, &u8::from(node.is_current))?;
+            node.contraction.save(out)
+        })
     }
 
     pub fn load(leaf_count: usize, saved: &mut dyn Read) -> io::Result<Self> {
         let mut tree = Self::new(leaf_count);
         for node in tree.levels.iter_mut().flatten() {
-            *node = Node { contraction: Contraction::load(saved)?, is_current: true };
+            *node = Node { is_current: saved::read::<u8>(saved)? == 1, contraction: Contraction::load(saved)? };
         }
         Ok(tree)
     }

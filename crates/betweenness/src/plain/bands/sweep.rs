@@ -91,7 +91,7 @@ impl<'a> Sweep<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn offer(&mut self, band: &Range<u64>, vertex: u32, distance: u64, paths: Count) {
         let Some(&slot) = self.slots.get(vertex as usize) else { return };
         match self.visits.get_mut(slot as usize) {
