@@ -12,8 +12,10 @@ pub const DIAGONAL_UPDATES_MAX: u32 = 262_144;
 /// The most requests in one entry, so that one word says which of them were applied.
 pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
 
-/// The most producers that are remembered, at about 85 bytes each. New ones are told to wait.
-pub(crate) const PRODUCERS_MAX: usize = 40_000;
+/// The most producers that are remembered, at about 25 bytes each. New ones are told to wait.
+///
+/// The whole ledger is sent in one frame, and a shared node may hold it four times over while it takes one in.
+pub(crate) const PRODUCERS_MAX: usize = 110_000;
 /// The most unpublished jobs of a measure. The open batch stays open, and then fills.
 pub(crate) const JOBS_IN_FLIGHT_MAX: usize = 4;
 /// The same when clients close batches, and may close many in a row. They are told to wait.

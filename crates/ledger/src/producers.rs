@@ -1,7 +1,11 @@
 //! Each producer's latest request, which is what makes a retry safe.
+//!
+//! Every one must be remembered for an hour, in memory. So they are kept encoded, at about 25 bytes each, in buckets
+//! that are small enough to read through.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use roundhouse_model::mix;
 use roundhouse_protocol::{Producer, Receipt};
 use serde::{Deserialize, Serialize};
@@ -11,76 +15,134 @@ use crate::{Obstacle, Verdict};
 
 const MINUTE_MS: u64 = 60_000;
 /// A request that changes nothing may be answered without an entry, unless the producer's record is this old.
-const REFRESH_AFTER_MS: u64 = 5 * MINUTE_MS;
+const REFRESH_AFTER_MINUTES: u16 = 5;
 /// The contract's hour, the age of a record that was not refreshed, and slack for slow commits and fast clocks.
-const REMEMBER_MS: u64 = 60 * MINUTE_MS + REFRESH_AFTER_MS + 5 * MINUTE_MS;
+const REMEMBER_MINUTES: u16 = 60 + REFRESH_AFTER_MINUTES + 5;
+/// A full table has some fifty records in each.
+const BUCKET_COUNT: u64 = 2048;
 
-/// The remembered producers, by a 128-bit hash of the name, so that a record's size does not depend on the client.
+/// The remembered producers, by 75 bits of a hash of the name, so that a record's size does not depend on the client.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Producers {
-    latest: BTreeMap<u128, Latest>,
+    /// Each is one encoded [`Latest`] after another. None is empty.
+    buckets: BTreeMap<u16, Bytes>,
+    count: usize,
     swept_ms: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Latest {
+    /// Tells it from the others in its bucket.
+    key: [u8; 8],
     seq: u64,
-    fingerprint: u64,
+    /// It only catches a client's mistake, so 48 bits are plenty.
+    fingerprint: [u8; 6],
     receipt: Receipt,
-    seen_ms: u64,
+    /// It wraps after 45 days.
+    #[serde(with = "postcard::fixint::le")]
+    seen_minute: u16,
 }
 
 impl Producers {
     /// What the producer's history alone says of a request.
     pub fn judge(&self, producer: &Producer) -> Verdict {
         let conflict = |latest| Verdict::Refuse(Obstacle::Conflict { latest });
-        match self.latest.get(&key(producer)) {
+        match self.find(producer) {
             Some(latest) if (latest.seq, latest.fingerprint) == (producer.seq, fingerprint(producer)) => {
                 Verdict::Repeat(latest.receipt)
             }
             Some(latest) if latest.seq + 1 == producer.seq => Verdict::Accept,
             Some(latest) => conflict(latest.seq),
             None if producer.seq != 1 => conflict(0),
-            None if self.latest.len() >= PRODUCERS_MAX => Verdict::Refuse(Obstacle::Producers),
+            None if self.count >= PRODUCERS_MAX => Verdict::Refuse(Obstacle::Producers),
             None => Verdict::Accept,
         }
     }
 
     /// Notes an applied request.
     pub fn remember(&mut self, producer: &Producer, receipt: Receipt, now_ms: u64) {
-        let latest = Latest { seq: producer.seq, fingerprint: fingerprint(producer), receipt, seen_ms: now_ms };
-        self.latest.insert(key(producer), latest);
+        let ((bucket, key), fingerprint) = (place(producer), fingerprint(producer));
+        self.put(bucket, Latest { key, seq: producer.seq, fingerprint, receipt, seen_minute: minute(now_ms) });
     }
 
     /// Notes a request that was not applied, which also starts the producer's hour again.
     pub fn refresh(&mut self, producer: &Producer, now_ms: u64) {
-        self.latest.entry(key(producer)).and_modify(|latest| latest.seen_ms = now_ms);
+        if let Some(latest) = self.find(producer).filter(|latest| latest.age_minutes(now_ms) > 0) {
+            self.put(place(producer).0, Latest { seen_minute: minute(now_ms), ..latest });
+        }
     }
 
     /// Whether a request must reach the log even if it changes nothing, or the producer could be forgotten too soon.
     pub fn needs_refresh(&self, producer: &Producer, now_ms: u64) -> bool {
-        self.latest.get(&key(producer)).is_some_and(|latest| latest.seen_ms + REFRESH_AFTER_MS <= now_ms)
+        self.find(producer).is_some_and(|latest| latest.age_minutes(now_ms) >= REFRESH_AFTER_MINUTES)
     }
 
     /// Whether it is time to look for producers to forget.
     pub fn wants_sweep(&self, now_ms: u64) -> bool {
-        !self.latest.is_empty() && self.swept_ms + MINUTE_MS <= now_ms
+        self.count > 0 && self.swept_ms + MINUTE_MS <= now_ms
     }
 
     /// Forgets the producers whose time is up.
     pub fn sweep(&mut self, now_ms: u64) {
         if self.wants_sweep(now_ms) {
-            self.latest.retain(|_, latest| latest.seen_ms + REMEMBER_MS > now_ms);
+            for bucket in Vec::from_iter(self.buckets.keys().copied()) {
+                self.edit(bucket, |records| records.retain(|latest| latest.age_minutes(now_ms) <= REMEMBER_MINUTES));
+            }
             self.swept_ms = now_ms;
         }
     }
+
+    fn find(&self, producer: &Producer) -> Option<Latest> {
+        let (bucket, key) = place(producer);
+        self.records(bucket).find(|latest| latest.key == key)
+    }
+
+    fn put(&mut self, bucket: u16, latest: Latest) {
+        self.edit(bucket, |records| {
+            records.retain(|other| other.key != latest.key);
+            records.push(latest);
+        });
+    }
+
+    fn records(&self, bucket: u16) -> impl Iterator<Item = Latest> {
+        let mut rest = self.buckets.get(&bucket).map_or(&[][..], |bytes| bytes);
+        std::iter::from_fn(move || {
+            let latest;
+            (latest, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(latest)
+        })
+    }
+
+    fn edit(&mut self, bucket: u16, change: impl FnOnce(&mut Vec<Latest>)) {
+        let mut records: Vec<Latest> = self.records(bucket).collect();
+        self.count -= records.len();
+        change(&mut records);
+        self.count += records.len();
+        let append = |bytes, latest| postcard::to_extend(latest, bytes).expect("it is plain data");
+        match records.iter().fold(Vec::new(), append) {
+            bytes if bytes.is_empty() => self.buckets.remove(&bucket),
+            bytes => self.buckets.insert(bucket, Bytes::copy_from_slice(&bytes)),
+        };
+    }
 }
 
-fn key(producer: &Producer) -> u128 {
+impl Latest {
+    fn age_minutes(&self, now_ms: u64) -> u16 {
+        minute(now_ms).wrapping_sub(self.seen_minute)
+    }
+}
+
+fn minute(now_ms: u64) -> u16 {
+    (now_ms / MINUTE_MS) as u16
+}
+
+/// A producer's bucket, and its key there.
+fn place(producer: &Producer) -> (u16, [u8; 8]) {
     let hash = |start| producer.name.bytes().fold(mix(start), |state, byte| mix(state ^ u64::from(byte)));
-    u128::from(hash(1)) << 64 | u128::from(hash(2))
+    ((hash(1) % BUCKET_COUNT) as u16, hash(2).to_le_bytes())
 }
 
-fn fingerprint(producer: &Producer) -> u64 {
-    mix((producer.fingerprint >> 64) as u64) ^ producer.fingerprint as u64
+fn fingerprint(producer: &Producer) -> [u8; 6] {
+    let [low @ .., _, _] = (mix((producer.fingerprint >> 64) as u64) ^ producer.fingerprint as u64).to_le_bytes();
+    low
 }

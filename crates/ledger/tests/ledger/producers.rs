@@ -1,6 +1,6 @@
 //! P1: a saved request is applied exactly once.
 
-use roundhouse_ledger::DIAGONAL_UPDATES_MAX;
+use roundhouse_ledger::{DIAGONAL_UPDATES_MAX, Verdict};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Refusal, Request};
 
@@ -71,8 +71,13 @@ fn a_full_table_turns_away_only_new_producers_and_stays_small() {
             bench.commit(roundhouse_ledger::Command::Stabilize(MATCHING, batch));
         }
     }
-    assert_eq!(count, 40_000);
-    assert!(postcard::to_stdvec(&bench.ledger).unwrap().len() < 2 << 20);
+    assert_eq!(count, 110_000);
+    // That is also about what it takes in memory.
+    assert!(postcard::to_stdvec(&bench.ledger).unwrap().len() < 5 << 19);
+    for number in 0..count {
+        let repeat = bench.ledger.judge(&from(&format!("{number:064}"), 1, u128::MAX, delete(MATCHING)), bench.now_ms);
+        assert!(matches!(repeat, Verdict::Repeat(receipt) if receipt.position == number + 1), "{repeat:?}");
+    }
     assert_eq!(bench.status(from(&format!("{:064}", 0), 2, 1, delete(MATCHING))), 200);
     assert_eq!(bench.status(delete(MATCHING)), 200);
     bench.pass_ms(120 * MINUTE_MS);
