@@ -12,6 +12,7 @@ use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 
 use crate::{Cause, GATEWAY_FILE, KeyError, Keys, NODE_FILE};
@@ -81,10 +82,12 @@ pub fn cryptography() -> Arc<CryptoProvider> {
     CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() }.into()
 }
 
+/// The version is named, as the default includes TLS 1.2 as soon as any other library in the program asks for that.
 fn server() -> ConfigBuilder<ServerConfig, WantsVerifier> {
-    ServerConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions().expect("ring has TLS 1.3")
+    ServerConfig::builder_with_provider(cryptography()).with_protocol_versions(&[&TLS13]).expect("ring has TLS 1.3")
 }
 
+/// A client may meet a proxy that is not ours, so it leaves the version to the server.
 fn client(trusted: RootCertStore) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let builder = ClientConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions();
     builder.expect("ring has TLS 1.3").with_root_certificates(trusted)
@@ -92,4 +95,32 @@ fn client(trusted: RootCertStore) -> ConfigBuilder<ClientConfig, WantsClientCert
 
 fn read_pem(path: &Path) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), Cause> {
     Ok((CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?, PrivateKeyDer::from_pem_file(path)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::version::TLS12;
+    use rustls::{ClientConnection, ServerConnection, SupportedProtocolVersion};
+
+    use super::*;
+
+    fn takes_hello(server: &Arc<ServerConfig>, version: &'static SupportedProtocolVersion) -> bool {
+        let client = ClientConfig::builder_with_provider(cryptography()).with_protocol_versions(&[version]).unwrap();
+        let client = client.with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+        let mut hello = Vec::new();
+        ClientConnection::new(client.into(), "ash".try_into().unwrap()).unwrap().write_tls(&mut hello).unwrap();
+        let mut server = ServerConnection::new(server.clone()).unwrap();
+        server.read_tls(&mut &hello[..]).unwrap();
+        server.process_new_packets().is_ok()
+    }
+
+    #[test]
+    fn both_ports_speak_only_tls_1_3() {
+        let folder = tempfile::tempdir().unwrap();
+        let keys = Keys::at(folder.path());
+        keys.make_missing(&["ash".into()]).unwrap();
+        for server in [keys.node_tls().unwrap().listening, keys.gateway_tls().unwrap().unwrap()] {
+            assert_eq!([&TLS12, &TLS13].map(|version| takes_hello(&server, version)), [false, true]);
+        }
+    }
 }
