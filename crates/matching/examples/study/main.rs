@@ -43,9 +43,12 @@ struct Flags {
     /// A job of the stream has one update for this many edges.
     #[arg(long, default_value_t = 500)]
     edges_per_update: usize,
-    /// Each job of the stream also deletes this many published pairs.
+    /// A storm deletes this many published pairs [default: the benchmark's four sizes in turn].
     #[arg(long)]
     storm: Option<usize>,
+    /// One job of the stream in this many has a storm [default: 1 with --storm, else none].
+    #[arg(long)]
+    storm_every: Option<usize>,
     /// Start the stream as soon as the graph is loaded, with no rest.
     #[arg(long)]
     cold: bool,
@@ -128,7 +131,9 @@ impl Study {
         let mut exchanges: Vec<_> = rows.iter().map(|row| row.exchanges).collect();
         exchanges.sort_unstable();
         print!("{part:6} {:3} jobs  quality {:.4}", rows.len(), last.summary.size as f64 / maximum);
-        print!("  bound {:.4}", last.summary.upper_bound as f64 / maximum);
+        // A stream hardly moves the maximum, so the last one serves for all its jobs.
+        let worst = rows.iter().map(|row| row.summary.size).min().unwrap_or(0) as f64 / maximum;
+        print!("  worst {worst:.4}  bound {:.4}", last.summary.upper_bound as f64 / maximum);
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
         print!("  churn {:.3}%", 100.0 * sum(|row| row.unforced as f64) / sum(|row| row.summary.size as f64));
         print!("  {:.0} MB sent  cell {:.1} MB", sum(|row| row.sent_bytes as f64) / 1e6, last.cell_bytes as f64 / 1e6);
@@ -175,10 +180,13 @@ fn main() -> Result<()> {
     if !study.flags.cold {
         study.rest()?;
     }
+    let storm_every = study.flags.storm_every.or(study.flags.storm.map(|_| 1));
     for _ in 0..study.flags.checks {
-        for _ in 0..study.flags.jobs {
+        for job in 0..study.flags.jobs {
             let mut updates = study.workload.stream(study.flags.edges / study.flags.edges_per_update);
-            updates.extend(study.flags.storm.map(|pairs| study.workload.storm(Some(pairs))).unwrap_or_default());
+            if storm_every.is_some_and(|every| job.is_multiple_of(every)) {
+                updates.extend(study.workload.storm(study.flags.storm));
+            }
             study.job(updates)?;
         }
         study.report("stream")?;
