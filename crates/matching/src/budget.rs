@@ -11,8 +11,9 @@
 //! | solve | 2 | 3.5 | 2.5 |
 //! | scatter | 2 | 0 | 6 |
 //!
-//! A storm's solvers and its backlog of news instead size their work from what the inbox has left ([`spare_bytes`]).
+//! A storm's steps and its backlog of news instead size their work from what the inbox has left ([`spare_bytes`]).
 
+use roundhouse_model::Grid;
 use roundhouse_rounds::{Ramp, Setup};
 
 use crate::store::SLOTS_MAX;
@@ -117,4 +118,13 @@ pub fn news_bytes_within(spare_bytes: usize) -> usize {
 /// The most news that a cell hears from one line in one exchange. No solver runs then, so there is room for more.
 pub fn news_bytes(line_bytes: usize) -> usize {
     line_bytes * 3 / 2
+}
+
+/// The news that each cell may send in a step that does nothing else, however much the last one brought.
+///
+/// A cell then holds one such quota from each cell of its two lines and [four of its own](news_bytes_within), beside a
+/// line of news that is still waiting. And the next step may be a sample, which has room for an inbox of four lines.
+pub fn news_quota_bytes(grid: Grid, line_bytes: usize) -> usize {
+    let senders = usize::from(grid.rows + grid.columns);
+    (spare_bytes(line_bytes, line_bytes) / (senders + 4)).min(4 * line_bytes / senders)
 }

@@ -1,6 +1,6 @@
 //! How much a job has to repair, judged from the tally of its first step.
 
-use crate::budget::news_bytes;
+use crate::budget::{news_bytes, news_quota_bytes};
 use crate::layout::Layout;
 use crate::records::{Paired, Sampled};
 use crate::storm::whole;
@@ -8,7 +8,7 @@ use crate::tally::Tally;
 use crate::verdict::SMALL_EDGES_MAX;
 use crate::word::Word;
 
-/// The edges that a gather should bring for each free vertex, to do as well as solving in place.
+/// The edges that a gather should bring for each free vertex, to do as well as a storm's pass.
 const EDGES_PER_FREED: u64 = 4;
 /// A batch matters if it adds this share of the graph, and one vertex for so many pairs may have residual edges.
 const EDGES_PER_INSERT: u64 = 8;
@@ -30,10 +30,20 @@ pub enum Weather {
     Calm,
     /// A gather can repair it.
     Rough,
-    /// It is too much for a gather, and its broken pairs need so many more steps to be announced.
-    Storm { drains: u64 },
+    /// It is too much for a gather.
+    Storm(Outlook),
     /// It has changed much of a graph that one solver can hold.
     Whole,
+}
+
+/// What a storm must do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outlook {
+    /// Wait so many steps, until its broken pairs and its new vertices are known.
+    Drain(u64),
+    Weigh,
+    /// Bid, as all rows have seen it coming and have weighed.
+    Bid,
 }
 
 /// The graph as all cells knew it before the job, and what one pass of this job can carry.
@@ -43,14 +53,17 @@ pub struct Forecast {
     pub edges: u64,
     pub pairs: u64,
     pub line_bytes: usize,
+    /// A line's size without the job's inserts, which not all cells know of when they guess.
+    pub line_bytes_before: usize,
 }
 
 impl Forecast {
     /// The weather of the job whose first step had this tally.
     pub fn weather(&self, opening: &Tally) -> Weather {
-        let is_storm = opening.unannounced > 0 || self.is_swamped_by(opening.broken) || self.is_great(opening);
+        let broken_at_worst = opening.broken_max * self.layout.grid.cell_count() as u64;
+        let is_storm = opening.unannounced > 0 || self.is_swamped_by(broken_at_worst) || self.is_great(opening);
         let is_renewed = opening.edges > SMALL_EDGES_MAX && opening.inserted > self.edges / EDGES_PER_INSERT;
-        // A lone cell has the whole graph in place.
+        // A lone cell has nobody to ship to.
         if (is_storm || is_renewed)
             && self.layout.grid.cell_count() > 1
             && whole::fits(opening, self.pairs, self.line_bytes)
@@ -58,23 +71,33 @@ impl Forecast {
             return Weather::Whole;
         }
         if is_storm {
-            // The second step has taken its part of the backlog.
-            let backlog = opening.unannounced.saturating_sub(self.news_pairs() * 5 / 4);
-            return Weather::Storm { drains: backlog.div_ceil(self.news_pairs()) };
+            // No row is likely to have seen an eighth less than its share.
+            let has_weighed = opening.unannounced == 0 && self.is_swamped_by(opening.broken - opening.broken / 8);
+            return Weather::Storm(match self.drains(opening) {
+                0 if has_weighed => Outlook::Bid,
+                0 => Outlook::Weigh,
+                steps => Outlook::Drain(steps),
+            });
         }
         if self.is_calm(opening) { Weather::Calm } else { Weather::Rough }
     }
 
     /// The weather that one `row`'s tally suggests, a step before the grid's is known. Rows may differ.
     ///
-    /// It says a storm only if the broken pairs leave no real doubt, since a hub's inserts all fall in one row.
+    /// If it says a storm, [`Forecast::weather`] is sure to follow with one, or with `Whole`. So it goes by the broken pairs
+    /// alone, as a hub's inserts all fall in one row.
     pub fn guess(&self, row: &Tally) -> Weather {
         let rows = u64::from(self.layout.grid.rows);
         let [broken, inserted, dirty] = [row.broken, row.inserted, row.dirty].map(|figure| figure * rows);
-        if row.unannounced > 0 || self.is_swamped_by(broken - broken / 8) {
-            return Weather::Storm { drains: 0 };
+        if row.unannounced > 0 || self.is_swamped_by(broken) {
+            return Weather::Storm(if row.unannounced > 0 { Outlook::Drain(1) } else { Outlook::Weigh });
         }
         if self.is_calm(&Tally { broken, inserted, dirty, ..*row }) { Weather::Calm } else { Weather::Rough }
+    }
+
+    /// Whether a storm's `hosts` have turned away more choosers than a gather could take.
+    pub fn is_overrun(&self, hosts: &Tally) -> bool {
+        hosts.turned_away * EDGES_PER_FREED > self.table_edges(self.line_bytes)
     }
 
     /// How many more of a stream's last few jobs were calm than not, after the one that ends with this tally.
@@ -96,23 +119,35 @@ impl Forecast {
     fn is_swamped_by(&self, broken: u64) -> bool {
         let share = broken as f64 / self.pairs.max(1) as f64;
         let residual_edges = (self.edges as f64 * share * share) as u64;
-        (broken * EDGES_PER_FREED).min(residual_edges) > self.table_edges() || broken > self.news_pairs()
+        (broken * EDGES_PER_FREED).min(residual_edges) > self.table_edges(self.line_bytes_before)
+            || broken > self.news_pairs()
     }
 
-    /// Whether a batch has inserted so much that a table would see less of it than the diagonal does.
+    /// Whether a batch has inserted so much that a table would see less of it than the hosts do.
     fn is_great(&self, &Tally { inserted, dirty, .. }: &Tally) -> bool {
         let matters = inserted > self.edges / EDGES_PER_INSERT && dirty > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
         let seen_in_place = inserted / u64::from(self.layout.grid.rows.min(self.layout.grid.columns));
-        matters && seen_in_place.max(inserted.min(dirty * EDGES_PER_FREED)) > self.table_edges()
+        matters && seen_in_place.max(inserted.min(dirty * EDGES_PER_FREED)) > self.table_edges(self.line_bytes)
+    }
+
+    /// How many steps must pass after the second until the broken pairs and the new vertices are known.
+    fn drains(&self, opening: &Tally) -> u64 {
+        let grid = self.layout.grid;
+        let quota_bytes =
+            news_quota_bytes(grid, self.line_bytes).min(2 * self.line_bytes / usize::from(grid.rows.max(grid.columns)));
+        let for_news = opening.unannounced.div_ceil((grid.cell_count() * (quota_bytes / Paired::BYTES)) as u64);
+        let for_answers = opening.unasked > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
+        // The second step has taken its part of both.
+        for_news.saturating_sub(1).max(for_answers.into())
     }
 
     /// How many pairs one exchange can tell of, in the whole grid.
     fn news_pairs(&self) -> u64 {
         let lines = self.layout.grid.rows.min(self.layout.grid.columns);
-        u64::from(lines) * (news_bytes(self.line_bytes) / Paired::BYTES) as u64
+        u64::from(lines) * (news_bytes(self.line_bytes_before) / Paired::BYTES) as u64
     }
 
-    fn table_edges(&self) -> u64 {
-        u64::from(self.layout.grid.rows.max(self.layout.grid.columns)) * (self.line_bytes / Sampled::BYTES) as u64
+    fn table_edges(&self, line_bytes: usize) -> u64 {
+        u64::from(self.layout.grid.rows.max(self.layout.grid.columns)) * (line_bytes / Sampled::BYTES) as u64
     }
 }

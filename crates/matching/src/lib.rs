@@ -37,7 +37,8 @@
 //!
 //! - In a steady stream the first two exchanges are one, and the vertices that a job frees are gathered by the next.
 //! - With nothing to gather, a job ends after three.
-//! - When more is free than a gather can carry, the cells of a diagonal solve their edges in place, in seven (`storm`).
+//! - When more is free than a gather can carry, each free vertex of one side takes its best edges to the line
+//!   where they are worth most, and each line solves for itself. That takes six (`storm`).
 //!   If one solver can hold the whole graph, it is shipped there instead, in six.
 //! - If the bound is not proved at the end, exchanges 2 to 5 are repeated.
 //!

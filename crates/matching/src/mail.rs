@@ -158,6 +158,11 @@ impl Outbox {
         self.lines[side].broadcast.bytes.reserve_exact(bytes + TAIL_BYTES);
     }
 
+    /// The same for a great message to one cell.
+    pub fn reserve(&mut self, side: Side, to: Position, bytes: usize) {
+        self.lines[side].addressed[usize::from(to)].bytes.reserve_exact(bytes + 4 * RUN_HEAD_BYTES + size_of::<u64>());
+    }
+
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
         let runs = self.lines.iter().flat_map(|line| line.addressed.iter().chain([&line.broadcast]));

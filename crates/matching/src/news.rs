@@ -4,36 +4,12 @@
 //! and no solver can get the pair, so no solver touches them. A job does not end until all are announced.
 
 use roundhouse_rounds::{Change, Key, View};
-use serde::{Deserialize, Serialize};
 
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Paired, ToPair, ToUnpair, Unpaired};
 use crate::store::{Price, Slot, Status, Store, Vertices};
 use crate::word::Word;
-
-/// How many pairs this cell's row has, and its column, counting the broken ones that are not announced yet.
-///
-/// A storm leaves most pairs with the cells of one diagonal, and the next storm then finds them there. So the room for
-/// announcing broken pairs is shared out by who owns the pairs, and not equally.
-#[derive(Default, Serialize, Deserialize)]
-pub struct LinePairs([u64; 2]);
-
-impl LinePairs {
-    pub fn hear(&mut self, inbox: &Inbox) {
-        for side in Side::BOTH {
-            self.0[side] = self.0[side] + inbox.count::<Paired>(side) as u64 - inbox.count::<Unpaired>(side) as u64;
-        }
-    }
-
-    /// This cell's part of `line_bytes` in each of its lines. The parts of a line's cells add up to the whole.
-    pub fn share_bytes(&self, store: &Store, line_bytes: usize) -> [usize; 2] {
-        Side::BOTH.map(|side| match self.0[side] {
-            0 => line_bytes / store.layout.line_len(side),
-            pairs => (line_bytes as u64 * (store.pairs.count + store.broken_count()) / pairs) as usize,
-        })
-    }
-}
 
 /// Announces as many broken pairs as the channels have room for.
 pub fn announce_broken(store: &mut Store, outbox: &mut Outbox) {
@@ -64,18 +40,6 @@ pub fn scatter(inbox: &Inbox, outbox: &mut Outbox) {
         }
         for ToPair { vertex, mate } in inbox.records(side.other()) {
             outbox.broadcast(side, Paired { vertex, mate });
-        }
-    }
-}
-
-/// Tells a visitor's line of its new pair, which a solver in the line of its mate has just broadcast.
-pub fn forward(store: &Store, inbox: &Inbox, outbox: &mut Outbox) {
-    for side in Side::BOTH {
-        let here = store.here[side];
-        for (solver, Paired { vertex, mate }) in inbox.with_senders(side) {
-            if solver != here && store.layout.line(side.other(), mate) == here {
-                outbox.broadcast(side.other(), Paired { vertex: mate, mate: vertex });
-            }
         }
     }
 }

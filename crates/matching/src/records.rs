@@ -63,11 +63,17 @@ records! {
     /// To a home: some of the sender's [`Share`]s did not fit, so its sums would be too small.
     29 => SharesLost { unused: u8 }
 
-    /// The sender has neighbours of this free vertex that are at its solver on the diagonal. The highest score wins.
-    30 => Offer { vertex: u64, score: u16 }
-    /// To a solver of the diagonal: a free chooser, which has edges to the next so many of the [`Visited`].
+    /// What the sender says of the free vertex with this print: a part of its weight, or a bid for it.
+    30 => Note { print: u32, score: u8 }
+    /// To the line that the sender's bids are for: it expects to win about this many.
+    34 => Expected { guests: u32 }
+    /// How many hosts that line has.
+    35 => Hosts { count: u8 }
+    /// From a host to the cell that has this edge: it is to be a pair.
+    36 => Granted { left: u64, right: u64 }
+    /// To a host: a free chooser, which has edges to the next so many of the [`Visited`].
     31 => Visitor { vertex: u64, edges: u8 }
-    /// A vertex of the solver's own line.
+    /// A vertex of the host's own line.
     32 => Visited { vertex: u64 }
     /// A pair, on its way to the solver of a whole graph. The edges go as [`Visitor`]s and [`Visited`].
     33 => Couple { left: u64, right: u64 }

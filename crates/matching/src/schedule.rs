@@ -1,26 +1,35 @@
 //! The order of a job's steps. Every cell follows it alike, since it turns only on the grid's tally.
 //!
 //! ```text
-//! step     0        1        2        3        4         5
+//! step     0        1        2        3        4        5         6
 //! flowing  Sample   Relay    Solve    Scatter  end
-//! usual    Open     Sample   Relay    Solve    Scatter   end
-//! storm    Open     Sample   (Drain)  Settle   Offer     Visit    Host     Forward  end
-//! whole    Open     Sample   Ship     Convey   Crack     Scatter  end
+//! usual    Open     Sample   Relay    Solve    Scatter  end
+//! storm    Open     Weigh    Bid      Visit    Host     Announce  end
+//! whole    Open     Sample   Ship     Convey   Crack    Scatter   end
 //! ```
 //!
-//! A job that cannot prove its bound at the end goes on with another pass, from `Sample`.
+//! A job that cannot prove its bound at the end goes on with another pass, from `Sample` or `Bid`. A storm with more
+//! news than an exchange carries has steps of `Drain` before it weighs, and more of `Announce`. If it drains for long, it
+//! does without weighing.
 //!
 //! In a steady stream a job *flows*: it gathers what earlier jobs freed while its own news is still on the way, and leaves
 //! what it frees itself to the next. The grid's tally is two steps old, so only step 2 shows whether the job is as calm
-//! as that needs. But step 1 knows the row's tally, and a row that looks rough samples again instead of relaying. So a
+//! as that needs. But step 1 knows the row's tally, and a row that looks rough samples again instead of relaying, or weighs. So a
 //! wrong guess costs no exchange. Whatever is on its way for the other course is dropped, which a solver never minds.
 
+use roundhouse_model::Grid;
+
 use crate::budget::news_bytes;
-use crate::forecast::Weather;
+use crate::forecast::{Forecast, Outlook, Weather};
 use crate::tally::Tally;
 
 /// With the report to the log, these make the ten rounds that a result should never need more than.
 const EXCHANGES_MAX: u32 = 9;
+/// What a lone cell says to itself is no round, and costs only its time.
+const LONE_EXCHANGES_MAX: u32 = 64;
+const EXCHANGES_PER_PASS: u32 = 4;
+/// A storm that weighs any later leaves no time to prove its bound, should its pass not do that.
+const WEIGHING_STEP_MAX: u32 = 2;
 /// A pass that has sampled fewer edges than one for so many pairs can leave them to the next job.
 const PAIRS_PER_SAMPLED: u64 = 100;
 
@@ -41,16 +50,16 @@ pub enum Stage {
 
     /// Announce the broken pairs that the first two steps had no room for.
     Drain,
-    /// The cells of a diagonal solve their own edges, and broadcast the pairs.
-    Settle,
-    /// Tell the lines which of those solvers would suit each vertex that is still free.
-    Offer,
-    /// Send its edges to the best.
+    /// Tell each free chosen vertex's line how much its free neighbours in this cell need it.
+    Weigh,
+    /// Tell each free chooser's line what its edges in this cell are worth.
+    Bid,
+    /// Send the edges of the choosers that this cell has won to their hosts.
     Visit,
-    /// Solve again with these visitors, and broadcast the changes.
+    /// Match them, and grant the pairs to the cells that have their edges.
     Host,
-    /// Broadcast the visitors' pairs along their own lines too.
-    Forward,
+    /// Broadcast those pairs.
+    Announce,
 
     /// Send all edges towards one solver.
     Ship,
@@ -61,15 +70,6 @@ pub enum Stage {
 }
 
 impl Stage {
-    /// The most that a cell may hear from one line after this stage, its news of pairs apart.
-    pub fn cap_bytes(self, line_bytes: usize) -> usize {
-        match self {
-            Self::Sample | Self::Relay | Self::Solve | Self::Offer => line_bytes,
-            Self::Visit => news_bytes(line_bytes),
-            _ => 2 * line_bytes - news_bytes(line_bytes),
-        }
-    }
-
     /// Whether it is one of a storm's, which leave the forest standing still.
     pub fn is_stormy(self) -> bool {
         !matches!(self, Self::Open | Self::Sample | Self::Relay | Self::Solve | Self::Scatter)
@@ -83,31 +83,48 @@ pub struct Schedule {
     /// How many times its solvers' news has gone out in full.
     pub pass: u32,
     pub exchanges: u32,
+    /// After how many of them a job that has proved its bound should have ended.
+    exchanges_max: u32,
     is_flowing: bool,
-    /// How many steps of [`Stage::Drain`] are still to come.
-    drains: u64,
+    /// How many more steps of [`Stage::Drain`] or [`Stage::Announce`] are to come.
+    repeats: u64,
+    /// Whether the hosts had far too little room, once they have been heard.
+    is_overrun: Option<bool>,
 }
 
 impl Schedule {
     /// The schedule at a job's first step.
-    pub fn start(is_flowing: bool) -> Self {
-        Self { stage: if is_flowing { Stage::Sample } else { Stage::Open }, is_flowing, ..Self::default() }
+    pub fn start(grid: Grid, is_flowing: bool) -> Self {
+        let exchanges_max = if grid.cell_count() > 1 { EXCHANGES_MAX } else { LONE_EXCHANGES_MAX };
+        let stage = if is_flowing { Stage::Sample } else { Stage::Open };
+        Self { stage, exchanges_max, is_flowing, ..Self::default() }
     }
 
     /// Moves on after an exchange. `weather` matters after the first, where it may be a guess, and after the second.
-    pub fn advance(&mut self, weather: Weather) {
+    pub fn advance(&mut self, weather: Weather, forecast: &Forecast, grid: &Tally) {
         self.exchanges += 1;
-        self.pass += u32::from(matches!(self.stage, Stage::Scatter | Stage::Forward));
         let flows_on = self.is_flowing && weather == Weather::Calm;
         self.stage = match (self.exchanges, weather) {
             (1, _) if flows_on => Stage::Relay,
+            (1 | 2, Weather::Storm(Outlook::Drain(steps))) => self.drain(steps),
+            (1 | 2, Weather::Storm(Outlook::Weigh)) => Stage::Weigh,
             (1, _) => Stage::Sample,
             (2, _) if flows_on => Stage::Solve,
-            (2, Weather::Storm { drains }) => self.drain(drains),
+            (2, Weather::Storm(Outlook::Bid)) => Stage::Bid,
             (2, Weather::Whole) => Stage::Ship,
             (2, _) => Stage::Relay,
-            _ => self.next_stage(),
+            _ => self.next_stage(forecast, grid),
         };
+    }
+
+    /// The most that a cell may hear from one line after this step, apart from news of pairs and a storm's guests.
+    pub fn cap_bytes(&self, line_bytes: usize) -> usize {
+        match self.stage {
+            Stage::Open | Stage::Weigh | Stage::Visit | Stage::Host => 2 * line_bytes,
+            Stage::Sample | Stage::Relay | Stage::Solve => line_bytes,
+            Stage::Bid => news_bytes(line_bytes),
+            _ => 2 * line_bytes - news_bytes(line_bytes),
+        }
     }
 
     /// Whether this is a relay's step that the next may show to have been a sample's.
@@ -115,25 +132,50 @@ impl Schedule {
         self.exchanges == 1 && self.stage == Stage::Relay
     }
 
-    fn next_stage(&mut self) -> Stage {
+    fn next_stage(&mut self, forecast: &Forecast, grid: &Tally) -> Stage {
         match self.stage {
-            Stage::Open | Stage::Scatter | Stage::Forward => Stage::Sample,
+            Stage::Open => Stage::Sample,
             Stage::Sample => Stage::Relay,
             Stage::Relay => Stage::Solve,
             Stage::Solve | Stage::Crack => Stage::Scatter,
+            Stage::Scatter => {
+                self.pass += 1;
+                Stage::Sample
+            }
             Stage::Ship => Stage::Convey,
             Stage::Convey => Stage::Crack,
-            Stage::Drain => self.drain(self.drains),
-            Stage::Settle => Stage::Offer,
-            Stage::Offer => Stage::Visit,
+            Stage::Drain => self.drain(self.repeats),
+            Stage::Weigh => Stage::Bid,
+            Stage::Bid => Stage::Visit,
             Stage::Visit => Stage::Host,
-            Stage::Host => Stage::Forward,
+            Stage::Host => {
+                self.is_overrun = None;
+                Stage::Announce
+            }
+            Stage::Announce => self.announce(forecast, grid),
         }
     }
 
     fn drain(&mut self, steps: u64) -> Stage {
-        self.drains = steps.saturating_sub(1);
-        if steps > 0 { Stage::Drain } else { Stage::Settle }
+        self.repeats = steps.saturating_sub(1);
+        match steps {
+            0 if self.exchanges <= WEIGHING_STEP_MAX => Stage::Weigh,
+            0 => Stage::Bid,
+            _ => Stage::Drain,
+        }
+    }
+
+    /// What follows an announcement. After the first, `grid` is the hosts' tally.
+    fn announce(&mut self, forecast: &Forecast, grid: &Tally) -> Stage {
+        if self.is_overrun.is_none() {
+            (self.is_overrun, self.repeats) = (Some(forecast.is_overrun(grid)), grid.announcements);
+        }
+        self.repeats = self.repeats.saturating_sub(1);
+        if self.repeats > 0 {
+            return Stage::Announce;
+        }
+        self.pass += 1;
+        if self.is_overrun == Some(true) { Stage::Bid } else { Stage::Sample }
     }
 
     /// Whether the job ends here if its bound is proved, going by the `grid`'s tally.
@@ -141,14 +183,21 @@ impl Schedule {
     /// That is after a pass, or else halfway through a later one. Sampling finds out which vertices have no residual edge
     /// left, and that alone often proves the bound. The pass is then finished only if it is worth the wait.
     pub fn may_end(&self, grid: &Tally) -> bool {
-        let is_worth_finishing = self.exchanges + 2 <= EXCHANGES_MAX && grid.sampled > grid.pairs / PAIRS_PER_SAMPLED;
-        self.pass > 0 && (self.stage == Stage::Sample || (self.stage == Stage::Solve && !is_worth_finishing))
+        let is_worth_finishing =
+            self.exchanges + 2 <= self.exchanges_max && grid.sampled > grid.pairs / PAIRS_PER_SAMPLED;
+        match self.stage {
+            _ if self.pass == 0 => false,
+            Stage::Sample => true,
+            Stage::Bid => self.exchanges + EXCHANGES_PER_PASS > self.exchanges_max,
+            Stage::Solve | Stage::Host => !is_worth_finishing,
+            _ => false,
+        }
     }
 
     /// Whether the answer to an ask would have room, and would come before the job can end.
     pub fn may_ask(&self) -> bool {
         match self.stage {
-            Stage::Open | Stage::Sample | Stage::Drain | Stage::Settle | Stage::Offer | Stage::Visit => true,
+            Stage::Open | Stage::Sample | Stage::Drain => true,
             Stage::Relay => self.pass == 0,
             _ => false,
         }

@@ -49,14 +49,22 @@ tally! {
     inserted_max by max,
     /// Pairs whose edges this job deleted.
     broken by wrapping_add,
-    /// Those of them that are still to be announced.
+    /// The most of them in one cell.
+    broken_max by max,
+    /// Those that are still to be announced.
     unannounced by wrapping_add,
+    /// New vertices whose homes are still to be asked about them.
+    unasked by wrapping_add,
     /// Vertices that may have residual edges.
     dirty by wrapping_add,
     /// Edges that this step sent towards solvers.
     sampled by wrapping_add,
     /// The most tables that it sent them to.
     tables by max,
+    /// A storm's choosers that its hosts had no room for.
+    turned_away by wrapping_add,
+    /// The most exchanges that a cell may need to announce what the hosts have just granted.
+    announcements by max,
     /// Asks and farewells that are waiting or on their way, and tables that want compacting.
     chores by wrapping_add,
     /// The most that a cell needs for its records and edges.

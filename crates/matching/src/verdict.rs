@@ -26,8 +26,6 @@ pub struct Agreed {
     pub agenda: Agenda,
     /// How many more of the stream's last few jobs were calm than not.
     flowing: u64,
-    /// How many storms there have been.
-    pub storms: u64,
 }
 
 impl Agreed {
@@ -44,7 +42,8 @@ impl Agreed {
 
     /// What tells a storm from an ordinary job, whose lines have this size.
     pub fn forecast(&self, measure: &Matching, line_bytes: usize) -> Forecast {
-        Forecast { layout: measure.layout, edges: self.edges, pairs: self.pairs, line_bytes }
+        let line_bytes_before = measure.budget.line_bytes(self.edges, 0);
+        Forecast { layout: measure.layout, edges: self.edges, pairs: self.pairs, line_bytes, line_bytes_before }
     }
 
     /// The seating of one pass of the job with this `coin`. Passes after the first are only there to prove the bound.

@@ -5,7 +5,7 @@ mod common;
 
 use common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::{Update, mix};
-use roundhouse_workload::{Edge, Workload, adversarial};
+use roundhouse_workload::{Workload, adversarial};
 
 /// With the report to the log, these are the ten rounds that a result should never need more than.
 const EXCHANGES_MAX: u32 = 9;
@@ -57,10 +57,10 @@ fn p4_holds_when_rows_guess_differently_about_a_job() {
 
 /// The brief's second failure.
 #[test]
-fn storms_take_five_exchanges_and_great_ones_seven() {
+fn storms_take_five_exchanges_and_great_ones_six() {
     let mut workload = Workload::dense(200_000, 5);
     let mut grid = loaded((3, 3), 2 << 20, &mut workload);
-    for (pairs, exchanges) in [(10, 5), (300, 5), (4000, 7), (4000, 7), (50, 5), (1000, 5), (4000, 7)] {
+    for (pairs, exchanges) in [(10, 5), (300, 5), (4000, 6), (4000, 6), (50, 5), (1000, 5), (4000, 6)] {
         let storm = workload.storm(Some(pairs));
         assert_eq!(grid.run_for(&mut workload, &storm).exchanges, exchanges, "{pairs} pairs");
         assert!(grid.quality() >= 0.85, "{pairs} pairs: {}", grid.quality());
@@ -81,21 +81,14 @@ fn a_great_batch_on_a_modest_graph_is_solved_whole_in_six_exchanges() {
     }
 }
 
-/// Stars of five edges, with their centres on the left and on the right by turns. Neither side is a good cover.
-fn stars(edges: usize, _: u64) -> Vec<Edge> {
-    (0..edges as u64).map(|i| if i / 5 % 2 == 0 { (i - i % 5, i) } else { (i, i - i % 5) }).collect()
-}
-
-fn scattered(edges: usize, _: u64) -> Vec<Edge> {
-    (0..edges as u64).map(|i| (mix(i) % (edges as u64 / 3), mix(!i) % (edges as u64 / 3))).collect()
-}
-
 /// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
 /// The smallest grids cannot spread that much news in time, and get what a manual batch is sure to hold.
 #[test]
 fn deleting_pairs_again_and_again_never_takes_over_nine_exchanges() {
     for (shape, count) in [((2, 2), 4000), ((3, 3), 4000), ((4, 6), 10_000), ((9, 9), 10_000)] {
-        for (number, graph) in [adversarial::paths, adversarial::half, stars, scattered].into_iter().enumerate() {
+        for (number, graph) in
+            [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered].into_iter().enumerate()
+        {
             let mut grid = Checked::new(setup(3, shape, (44 << 20) / 50));
             graph(5 * count, 3).chunks(10_000).for_each(|piece| drop(grid.run(&inserts(piece.iter().copied()))));
             grid.rest();

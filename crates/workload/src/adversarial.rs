@@ -1,6 +1,6 @@
 //! Graphs built to defeat a matcher. Each has about `edges` edges, and lists the misleading ones first.
 //!
-//! In all of them left `i` has an edge to right `i`, so the maximum matches every left vertex.
+//! In all but the last two, left `i` has an edge to right `i`, so the maximum matches every left vertex.
 
 use crate::Edge;
 use crate::dice::Dice;
@@ -47,6 +47,17 @@ pub fn layers(edges: usize, seed: u64) -> Vec<Edge> {
     let (width, mut dice) = (edges.div_ceil((LAYERS - 1) * DECOYS + LAYERS), Dice::new(seed, "layers"));
     let lefts = (0..(LAYERS - 1) * width * DECOYS).map(|i| i / DECOYS);
     finish(lefts.map(|left| (left, (left / width + 1) * width + dice.below(width))), LAYERS * width)
+}
+
+/// Stars of five edges, with their centres on the left and on the right by turns. Neither side is a good cover.
+pub fn stars(edges: usize, _seed: u64) -> Vec<Edge> {
+    (0..edges as u64).map(|i| if i / 5 % 2 == 0 { (i - i % 5, i) } else { (i, i - i % 5) }).collect()
+}
+
+/// Random edges, three to a vertex: too few for degrees or prices to say much, and enough to choose wrongly.
+pub fn scattered(edges: usize, seed: u64) -> Vec<Edge> {
+    let (count, mut dice) = (edges.div_ceil(3), Dice::new(seed, "scattered"));
+    (0..edges).map(|_| (dice.below(count) as u64, dice.below(count) as u64)).collect()
 }
 
 /// The decoys, and then the perfect matching of `count` pairs.

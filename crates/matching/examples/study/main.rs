@@ -21,7 +21,7 @@ use roundhouse_workload::{Workload, adversarial, parse_edges};
 
 #[derive(Parser)]
 struct Flags {
-    /// dense, wide, nested, half, paths, layers, or a CSV file of edges.
+    /// dense, wide, nested, half, paths, layers, stars, scattered, or a CSV file of edges.
     graph: String,
     #[arg(long, default_value_t = 5_000_000)]
     edges: usize,
@@ -157,6 +157,8 @@ fn workload(Flags { graph, edges, seed, .. }: &Flags) -> Result<Workload> {
         "half" => adversarial::half(*edges, *seed),
         "paths" => adversarial::paths(*edges, *seed),
         "layers" => adversarial::layers(*edges, *seed),
+        "stars" => adversarial::stars(*edges, *seed),
+        "scattered" => adversarial::scattered(*edges, *seed),
         path => parse_edges(&std::fs::read_to_string(path)?)?,
     };
     Ok(Workload::fixed(edges, *seed))

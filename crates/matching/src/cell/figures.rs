@@ -30,7 +30,7 @@ impl MatchingCell {
             inserted: job.inserted,
             inserted_max: job.inserted,
             broken: job.broken,
-            unannounced: store.broken_count(),
+            broken_max: job.broken,
             dirty,
             sampled: sent.edges,
             tables: sent.tables,
@@ -43,6 +43,7 @@ impl MatchingCell {
             moves: job.moves,
             flipped: job.flipped,
             undone: job.undone,
+            ..Tally::default()
         }
     }
 }

@@ -12,13 +12,12 @@ use roundhouse_model::{CellId, Coin, Round, Update};
 use roundhouse_rounds::{Cell, Moment, Step, View};
 
 use crate::checkpoint::{Loader, Saver};
-use crate::forecast::Weather;
 use crate::homes::{self, Lookups};
 use crate::mail::{Inbox, Outbox};
-use crate::news::LinePairs;
 use crate::schedule::{Schedule, Stage};
 use crate::search::{self, Forest};
 use crate::store::Store;
+use crate::storm::{Grants, Notes};
 use crate::tally::{Heard, Tally};
 use crate::verdict::Agreed;
 use crate::{Matching, news};
@@ -27,8 +26,6 @@ use crate::{Matching, news};
 #[derive(Default)]
 struct Job {
     schedule: Schedule,
-    /// Whether this cell's row leaves no real doubt that a first sample would be dropped for a storm.
-    foresees_storm: bool,
     inserted: u64,
     /// The most edges that any cell is known to have added. From the third step on, all cells know the same.
     inserted_max: u64,
@@ -39,6 +36,10 @@ struct Job {
     /// This cell's shares of the one-sided covers. A job changes no edge, so they hold until it ends.
     covers: [u64; 2],
     lookups: Lookups,
+    /// What one step of a storm leaves for the next.
+    notes: Notes,
+    turned_away: u64,
+    grants: Grants,
 }
 
 pub struct MatchingCell {
@@ -46,19 +47,18 @@ pub struct MatchingCell {
     store: Store,
     forest: Forest,
     agreed: Agreed,
-    line_pairs: LinePairs,
     job: Job,
 }
 
 impl MatchingCell {
     pub fn new(measure: Matching, cell: CellId) -> Self {
-        let (forest, agreed, line_pairs, job) = Default::default();
-        Self { store: Store::new(measure.layout, cell), measure, forest, agreed, line_pairs, job }
+        let (forest, agreed, job) = Default::default();
+        Self { store: Store::new(measure.layout, cell), measure, forest, agreed, job }
     }
 
     pub fn load(measure: Matching, cell: CellId, saved: &mut dyn Read) -> io::Result<Self> {
         let (mut cell, mut loader) = (Self::new(measure, cell), Loader::new(saved)?);
-        (cell.agreed, cell.forest, cell.line_pairs) = loader.small()?;
+        (cell.agreed, cell.forest) = loader.small()?;
         cell.store.load(&mut loader)?;
         loader.finish().map(|()| cell)
     }
@@ -93,20 +93,23 @@ impl MatchingCell {
             self.pass_step(coin, &heard.grid, &inbox, &mut outbox)
         };
         drop(inbox);
-        heard.pass_on(Tally { unannounced: self.store.broken_count(), ..own }, &mut outbox);
+        let unasked = self.store.sides.iter().map(|side| side.queues.unasked.count()).sum();
+        heard.pass_on(Tally { unannounced: self.store.broken_count(), unasked, ..own }, &mut outbox);
         Step::Send(outbox.finish(self.store.here))
     }
 
     /// Finds out what this step is for.
     fn move_on(&mut self, round: Round, coin: Coin, heard: &Heard) {
         if round == Round(0) {
-            self.job.schedule = Schedule::start(self.agreed.is_flowing(&self.measure));
+            self.job.schedule = Schedule::start(self.store.layout.grid, self.agreed.is_flowing(&self.measure));
             return self.open(coin);
         }
-        let (forecast, is_guess) = (self.agreed.forecast(&self.measure, self.line_bytes()), round == Round(1));
-        let weather = if is_guess { forecast.guess(&heard.row) } else { forecast.weather(&heard.grid) };
-        self.job.foresees_storm = is_guess && matches!(weather, Weather::Storm { .. });
-        self.job.schedule.advance(weather);
+        let forecast = self.agreed.forecast(&self.measure, self.line_bytes());
+        let weather = if round == Round(1) { forecast.guess(&heard.row) } else { forecast.weather(&heard.grid) };
+        self.job.schedule.advance(weather, &forecast, &heard.grid);
+        if !matches!(self.job.schedule.stage, Stage::Bid | Stage::Visit) {
+            self.job.notes = Notes::default();
+        }
     }
 
     fn line_bytes(&self) -> usize {
@@ -115,7 +118,6 @@ impl MatchingCell {
 
     fn hear(&mut self, inbox: &Inbox, coin: Coin, view: &mut dyn View) {
         self.job.lookups.hear_answers(&mut self.store, inbox);
-        self.line_pairs.hear(inbox);
         news::hear(&mut self.store, inbox, view);
         search::hear(&mut self.store, inbox, coin);
     }
@@ -149,7 +151,7 @@ impl Cell for MatchingCell {
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out)?;
-        saver.small(&(&self.agreed, &self.forest, &self.line_pairs))?;
+        saver.small(&(&self.agreed, &self.forest))?;
         self.store.save(&mut saver)?;
         saver.finish()
     }

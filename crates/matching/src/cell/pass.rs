@@ -29,7 +29,6 @@ impl MatchingCell {
         let (mut sent, mut solved, line_bytes) = (Sent::default(), Solved::default(), self.line_bytes());
         let seating: Seating = self.agreed.seating(&self.measure, coin, pass);
         match stage {
-            Stage::Sample if self.job.foresees_storm => gather::abstain(&seating, outbox),
             Stage::Sample => {
                 if pass > 0 {
                     self.job.covers = Side::BOTH.map(|side| cover::one_sided(&self.store, side, line_bytes));

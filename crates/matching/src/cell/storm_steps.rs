@@ -3,54 +3,65 @@
 use roundhouse_model::Coin;
 
 use super::MatchingCell;
+use crate::budget;
 use crate::gather::Sent;
+use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
-use crate::news;
-use crate::schedule::Stage;
+use crate::schedule::{Schedule, Stage};
 use crate::solver::Solved;
-use crate::storm::{self, Diagonal, Guests, whole};
+use crate::storm::{self, Venue, Worth, whole};
 use crate::tally::Tally;
+use crate::{cover, news};
 
-/// The key of a job's coin for the diagonal's choices. The passes have the keys from 0 up.
-const DIAGONAL: u64 = u64::MAX;
+/// The key of a job's coin for a storm's choices. The passes have the keys from 0 up.
+const STORM: u64 = u64::MAX;
 
 impl MatchingCell {
-    /// Does one step of a storm, and returns this cell's tally of it.
-    ///
-    /// Broken pairs go first, since the job cannot end without them. The searches stand still.
+    /// Does one step of a storm, and returns this cell's tally of it. The searches stand still.
     pub(super) fn storm_step(&mut self, coin: Coin, inbox: &Inbox, outbox: &mut Outbox) -> Tally {
-        let (stage, line_bytes) = (self.job.schedule.stage, self.line_bytes());
-        let diagonal = Diagonal::new(&self.store.layout, self.store.here, self.agreed.storms, coin.with(DIAGONAL));
+        let (Schedule { stage, pass, .. }, line_bytes) = (self.job.schedule, self.line_bytes());
+        let venue = Venue::new(&self.store, coin.with(STORM).with(pass.into()));
+        let spare_bytes = budget::spare_bytes(line_bytes, inbox.bytes() + outbox.bytes());
+        let quota_bytes = budget::news_quota_bytes(self.store.layout.grid, line_bytes);
         let mut solved = Solved::default();
         match stage {
-            Stage::Drain => self.do_chores(outbox),
-            Stage::Settle => {
-                let residents = Guests::Residents(storm::bar(self.agreed.pairs, self.agreed.edges));
-                self.do_chores(outbox);
-                solved = storm::solve_in_place(&self.store, &diagonal, residents, line_bytes, inbox, outbox);
-            }
-            Stage::Offer => {
-                news::announce_broken(&mut self.store, outbox);
-                storm::offer(&self.store, &diagonal, outbox);
-                self.do_chores(outbox);
-            }
+            Stage::Weigh => self.job.notes = Worth::weigh(&self.store, &venue, spare_bytes, outbox),
+            Stage::Bid => return self.bid(&venue, spare_bytes, inbox, outbox),
             Stage::Visit => {
-                news::announce_broken(&mut self.store, outbox);
-                storm::visit(&self.store, &diagonal, inbox, outbox);
-                self.do_chores(outbox);
+                let won = storm::won(&self.store, venue.chooser, std::mem::take(&mut self.job.notes), inbox);
+                let bytes = [line_bytes, spare_bytes.saturating_sub(size_of_val(&won[..]))];
+                self.job.turned_away = storm::visit(&self.store, &venue, &won, bytes, inbox, outbox);
             }
             Stage::Host => {
-                news::announce_broken(&mut self.store, outbox);
-                solved = storm::solve_in_place(&self.store, &diagonal, Guests::Visitors, line_bytes, inbox, outbox);
+                let hosted = storm::host(&venue, quota_bytes, spare_bytes, inbox, outbox);
+                let tally = self.tally(Sent::default(), Solved { gain: hosted.gain, ..solved });
+                return Tally { turned_away: self.job.turned_away, announcements: hosted.announcements, ..tally };
+            }
+            Stage::Announce => {
+                self.job.grants.hear(&self.store, venue.chooser.other(), inbox);
+                solved.gain = self.job.grants.gain(&self.store);
+                let tally = self.tally(Sent::default(), solved);
+                let left_bytes = self.job.grants.announce(&self.store, quota_bytes, outbox);
+                news::announce_broken_within(&mut self.store, left_bytes, outbox);
+                return tally;
             }
             Stage::Ship => whole::ship(&self.store, line_bytes, outbox),
             Stage::Convey => whole::convey(&self.store, line_bytes, inbox, outbox),
             Stage::Crack => solved = whole::solve(&self.store, coin, line_bytes, inbox, outbox),
-            _ => {
-                news::forward(&self.store, inbox, outbox);
-                self.agreed.storms += 1;
-            }
+            _ => self.do_chores(outbox),
         }
         self.tally(Sent::default(), solved)
+    }
+
+    fn bid(&mut self, venue: &Venue, spare_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Tally {
+        Worth::learn(&mut self.store, venue.chooser.other(), &std::mem::take(&mut self.job.notes), inbox);
+        // Like a later sample, this may show the bound before the pass is over.
+        if self.job.schedule.pass > 0 {
+            let scratch_bytes = self.line_bytes().min(spare_bytes);
+            self.job.covers = Side::BOTH.map(|side| cover::one_sided(&self.store, side, scratch_bytes));
+            self.store.clean();
+        }
+        self.job.notes = storm::bid(&self.store, venue, spare_bytes, outbox);
+        self.tally(Sent { edges: self.job.notes.iter().len() as u64, tables: 0 }, Solved::default())
     }
 }

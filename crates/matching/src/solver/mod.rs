@@ -6,12 +6,13 @@
 mod augment;
 mod subgraph;
 
-use augment::{PATH_PAIRS_MAX, PHASES_MAX, augment};
-pub use subgraph::{NONE, Numbering, Subgraph};
+pub use augment::augment;
+use augment::{PATH_PAIRS_MAX, PHASES_MAX};
+pub use subgraph::{NONE, Numbering, Part, Subgraph};
 
 use crate::budget::news_bytes;
 use crate::gather::Seating;
-use crate::layout::{Layout, Position, Side};
+use crate::layout::{Layout, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{ToPair, ToUnpair};
 use crate::store::Digested;
@@ -40,10 +41,6 @@ impl NewsRoom {
     /// Room for so many `bytes` of news in every row, and in every column.
     pub fn new(layout: Layout, bytes: [usize; 2]) -> Self {
         Self { layout, records: bytes.map(|bytes| [(bytes / ToPair::BYTES) as isize; 32]) }
-    }
-
-    pub fn set(&mut self, side: Side, line: Position, bytes: usize) {
-        self.records[side][usize::from(line)] = (bytes / ToPair::BYTES) as isize;
     }
 
     /// Takes the room for all of a path's edges, or none, and says which.

@@ -120,6 +120,20 @@ impl Store {
         true
     }
 
+    /// Takes the dirty mark off every vertex that has no residual edge to answer for.
+    pub fn clean(&mut self) {
+        for side in Side::BOTH {
+            let (near, far) = side.split(&mut self.sides);
+            let is_answered = |other| far.table.state(other).is_matched() || far.queues.dirty.has(other);
+            let mut lap = near.queues.dirty.lap();
+            while let Some(slot) = near.queues.dirty.next(&mut lap) {
+                if near.adjacency.links(slot).all(|link| is_answered(link.neighbour())) {
+                    near.queues.dirty.clear(slot);
+                }
+            }
+        }
+    }
+
     /// How many vertex records there is memory for.
     pub fn slots(&self) -> u64 {
         self.sides.iter().map(|side| u64::from(side.table.slots())).sum()

@@ -1,224 +1,145 @@
-//! A cell of the diagonal as a solver: it reads its subgraph from its own store, and broadcasts what it finds.
+//! A host: it matches the guests that visit it, and grants each pair to the cell that has its edge.
+//!
+//! It can hold several times a solver's vertices, since it keeps no ids. Those stay in the messages.
 
-use super::Diagonal;
-use super::worth::{plenty, worth};
-use crate::budget::{self, news_bytes, news_bytes_within};
+use super::{Grants, Venue};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
-use crate::records::{Paired, Unpaired, Visited, Visitor};
-use crate::solver::{NONE, NewsRoom, Numbering, Solved, Subgraph, flip_paths};
-use crate::store::{Slot, Status, Store};
+use crate::records::{Granted, Hosts, Visited, Visitor};
+use crate::solver::{NONE, Part, Subgraph, augment};
+use crate::store::Digested;
 use crate::word::Word;
 
-/// What a solver needs for a chooser and a chosen vertex together, and for an edge.
-pub const VERTICES_BYTES: usize = 48;
-pub const EDGE_BYTES: usize = 4;
-/// It has a chooser for so many bytes of a line at most, which is about as many as it could announce pairs for.
-const LINE_BYTES_PER_CHOOSER: usize = 11;
-/// It keeps a chooser's scarcest neighbours among this many.
-const OPTIONS_MAX: usize = 256;
+/// How many lines of its working memory the guests may fill.
+const LINES: usize = 7;
+/// What it needs for a chooser, for an edge, and for an entry in the table of chosen vertices.
+const CHOOSER_BYTES: usize = 21;
+const EDGE_BYTES: usize = 4;
+const ENTRY_BYTES: usize = 8;
+/// A guest needs an entry, and a quarter more to keep the table from filling.
+const GUEST_BYTES: usize = CHOOSER_BYTES + ENTRY_BYTES * 5 / 4;
+/// A line has another host for a guest in so many of its bytes. With more, a guest could bring under three edges.
+const LINE_BYTES_PER_WELCOME: usize = 11;
+/// With a guest in fewer than this, the grants would not fit.
+const LINE_BYTES_PER_GUEST: usize = 9;
 /// Everybody waits for it, so it stops after about this many looks at an edge. The first few phases find nearly all.
 const LOOKS_MAX: usize = 1 << 22;
 const PHASES_MIN: usize = 4;
 
-/// Whom a solver takes.
-#[derive(Clone, Copy)]
-pub enum Guests {
-    /// The free vertices that reside with it, and the edges among them that are worth at least so much.
-    Residents(f32),
-    /// Its own pairs, the free chosen vertices of its line, and the choosers whose edges it was sent.
-    Visitors,
+/// How many hosts a line should have for so many `guests`.
+pub fn hosts_for(guests: usize, line_bytes: usize) -> usize {
+    guests.div_ceil(line_bytes / LINE_BYTES_PER_WELCOME)
 }
 
-/// Enlarges the matching among this cell's `guests`, if it is on the diagonal.
-pub fn solve_in_place(
-    store: &Store,
-    diagonal: &Diagonal,
-    guests: Guests,
-    line_bytes: usize,
-    inbox: &Inbox,
-    outbox: &mut Outbox,
-) -> Solved {
-    if !diagonal.is_here() {
-        return Solved::default();
-    }
-    let spare_bytes = budget::spare_bytes(line_bytes, inbox.bytes() + outbox.bytes());
-    let graph = Roll::new(store, diagonal, guests, inbox, line_bytes, spare_bytes).into_subgraph();
-
-    let own_bytes = news_bytes(line_bytes).min(news_bytes_within(spare_bytes));
-    let mut room = NewsRoom::new(store.layout, [own_bytes / usize::from(diagonal.solvers); 2]);
-    for side in Side::BOTH {
-        room.set(side, store.here[side.other()], own_bytes / diagonal.solvers_in_line(side));
-    }
-    let phases = (LOOKS_MAX / graph.edge_count().max(1)).max(PHASES_MIN);
-    let (mut made, mut undone) = (Vec::new(), Vec::new());
-    let note = |ids, paired| push_sparingly(if paired { &mut made } else { &mut undone }, ids);
-    let solved = flip_paths(&graph, diagonal.chooser, phases, room, note);
-    drop(graph);
-
-    for side in Side::BOTH {
-        // The owner of a visitor's pair hears of it from the other end, and tells the visitor's line.
-        let is_along = |ids: &&[u64; 2]| store.layout.line(side, ids[side]) == store.here[side.other()];
-        outbox.reserve_broadcast(side, (undone.len() + made.iter().filter(is_along).count()) * Paired::BYTES);
-        for ids in &undone {
-            outbox.broadcast(side, Unpaired { vertex: ids[side], mate: ids[side.other()] });
-        }
-        for ids in made.iter().filter(is_along) {
-            outbox.broadcast(side, Paired { vertex: ids[side], mate: ids[side.other()] });
-        }
-    }
-    Solved { solved_edges: 0, ..solved }
+/// The most guests that a cell with this share of a line may send to one host.
+pub fn guests_max(share_bytes: usize) -> usize {
+    share_bytes / LINE_BYTES_PER_GUEST
 }
 
-/// Doubling would need twice the room.
-pub fn push_sparingly(edges: &mut Vec<[u64; 2]>, ids: [u64; 2]) {
-    if edges.len() == edges.capacity() {
-        edges.reserve_exact(edges.len() / 4 + 16);
-    }
-    edges.push(ids);
+/// The most that they may [`cost`].
+pub fn room(share_bytes: usize) -> usize {
+    LINES * share_bytes
 }
 
-/// The guests that there is room for, numbered.
-struct Roll<'a> {
-    store: &'a Store,
-    diagonal: &'a Diagonal,
-    guests: Guests,
-    numberings: [Numbering; 2],
-    /// The edges so far, as in a [`Subgraph`].
-    starts: Vec<u32>,
-    ends: Vec<u32>,
-    /// How many of the cell's own edges there is room for.
-    edges_max: usize,
+/// What so many guests and edges take of a host's memory, with the messages that bring them.
+pub fn cost(guests: usize, edges: usize) -> usize {
+    guests * (Visitor::BYTES + GUEST_BYTES) + edges * (Visited::BYTES + EDGE_BYTES)
 }
 
-impl<'a> Roll<'a> {
-    fn new(
-        store: &'a Store,
-        diagonal: &'a Diagonal,
-        guests: Guests,
-        inbox: &Inbox,
-        line_bytes: usize,
-        spare_bytes: usize,
-    ) -> Self {
-        let visits = inbox.count::<Visited>(diagonal.chooser.other());
-        let spare_bytes = spare_bytes.saturating_sub(visits * EDGE_BYTES);
-        let wanted = store.sides.iter().map(|side| side.table.slots() as usize).max().unwrap_or(0) + visits;
-        let len_max = wanted.min(line_bytes / LINE_BYTES_PER_CHOOSER).min(spare_bytes * 3 / 4 / VERTICES_BYTES);
-        let numberings = [0, 1].map(|at| Numbering::new(len_max, diagonal.coin.with(at)));
-        let edges_max = ((spare_bytes - len_max * VERTICES_BYTES) / EDGE_BYTES).min(store.edges.count as usize);
-        let (starts, ends) = (Vec::with_capacity(len_max + 1), Vec::with_capacity(visits + edges_max));
-        let mut roll = Self { store, diagonal, guests, numberings, starts, ends, edges_max };
-        roll.admit_visitors(inbox);
-        let near = &store.sides[diagonal.chooser];
-        for slot in 0..near.table.slots() {
-            if roll.is_guest(diagonal.chooser, slot) && roll.neighbours(slot).next().is_some() {
-                roll.admit(diagonal.chooser, slot);
-            }
+/// What one host has done.
+#[derive(Default)]
+pub struct Hosted {
+    pub gain: Digested,
+    /// How many exchanges it may take to announce its grants.
+    pub announcements: u64,
+}
+
+/// Matches the guests in `inbox`, if there are any. `quota_bytes` is that of [`Grants`].
+pub fn host(venue: &Venue, quota_bytes: usize, spare_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Hosted {
+    let line = venue.chooser.other();
+    let picks = picks(&subgraph(venue, line, spare_bytes, inbox));
+    let (mut hosted, mut granted) = (Hosted::default(), vec![0; venue.hosts_max]);
+    let (mut visited, mut picks) = (inbox.records::<Visited>(line), picks.into_iter());
+    for (owner, Visitor { vertex: chooser, edges }) in inbox.with_senders(line) {
+        let (pick, mut mate) = (picks.next().unwrap_or(edges), None);
+        for (rank, Visited { vertex }) in (0..edges).zip(&mut visited) {
+            mate = mate.or((rank == pick).then_some(vertex));
         }
-        roll
+        let Some(chosen) = mate else { continue };
+        let [left, right] = venue.chooser.arrange(chooser, chosen);
+        outbox.send(line, owner, Granted { left, right });
+        hosted.gain.note([left, right], true);
+        granted[usize::from(owner)] += 1;
+    }
+    // An owner gets no more from all hosts together than the one that gave it most makes it out to be.
+    let hosts = inbox.records(line).map(|Hosts { count }| usize::from(count)).max().unwrap_or(1);
+    hosted.announcements = Grants::exchanges(hosts * granted.into_iter().max().unwrap_or(0), quota_bytes);
+    hosted
+}
+
+/// For each chooser, the rank among its edges of the one that it gets, or a higher number.
+fn picks(graph: &Subgraph) -> Vec<u8> {
+    let mates = augment(graph, (LOOKS_MAX / graph.edge_count().max(1)).max(PHASES_MIN)).mates;
+    let rank = |(chooser, &mate)| graph.neighbours(chooser).iter().position(|&end| end == mate);
+    (0..).zip(&mates).map(|found| rank(found).map_or(u8::MAX, |rank| rank as u8)).collect()
+}
+
+/// The first guests, as many as there is room for, each with all its edges in their order.
+fn subgraph(venue: &Venue, line: Side, spare_bytes: usize, inbox: &Inbox) -> Subgraph {
+    let bytes = |guests: usize, edges: u32| guests * GUEST_BYTES + edges as usize * EDGE_BYTES;
+    let mut starts = Vec::with_capacity(1 + inbox.count::<Visitor>(line).min(spare_bytes / GUEST_BYTES));
+    let mut count = 0;
+    starts.push(count);
+    for Visitor { edges, .. } in inbox.records(line) {
+        if bytes(starts.len(), count + u32::from(edges)) > spare_bytes {
+            break;
+        }
+        count += u32::from(edges);
+        starts.push(count);
+    }
+    let guests = starts.len() - 1;
+    let mut ends = Vec::with_capacity(count as usize);
+    ends.extend(inbox.records(line).take(count as usize).map(|Visited { vertex }| venue.print(vertex)));
+    let entries = (spare_bytes - guests * CHOOSER_BYTES - ends.len() * EDGE_BYTES) / ENTRY_BYTES;
+    let mut table = Prints::new(entries.min(2 * ends.len()));
+    // Every first edge finds room. Another that does not becomes a copy of the first.
+    for &start in &starts[..guests] {
+        ends[start as usize] = table.number(ends[start as usize]).expect("a guest has paid for an entry");
+    }
+    for span in starts.windows(2) {
+        let (first, rest) = ends[span[0] as usize..span[1] as usize].split_first_mut().expect("a guest has an edge");
+        rest.iter_mut().for_each(|end| *end = table.number(*end).unwrap_or(*first));
+    }
+    table.entries.fill(NONE);
+    let plenty = starts.windows(2).map(|span| (span[1] - span[0]) as u8).collect();
+    let choosers = Part { ids: Vec::new(), mates: vec![NONE; guests], plenty };
+    Subgraph { choosers, chosen: Part { ids: Vec::new(), mates: table.entries, plenty: Vec::new() }, starts, ends }
+}
+
+/// Numbers the chosen vertices by their places in a hash table of their prints.
+struct Prints {
+    entries: Vec<u32>,
+    /// How many more it takes before looking one up gets slow.
+    room: usize,
+}
+
+impl Prints {
+    fn new(entries: usize) -> Self {
+        Self { entries: vec![NONE; entries + 1], room: entries - entries / 8 }
     }
 
-    /// Makes the visitors the first choosers, and takes in their edges.
-    fn admit_visitors(&mut self, inbox: &Inbox) {
-        let (chooser, line) = (self.diagonal.chooser, self.diagonal.chooser.other());
-        for Visitor { vertex, .. } in inbox.records(line) {
-            self.numberings[chooser].try_add(vertex, NONE, 0);
-        }
-        let (count, mut visited) = (self.numberings[chooser].len() as usize, inbox.records(line));
-        for Visitor { edges, .. } in inbox.records(line).take(count) {
-            self.starts.push(self.ends.len() as u32);
-            for Visited { vertex } in visited.by_ref().take(edges.into()) {
-                let end = self.admit_visited(line, vertex);
-                self.ends.extend(end);
-            }
-        }
-    }
-
-    /// Whether the solver may have a vertex that it did not hear of in a visit.
     #[inline]
-    fn is_guest(&self, side: Side, slot: Slot) -> bool {
-        let table = &self.store.sides[side].table;
-        let (state, is_chosen) = (table.state(slot), side != self.diagonal.chooser);
-        match (self.guests, state.status()) {
-            (_, Status::Free) if is_chosen => true,
-            (Guests::Residents(_), Status::Free) => {
-                self.diagonal.residence(side, table.id(slot)) == self.diagonal.across()
+    fn number(&mut self, print: u32) -> Option<u32> {
+        let print = print.min(NONE - 1);
+        let mut at = ((u64::from(print) * self.entries.len() as u64) >> u32::BITS) as usize;
+        while self.entries[at] != print {
+            if self.entries[at] == NONE {
+                self.room = self.room.checked_sub(1)?;
+                self.entries[at] = print;
+            } else {
+                at = if at + 1 < self.entries.len() { at + 1 } else { 0 };
             }
-            (Guests::Visitors, _) => state.owner() == Some(self.store.here[side]),
-            (Guests::Residents(_), _) => false,
         }
-    }
-
-    /// The guests that a chooser has an edge to in this cell.
-    fn neighbours(&self, slot: Slot) -> impl Iterator<Item = Slot> + use<'a, '_> {
-        let chosen = self.diagonal.chooser.other();
-        let (near, far) = (&self.store.sides[self.diagonal.chooser], &self.store.sides[chosen]);
-        let bar = if let Guests::Residents(bar) = self.guests { bar } else { 0.0 };
-        let neighbours = near.adjacency.links(slot).map(|link| link.neighbour());
-        neighbours.filter(move |&other| self.is_guest(chosen, other) && worth(near, slot, far, other) >= bar)
-    }
-
-    /// The number of a visitor's neighbour. The sender was sure that it is free, unless this cell owns its pair.
-    fn admit_visited(&mut self, side: Side, id: u64) -> Option<u32> {
-        let table = &self.store.sides[side].table;
-        let slot = table.find(id);
-        match slot.filter(|&slot| table.state(slot).is_matched()) {
-            Some(slot) => self.admit(side, slot),
-            None => self.numberings[side].find(id).or_else(|| {
-                let plenty = slot.map_or(0, |slot| plenty(&self.store.sides[side], slot));
-                self.numberings[side].try_add(id, NONE, plenty)
-            }),
-        }
-    }
-
-    /// The number of a guest, if there is room for it and for its mate.
-    #[inline]
-    fn admit(&mut self, side: Side, slot: Slot) -> Option<u32> {
-        let (near, far) = (&self.store.sides[side], &self.store.sides[side.other()]);
-        let (own, others) = side.split(&mut self.numberings);
-        let id = near.table.id(slot);
-        if let Some(number) = own.find(id) {
-            return Some(number);
-        }
-        if own.is_full() {
-            return None;
-        }
-        if !near.table.state(slot).is_matched() {
-            return own.try_add(id, NONE, plenty(near, slot));
-        }
-        // A broken pair that is not announced yet has no mate here, and so is left alone.
-        let mate = self.store.mate(side, slot)?;
-        let number = others.try_add(far.table.id(mate), own.len(), plenty(far, mate))?;
-        own.try_add(id, number, plenty(near, slot))
-    }
-
-    fn into_subgraph(mut self) -> Subgraph {
-        let (chooser, chosen) = (self.diagonal.chooser, self.diagonal.chooser.other());
-        let (near, choosers) = (&self.store.sides[chooser], self.numberings[chooser].len());
-        let (mut slots, mut options, mut edges_left) = (Vec::new(), Vec::new(), self.edges_max);
-        for number in self.starts.len() as u32..choosers {
-            self.starts.push(self.ends.len() as u32);
-            let id = self.numberings[chooser].part.ids[number as usize];
-            let slot = near.table.find(id).expect("all but the visitors have records here");
-            slots.extend(self.neighbours(slot).take(OPTIONS_MAX));
-            for other in slots.drain(..) {
-                // A pair that came in now would bring a chooser too late for its edges.
-                let id = self.store.sides[chosen].table.id(other);
-                let is_pair = self.store.sides[chosen].table.state(other).is_matched();
-                let found = if is_pair { self.numberings[chosen].find(id) } else { self.admit(chosen, other) };
-                let luck = |to: u32| (to ^ number).wrapping_mul(0x9e37_79b9) >> 8;
-                let plenty = |to: u32| u32::from(self.numberings[chosen].part.plenty[to as usize]);
-                options.extend(found.map(|to| ((plenty(to) << 24) | luck(to), to)));
-            }
-            options.sort_unstable();
-            // Those with few edges leave room for those with many.
-            let kept = options.len().min((2 * edges_left).div_ceil((choosers - number) as usize + 1));
-            edges_left -= kept;
-            self.ends.extend(options.drain(..).take(kept).map(|(_, to)| to));
-        }
-        self.starts.push(self.ends.len() as u32);
-        let [left, right] = self.numberings.map(|numbering| numbering.part);
-        let [choosers, chosen] = chooser.arrange(left, right);
-        Subgraph { choosers, chosen, starts: self.starts, ends: self.ends }
+        Some(at as u32)
     }
 }

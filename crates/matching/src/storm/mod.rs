@@ -1,32 +1,34 @@
-//! After a storm or a great batch: solving where the edges already are.
+//! After a storm or a great batch: a pass that leaves most edges where they are.
 //!
-//! A gather carries a few edges for each free vertex at most, and when most vertices are free that is far too few. But
-//! the grid is itself a random partition. The cells of a *diagonal* share no vertex, and each has one in √N of the edges
-//! of its vertices. So they can all solve at once, with nothing gathered, and their pairs reach both lines in one exchange.
-//!
-//! That leaves out the vertices that have no good edge in their own solver. Each such *chooser*, a vertex of one side,
-//! then *visits* the solver where its edges are worth most. That one solves again, and makes room along augmenting paths.
+//! A gather carries a few edges for each free vertex at most, and then drops those that lead to another solver. When most
+//! vertices are free that leaves far too few. But the grid is itself a random partition: each line has all the edges of
+//! its own vertices, the *chosen* ones. So each line solves for itself, and a free vertex of the other side, a *chooser*,
+//! picks the line where its edges are worth most. Only its best edges there ever travel, and only for one hop.
 //!
 //! | stage | what happens | module |
 //! |---|---|---|
-//! | settle | the diagonal matches its own free vertices | `hosting` |
-//! | offer | each cell tells the line what it has for a chooser that is still free | `visits` |
-//! | visit | the cell with the best offer sends its edges to the solver | `visits` |
-//! | host | the solver takes its own pairs, its free chosen vertices and the visitors | `hosting` |
-//! | forward | the owner of a visitor's pair tells the visitor's line | `news` |
+//! | weigh | each line finds out how scarce the free neighbours of its chosen vertices are | `worth` |
+//! | bid | each cell tells the chooser's line what its edges there are worth | `bids` |
+//! | visit | the highest bidder sends the best of them to a *host* in its other line | `visits` |
+//! | host | the host finds a maximum matching of them, and *grants* each pair to the cell that has its edge | `hosting` |
+//! | announce | that cell broadcasts the pair, in as many exchanges as the news takes | `grants` |
 //!
-//! A graph that is small enough goes to one solver instead (`whole`).
-//!
-//! A vertex has one solver at a time: a pair has its owner, a free chosen vertex has its line's, and a free chooser follows
-//! offers that its whole line heard.
+//! A vertex has one host: a chosen one by its hash, and a chooser by bids that its whole line heard. Hosts see only free
+//! vertices, so a storm undoes no pair. A graph that is small enough goes to one solver instead (`whole`).
 
-mod diagonal;
+mod bids;
+mod grants;
 mod hosting;
+mod notes;
+mod venue;
 mod visits;
 pub mod whole;
 mod worth;
 
-pub use diagonal::Diagonal;
-pub use hosting::{Guests, solve_in_place};
-pub use visits::{offer, visit};
-pub use worth::bar;
+pub use bids::{bid, won};
+pub use grants::Grants;
+pub use hosting::host;
+pub use notes::Notes;
+pub use venue::Venue;
+pub use visits::visit;
+pub use worth::Worth;

@@ -1,121 +1,132 @@
-//! How a chooser that is still free finds the solver where it has the best chances, and takes its edges there.
-//!
-//! Its edges to one solver's vertices are all in one cell, which shares a line with that solver. So the cells of the
-//! chooser's line bid for it, and the winner sends its edges.
+//! Taking the choosers that a cell has won to their hosts, with as many of their best edges as the hosts can hold.
 
-use std::cmp::Reverse;
-
-use super::Diagonal;
-use super::worth::worth;
-use crate::gather::Shortlist;
-use crate::layout::{Position, Side};
+use super::{Venue, Worth, hosting};
 use crate::mail::{Inbox, Outbox};
-use crate::records::{Offer, Visited, Visitor};
-use crate::store::{Slot, Status, Store, Vertices};
+use crate::records::{Expected, Hosts, Visited, Visitor};
+use crate::store::{Slot, Store};
 use crate::word::Word;
 
-/// A hub finds a mate among this many of its neighbours, or else in a later pass.
-const LINKS_MAX: usize = 256;
-/// More edges than this from one visitor give a solver nothing but work.
-const VISITS_MAX: usize = 16;
-/// An edge's key is its rank among its chooser's, and below that its cost.
-const RANK_SHIFT: u32 = 24;
-/// Sorting out the edges takes more memory than sending them, which matters where one channel is a whole line.
-const LINE_BYTES_PER_EDGE: usize = 20;
-/// How much more a free neighbour is worth than one whose mate would have to move.
-const FREE_FACTOR: f32 = 2.0;
-/// Luck breaks ties, by raising an offer up to so many times.
-const LUCK_FACTOR_MAX: f32 = 1.25;
+/// More edges than this from one guest give a host nothing but work.
+const EDGES_MAX: usize = 12;
+/// Edges compete for room by *grade*. Every guest's first edge comes before any second, and those before all the rest.
+const GRADES_PER_RANK: usize = 32;
+const GRADES: usize = 3 * GRADES_PER_RANK;
+/// Within those, a grade is half an octave of worth, counted down from this.
+const WORTH_MAX: f32 = 4.0;
+const BITS_PER_GRADE: u32 = 1 << 22;
 
-/// Broadcasts the best offers that this cell has for free choosers.
-pub fn offer(store: &Store, diagonal: &Diagonal, outbox: &mut Outbox) {
-    let (side, choosers) = (diagonal.chooser, &store.sides[diagonal.chooser]);
-    let (room, coin) = (outbox.broadcast_room::<Offer>(side), diagonal.coin.with(store.here[side].into()));
-    let mut list = Shortlist::new(room);
-    for slot in free_slots(choosers) {
-        let sum: f32 = chances(store, diagonal, slot).map(|(worth, _)| worth).sum();
-        if sum > 0.0 {
-            let luck = 1.0 + (LUCK_FACTOR_MAX - 1.0) * coin.below(slot.into(), 256) as f32 / 256.0;
-            list.consider(!(sum * luck).to_bits(), [slot; 2]);
-        }
-    }
-    // An offer's score is its rank among the cell's. Prices can be off for a whole line, whose solver would be mobbed.
-    let best = list.finish().take(room);
-    let count = best.len();
-    for (rank, (_, [slot, _])) in best.enumerate() {
-        let score = u16::MAX - (usize::from(u16::MAX) * rank / count) as u16;
-        outbox.broadcast(side, Offer { vertex: choosers.table.id(slot), score });
-    }
-}
+/// How many more edges of each grade one host is to get from this cell.
+type Allowance = [u32; GRADES];
 
-/// Sends the best edges of the choosers that this cell has won to its solver.
-pub fn visit(store: &Store, diagonal: &Diagonal, inbox: &Inbox, outbox: &mut Outbox) {
-    let (side, choosers) = (diagonal.chooser, &store.sides[diagonal.chooser]);
-    let (winners, to) = (winners(store, side, inbox), diagonal.position_across());
-    let room = outbox.room::<Visited>(side.other(), to).min(outbox.line_bytes() / LINE_BYTES_PER_EDGE);
-    let (mut list, mut edges) = (Shortlist::new(room), Vec::new());
-    for slot in free_slots(choosers) {
-        // Every cell of the line that is sure of the chooser finds the same solver.
-        let solver = match winners.binary_search_by_key(&slot, |&(slot, ..)| slot) {
-            Ok(at) => winners[at].2,
-            Err(_) => diagonal.residence(side, choosers.table.id(slot)),
-        };
-        if solver == diagonal.across() {
-            edges.extend(chances(store, diagonal, slot).map(|(worth, other)| (!worth.to_bits(), other)));
-            edges.sort_unstable();
-            // Every visitor gets its first edge through before any gets its second.
-            for (rank, (cost, other)) in (0..).zip(edges.drain(..).take(VISITS_MAX)) {
-                list.consider((rank << RANK_SHIFT) | (cost >> (u32::BITS - RANK_SHIFT)), [slot, other]);
-            }
-        }
-    }
-    drop(winners);
-    send_visits(store, diagonal, list, outbox);
-}
-
-/// Sends as many of the best edges as fit, naming each visitor once.
-fn send_visits(store: &Store, diagonal: &Diagonal, list: Shortlist, outbox: &mut Outbox) {
-    let (line, to) = (diagonal.chooser.other(), diagonal.position_across());
-    // Two records' worth is kept for the head of the second run.
-    let mut room_bytes = outbox.room::<Visited>(line, to).saturating_sub(2) * Visited::BYTES;
-    let fits = |&(key, _): &(u32, [Slot; 2])| {
-        let bytes = Visited::BYTES + if key >> RANK_SHIFT == 0 { Visitor::BYTES } else { 0 };
-        room_bytes.checked_sub(bytes).inspect(|&left_bytes| room_bytes = left_bytes).is_some()
+/// Sends the choosers that this cell has `won` to their hosts, and returns how many there was no room for.
+pub fn visit(
+    store: &Store,
+    venue: &Venue,
+    won: &[Slot],
+    [line_bytes, spare_bytes]: [usize; 2],
+    inbox: &Inbox,
+    outbox: &mut Outbox,
+) -> u64 {
+    let line = venue.chooser.other();
+    let expected = inbox.records(line).map(|Expected { guests }| guests as usize).sum();
+    let hosts = hosting::hosts_for(expected, line_bytes).clamp(1, venue.hosts_max);
+    outbox.broadcast(line, Hosts { count: hosts as u8 });
+    let mut picker = Picker {
+        store,
+        venue,
+        worth: Worth::new(store, venue.chooser),
+        sums: vec![0.0; hosts],
+        best: Vec::with_capacity(EDGES_MAX + 1),
     };
-    let mut edges: Vec<_> = list.finish().take_while(fits).collect();
-    edges.sort_unstable_by_key(|&(key, [slot, _])| (slot, key));
-    for own in edges.chunk_by(|a, b| a.1[0] == b.1[0]) {
-        let vertex = store.sides[diagonal.chooser].table.id(own[0].1[0]);
-        outbox.send(line, to, Visitor { vertex, edges: own.len() as u8 });
+
+    let mut allowances = vec![[0; GRADES]; hosts];
+    for &slot in won {
+        let host = picker.pick(slot);
+        picker.graded().for_each(|(grade, _)| allowances[host][grade] += 1);
     }
-    for (_, [_, other]) in edges {
-        outbox.send(line, to, Visited { vertex: store.sides[line].table.id(other) });
+    // Beside the messages there is a copy of one of them, and a note on each chooser.
+    let channel_bytes = spare_bytes.saturating_sub(won.len() * size_of::<(Slot, [u8; 2])>()) / (hosts + 1);
+    for (host, allowance) in allowances.iter_mut().enumerate() {
+        let bytes = ration(allowance, line_bytes / venue.hosts_max, channel_bytes);
+        outbox.reserve(line, venue.position(host), bytes);
     }
+
+    let mut sent = Vec::with_capacity(won.len());
+    for &slot in won {
+        let (host, mut edges) = (picker.pick(slot), 0);
+        for (grade, other) in picker.graded() {
+            let Some(left) = allowances[host][grade].checked_sub(1) else { break };
+            (allowances[host][grade], edges) = (left, edges + 1);
+            outbox.send(line, venue.position(host), Visited { vertex: store.sides[line].table.id(other) });
+        }
+        sent.extend((edges > 0).then_some((slot, [venue.position(host), edges])));
+    }
+    for &(slot, [to, edges]) in &sent {
+        outbox.send(line, to, Visitor { vertex: store.sides[venue.chooser].table.id(slot), edges });
+    }
+    (won.len() - sent.len()) as u64
 }
 
-fn free_slots(vertices: &Vertices) -> impl Iterator<Item = Slot> {
-    (0..vertices.table.slots()).filter(|&slot| vertices.table.state(slot).status() == Status::Free)
-}
-
-/// A chooser's neighbours that this cell's solver will have, each with the worth of the edge to it.
-fn chances(store: &Store, diagonal: &Diagonal, slot: Slot) -> impl Iterator<Item = (f32, Slot)> {
-    let (near, far) = (&store.sides[diagonal.chooser], &store.sides[diagonal.chooser.other()]);
-    let solver = Some(diagonal.position_across());
-    near.adjacency.links(slot).take(LINKS_MAX).map(|link| link.neighbour()).filter_map(move |other| {
-        let state = far.table.state(other);
-        let factor = if state.status() == Status::Free { FREE_FACTOR } else { 1.0 };
-        let is_there = state.status() == Status::Free || state.owner() == solver;
-        is_there.then(|| (factor * worth(near, slot, far, other), other))
-    })
-}
-
-/// The best offer for each chooser that this cell has, and who made it, in the order of the slots.
-fn winners(store: &Store, side: Side, inbox: &Inbox) -> Vec<(Slot, Reverse<u16>, Position)> {
-    let mut offers = Vec::with_capacity(inbox.count::<Offer>(side));
-    for (sender, Offer { vertex, score }) in inbox.with_senders(side) {
-        offers.extend(store.sides[side].table.find(vertex).map(|slot| (slot, Reverse(score), sender)));
+/// Cuts the edges that are `wanted` down to what a host takes from a cell with this share of a line, and to what fits
+/// in `channel_bytes`. Returns the bytes that they need there.
+fn ration(wanted: &mut Allowance, share_bytes: usize, channel_bytes: usize) -> usize {
+    let (mut guests, mut host_bytes, mut sent_bytes) =
+        (hosting::guests_max(share_bytes), hosting::room(share_bytes), 0);
+    for (grade, count) in wanted.iter_mut().enumerate() {
+        let brings = usize::from(grade < GRADES_PER_RANK);
+        let (to_host, to_send) = (hosting::cost(brings, 1), brings * Visitor::BYTES + Visited::BYTES);
+        let fitting = (host_bytes / to_host).min((channel_bytes - sent_bytes) / to_send);
+        let taken = (*count as usize).min(fitting).min(if brings > 0 { guests } else { usize::MAX });
+        guests -= taken * brings;
+        host_bytes -= taken * to_host;
+        sent_bytes += taken * to_send;
+        *count = taken as u32;
     }
-    offers.sort_unstable();
-    offers.dedup_by_key(|&mut (slot, ..)| slot);
-    offers
+    sent_bytes
+}
+
+/// Finds one chooser's host, and its best edges there.
+struct Picker<'a> {
+    store: &'a Store,
+    venue: &'a Venue,
+    worth: Worth<'a>,
+    /// What its edges to each host are worth.
+    sums: Vec<f32>,
+    /// The worth and the far end of each, best first.
+    best: Vec<(f32, Slot)>,
+}
+
+impl Picker<'_> {
+    /// Returns the host.
+    fn pick(&mut self, slot: Slot) -> usize {
+        let (store, venue, hosts) = (self.store, self.venue, self.sums.len());
+        let far = &store.sides[venue.chooser.other()].table;
+        let host_of = |other| if hosts > 1 { venue.host_of(far.id(other), hosts) } else { 0 };
+        // Choosers with the same neighbours must not all bring the same few.
+        let lucky = |(worth, other): (f32, Slot)| {
+            (worth * (0.5 + venue.luck((u64::from(slot) << Slot::BITS) | u64::from(other))), other)
+        };
+        let chances = || self.worth.chances(slot).map(lucky);
+        self.sums.fill(0.0);
+        if hosts > 1 {
+            chances().for_each(|(worth, other)| self.sums[host_of(other)] += worth);
+        }
+        let host = (0..hosts).max_by(|&a, &b| self.sums[a].total_cmp(&self.sums[b])).unwrap_or(0);
+        self.best.clear();
+        for (worth, other) in chances().filter(|&(_, other)| host_of(other) == host) {
+            let rank = self.best.partition_point(|&(better, _)| better >= worth);
+            self.best.insert(rank, (worth, other));
+            self.best.truncate(EDGES_MAX);
+        }
+        host
+    }
+
+    /// The grades and far ends of the edges that were picked. The grades never fall.
+    fn graded(&self) -> impl Iterator<Item = (usize, Slot)> {
+        self.best.iter().enumerate().map(|(rank, &(worth, other))| {
+            let by_worth = (WORTH_MAX.to_bits().saturating_sub(worth.to_bits()) / BITS_PER_GRADE) as usize;
+            let within = (by_worth + rank.saturating_sub(2)).min(GRADES_PER_RANK - 1);
+            (rank.min(2) * GRADES_PER_RANK + within, other)
+        })
+    }
 }

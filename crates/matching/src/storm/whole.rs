@@ -5,7 +5,6 @@
 
 use roundhouse_model::Coin;
 
-use super::hosting::{EDGE_BYTES, VERTICES_BYTES, push_sparingly};
 use crate::budget::{self, news_bytes};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
@@ -17,6 +16,9 @@ use crate::word::Word;
 
 /// The solver's position in both its lines.
 const SOLVER: Position = 0;
+/// What it needs for a left and a right vertex together, and for an edge.
+const VERTICES_BYTES: usize = 48;
+const EDGE_BYTES: usize = 4;
 /// The most edges that it hears, in quarters of a line. It may hear a line of pairs besides.
 const EDGE_QUARTERS: usize = 14;
 /// It takes on a side with a vertex for so many bytes of a line, going by a count that has new ones several times.
@@ -125,6 +127,14 @@ fn subgraph(inbox: &Inbox, coin: Coin, spare_bytes: usize) -> Option<Subgraph> {
         }
     });
     Some(Subgraph { choosers: lefts.part, chosen: rights.part, starts, ends })
+}
+
+/// Doubling would need twice the room.
+fn push_sparingly(edges: &mut Vec<[u64; 2]>, ids: [u64; 2]) {
+    if edges.len() == edges.capacity() {
+        edges.reserve_exact(edges.len() / 4 + 16);
+    }
+    edges.push(ids);
 }
 
 fn for_each_edge(inbox: &Inbox, mut visit: impl FnMut(u64, u64)) {
