@@ -36,6 +36,38 @@ A checker that is killed must not leave a firewall rule or a cluster on the mach
 without running destructors. So each cut is a table with `flags owner`, held by an `nft -i` that ends with its input, and
 `down` is run by a shell that waits for the end of its input in the same way.
 
+## Subscriptions, backups and a forced recovery, without a second judge
+
+Each could have had rules of its own for digests and validity. Instead each is turned into something that the judge knows already, so
+that it is held to *all* rules, and only what is new has a module.
+
+| what | becomes | what is new |
+|---|---|---|
+| a piece of a stream, up to its `batch` | a read of the summary, and one of the changes or pairs | order, and that no batch is left out |
+| a restore | one write to each graph, after which the cluster is first read | that it ends |
+| a forced recovery | two records: all up to it, and all but the stretch that it gives up | lost batches answer 404 |
+| a backup | not a read: its batch need not be published, so the rule against 404 would accuse wrongly. It has a replay of its own | that it is whole and new enough |
+
+A stream is recorded piece by piece, and not whole when it ends, since P3 needs to know *when* each batch was shown. The subscriber that never
+hangs up is left out on other machines: one that loses power closes no connection, and the silence would be blamed on the gateway.
+
+The first run with keys found that gateways and nodes shook hands in TLS 1.2, where `operating.md` promises 1.3.
+
+## Judging a large record
+
+A record of 50M edges and 3M depots took over 15 minutes, on one core. For every batch of `routes` the judge summed the digest afresh, and
+searched for cut vertices through trees and hash tables. Nothing was dropped to mend that: old and new gave the same verdict and the same counts on the first two records below.
+
+| record, on a very busy machine, one run each | before | after |
+|---|--:|--:|
+| `dense` 5M, `roads` 600k, 17 rankings | 42 s | 5 s |
+| `wide` 3M | 15 s | 6 s |
+| `wide` 20M, `roads` 3M, 33 rankings, 3.1 GB; held to 8 cores | not run | 35 s, 111 s of CPU, 4.7 GiB |
+
+`routes` now keeps running totals, and flat tables. `compat` is dealt into 16 parts that are updated side by side, lines are parsed on all cores, and the two graphs
+are replayed at once. The guess that flat tables would be enough was wrong: cut vertices still took 22% of all CPU on the first record, because depots arrive in no order and each step of the
+search missed the cache. Numbering them in the order of a search took that to 4%.
+
 ## What it found, and a wrong guess
 
 The first campaign (`f882179`, before the matching's cell kept to a budget) passed 14 of 16 runs. Both runs of `full` broke

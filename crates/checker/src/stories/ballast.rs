@@ -1,7 +1,7 @@
 //! Large graphs that any story can be told on top of: one in `compat` that storms keep tearing at, and one in `routes`
 //! that does not contract.
 
-use std::thread;
+use std::thread::{self, Scope};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -57,8 +57,18 @@ impl Ballast {
         (vertex(index % side), vertex(one.min(other)))
     }
 
+    /// Loads the graphs, if there are any, and starts the client that makes storms.
+    pub(super) fn lay<'a>(self, scope: &'a Scope<'a, '_>, session: &'a Session, rng: &mut Rng) -> Result<()> {
+        if !self.is_empty() {
+            let mut rng = rng.fork();
+            self.load(session, &mut rng)?;
+            scope.spawn(move || self.rage(session, rng));
+        }
+        Ok(())
+    }
+
     /// Inserts both graphs, and waits until they are published.
-    pub(super) fn load(self, session: &Session, rng: &mut Rng) -> Result<()> {
+    fn load(self, session: &Session, rng: &mut Rng) -> Result<()> {
         let mut producers = [(); PRODUCERS].map(|()| Producer::new(session, rng));
         for &graph in &session.graphs {
             ensure!(send_at_once(&mut producers, graph, &self.inserts(graph)), "{graph:?} did not take its ballast");
@@ -68,7 +78,7 @@ impl Ballast {
     }
 
     /// The client that makes storms until the load stops. After each, it puts back the next part of the graph.
-    pub(super) fn rage(self, session: &Session, mut rng: Rng) {
+    fn rage(self, session: &Session, mut rng: Rng) {
         let mut producers = [(); PRODUCERS].map(|()| Producer::new(session, &mut rng));
         let inserts = self.inserts(Graph::Compat);
         for refill in inserts.chunks(GREAT_BATCH_UPDATES as usize).cycle() {

@@ -269,14 +269,10 @@ impl Stage<'_> {
 
     /// The cluster has to heal while the load is still on.
     fn tell_under_load(&mut self, story: fn(&mut Stage) -> Result<()>) -> Result<()> {
-        let (session, ballast) = (self.session, self.ballast);
+        let (session, shape, ballast) = (self.session, self.load.shape(), self.ballast);
         thread::scope(|scope| {
-            if !ballast.is_empty() {
-                let mut rng = self.rng.fork();
-                ballast.load(session, &mut rng)?;
-                scope.spawn(move || ballast.rage(session, rng));
-            }
-            under_load(session, self.load.shape(), &mut self.rng.fork(), || {
+            ballast.lay(scope, session, &mut self.rng)?;
+            under_load(session, shape, &mut self.rng.fork(), || {
                 story(self)?;
                 self.perform(&[Step::AwaitHealthy])
             })

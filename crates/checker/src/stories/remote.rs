@@ -1,13 +1,14 @@
 //! Recording a cluster that runs elsewhere, while somebody else breaks it.
 
 use std::path::PathBuf;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use fastrand::Rng;
 
-use super::Load;
+use super::{Ballast, Load};
 use crate::answers::Content;
 use crate::clients::{FOLLOWERS_ELSEWHERE, Gateway, Session, Witness, await_healthy, settle, under_load};
 use crate::record::{At, Goal, Graph, Route};
@@ -38,6 +39,9 @@ pub struct Remote {
     /// How it is loaded.
     #[command(flatten)]
     pub load: Load,
+    /// The large graphs that it is given first.
+    #[command(flatten)]
+    pub ballast: Ballast,
 }
 
 impl Elsewhere {
@@ -63,13 +67,19 @@ pub fn record_remote(remote: &Remote) -> Result<()> {
     let mut rng = Rng::with_seed(remote.load.seed);
     let mut session = remote.cluster.open(remote.load.graphs(), &mut rng)?;
     session.followers = if remote.load.followers { FOLLOWERS_ELSEWHERE } else { &[] };
-    let has_healed = under_load(&session, remote.load.shape(), &mut rng, || {
-        session.rest(Duration::from_secs(remote.load.seconds));
-        await_healthy(&session, Witness::Every, || ())
+    let has_healed = thread::scope(|scope| {
+        remote.ballast.lay(scope, &session, &mut rng).map(|()| {
+            eprintln!("the load is on for {} s: make the faults now", remote.load.seconds);
+            under_load(&session, remote.load.shape(), &mut rng, || {
+                session.rest(Duration::from_secs(remote.load.seconds));
+                eprintln!("waiting for the cluster to heal: end the faults now");
+                await_healthy(&session, Witness::Every, || ())
+            })
+        })
     });
     // A wait that fails is in the record, and so is for the judge to report.
-    if has_healed {
+    if matches!(has_healed, Ok(true)) {
         settle(&session, None, &mut rng);
     }
-    session.finish()
+    session.finish().and(has_healed.map(drop))
 }
