@@ -40,7 +40,7 @@ const CAMPAIGN: &[&str] = &[
     "one-out --nodes 9",
     "one-out --nodes 3",
     "cornered --nodes 3 --seconds 10",
-    "throng --nodes 3 --seconds 30",
+    "throng --nodes 3 --seconds 50",
     "full --nodes 3 -- --manual-batches",
     "chaos --nodes 9 --seconds 50 --depots 7000 -- --checkpoint-every 1MiB",
     "repeat --nodes 16 --seconds 16 --depots 6000 -- --checkpoint-every 256KiB",

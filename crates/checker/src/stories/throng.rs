@@ -15,7 +15,7 @@ use crate::nemesis::plan;
 use crate::record::{Goal, Graph, Spelling, Step, Write};
 
 /// The contract's number of producers, less a few for the other clients.
-const THRONG_MAX: usize = 40_000 - 16;
+const THRONG_MAX: usize = 110_000 - 16;
 const THREADS: usize = 64;
 /// How many of each thread's first writes, and of its last, are repeated after the restart.
 const REPEATS: usize = 10;
