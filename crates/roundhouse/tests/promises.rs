@@ -41,3 +41,8 @@ fn a_full_node_takes_deletes_and_then_inserts_again() {
 fn a_crowd_of_slow_clients_stays_within_the_memory_cap() {
     check("crowd --nodes 1 --seconds 5 --seed 6");
 }
+
+#[test]
+fn subscribers_are_served_and_intruders_refused_over_tls() {
+    check("calm --nodes 3 --seconds 3 --seed 7 --followers --keys");
+}
