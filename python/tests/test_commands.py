@@ -5,8 +5,10 @@ import json
 import os
 import pty
 import signal
+import socket
 import subprocess
 import termios
+import time
 from decimal import Decimal
 from pathlib import Path
 
@@ -97,6 +99,19 @@ def test_a_load_shows_its_progress_on_a_terminal(cluster: Cluster, tmp_path: Pat
     assert b"%" in os.read(screen, 1 << 16)
 
 
+def await_unread_request(address: str) -> None:
+    """Returns once bytes are waiting in a connection to the paused gateway at `address`."""
+    host, port = address.split(":")
+    local, deadline = f"{socket.inet_aton(host)[::-1].hex()}:{int(port):04x}".upper(), time.monotonic() + 120
+    while time.monotonic() < deadline:
+        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
+        # Its own address, the state "established", and the bytes queued to send and to read.
+        if any(row[1] == local and row[3] == "01" and int(row[4].split(":")[1], 16) for row in rows):
+            return
+        time.sleep(0.05)
+    raise TimeoutError("no request reached the paused gateway")
+
+
 def test_a_load_outlives_a_node_and_settles_what_a_lost_quorum_left_in_doubt(start: Start) -> None:
     cluster = start(3)
     client, lines = cluster.client(), [b"%d,%d\n" % (load, load) for load in range(ROWS)]
@@ -111,9 +126,10 @@ def test_a_load_outlives_a_node_and_settles_what_a_lost_quorum_left_in_doubt(sta
             summary = client.matching(min_batch=summary.batch + 1)
         leader = client.status().details["leader"]
         cluster.signal(signal.SIGSTOP, leader)
-        # This is more than a pipe holds, so the load has begun on it by the time that it is written.
         load.stdin.write(b"".join(lines[20_000:]))
         load.stdin.flush()
+        # The load reads ahead of what it sends, and an interruption before a request would leave nothing in doubt.
+        await_unread_request(cluster.nodes[leader]["http"])
         load.send_signal(signal.SIGINT)
         report = json.load(load.stdout)
     cluster.signal(signal.SIGCONT, leader)
