@@ -10,6 +10,7 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Batch;
 
 use crate::Summary;
+use crate::allowance::Allowance;
 use crate::census::{Census, Censuses, Part};
 use crate::directory::{Directory, Ends};
 use crate::estimate::{CONFIDENCE, EXACT_VERTICES_MAX, Estimate};
@@ -20,7 +21,7 @@ use crate::order::{self, Place};
 use crate::plain::Plain;
 use crate::ranking::{Best, Ranked};
 use crate::regions::{Cut, Listed, Regions};
-use crate::room::{Allowance, Shape};
+use crate::room::Shape;
 use crate::share::Share;
 use crate::store::Tally;
 

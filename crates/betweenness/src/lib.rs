@@ -30,6 +30,8 @@
 //! assert!(best.vertex == 20 && (best.score - 1.0 / 3.0).abs() < 1e-12);
 //! ```
 
+mod adjacency;
+mod allowance;
 mod cell;
 mod census;
 mod count;

@@ -168,6 +168,11 @@ impl Link {
         self.notices()
     }
 
+    /// The least of all cells' figures. One round.
+    pub async fn least(&mut self, own: u64) -> u64 {
+        self.share(own).await.into_iter().fold(own, u64::min)
+    }
+
     /// Sends `outbox`, and waits for the next round's inbox.
     pub async fn exchange(&mut self, outbox: Outbox) -> Inbox {
         let messages = outbox.messages.into_iter().map(|message| self.seal(message, outbox.more)).collect();

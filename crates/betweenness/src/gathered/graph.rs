@@ -1,5 +1,6 @@
 //! The core, as every cell has it.
 
+use crate::adjacency::Adjacency;
 use crate::count::Count;
 
 /// One way along a shortcut.
@@ -18,9 +19,7 @@ pub(super) struct Span {
 }
 
 pub(super) struct Graph {
-    /// Where each vertex's hops begin.
-    starts: Vec<u32>,
-    hops: Vec<Hop>,
+    hops: Adjacency<Hop>,
     /// How many paths each edge stands for.
     pub counts: Vec<Count>,
     /// How many targets each vertex stands for.
@@ -33,22 +32,18 @@ impl Graph {
     }
 
     pub fn new(spans: Vec<Span>, counts: Vec<Count>, masses: Vec<u32>) -> Self {
-        let mut starts = vec![0; masses.len() + 1];
-        spans.iter().flat_map(|span| span.ends).for_each(|end| starts[end as usize] += 1);
-        (1..starts.len()).for_each(|vertex| starts[vertex] += starts[vertex - 1]);
-        // Each start is now the end of its list, which fills backwards.
-        let mut hops = vec![Hop::default(); 2 * spans.len()];
+        let mut degrees = vec![0; masses.len() + 1];
+        spans.iter().flat_map(|span| span.ends).for_each(|end| degrees[end as usize] += 1);
+        let mut hops = Adjacency::with_degrees(degrees);
         for (Span { ends: [a, b], length }, edge) in spans.into_iter().zip(0..) {
-            for (from, to) in [(a, b), (b, a)] {
-                starts[from as usize] -= 1;
-                hops[starts[from as usize] as usize] = Hop { to, edge, length };
-            }
+            hops.push(a, Hop { to: b, edge, length });
+            hops.push(b, Hop { to: a, edge, length });
         }
-        Self { starts, hops, counts, masses }
+        Self { hops, counts, masses }
     }
 
     #[inline]
     pub fn hops(&self, vertex: usize) -> &[Hop] {
-        &self.hops[self.starts[vertex] as usize..self.starts[vertex + 1] as usize]
+        self.hops.of(vertex as u32)
     }
 }

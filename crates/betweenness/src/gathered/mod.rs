@@ -10,6 +10,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use self::brandes::{Flows, Search};
 use self::graph::{Graph, Span};
 use self::strata::{Spread, Strata, pair_count};
+use crate::allowance::Allowance;
 use crate::census::{Censuses, Part};
 use crate::count::Count;
 use crate::estimate::Estimate;
@@ -18,7 +19,6 @@ use crate::layout::Layout;
 use crate::link::Link;
 use crate::ranking::Best;
 use crate::regions::{Listed, Regions, Shortcut};
-use crate::room::Allowance;
 
 /// What the table from ids to numbers takes for a vertex, just after it has doubled.
 const NUMBERING_BYTES: usize = 40;

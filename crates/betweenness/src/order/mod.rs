@@ -19,10 +19,10 @@ use roundhouse_model::Coin;
 pub(crate) use place::Place;
 
 use self::level::{Level, Nodes, Note};
+use crate::allowance::Allowance;
 use crate::directory::Directory;
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::room::Allowance;
 use crate::store::Store;
 
 /// A vertex of a higher degree is a hub. It is never contracted, and no cluster grows through it.

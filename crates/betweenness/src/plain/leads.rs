@@ -88,7 +88,7 @@ impl<'a> Leads<'a> {
             hops.iter().map(move |hop| [hop.to, hop.weight, vertex, lightest_onward(hops, hop.to)])
         });
         let news = ways.filter(|way| way[3] > plain.lightest).map(|way| (plain.numbering.home(way[0]), way));
-        let mut onwards = vec![0; lists.hops.len()];
+        let mut onwards = vec![0; lists.hops.all().len()];
         link.shuffle(news, |_, [from, weight, to, onward]| {
             // A giant's hops are not at its home, and stay blind.
             if let Ok(at) = lists.of(from).binary_search(&Hop { weight, to }) {
@@ -103,7 +103,8 @@ impl<'a> Leads<'a> {
     pub fn part(&self, id: PartId) -> (Lead, impl ExactSizeIterator<Item = Lead>) {
         let list = self.lists.places(id.vertex());
         let (heading, places) = id.cut(list.len());
-        let lead = move |at| Lead { hop: self.lists.hops[list.start + at], onward: self.onwards[list.start + at] };
+        let lead =
+            move |at| Lead { hop: self.lists.hops.all()[list.start + at], onward: self.onwards[list.start + at] };
         (heading, places.map(lead))
     }
 }

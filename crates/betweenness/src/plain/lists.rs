@@ -7,9 +7,10 @@ use std::ops::Range;
 
 use super::numbering::End;
 use super::{Hop, Plain};
-use crate::directory::Ends;
+use crate::adjacency::{Adjacency, degree_list};
+use crate::allowance::Allowance;
+use crate::directory::{Ends, Resident};
 use crate::link::{Link, Rounds};
-use crate::room::Allowance;
 use crate::table::grow;
 
 /// A list that is no giant's has at most one in this many of an average home's hops, unless it is short.
@@ -30,8 +31,7 @@ pub(super) struct Lists {
     pub pieces: Vec<Piece>,
     /// The most hops that any home has, and those of this one.
     pub hops_max: usize,
-    pub hops: Vec<Hop>,
-    starts: Vec<u32>,
+    pub hops: Adjacency<Hop>,
 }
 
 impl Lists {
@@ -44,13 +44,10 @@ impl Lists {
         link.set_window(allowance.window_beside_vital(ends_bytes));
         let ends = plain.numbering.look_up(link, plain.store, degree_max as u32).await;
 
-        let (own, mut end) = (plain.numbering.of(link.me), 0);
-        let mut starts = Vec::with_capacity(own.len() + 1);
-        starts.extend(plain.numbering.residents().map(|resident| {
-            end += if resident.degree as usize > degree_max { 0 } else { resident.degree };
-            end
-        }));
-        starts.push(end);
+        let first = plain.numbering.of(link.me).start as u32;
+        let kept_hops = |resident: &Resident| if resident.degree as usize > degree_max { 0 } else { resident.degree };
+        let degrees = degree_list(plain.numbering.of(link.me).len(), plain.numbering.residents().map(kept_hops));
+        let hop_count = degrees.iter().sum::<u32>() as usize;
         let ways = plain.store.table().iter().flat_map(|edge| {
             let [a, b] = ends.of(edge);
             [(a, b), (b, a)].map(|(from, to)| (from.is_giant(), [from.number(), edge.weight, to.number()]))
@@ -61,36 +58,29 @@ impl Lists {
             pieces.shrink_to_fit();
             pieces.sort_unstable();
         }
-        let bytes = size_of_val(&starts[..]) + size_of_val(&pieces[..]) + end as usize * size_of::<Hop>();
-        let sizes = link.share([bytes as u64, pieces.len() as u64, end.into()]).await;
+        let bytes = Adjacency::<Hop>::bytes(degrees.len(), hop_count) + size_of_val(&pieces[..]);
+        let sizes = link.share([bytes as u64, pieces.len() as u64, hop_count as u64]).await;
         let [bytes_max, hops_max] = [0, 2].map(|figure| sizes.iter().map(|it| it[figure] as usize).max().unwrap_or(0));
         let allowance = allowance.less(bytes_max);
 
-        // Each start is the end of its list so far, and the lists fill backwards.
-        let mut hops = vec![Hop::default(); end as usize];
+        let mut hops = Adjacency::with_degrees(degrees);
         let records = ways.filter(|&(is_giant, _)| !is_giant).map(|(_, way)| (plain.numbering.home(way[0]), way));
         link.set_window(allowance.window_beside_vital(ends_bytes));
-        link.shuffle(records, |_, [from, weight, to]| {
-            let start = &mut starts[from as usize - own.start];
-            *start -= 1;
-            hops[*start as usize] = Hop { weight, to };
-        })
-        .await;
-        starts.windows(2).for_each(|list| hops[list[0] as usize..list[1] as usize].sort_unstable());
+        link.shuffle(records, |_, [from, weight, to]| hops.push(from - first, Hop { weight, to })).await;
+        hops.sort_lists();
         let giant_hops = sizes.iter().map(|size| size[1] as usize).sum();
-        (Self { first: own.start as u32, degree_max, giant_hops, pieces, hops_max, hops, starts }, allowance)
+        (Self { first, degree_max, giant_hops, pieces, hops_max, hops }, allowance)
     }
 
     /// Where the hops of one of this cell's vertices are. A giant has none here, and any other vertex has some.
     #[inline]
     pub fn places(&self, vertex: u32) -> Range<usize> {
-        let own = (vertex - self.first) as usize;
-        self.starts[own] as usize..self.starts[own + 1] as usize
+        self.hops.places(vertex - self.first)
     }
 
     #[inline]
     pub fn of(&self, vertex: u32) -> &[Hop] {
-        &self.hops[self.places(vertex)]
+        self.hops.of(vertex - self.first)
     }
 
     /// For each of some vertices of this home, none a giant, lets all its neighbours `hear` a word at their homes.

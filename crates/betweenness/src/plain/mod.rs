@@ -27,12 +27,12 @@ use roundhouse_model::Coin;
 use self::bands::Patch;
 use self::lists::Lists;
 use self::numbering::Numbering;
+use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::directory::Directory;
 use crate::estimate::Estimate;
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::room::Allowance;
 use crate::store::Store;
 
 /// One way along an edge. A vertex's hops are sorted, the lightest first.
@@ -83,7 +83,7 @@ impl<'a> Plain<'a> {
             return estimate;
         }
         let (mut lists, beside_lists) = Lists::spread(self, link, allowance).await;
-        if let Some(patch) = Patch::gather(self, &lists, link, [beside_lists, allowance]).await {
+        if let Some(patch) = Patch::gather(self, &lists, link, beside_lists, allowance).await {
             drop(lists);
             if let Some(estimate) = bands::search(self, patch, link, allowance).await {
                 return estimate;

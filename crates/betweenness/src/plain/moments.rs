@@ -5,10 +5,10 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::Plain;
+use crate::allowance::Allowance;
 use crate::estimate::{CONFIDENCE, Estimate};
 use crate::link::Link;
 use crate::ranking::Best;
-use crate::room::Allowance;
 
 /// Samples that make up this share of all possible ones go unseen one time in twenty, and no variance shows them.
 pub(super) fn unseen_share(count: u64) -> f64 {

@@ -15,11 +15,11 @@ use super::leads::{Lead, Leads, PartId};
 use super::lists::{Lists, Piece};
 use super::meet::{Ending, Meeting};
 use super::moments::{self, Drawn, Moments};
+use crate::allowance::Allowance;
 use crate::effort::{Effort, VISITS_PER_STEP};
 use crate::estimate::Estimate;
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::room::Allowance;
 
 /// Pairs join for this part of the most rounds, but within these numbers of turns.
 const ROUNDS_PER_DRAWING_TURN: u32 = 16;

@@ -57,7 +57,7 @@ impl<'a> Search<'a> {
         let target_share = 1.0 / (moments.len() - 1) as f64;
         for &vertex in settled[1..].iter().rev() {
             let (own, distance) = (vertex as usize, distances[vertex as usize]);
-            let onward = graph.hops(vertex).iter();
+            let onward = graph.of(vertex).iter();
             let onward = onward.filter(|hop| distances[hop.to as usize] == distance + u64::from(hop.weight));
             let beyond = onward.fold(Count::ZERO, |sum, hop| sum + paths[hop.to as usize]);
             let (targets, flow) = scaling.step_back(distance, paths[own], beyond);
@@ -75,7 +75,7 @@ impl<'a> Search<'a> {
         while let Some((vertex, distance)) = queue.pop() {
             settled.push(vertex);
             let own_paths = paths[vertex as usize];
-            for hop in graph.hops(vertex) {
+            for hop in graph.of(vertex) {
                 let (to, offered) = (hop.to as usize, distance + u64::from(hop.weight));
                 if offered < distances[to] {
                     (distances[to], paths[to]) = (offered, own_paths);

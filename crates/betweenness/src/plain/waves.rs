@@ -18,10 +18,10 @@ use super::lists::Lists;
 use super::moments::{self, Drawn, Moments};
 use super::sources::Scaling;
 use super::{Hop, Plain};
+use crate::allowance::Allowance;
 use crate::count::Count;
 use crate::estimate::Estimate;
 use crate::link::Link;
-use crate::room::Allowance;
 
 /// About what a source sends for an edge: each way along it, out and back.
 const SENT_BYTES_PER_EDGE: u64 = 4 * size_of::<Wave>() as u64;
@@ -129,7 +129,7 @@ impl Homes {
     async fn turn_back(&mut self, link: &mut Link, hop: u16) -> u64 {
         let due = self.visits.iter().zip(&self.hops).filter(|&(_, &own)| own == hop);
         let nearest = due.map(|(visit, _)| visit.distance).min().unwrap_or(u64::MAX);
-        let horizon = link.share(nearest).await.into_iter().min().unwrap_or(0);
+        let horizon = link.least(nearest).await;
         let unsettled = self.visits.iter().zip(&mut self.hops).filter(|(visit, _)| visit.distance >= horizon);
         unsettled.for_each(|(_, own)| *own = 0);
         link.share(self.hops.iter().filter(|&&own| own > 1).count() as u64).await.into_iter().sum()

@@ -7,12 +7,13 @@ use super::moments::{self, Drawn, Moments};
 use super::numbering::End;
 use super::sources::{Scaling, Search};
 use super::{Hop, Plain, lightest_onward};
+use crate::adjacency::Adjacency;
+use crate::allowance::Allowance;
 use crate::directory::Ends;
 use crate::effort::VISITS_PER_STEP;
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate, source_count};
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::room::Allowance;
 
 /// How many pairs are tried, on every cell alike, to choose between pairs and sources.
 const TRIAL_PAIRS: u64 = 64;
@@ -21,60 +22,46 @@ const CELLS_COUNTED_MAX: u64 = 6;
 /// A source tells about as much as this many pairs.
 const PAIRS_PER_SOURCE: u64 = 24;
 
-pub(super) struct Whole {
-    /// Where each vertex's hops begin.
-    starts: Vec<u32>,
-    hops: Vec<Hop>,
-}
+pub(super) type Whole = Adjacency<Hop>;
 
-impl Whole {
-    async fn gather(plain: &Plain<'_>, link: &mut Link, ends: Ends<End>) -> Self {
-        let mut starts = vec![0; plain.vertices + 1];
-        let mut next: Vec<usize> = (0..link.cells).map(|home| plain.numbering.of(home).start).collect();
-        link.broadcast(plain.numbering.residents().map(|resident| resident.degree), |home, degree| {
-            starts[next[home]] = degree;
-            next[home] += 1;
-        })
-        .await;
-        (1..starts.len()).for_each(|vertex| starts[vertex] += starts[vertex - 1]);
+async fn gather(plain: &Plain<'_>, link: &mut Link, ends: Ends<End>) -> Whole {
+    let mut degrees = vec![0; plain.vertices + 1];
+    let mut next: Vec<usize> = (0..link.cells).map(|home| plain.numbering.of(home).start).collect();
+    link.broadcast(plain.numbering.residents().map(|resident| resident.degree), |home, degree| {
+        degrees[next[home]] = degree;
+        next[home] += 1;
+    })
+    .await;
 
-        // Each start is now the end of its list, which fills backwards.
-        let mut hops = vec![Hop::default(); 2 * plain.edges];
-        let edges = plain.store.table().iter().map(|edge| {
-            let [a, b] = ends.of(edge).map(End::number);
-            [a, b, edge.weight]
-        });
-        link.broadcast(edges, |_, [a, b, weight]| {
-            for (from, to) in [(a, b), (b, a)] {
-                starts[from as usize] -= 1;
-                hops[starts[from as usize] as usize] = Hop { weight, to };
-            }
-        })
-        .await;
-        starts.windows(2).for_each(|list| hops[list[0] as usize..list[1] as usize].sort_unstable());
-        Self { starts, hops }
-    }
-
-    #[inline]
-    pub fn hops(&self, vertex: u32) -> &[Hop] {
-        &self.hops[self.starts[vertex as usize] as usize..self.starts[vertex as usize + 1] as usize]
-    }
+    let mut graph = Whole::with_degrees(degrees);
+    let edges = plain.store.table().iter().map(|edge| {
+        let [a, b] = ends.of(edge).map(End::number);
+        [a, b, edge.weight]
+    });
+    link.broadcast(edges, |_, [a, b, weight]| {
+        graph.push(a, Hop { weight, to: b });
+        graph.push(b, Hop { weight, to: a });
+    })
+    .await;
+    graph.sort_lists();
+    graph
 }
 
 impl Map for &Whole {
     #[inline]
     fn find(&mut self, vertex: u32, _: u8) -> Option<(Range<u32>, bool)> {
-        Some((self.starts[vertex as usize]..self.starts[vertex as usize + 1], false))
+        let Range { start, end } = self.places(vertex);
+        Some((start as u32..end as u32, false))
     }
 
     #[inline]
     fn onward(&self, from: u32, at: u32) -> u32 {
-        lightest_onward(self.hops(self.hop(at).to), from)
+        lightest_onward(self.of(self.hop(at).to), from)
     }
 
     #[inline]
     fn hop(&self, at: u32) -> Hop {
-        self.hops[at as usize]
+        self.all()[at as usize]
     }
 }
 
@@ -90,7 +77,7 @@ enum Samples {
 /// Gathers and searches the graph, unless that needs more than `allowance`. It never does if the scores must be exact.
 pub(super) async fn search(plain: &Plain<'_>, link: &mut Link, allowance: Allowance) -> Option<Estimate> {
     let (graph_bytes, moments_bytes) =
-        (4 * plain.vertices + 2 * plain.edges * size_of::<Hop>(), plain.vertices * size_of::<Moments>());
+        (Whole::bytes(plain.vertices, 2 * plain.edges), plain.vertices * size_of::<Moments>());
     let ends_bytes = Ends::<End>::bytes(plain.vertices.min(2 * plain.stored_max()));
     let asking_bytes = allowance.window_beside(plain.stored_max() * Ends::<End>::EDGE_BYTES)?;
     let out_bytes = allowance.inbox_beside(graph_bytes + ends_bytes, link.cells)?;
@@ -103,7 +90,7 @@ pub(super) async fn search(plain: &Plain<'_>, link: &mut Link, allowance: Allowa
     link.set_window(asking_bytes);
     let ends = plain.numbering.look_up(link, plain.store, u32::MAX).await;
     link.set_window(out_bytes);
-    let graph = Whole::gather(plain, link, ends).await;
+    let graph = gather(plain, link, ends).await;
     let samples = choose(plain, &graph, meeting_bytes, has_room_for_sources)?;
     let (mut all, mut abandoned) = (vec![Moments::default(); plain.vertices], 0);
     match samples {

@@ -6,11 +6,11 @@
 use roundhouse_model::mix;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use crate::allowance::Allowance;
 use crate::link::Link;
 use crate::order::{self, Place};
 use crate::plain::Plain;
 use crate::plain::lists::Lists;
-use crate::room::Allowance;
 use crate::table::{grow, grown_bytes};
 
 /// About how many vertices a cluster has, unless a cell would then get too few clusters for an even share.
