@@ -4,6 +4,9 @@
 //! nothing of measures. Filtering keeps the order, so a vertex's deletion is stored once however many cells need it.
 //!
 //! A record is its lane (2 bytes), its operation (1), `src` (8), and then `dst` (8) and a weight (4) where it has them.
+//! Edges mostly come and go a vertex at a time, so an end that is the same as in the record before is left out.
+
+use std::hint::select_unpredictable;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,6 +16,11 @@ use crate::{Op, Update};
 const HEAD_BYTES: usize = 3;
 /// Set in the operation's byte when a weight other than 1 follows.
 const WEIGHTED: u8 = 0x80;
+/// Set there when `src`, or `dst`, is the last one that was written.
+const SAME_SRC: u8 = 0x40;
+const SAME_DST: u8 = 0x20;
+const OP_BITS: u8 = 0x1f;
+const RECORD_BYTES_MAX: usize = HEAD_BYTES + 8 + 8 + 4;
 const SIFTED_AT_ONCE: usize = 128;
 
 /// An audience of cells, numbered by the measure: one cell, say, or a whole row.
@@ -43,41 +51,59 @@ impl FromIterator<Lane> for LaneSet {
     }
 }
 
-/// One packed update.
-#[derive(Clone, Copy, Debug)]
-pub struct Record<'a>(&'a [u8]);
-
-impl<'a> Record<'a> {
-    /// Splits the first record off `bytes`, if they begin with a whole one.
-    #[inline]
-    fn split(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        let code = *bytes.get(2)?;
-        let op = Op::ALL.get(usize::from(code & !WEIGHTED))?;
-        let ids_bytes = if op.is_on_edge() { 16 } else { 8 };
-        let weight_bytes = if code & WEIGHTED == 0 { 0 } else { 4 };
-        let (record, rest) = bytes.split_at_checked(HEAD_BYTES + ids_bytes + weight_bytes)?;
-        Some((Self(record), rest))
-    }
-
-    /// Who it is for.
-    #[inline]
-    pub fn lane(self) -> Lane {
-        Lane(u16::from_le_bytes(self.field(0)))
-    }
-
+/// One update, and who it is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// Its audience.
+    pub lane: Lane,
     /// What it says.
+    pub update: Update,
+}
+
+/// The last `src` and `dst` of a run, which are 0 at its start.
+#[derive(Clone, Copy, Debug, Default)]
+struct Ends {
+    src: u64,
+    dst: u64,
+}
+
+impl Ends {
+    /// The record at the start of `bytes`, and how many of them it takes.
+    ///
+    /// Which fields it has cannot be predicted, so each is read whether it is there or not.
     #[inline]
-    pub fn update(self) -> Update {
-        let op = Op::ALL[usize::from(self.0[2] & !WEIGHTED)];
-        let src = u64::from_le_bytes(self.field(HEAD_BYTES));
-        let dst = if op.is_on_edge() { u64::from_le_bytes(self.field(HEAD_BYTES + 8)) } else { 0 };
-        let weight = if self.0[2] & WEIGHTED == 0 { 1 } else { u32::from_le_bytes(self.field(self.0.len() - 4)) };
-        Update { op, src, dst, weight }
+    fn unpack(&mut self, bytes: &[u8; RECORD_BYTES_MAX]) -> Option<(Record, usize)> {
+        let (code, mut len) = (bytes[2], HEAD_BYTES);
+        let op = *Op::ALL.get(usize::from(code & OP_BITS))?;
+        for (end, is_there) in [(&mut self.src, code & SAME_SRC == 0), (&mut self.dst, code & SAME_DST == 0)] {
+            *end = select_unpredictable(is_there, u64::from_le_bytes(*bytes[len..].first_chunk()?), *end);
+            len += 8 * usize::from(is_there);
+        }
+        let is_weighted = code & WEIGHTED != 0;
+        let weight = if is_weighted { u32::from_le_bytes(*bytes[len..].first_chunk()?) } else { 1 };
+        let update = Update { op, src: self.src, dst: if op.is_on_edge() { self.dst } else { 0 }, weight };
+        let lane = Lane(u16::from_le_bytes([bytes[0], bytes[1]]));
+        Some((Record { lane, update }, len + 4 * usize::from(is_weighted)))
     }
 
+    /// Writes `record` at the start of `bytes`, and returns how many of them it takes.
     #[inline]
-    fn field<const N: usize>(self, at: usize) -> [u8; N] {
-        self.0[at..at + N].try_into().expect("the slice has N bytes")
+    fn pack(&mut self, Record { lane, update }: Record, bytes: &mut [u8; RECORD_BYTES_MAX]) -> usize {
+        let (mut code, mut len) = (update.op as u8, HEAD_BYTES);
+        let dst = if update.op.is_on_edge() { update.dst } else { self.dst };
+        for (last, end, same) in [(&mut self.src, update.src, SAME_SRC), (&mut self.dst, dst, SAME_DST)] {
+            bytes[len..len + 8].copy_from_slice(&end.to_le_bytes());
+            let is_same = std::mem::replace(last, end) == end;
+            code |= same * u8::from(is_same);
+            len += 8 * usize::from(!is_same);
+        }
+        if update.weight != 1 {
+            bytes[len..len + 4].copy_from_slice(&update.weight.to_le_bytes());
+            (code, len) = (code | WEIGHTED, len + 4);
+        }
+        bytes[..2].copy_from_slice(&lane.0.to_le_bytes());
+        bytes[2] = code;
+        len
     }
 }
 
@@ -93,59 +119,55 @@ impl Records {
 
     /// The records, in order. Bytes that are no record end the run.
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
-        let mut rest = self.as_bytes();
+    pub fn iter(&self) -> impl Iterator<Item = Record> {
+        let (mut rest, mut ends, mut padded) = (self.as_bytes(), Ends::default(), [0; RECORD_BYTES_MAX]);
         std::iter::from_fn(move || {
-            let record;
-            (record, rest) = Record::split(rest)?;
-            Some(record)
+            let bytes = rest.first_chunk().unwrap_or_else(|| {
+                padded[..rest.len()].copy_from_slice(rest);
+                &padded
+            });
+            let unpacked = ends.unpack(bytes).and_then(|(record, len)| Some((record, rest.get(len..)?)));
+            rest = unpacked.map_or(&[], |(_, rest)| rest);
+            unpacked.map(|(record, _)| record)
         })
     }
 
     /// The updates, in order.
     pub fn updates(&self) -> impl Iterator<Item = Update> {
-        self.iter().map(Record::update)
+        self.iter().map(|record| record.update)
     }
 }
 
 /// [`Records`] in the making.
 #[derive(Debug, Default)]
-pub struct RecordsBuilder(Vec<u8>);
+pub struct RecordsBuilder {
+    bytes: Vec<u8>,
+    ends: Ends,
+}
 
 impl RecordsBuilder {
     /// Packs one update.
     #[inline]
     pub fn push(&mut self, lane: Lane, update: Update) {
-        let weighted = update.weight != 1;
-        self.0.extend(lane.0.to_le_bytes());
-        self.0.push(update.op as u8 | if weighted { WEIGHTED } else { 0 });
-        self.0.extend(update.src.to_le_bytes());
-        if update.op.is_on_edge() {
-            self.0.extend(update.dst.to_le_bytes());
-        }
-        if weighted {
-            self.0.extend(update.weight.to_le_bytes());
-        }
-    }
-
-    /// Copies one record.
-    #[inline]
-    pub fn copy(&mut self, record: Record<'_>) {
-        self.0.extend_from_slice(record.0);
+        let start = self.bytes.len();
+        self.bytes.extend([0; RECORD_BYTES_MAX]);
+        let len = self.ends.pack(Record { lane, update }, self.bytes.last_chunk_mut().expect("it was just added"));
+        self.bytes.truncate(start + len);
     }
 
     /// Copies those of `records` that are for `lanes`.
     pub fn copy_for(&mut self, lanes: &LaneSet, records: &Records) {
         // Whether a record is wanted cannot be predicted, so some are sifted without a branch before any is copied.
-        let (mut rest, mut wanted) = (records.iter(), [Record(&[]); SIFTED_AT_ONCE]);
+        let mut wanted = [Record { lane: Lane(0), update: Update::insert(0, 0) }; SIFTED_AT_ONCE];
+        let mut rest = records.iter();
         loop {
             let (mut seen_count, mut wanted_count) = (0, 0);
             for record in rest.by_ref().take(SIFTED_AT_ONCE) {
                 wanted[wanted_count] = record;
-                wanted_count += usize::from(lanes.contains(record.lane()));
+                wanted_count += usize::from(lanes.contains(record.lane));
                 seen_count += 1;
             }
-            wanted[..wanted_count].iter().for_each(|&record| self.copy(record));
+            wanted[..wanted_count].iter().for_each(|record| self.push(record.lane, record.update));
             if seen_count < SIFTED_AT_ONCE {
                 return;
             }
@@ -154,12 +176,61 @@ impl RecordsBuilder {
 
     /// How many bytes it holds so far.
     pub fn len_bytes(&self) -> usize {
-        self.0.len()
+        self.bytes.len()
     }
 
     /// The finished run.
     pub fn finish(mut self) -> Records {
-        self.0.shrink_to_fit();
-        Records(self.0.into())
+        self.bytes.shrink_to_fit();
+        Records(self.bytes.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn record() -> impl Strategy<Value = Record> {
+        let id = || prop_oneof![0..3_u64, any::<u64>()];
+        let parts = (0..3_u16, prop::sample::select(&Op::ALL[..]), id(), id(), prop_oneof![Just(1), any::<u32>()]);
+        parts.prop_map(|(lane, op, src, dst, weight)| Record {
+            lane: Lane(lane),
+            update: if op.is_on_edge() { Update { op, src, dst, weight } } else { Update::on_vertex(op, src) },
+        })
+    }
+
+    fn packed(records: &[Record]) -> Records {
+        let mut builder = RecordsBuilder::default();
+        records.iter().for_each(|record| builder.push(record.lane, record.update));
+        builder.finish()
+    }
+
+    #[test]
+    fn the_edges_of_one_vertex_name_it_once_whichever_end_it_is() {
+        for edge in [|id| Update::insert(500, id), |id| Update::delete(id, 500)] {
+            let records = Vec::from_iter((1..=100).map(|id| Record { lane: Lane(0), update: edge(id) }));
+            assert_eq!(packed(&records).as_bytes().len(), 8 + 100 * 11);
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn sifting_keeps_the_ends_that_the_dropped_records_named(records in prop::collection::vec(record(), 0..300)) {
+            prop_assert!(packed(&records).iter().eq(records.iter().copied()));
+            let mut sifted = RecordsBuilder::default();
+            sifted.copy_for(&[Lane(1)].into_iter().collect(), &packed(&records));
+            prop_assert!(sifted.finish().iter().eq(records.into_iter().filter(|record| record.lane == Lane(1))));
+        }
+
+        #[test]
+        fn a_run_that_is_cut_short_loses_its_last_record_and_makes_up_none(
+            records in prop::collection::vec(record(), 1..9),
+        ) {
+            let Records(bytes) = packed(&records);
+            let short = Records(bytes.slice(..bytes.len() - 1));
+            prop_assert!(short.iter().eq(records[..records.len() - 1].iter().copied()));
+        }
     }
 }

@@ -32,7 +32,7 @@ fn both_ways<C: Call>() -> [Decoder; 2] {
 fn updates(wire: &[u8]) -> bool {
     let Ok(records) = postcard::from_bytes::<Records>(wire) else { return false };
     let mut again = RecordsBuilder::default();
-    records.iter().for_each(|record| again.push(record.lane(), record.update()));
+    records.iter().for_each(|record| again.push(record.lane, record.update));
     assert!(again.finish().updates().eq(records.updates()));
     true
 }

@@ -39,9 +39,9 @@ impl Pager {
         };
         let mut complete = Vec::new();
         for record in records.iter() {
-            for (_, page) in self.cells.iter_mut().filter(|(lanes, _)| lanes.contains(record.lane())) {
+            for (_, page) in self.cells.iter_mut().filter(|(lanes, _)| lanes.contains(record.lane)) {
                 self.pending_bytes -= page.len_bytes();
-                page.copy(record);
+                page.push(record.lane, record.update);
                 self.pending_bytes += page.len_bytes();
             }
             if self.pending_bytes >= PAGES_BYTES {
