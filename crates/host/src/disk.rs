@@ -4,6 +4,7 @@
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A node's folder. Calls block, but only the syncs block for long.
 pub trait Disk: Send + Sync {
@@ -39,6 +40,11 @@ pub trait File: Send + Sync {
 
     /// How long the file is.
     fn len_bytes(&self) -> io::Result<u64>;
+
+    /// Sends the device the next piece of what was appended, so that a sync has less to do and holds up others for less.
+    ///
+    /// Says how long to leave the device to them, or `None` if too little is left. An error counts as one of a sync.
+    fn write_back(&self) -> io::Result<Option<Duration>>;
 
     /// Makes the contents survive a loss of power. After an error nothing is known about them, even if a retry succeeds.
     fn sync(&self) -> io::Result<()>;

@@ -207,6 +207,11 @@ impl NodeConfig {
         Self { id, address, http: None, machine: None, roles: None, joined: false, left: false }
     }
 
+    /// Whether it runs on the same computer as `other`. All loopback addresses do, although each counts as a machine.
+    pub fn shares_computer_with(&self, other: &Self) -> bool {
+        self.host() == other.host() || [self, other].iter().all(|node| node.address.starts_with("127."))
+    }
+
     /// The machine that it runs on.
     pub fn machine(&self) -> &str {
         self.machine.as_deref().unwrap_or(self.host())

@@ -1,4 +1,4 @@
-//! What a process asks of Linux for itself. All of the program's `unsafe` is here.
+//! What a process asks of Linux for itself. All of the program's `unsafe` is here, but for one call that writes back a file.
 #![allow(unsafe_code)]
 
 use std::os::unix::process::CommandExt;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
@@ -222,6 +223,11 @@ impl File for OpenFile {
 
     fn len_bytes(&self) -> io::Result<u64> {
         self.mount.reading().map(|_mounted| self.inode.lock().bytes.len() as u64)
+    }
+
+    /// It promises nothing, and a simulated device has no queue to spare.
+    fn write_back(&self) -> io::Result<Option<Duration>> {
+        Ok(None)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -102,6 +102,8 @@ impl Run {
         let (identity, path) = (Identity { cluster: config::fingerprint(&plan), node: id }, data_dir(&self.dir, id));
         let folder = insist(async || Folder::open(&path, identity), |error| matches!(error, FolderError::Locked)).await;
         let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
+        let neighbours = plan.cluster().present().filter(|node| node.shares_computer_with(config));
+        let folder = folder.shared_by(neighbours.count() as u32);
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
         let identity = config::identity_on_the_network(&plan, id);

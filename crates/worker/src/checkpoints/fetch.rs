@@ -10,7 +10,7 @@ use roundhouse_model::NodeId;
 use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece};
 use roundhouse_store::checkpoint;
 
-use super::Claim;
+use super::{Claim, commit_gently};
 use crate::site::Site;
 
 const PIECES_IN_FLIGHT: usize = 8;
@@ -32,7 +32,7 @@ pub(super) enum Search {
 }
 
 /// Tries each source once. Returns whether the checkpoint is now on the shelf, or on its way there.
-pub(super) async fn fetch(site: &Site, which: Holding, search: Search) -> bool {
+pub(super) async fn fetch(site: &Arc<Site>, which: Holding, search: Search) -> bool {
     let near = site.with_board(which.measure, |board| {
         let runners = &board.runners[which.cell.index()];
         let mut near = [&runners[..], &board.keepers[which.cell.index()][..]].concat();
@@ -49,6 +49,11 @@ pub(super) async fn fetch(site: &Site, which: Holding, search: Search) -> bool {
     }
     let committed = match found {
         Ok(None) => return site.shelf.has(which),
+        Ok(Some((claim, file))) if search == Search::Near => {
+            tokio::spawn(commit_gently(site.clone(), claim, file));
+            return true;
+        }
+        // A cell is waiting for it, or it is short of copies.
         Ok(Some((claim, file))) => site.host.blocking(move || claim.commit(&*file)).await,
         Err(error) => Err(error),
     };

@@ -23,11 +23,10 @@ const REST_PAUSE: Duration = Duration::from_secs(3);
 const FAR_BEHIND_BATCHES: u64 = 8;
 /// How often every checkpoint is read back, so that rot is found while the other copies are sound.
 const SCRUB_PAUSE: Duration = Duration::from_secs(60);
-/// All cells checkpoint together, and may share a disk with the log, whose syncs would queue behind them all. So they
-/// take turns, to sync about this much of the grid in a millisecond, in each of its three copies. Slower is not
-/// gentler: outboxes grow until the last has synced, and a kernel writes them all at once when they are too large.
+/// All cells checkpoint together, and may share a machine's cores and disk. So they take turns to begin, at about this
+/// much of the grid in a millisecond. Slower is not gentler: outboxes grow until the last has synced.
 const SYNC_BYTES_PER_MS: u64 = 100_000;
-const SYNC_SPREAD_MS_MAX: u64 = 15_000;
+const SYNC_SPREAD_MS_MAX: u64 = 6_000;
 
 /// Checks what an earlier life of this node left on the disk.
 pub(crate) async fn take_stock(site: &Site) {
@@ -38,7 +37,7 @@ pub(crate) async fn take_stock(site: &Site) {
 }
 
 /// A checkpoint, from this disk or else from another, however long that takes.
-pub(crate) async fn obtain(site: &Site, which: Holding) -> Arc<dyn File> {
+pub(crate) async fn obtain(site: &Arc<Site>, which: Holding) -> Arc<dyn File> {
     loop {
         if let Ok(file) = site.shelf.open(which) {
             return file;
@@ -65,8 +64,24 @@ pub(crate) async fn finish_in_turn(site: Arc<Site>, claim: Claim, draft: Draft) 
     // Multiples of the golden ratio fall more evenly than random turns do.
     let turn = site.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
-    if let Err(error) = site.host.blocking(move || claim.commit(&*draft.finish()?)).await {
-        site.note_disk_error("finishing a checkpoint", &error);
+    match site.host.blocking(move || draft.finish()).await {
+        Ok(file) => commit_gently(site, claim, file).await,
+        Err(error) => site.note_disk_error("finishing a checkpoint", &error),
+    }
+}
+
+/// Puts a file on the shelf. It goes to the device a piece at a time, so that no sync of the log queues behind all of it.
+async fn commit_gently(site: Arc<Site>, claim: Claim, file: Arc<dyn File>) {
+    let commit = async {
+        loop {
+            let file = file.clone();
+            let Some(pause) = site.host.blocking(move || file.write_back()).await? else { break };
+            sleep(pause).await;
+        }
+        site.host.blocking(move || claim.commit(&*file)).await
+    };
+    if let Err(error) = commit.await {
+        site.note_disk_error("syncing a checkpoint", &error);
     }
 }
 
@@ -82,7 +97,7 @@ pub(crate) async fn scrub(site: &Site) {
 }
 
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint has replaced.
-pub(crate) async fn keep(site: &Site) {
+pub(crate) async fn keep(site: &Arc<Site>) {
     let mut boards = site.board.clone();
     loop {
         sleep(KEEP_PAUSE).await;

@@ -3,9 +3,12 @@
 //! It holds `identity`, which says whose it is and in which format, and the flat folder `files` that is the node's
 //! [`Disk`]. Any part of them may be missing, old or damaged at a start.
 
+mod file;
+mod janitor;
+mod share;
+
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,18 +16,20 @@ use roundhouse_host::{Disk, File};
 use roundhouse_model::NodeId;
 use rustix::fs::{FlockOperation, flock};
 
+use self::file::OpenFile;
+use self::janitor::Janitor;
+use self::share::Share;
 use crate::Identity;
 
 /// The version of everything under a data folder.
 const FORMAT: u32 = 6;
-/// A smaller file is freed in less time than it takes to have another thread do it.
-const SLOW_TO_FREE_BYTES: u64 = 4 << 20;
 
 /// A data folder that this process alone has open.
 pub struct Folder {
     root: PathBuf,
     files: PathBuf,
     files_handle: fs::File,
+    janitor: Arc<Janitor>,
     /// The lock is on the folder itself, so that emptying the folder cannot shed it.
     _lock: fs::File,
 }
@@ -64,7 +69,8 @@ impl Folder {
         claim(&root.join("identity"), identity)?;
         let files = root.join("files");
         fs::create_dir_all(&files)?;
-        let folder = Self { files_handle: fs::File::open(&files)?, files, root, _lock: lock };
+        let janitor = Janitor::new(Share { node_count: 1 });
+        let folder = Self { files_handle: fs::File::open(&files)?, files, root, janitor, _lock: lock };
         // A synced file is still lost with the power if the name of a folder above it is not.
         folder
             .root
@@ -75,9 +81,16 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Says that `node_count` nodes use the same disk, so that this one leaves the others their share of it.
+    pub fn shared_by(self, node_count: u32) -> Self {
+        Self { janitor: Janitor::new(Share { node_count }), ..self }
+    }
+
     fn open_file(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn File>> {
         let file = OpenOptions::new().read(true).append(true).create_new(is_new).open(self.files.join(name))?;
-        Ok(Arc::new(OpenFile(Some(file))))
+        // It keeps the janitor from shortening a file that loses its name while it is read.
+        flock(&file, FlockOperation::NonBlockingLockShared)?;
+        Ok(Arc::new(OpenFile::new(file, self.janitor.clone())))
     }
 }
 
@@ -125,7 +138,9 @@ impl Disk for Folder {
     }
 
     fn scratch(&self) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenFile(Some(tempfile::tempfile_in(&self.root)?))))
+        let file = Arc::new(OpenFile::new(tempfile::tempfile_in(&self.root)?, self.janitor.clone()));
+        self.janitor.watch(&file);
+        Ok(file)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -142,50 +157,13 @@ impl Disk for Folder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        // While it is open it is not freed, which leaves a large one to the janitor.
+        let _open = self.open(name);
         fs::remove_file(self.files.join(name))
     }
 
     fn sync_names(&self) -> io::Result<()> {
         self.files_handle.sync_all()
-    }
-}
-
-struct OpenFile(Option<fs::File>);
-
-impl OpenFile {
-    fn file(&self) -> &fs::File {
-        self.0.as_ref().expect("it is open until it is dropped")
-    }
-}
-
-impl Drop for OpenFile {
-    /// Closing a file that has no name frees it. That can take a tenth of a second, and the caller may be in a round.
-    fn drop(&mut self) {
-        let is_slow_to_close = |file: &mut fs::File| {
-            file.metadata().is_ok_and(|facts| facts.nlink() == 0 && facts.len() >= SLOW_TO_FREE_BYTES)
-        };
-        if let Some(file) = self.0.take_if(is_slow_to_close) {
-            // If there is no thread to be had, the file is closed here after all.
-            let _ = std::thread::Builder::new().spawn(move || drop(file));
-        }
-    }
-}
-
-impl File for OpenFile {
-    fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        self.file().write_all(bytes)
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file().read_exact_at(buffer, offset)
-    }
-
-    fn len_bytes(&self) -> io::Result<u64> {
-        Ok(self.file().metadata()?.len())
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.file().sync_data()
     }
 }
 
@@ -231,5 +209,31 @@ mod tests {
         reader.read_at(1, &mut read).unwrap();
         assert_eq!(&read, b"ld");
         assert!(reader.read_at(2, &mut read).is_err());
+    }
+
+    #[test]
+    fn a_large_file_is_freed_once_it_is_removed_and_no_longer_read() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path(), OURS).unwrap();
+        let len_bytes = 2 * file::LARGE_BYTES + 1;
+        folder.create("a").unwrap().append(&vec![7; len_bytes as usize]).unwrap();
+        let (reader, spy) = (folder.open("a").unwrap(), fs::File::open(folder.files.join("a")).unwrap());
+        folder.remove("a").unwrap();
+        folder.janitor.wait_until_done();
+        assert_eq!(reader.len_bytes().unwrap(), len_bytes);
+        drop(reader);
+        folder.janitor.wait_until_done();
+        assert_eq!(spy.metadata().unwrap().len(), 0);
+    }
+
+    #[test]
+    fn each_whole_piece_is_written_back_once() {
+        let root = tempfile::tempdir().unwrap();
+        let file = Folder::open(root.path(), OURS).unwrap().create("a").unwrap();
+        let piece_count = || std::iter::from_fn(|| file.write_back().unwrap()).count();
+        for expected_count in [2, 3] {
+            file.append(&vec![7; 5 << 19]).unwrap();
+            assert_eq!(piece_count(), expected_count);
+        }
     }
 }
