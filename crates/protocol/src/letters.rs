@@ -30,6 +30,15 @@ impl Stamp {
     pub fn first_after(batch: Batch) -> Self {
         Self { after: batch, stage: Stage::Page(0) }
     }
+
+    /// The least stamp after this one that the same sender could use.
+    pub fn next(self) -> Self {
+        let stage = match self.stage {
+            Stage::Page(number) => Stage::Page(number.saturating_add(1)),
+            Stage::Round(round) => Stage::Round(round.next()),
+        };
+        Self { stage, ..self }
+    }
 }
 
 /// Who sends a letter, whichever copy does the work.

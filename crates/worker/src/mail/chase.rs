@@ -29,7 +29,7 @@ pub(super) struct Delays {
 }
 
 /// A request to make.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Ask {
     pub(super) from: Sender,
     /// Picks one of the sender's copies. It stays the same while that copy helps.

@@ -10,14 +10,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::{CellId, NodeId};
-use roundhouse_protocol::{Letter, Resend, Route, Sender, Stage, Stamp};
+use roundhouse_protocol::{Letter, Resend, Resent, Route, Sender, Stage, Stamp};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::chase::{Ask, Chase, Delays};
 use super::mailbox::Mailbox;
 use super::plane::Plane;
+use super::post::GRACE;
 use super::round_trip::RoundTrip;
+use super::stock::Stocks;
 use crate::desk::Desk;
 use crate::site::Site;
 
@@ -58,6 +60,21 @@ impl Inbox {
     pub(super) fn heard(&self, from: Sender) -> Option<Stamp> {
         self.mailbox.lock().heard(from)
     }
+
+    /// The stamp of the letters that the copy needs now.
+    pub(super) fn wanted(&self) -> Stamp {
+        self.mailbox.lock().wanted()
+    }
+
+    /// Whether the copy is replaying, as far as `from` shows.
+    pub(super) fn is_far_behind(&self, from: Sender) -> bool {
+        self.mailbox.lock().far_ahead().any(|sender| sender == from)
+    }
+
+    /// Whether the copy is waiting for a letter of `from`.
+    pub(super) fn is_missing(&self, from: Sender) -> bool {
+        self.mailbox.lock().missing().any(|sender| sender == from)
+    }
 }
 
 /// Takes one copy's letters out of its inbox.
@@ -66,13 +83,15 @@ pub(crate) struct Collector<'a> {
     desk: &'a Arc<Desk>,
     cell: CellId,
     chase: Chase,
+    stocks: Stocks,
     plane: Plane,
     hushed: Vec<NodeId>,
 }
 
 impl<'a> Collector<'a> {
     pub(crate) fn new(site: &'a Arc<Site>, desk: &'a Arc<Desk>, cell: CellId) -> Self {
-        Self { site, desk, cell, chase: Chase::default(), plane: Plane::default(), hushed: Vec::new() }
+        let (chase, stocks, plane, hushed) = Default::default();
+        Self { site, desk, cell, chase, stocks, plane, hushed }
     }
 
     /// The bodies of the letters that `senders` sent at `stamp`, however long that takes.
@@ -80,6 +99,7 @@ impl<'a> Collector<'a> {
         let inbox = &self.desk.inbox;
         inbox.mailbox.lock().want(stamp, senders);
         self.chase.begin(Instant::now());
+        self.stocks.tidy();
         self.plane.refresh(self.site, self.desk);
         let (bodies, ready_at) = loop {
             if let Some(taken) = inbox.mailbox.lock().take() {
@@ -117,7 +137,14 @@ impl<'a> Collector<'a> {
         let delays = Delays { network: inbox.round_trip.lock().estimate(), held: self.site.round_delay };
         let (asks, next) = self.chase.plan(&inbox.mailbox.lock(), Instant::now(), delays);
         for ask in asks {
-            tokio::spawn(ask_again(self.site.clone(), self.desk.clone(), self.cell, ask));
+            if self.stocks.answer(self.desk, &ask) {
+                continue;
+            }
+            if inbox.is_far_behind(ask.from) && delays.network + delays.held >= GRACE {
+                self.stocks.begin(self.site, self.desk, self.cell, ask);
+            } else {
+                tokio::spawn(ask_again(self.site.clone(), self.desk.clone(), self.cell, ask));
+            }
         }
         next
     }
@@ -139,18 +166,24 @@ impl Drop for Collector<'_> {
     }
 }
 
-async fn ask_again(site: Arc<Site>, desk: Arc<Desk>, to: CellId, Ask { from, turn, start, bytes_max }: Ask) {
+async fn ask_again(site: Arc<Site>, desk: Arc<Desk>, to: CellId, ask: Ask) {
+    if let Some(resent) = ask_copy(&site, &desk, to, ask).await {
+        desk.inbox.put(ask.from, resent.newest, resent.letters, Instant::now() + site.round_delay);
+    }
+}
+
+/// The answer of the copy whose turn it is. The caller holds it for the round delay.
+pub(super) async fn ask_copy(site: &Site, desk: &Desk, to: CellId, ask: Ask) -> Option<Resent> {
+    let Ask { from, turn, start, bytes_max } = ask;
     // Askers start at different copies, to share the work.
     let turn = turn + site.host.id().index();
     let node = site.with_board(desk.measure, |board| {
         let copies = board.copies(from);
         turn.checked_rem(copies.len()).map(|place| copies[place])
-    });
-    let Some(node) = node else { return };
+    })?;
     let call = Resend { route: Route { measure: desk.measure, from, to }, start, bytes_max };
     let asked_at = Instant::now();
-    if let Ok(resent) = site.call(node, &call, RESEND_TIMEOUT).await {
-        desk.inbox.round_trip.lock().note(asked_at.elapsed().saturating_sub(site.round_delay));
-        desk.inbox.put(from, resent.newest, resent.letters, Instant::now() + site.round_delay);
-    }
+    let resent = site.call(node, &call, RESEND_TIMEOUT).await.ok()?;
+    desk.inbox.round_trip.lock().note(asked_at.elapsed().saturating_sub(site.round_delay));
+    Some(resent)
 }

@@ -6,6 +6,7 @@ mod mailbox;
 mod plane;
 mod post;
 mod round_trip;
+mod stock;
 
 pub(crate) use collect::{Collector, Inbox};
 pub(crate) use post::{Poster, Twin};
