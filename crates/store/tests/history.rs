@@ -82,7 +82,7 @@ proptest! {
             let newest = maps.len() - 1;
             if has_checkpoint {
                 horizon = horizon.max(newest.saturating_sub(4));
-                [&mut steady, &mut reloaded].into_iter().for_each(|it| it.forget_before(Batch(horizon as u64)));
+                [&mut steady, &mut reloaded].into_iter().for_each(|it| it.forget_before(Batch(horizon as u64)).unwrap());
                 let (file, bytes) = saved(&disk, &reloaded, newest);
                 prop_assert!(bytes == saved(&disk, &steady, newest).1);
                 reloaded = checkpoint::read(&file, at(newest), &measure(), disk.clone()).unwrap().1;
@@ -125,7 +125,7 @@ fn a_history_stays_the_same_size_when_ids_never_repeat() {
             history.record(Change { key: Key { table: 0, id: batch - 1 }, old: Some(1), new: None });
         }
         history.commit().unwrap();
-        history.forget_before(Batch(batch.saturating_sub(10)));
+        history.forget_before(Batch(batch.saturating_sub(10))).unwrap();
         sizes.push(saved(&disk, &history, 400).1.len());
     }
     assert_eq!(sizes[20], sizes[399]);

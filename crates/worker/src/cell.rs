@@ -189,7 +189,7 @@ impl State {
     fn finish(&mut self, desk: &Desk, job: Job) -> io::Result<()> {
         self.history.commit()?;
         if let Some(horizon) = job.checkpoint_keeping {
-            self.history.forget_before(horizon);
+            self.history.forget_before(horizon)?;
             desk.outbox.seal();
         }
         desk.results.send_replace(Some(self.history.results()));

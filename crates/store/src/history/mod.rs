@@ -54,9 +54,19 @@ impl History {
         Ok(())
     }
 
-    /// Lets the batches before `horizon` be forgotten.
-    pub fn forget_before(&mut self, horizon: Batch) {
-        self.results.horizon = self.results.horizon.max(horizon.min(self.results.through));
+    /// Lets the batches before `horizon` be forgotten. After an error the history must be dropped.
+    pub fn forget_before(&mut self, horizon: Batch) -> io::Result<()> {
+        let Results { runs, horizon: old_horizon, through } = &mut self.results;
+        let horizon = horizon.min(*through).max(*old_horizon);
+        *old_horizon = horizon;
+        // After a busy time, the runs that follow may never outweigh these, and so never be merged with them.
+        let expired = &runs[..runs.iter().take_while(|run| run.newest <= horizon).count()];
+        let count = |of: fn(&Run) -> u64| expired.iter().map(|run| of(run)).sum::<u64>();
+        if 3 * count(|run| run.dated_count) > count(|run| run.version_count) {
+            let condensed = Run::write(&*self.disk, |push| condense(expired, horizon, true, push))?;
+            runs.splice(..expired.len(), [Arc::new(condensed)]);
+        }
+        Ok(())
     }
 
     /// What can be read now. It stays readable whatever happens to the history.
@@ -102,5 +112,26 @@ impl View for History {
         {
             self.failure = Some(error);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_rounds::Key;
+    use roundhouse_sim_machine::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn expired_changes_go_even_if_none_follow_them() {
+        let (mut history, key) = (History::new(SimDisk::new(0).mount()), Key { table: 0, id: 1 });
+        for job in 1..=1000 {
+            history.begin(Batch(job));
+            history.record(Change { key, old: (job > 1).then(|| job - 1), new: Some(job) });
+            history.commit().unwrap();
+        }
+        history.forget_before(Batch(1000)).unwrap();
+        assert_eq!(history.results.runs.iter().map(|run| run.version_count).sum::<u64>(), 1);
+        assert_eq!(history.results.lookup(Batch(1000), key).unwrap(), Some(1000));
     }
 }

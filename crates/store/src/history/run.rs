@@ -19,6 +19,9 @@ pub(super) struct Run {
     blocks: Vec<Block>,
     /// The batch of its newest version.
     pub(super) newest: Batch,
+    pub(super) version_count: u64,
+    /// How many of its versions have not been condensed to batch 0.
+    pub(super) dated_count: u64,
 }
 
 enum Body {
@@ -39,6 +42,7 @@ impl Run {
     /// The run of the versions that `fill` pushes.
     pub(super) fn write(disk: &dyn Disk, fill: impl FnOnce(Push) -> io::Result<()>) -> io::Result<Self> {
         let (mut blocks, mut end, mut newest) = (Vec::new(), 0, Batch(0));
+        let (mut version_count, mut dated_count) = (0, 0);
         let (mut buffer, mut file) = (Vec::new(), None);
         let mut packer = Packer::new(|bytes, last_key| {
             end += bytes.len() as u64;
@@ -53,6 +57,8 @@ impl Run {
         });
         fill(&mut |version| {
             newest = newest.max(version.batch);
+            version_count += 1;
+            dated_count += u64::from(version.batch > Batch(0));
             packer.push(version)
         })?;
         packer.flush()?;
@@ -61,7 +67,7 @@ impl Run {
             None => Body::Memory(buffer.into()),
         };
         blocks.shrink_to_fit();
-        Ok(Self { body, blocks, newest })
+        Ok(Self { body, blocks, newest, version_count, dated_count })
     }
 
     pub(super) fn len_bytes(&self) -> u64 {
