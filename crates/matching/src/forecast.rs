@@ -119,7 +119,10 @@ impl Forecast {
     fn is_swamped_by(&self, broken: u64) -> bool {
         let share = broken as f64 / self.pairs.max(1) as f64;
         let residual_edges = (self.edges as f64 * share * share) as u64;
-        (broken * EDGES_PER_FREED).min(residual_edges) > self.table_edges(self.line_bytes_before)
+        // A relay keeps only the edges that lead to one seat, so the more seats there are, the more it must hear.
+        let edges_per_freed =
+            EDGES_PER_FREED.max(u64::from(self.layout.grid.rows.max(self.layout.grid.columns)) * 3 / 2);
+        (broken * edges_per_freed).min(residual_edges) > self.table_edges(self.line_bytes_before)
             || broken > self.news_pairs()
     }
 
@@ -132,11 +135,9 @@ impl Forecast {
 
     /// How many steps must pass after the second until the broken pairs and the new vertices are known.
     fn drains(&self, opening: &Tally) -> u64 {
-        let grid = self.layout.grid;
-        let quota_bytes =
-            news_quota_bytes(grid, self.line_bytes).min(2 * self.line_bytes / usize::from(grid.rows.max(grid.columns)));
-        let for_news = opening.unannounced.div_ceil((grid.cell_count() * (quota_bytes / Paired::BYTES)) as u64);
-        let for_answers = opening.unasked > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
+        let for_news =
+            opening.unannounced.div_ceil((news_quota_bytes(self.layout.grid, self.line_bytes) / Paired::BYTES) as u64);
+        let for_answers = self.is_great(opening) && opening.unasked > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
         // The second step has taken its part of both.
         for_news.saturating_sub(1).max(for_answers.into())
     }

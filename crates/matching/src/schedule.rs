@@ -186,6 +186,7 @@ impl Schedule {
         let is_worth_finishing =
             self.exchanges + 2 <= self.exchanges_max && grid.sampled > grid.pairs / PAIRS_PER_SAMPLED;
         match self.stage {
+            Stage::Host if grid.sampled == 0 => true,
             _ if self.pass == 0 => false,
             Stage::Sample => true,
             Stage::Bid => self.exchanges + EXCHANGES_PER_PASS > self.exchanges_max,

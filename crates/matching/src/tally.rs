@@ -37,7 +37,7 @@ tally! {
     cover_by_rights by wrapping_add,
     /// A vertex cover: König's, from what the search has reached.
     cover_by_forest by wrapping_add,
-    /// Two vertex covers from [`cover::one_sided`](crate::cover::one_sided), or 0 until a second pass has counted them.
+    /// Two vertex covers from [`cover::one_sided`](crate::cover::one_sided), or 0 until a storm or a second pass has counted them.
     cover_by_paired_lefts by wrapping_add,
     cover_by_paired_rights by wrapping_add,
     /// The most edges of which one solver has just found a maximum matching.
@@ -51,8 +51,8 @@ tally! {
     broken by wrapping_add,
     /// The most of them in one cell.
     broken_max by max,
-    /// Those that are still to be announced.
-    unannounced by wrapping_add,
+    /// The most that one cell has still to announce.
+    unannounced by max,
     /// New vertices whose homes are still to be asked about them.
     unasked by wrapping_add,
     /// Vertices that may have residual edges.

@@ -83,7 +83,9 @@ impl MatchingCell {
             return Step::Done(outcome);
         }
 
-        self.announce_backlog(&inbox, &mut outbox);
+        if stage != Stage::Bid {
+            self.announce_backlog(&inbox, &mut outbox);
+        }
         if at.round == Round(0) {
             homes::declare_asks(&self.store, &mut outbox);
         }
@@ -128,7 +130,10 @@ impl MatchingCell {
         if self.job.schedule.may_ask() {
             self.job.lookups.ask(&mut self.store, outbox);
         }
-        homes::forget_idle(&mut self.store, outbox);
+        // Farewells can wait, and would take room from the next step's news.
+        if self.store.broken_count() == 0 && self.job.schedule.stage != Stage::Drain {
+            homes::forget_idle(&mut self.store, outbox);
+        }
     }
 }
 

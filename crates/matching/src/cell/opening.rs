@@ -33,15 +33,16 @@ impl MatchingCell {
     /// Announces broken pairs beyond the channels' caps, in the steps that no gather can follow if there are that many.
     pub(super) fn announce_backlog(&mut self, inbox: &Inbox, outbox: &mut Outbox) {
         let (Schedule { stage, pass, .. }, line_bytes) = (self.job.schedule, self.line_bytes());
-        let lines_bytes = match stage {
-            Stage::Open | Stage::Sample | Stage::Drain if pass == 0 => 2 * line_bytes,
-            // What the drains left, as cells differ a little.
-            Stage::Weigh | Stage::Bid => line_bytes / 2,
+        let Grid { rows, columns } = self.store.layout.grid;
+        let cap_bytes = match stage {
+            Stage::Open | Stage::Sample if pass == 0 => 2 * line_bytes / usize::from(rows.max(columns)),
+            Stage::Drain => 4 * line_bytes / usize::from(rows + columns),
+            // What the drains left, if answers took some of their room.
+            Stage::Weigh | Stage::Bid => line_bytes / usize::from(rows + columns),
             _ => return,
         };
-        let Grid { rows, columns } = self.store.layout.grid;
         let spare_bytes = budget::spare_bytes(line_bytes, inbox.bytes() + outbox.bytes());
-        let bytes = (lines_bytes / usize::from(rows.max(columns))).min(budget::news_bytes_within(spare_bytes));
+        let bytes = cap_bytes.min(budget::news_bytes_within(spare_bytes));
         news::announce_broken_within(&mut self.store, bytes, outbox);
     }
 }

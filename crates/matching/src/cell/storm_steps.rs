@@ -55,13 +55,17 @@ impl MatchingCell {
 
     fn bid(&mut self, venue: &Venue, spare_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Tally {
         Worth::learn(&mut self.store, venue.chooser.other(), &std::mem::take(&mut self.job.notes), inbox);
-        // Like a later sample, this may show the bound before the pass is over.
+        // A storm may lower the maximum, and then only these covers show that the pass is enough.
+        let scratch_bytes = self.line_bytes().min(spare_bytes);
+        self.job.covers = Side::BOTH.map(|side| cover::one_sided(&self.store, side, scratch_bytes));
         if self.job.schedule.pass > 0 {
-            let scratch_bytes = self.line_bytes().min(spare_bytes);
-            self.job.covers = Side::BOTH.map(|side| cover::one_sided(&self.store, side, scratch_bytes));
             self.store.clean();
         }
+        // The job may end on this tally, whose covers would miss a broken pair that is on its way.
+        let tally = self.tally(Sent::default(), Solved::default());
+        self.announce_backlog(inbox, outbox);
+        let spare_bytes = budget::spare_bytes(self.line_bytes(), inbox.bytes() + outbox.bytes());
         self.job.notes = storm::bid(&self.store, venue, spare_bytes, outbox);
-        self.tally(Sent { edges: self.job.notes.iter().len() as u64, tables: 0 }, Solved::default())
+        Tally { sampled: self.job.notes.iter().len() as u64, ..tally }
     }
 }
