@@ -1,6 +1,7 @@
 //! What a process asks of Linux for itself. All of the program's `unsafe` is here, but for one call that writes back a file.
 #![allow(unsafe_code)]
 
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -39,6 +40,37 @@ pub fn release_free_memory() {
     unsafe {
         libc::malloc_trim(0);
     }
+}
+
+/// The allocator's main stretch of memory. Large blocks lie outside it.
+pub struct Heap {
+    /// Where it is.
+    pub addresses: Range<usize>,
+    /// How much of it is not in use.
+    pub free_bytes: u64,
+}
+
+/// The heap as it is now, if the allocator says.
+pub fn heap() -> Option<Heap> {
+    #[cfg(target_env = "gnu")]
+    {
+        // SAFETY: both only read, and the second takes the allocator's own lock.
+        let (end, counts) = unsafe { (libc::sbrk(0).addr(), libc::mallinfo()) };
+        // The counts have 32 bits. A larger heap seems to be only its own last part.
+        let [len_bytes, free_bytes] = [counts.arena, counts.fordblks].map(i32::cast_unsigned);
+        Some(Heap { addresses: end.checked_sub(len_bytes as usize)?..end, free_bytes: free_bytes.into() })
+    }
+    #[cfg(not(target_env = "gnu"))]
+    None
+}
+
+/// Has the kernel put `addresses` in huge pages, and says whether it did. Handing part of one back splits it again.
+pub fn use_huge_pages(addresses: Range<usize>) -> bool {
+    /// Since Linux 6.1.
+    const MADV_COLLAPSE: libc::c_int = 25;
+    let start = std::ptr::without_provenance_mut(addresses.start);
+    // SAFETY: this advice changes no byte of any memory, and fails where none is mapped.
+    unsafe { libc::madvise(start, addresses.len(), MADV_COLLAPSE) == 0 }
 }
 
 /// Unmaps the pages of the program's own file that have been read so far. Those that are needed again come back.

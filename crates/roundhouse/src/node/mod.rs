@@ -4,13 +4,13 @@
 
 mod children;
 pub mod handover;
+mod heap;
 mod http_port;
 pub mod output;
 mod priority;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roundhouse_machine::{EventLoop, Folder, FolderError, Identity, Port, Thrift};
@@ -18,14 +18,11 @@ use roundhouse_model::NodeId;
 use roundhouse_node::{Measures, Node};
 use roundhouse_plan::Plan;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::sleep;
 
 use self::handover::insist;
 use self::http_port::HttpPort;
 use crate::security::Security;
 use crate::{config, system};
-
-const RELEASE_MEMORY_EVERY: Duration = Duration::from_secs(2);
 
 /// The flags of `roundhouse node`.
 #[derive(clap::Args)]
@@ -111,20 +108,14 @@ impl Run {
         let (measures, disk) = (Measures::new(&plan), host.disk().clone());
         let plan = Arc::new(plan);
         tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
+        // A task, so that it also goes on during a long step.
+        tokio::spawn(heap::look_after(host.clone(), plan.cluster().memory_bytes));
         let routes = Node { host, plan, measures }.start();
         if let Some((routes, http)) = routes.zip(http) {
             tokio::spawn(http.serve(routes, disk));
         }
         system::release_startup_code();
-        // A task, so that it also goes on during a long step.
-        Ok(tokio::spawn(keep_releasing_memory()).await?)
-    }
-}
-
-async fn keep_releasing_memory() {
-    loop {
-        sleep(RELEASE_MEMORY_EVERY).await;
-        system::release_free_memory();
+        std::future::pending().await
     }
 }
 
