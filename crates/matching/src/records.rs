@@ -4,7 +4,7 @@
 
 use crate::layout::Position;
 use crate::mail::Record;
-use crate::store::{Colour, Price, Prices, State};
+use crate::store::{Colour, Price, Prices, State, Tag};
 use crate::word::packed;
 
 macro_rules! records {
@@ -37,7 +37,7 @@ records! {
     8 => Owed { asks: u32 }
 
     /// An edge on its way to a solver. The `chooser` is the end whose line it travels along first.
-    9 => Sampled { chooser: u64, chosen: u64, notes: u8, seat: Position, degrees: u8 }
+    9 => Sampled { chooser: u64, chosen: u64, notes: u8, seat: Position, plenty: u16 }
     /// How many bytes the sender has just sent towards the repair's solvers.
     10 => Load { bytes: u32 }
     /// A chooser that was gathered while [`Ask`]ed about is not free after all.
@@ -52,10 +52,12 @@ records! {
     /// A tree of the search has this vertex.
     15 => Reached { vertex: u64, colour: Colour }
 
+    /// To the owner of the vertex's pair: a hole of this `price` would take the vertex.
+    20 => Approach { vertex: u64, notes: u8, price: Price }
     /// A walk has come to this matched vertex.
     16 => Joined { vertex: u64, tag: u8 }
-    /// To a home: the weights of the vertex's neighbours in the sender add up to the `f32` with these bits.
-    17 => Share { vertex: u64, sum_bits: u32 }
+    /// To a home: the weights of the vertex's neighbours in the sender add up to the `f32` with these high bits.
+    17 => Share { vertex: u64, sum_bits: u16 }
     /// From a home: the vertex's new price.
     18 => Priced { vertex: u64, price: Price }
     /// From the owner of the vertex's pair: its mate's price.
@@ -106,9 +108,6 @@ impl Sampled {
     /// The `seat` of an edge whose solver the relay will pick by hash.
     pub const UNSEATED: Position = Position::MAX;
 
-    /// Degrees are told apart up to here.
-    pub const DEGREE_MAX: usize = 182;
-
     pub fn pack_notes(role: Role, [chooser, chosen]: [End; 2]) -> u8 {
         role as u8 | ((chooser as u8) << 2) | ((chosen as u8) << 4)
     }
@@ -122,14 +121,36 @@ impl Sampled {
         [2, 4].map(|shift| [End::Free, End::Asked, End::Taken][usize::from((self.notes >> shift) & 3)])
     }
 
-    /// Packs each end's number of edges in the sending cell into four bits, on a scale of half octaves.
-    pub fn pack_degrees(degrees: [usize; 2]) -> u8 {
-        let [chooser, chosen] = degrees.map(|degree| (degree * degree).max(1).ilog2().min(15) as u8);
-        chooser | (chosen << 4)
+    /// The [plenty](Price::plenty) of the chooser and of the chosen end.
+    pub fn plenty(&self) -> [u8; 2] {
+        self.plenty.to_le_bytes()
+    }
+}
+
+impl Approach {
+    /// Packs the tag of the hole's walk, and whether the hole is its root.
+    pub fn pack_notes(tag: Tag, is_root: bool) -> u8 {
+        (tag.bits() << 1) | u8::from(is_root)
     }
 
-    /// How plentiful the chooser's and the chosen end's edges are, from 0 to 15.
-    pub fn plenty(&self) -> [u8; 2] {
-        [self.degrees & 15, self.degrees >> 4]
+    pub fn tag(&self) -> Option<Tag> {
+        Tag::from_bits(self.notes >> 1)
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.notes & 1 == 1
+    }
+}
+
+impl Share {
+    /// The bits of a sum that are dropped. The sign's is dropped too.
+    const LOW_BITS: u32 = 15;
+
+    pub fn new(vertex: u64, sum: f32) -> Self {
+        Self { vertex, sum_bits: (sum.to_bits() >> Self::LOW_BITS) as u16 }
+    }
+
+    pub fn sum(&self) -> f32 {
+        f32::from_bits(u32::from(self.sum_bits) << Self::LOW_BITS)
     }
 }

@@ -78,8 +78,6 @@ tally! {
     hits by wrapping_add,
     /// The work that it has taken, in links looked at.
     forest_work by wrapping_add,
-    /// Moves that the walks made in this job's first step.
-    moves by wrapping_add,
     /// Augmenting paths through at least one pair that this job has flipped.
     flipped by wrapping_add,
     /// The pairs that they undid.

@@ -49,11 +49,11 @@ impl Agreed {
     /// The seating of one pass of the job with this `coin`. Passes after the first are only there to prove the bound.
     pub fn seating(&self, measure: &Matching, coin: Coin, pass: u32) -> Seating {
         let seating = |extra| Seating::new(&measure.layout, coin.with(pass.into()), extra);
-        match (self.agenda.pace.harvest(), self.agenda.party.seats()) {
+        match (self.agenda.pace.harvest(), self.agenda.parties.gathered) {
             _ if pass > 0 => seating(Extra::Nothing),
             (Some(harvest), _) => seating(Extra::Forest(harvest)),
             _ if self.is_small() => seating(Extra::Everything),
-            (_, Some(seats)) => seating(Extra::Party(seats)).with_coin(self.agenda.party.gathered_tags(measure)),
+            (_, Some(party)) => party.seating(measure),
             (None, None) => seating(Extra::Nothing),
         }
     }

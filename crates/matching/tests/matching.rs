@@ -167,8 +167,8 @@ fn steered_walks_keep_up_with_large_jobs() {
     for job in 0..40 {
         let updates = workload.stream(3000);
         grid.run_for(&mut workload, &updates);
-        // Parties hold back above 0.983 to spare churn, and no forest runs above 0.967. Without prices this fails.
-        assert!(grid.quality() >= 0.98, "job {job}: {}", grid.quality());
+        // No forest runs above 0.967. Without prices this fails.
+        assert!(grid.quality() >= 0.985, "job {job}: {}", grid.quality());
     }
 }
 

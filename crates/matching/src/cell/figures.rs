@@ -40,7 +40,6 @@ impl MatchingCell {
             reached: self.forest.reached,
             hits: self.forest.hits,
             forest_work: self.forest.work,
-            moves: job.moves,
             flipped: job.flipped,
             undone: job.undone,
             ..Tally::default()

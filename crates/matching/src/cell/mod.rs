@@ -32,7 +32,6 @@ struct Job {
     broken: u64,
     flipped: u64,
     undone: u64,
-    moves: u64,
     /// This cell's shares of the one-sided covers. A job changes no edge, so they hold until it ends.
     covers: [u64; 2],
     lookups: Lookups,

@@ -7,7 +7,7 @@ use crate::gather::{self, Seating, Sent};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::schedule::{Schedule, Stage};
-use crate::solver::{Solved, solve};
+use crate::solver::{Solved, Thrift, solve};
 use crate::tally::Tally;
 use crate::{cover, news};
 
@@ -41,7 +41,8 @@ impl MatchingCell {
             }
             Stage::Relay => gather::relay(&seating, grid.edges, line_bytes, inbox, outbox),
             Stage::Solve => {
-                solved = solve(&self.store.layout, &seating, grid.tables, line_bytes, inbox, outbox);
+                let thrift = if self.agreed.agenda.is_backlog { Thrift::BACKLOG } else { Thrift::STREAM };
+                solved = solve(&self.store.layout, &seating, (grid.tables, thrift), line_bytes, inbox, outbox);
                 self.job.flipped += solved.flipped;
                 self.job.undone += solved.undone;
             }
@@ -59,8 +60,7 @@ impl MatchingCell {
             self.do_chores(outbox);
         }
         if let Schedule { exchanges, pass: 0, .. } = self.job.schedule {
-            let moves = self.agreed.agenda.walk(&self.measure, (exchanges, coin), &mut self.store, inbox, outbox);
-            self.job.moves += if exchanges == 0 { moves } else { 0 };
+            self.agreed.agenda.walk(&self.measure, (exchanges, coin), &mut self.store, inbox, outbox);
         }
         self.forest.announce(&mut self.store, outbox);
         if self.agreed.agenda.pace.is_growing() {

@@ -7,8 +7,11 @@ use super::{Extra, Seating};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Ask, End, Load, Role, Sampled, VetoAll, VetoChooser, VetoChosen};
-use crate::store::{Slot, State, Status, Store};
+use crate::store::{Price, Slot, State, Status, Store};
 use crate::word::Word;
+
+/// Degrees are told apart up to here.
+const DEGREE_MAX: usize = 256;
 
 /// What one cell sent in one pass.
 #[derive(Clone, Copy, Default)]
@@ -80,14 +83,15 @@ impl<'a> Courier<'a> {
             Status::Matched | Status::Unasked => End::Taken,
         };
         // Only a free vertex can be left out, so only its scarcity matters.
-        let degree = |side: Side| match states[side].is_matched() {
-            true => Sampled::DEGREE_MAX,
-            false => store.sides[side].adjacency.degree(slots[side], Sampled::DEGREE_MAX),
+        let plenty = |side: Side| match store.sides[side].table.prices(slots[side]).own {
+            _ if states[side].is_matched() => u8::MAX,
+            price if price.is_known() => price.plenty(),
+            _ => Price::of_degree(store.sides[side].adjacency.degree(slots[side], DEGREE_MAX)).plenty(),
         };
         let seat = self.seating.harvested(states[chosen]).map(|(_, seat)| seat);
         let seat = seat.or(self.seating.guest_seat(states[chosen])).unwrap_or(Sampled::UNSEATED);
-        let (notes, degrees) = (Sampled::pack_notes(role, sides.map(end)), Sampled::pack_degrees(sides.map(degree)));
-        self.outbox.send(chooser, table, Sampled { chooser: ids[chooser], chosen: ids[chosen], notes, seat, degrees });
+        let (notes, plenty) = (Sampled::pack_notes(role, sides.map(end)), u16::from_le_bytes(sides.map(plenty)));
+        self.outbox.send(chooser, table, Sampled { chooser: ids[chooser], chosen: ids[chosen], notes, seat, plenty });
         self.edges += 1;
         if seat == Sampled::UNSEATED && (role == Role::Residual || matches!(self.seating.extra, Extra::Everything)) {
             self.load_bytes += Sampled::BYTES;

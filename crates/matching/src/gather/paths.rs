@@ -9,6 +9,8 @@ use crate::store::{BUNCH, Flag, Slot, State, Store, Tag, Vertices, refill};
 
 /// A hub is worth having as a guest, but not worth reading to its end.
 const LINKS_PER_HOLE_MAX: usize = 1024;
+/// An edge is slack if the fractional matching gives it less than this share of what it would on average.
+const SLACK_PERCENT: u32 = 70;
 /// An edge of a party has its rank above this bit of its key, and its luck below.
 const RANK_SHIFT: u32 = 20;
 
@@ -98,22 +100,44 @@ fn consider_hole(store: &Store, seating: &Seating, side: Side, hole: Slot, list:
         let other = far.table.state(link.neighbour());
         let is_useful = if other.is_matched() { other.tag().is_some() } else { own.is_matched() };
         let is_sent = own.is_matched() && side == Side::Right && is_hole(other, Side::Left);
-        if !is_useful || is_sent || seat_of(far, link.neighbour()) != seat {
+        if !is_useful || is_sent {
             continue;
         }
+        // A relay can send a free chooser to any seat. That is worth doing if it is the far end of another side's walk.
+        let can_follow = match side == seating.chooser {
+            true => !own.is_matched() && is_hole(other, side.other()),
+            false => !other.is_matched(),
+        };
+        if !can_follow && seat_of(far, link.neighbour()) != seat {
+            continue;
+        }
+        let slots = side.arrange(hole, link.neighbour());
         let rank = if link.is(Flag::Paired) {
             0
         } else if other.tag() == Some(tag) {
             1
+        } else if is_slack(store, slots) {
+            continue;
         } else {
             // Another walk of the same side is the least likely to lead to a free vertex.
             let exits = &mut exits[usize::from(other.tag().is_some_and(|tag| tag.side() == side))];
             *exits += 1;
             1 + *exits
         };
-        let slots = side.arrange(hole, link.neighbour());
         list.consider((rank << RANK_SHIFT) | (luck(seating, slots) >> (32 - RANK_SHIFT)), slots);
     }
+}
+
+/// Whether the fractional matching makes little use of an edge, for the number of edges that either end has.
+///
+/// A pair on it would strand some other vertex. Leaving all such edges out costs no vertex more than a part of its share.
+fn is_slack(store: &Store, slots: [Slot; 2]) -> bool {
+    let [left, right] = Side::BOTH.map(|side| store.sides[side].table.prices(slots[side]).own.weight());
+    let is_light = |side: Side| {
+        let degree = store.sides[side].adjacency.degree(slots[side], LINKS_PER_HOLE_MAX) * store.layout.line_len(side);
+        left * right * (degree as f32) < SLACK_PERCENT as f32 / 100.0
+    };
+    left * right > 0.0 && Side::BOTH.into_iter().all(is_light)
 }
 
 fn is_hole(state: State, side: Side) -> bool {

@@ -80,12 +80,16 @@ fn rank_edges(edges: &mut [Waiting]) {
     }
 }
 
-/// The seat that most of `edges` lead to, or the first of several such.
+/// The seat that most of `edges` lead to, or the first of several such. One to a free vertex counts for many to pairs.
 fn best_seat<'a>(edges: impl Iterator<Item = &'a Sampled>) -> Option<Position> {
     let (mut scores, mut best) = ([0u32; 32], None);
     for edge in edges {
         let score = &mut scores[usize::from(edge.seat)];
-        *score += if edge.ends()[1] == End::Asked { 1 } else { 2 };
+        *score += match edge.ends()[1] {
+            End::Free => 16,
+            End::Asked => 8,
+            End::Taken => 2,
+        };
         if best.is_none_or(|(best_score, _)| *score > best_score) {
             best = Some((*score, edge.seat));
         }

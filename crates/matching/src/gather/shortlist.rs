@@ -15,6 +15,11 @@ impl Shortlist {
         Self { edges: Vec::new(), len, bar: if len == 0 { 0 } else { u32::MAX } }
     }
 
+    /// The lowest key that is no longer worth considering.
+    pub fn bar(&self) -> u32 {
+        self.bar
+    }
+
     #[inline]
     pub fn consider(&mut self, key: u32, slots: [Slot; 2]) {
         if key >= self.bar {

@@ -12,6 +12,7 @@
 
 pub mod forest;
 mod growth;
+mod guests;
 mod pace;
 mod party;
 mod prices;
@@ -19,11 +20,10 @@ mod walks;
 
 pub use forest::Forest;
 use pace::Pace;
-use party::Party;
+use party::Parties;
 use prices::Pricing;
 use roundhouse_model::Coin;
 use serde::{Deserialize, Serialize};
-use walks::Stride;
 
 use crate::Matching;
 use crate::layout::Layout;
@@ -35,6 +35,8 @@ use crate::tally::Tally;
 const PAIRS_PER_TOLERATED: u64 = 60;
 /// An insert can open an augmenting path, but about this many do not for each that does.
 const INSERTS_PER_UPSET: u64 = 128;
+/// A gap that so many jobs' updates cannot explain is a backlog.
+const BACKLOG_JOBS: u64 = 10;
 /// By this step of any job its sample is taken, and the answers about its new vertices are in.
 const SETTLED_STEP: u32 = 2;
 
@@ -56,30 +58,44 @@ impl Standing<'_> {
     fn upset(&self) -> u64 {
         self.grid.broken + self.grid.inserted.div_ceil(INSERTS_PER_UPSET)
     }
+
+    /// Whether so little is missing that churn counts for more than quality.
+    fn is_tolerated(&self) -> bool {
+        self.gap <= self.grid.pairs / PAIRS_PER_TOLERATED
+    }
+
+    /// Whether what is missing was left by a load or a storm, or by a stream that has ended.
+    fn is_backlog(&self) -> bool {
+        self.upset() == 0 || (!self.is_tolerated() && self.gap > BACKLOG_JOBS * self.upset())
+    }
 }
 
 /// What the searches do in the next job. Every cell decides this alike.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Agenda {
     pub pace: Pace,
-    pub party: Party,
+    pub parties: Parties,
     pricing: Pricing,
+    /// Whether the solvers should mend a backlog, and so not mind how many pairs they undo.
+    pub is_backlog: bool,
 }
 
 impl Agenda {
     /// Moves on at the end of a job, and says whether there is work for another.
     pub fn advance(&mut self, standing: &Standing) -> bool {
+        self.is_backlog = standing.is_backlog();
         let wants_forest = self.pace.advance(standing);
-        let wants_party = self.party.advance(standing, self.pace.harvest().is_some());
-        self.pricing.advance(standing) | wants_party | wants_forest
+        let wants_prices = self.pricing.advance(standing);
+        let wants_party = self.parties.advance(standing, self.pace.harvest().is_some(), self.pricing.is_learning());
+        wants_forest || wants_prices || wants_party
     }
 
     /// Whether the searches need none of the job's later exchanges.
     pub fn is_idle(&self) -> bool {
-        self.pace.is_resting() && self.party.walked().is_none() && !self.pricing.is_sweeping()
+        self.pace.is_resting() && self.parties.walking.is_none() && !self.pricing.is_sweeping()
     }
 
-    /// Does the part of the walks and the prices in one step of a job's first pass. Returns the moves that it made.
+    /// Does the part of the walks and the prices in one step of a job's first pass.
     pub fn walk(
         &self,
         measure: &Matching,
@@ -87,29 +103,25 @@ impl Agenda {
         store: &mut Store,
         inbox: &Inbox,
         outbox: &mut Outbox,
-    ) -> u64 {
-        walks::hand_over(store, outbox);
-        let is_first = step == SETTLED_STEP && self.party.seats().is_some();
-        let mut moves = 0;
-        if is_first || (self.party.walked().is_some() && step.is_multiple_of(2)) {
-            let (takes_roots, is_priced) =
-                (is_first || (step == 0 && self.party.walked() == Some(0)), self.pricing.is_on);
-            let (width, tags, luck) =
-                (self.party.width(&measure.layout), self.party.tags(measure), coin.with(step.into()));
-            moves = walks::stride(store, Stride { width, is_first, takes_roots, is_priced, tags, luck }, outbox);
+    ) {
+        let luck = coin.with(step.into());
+        prices::settle(store, inbox, luck, outbox);
+        self.pricing.send_shares(store, step, outbox);
+        if step + 1 == SETTLED_STEP && self.parties.gathered.is_some() {
+            guests::dismiss(store);
         }
-        if step == SETTLED_STEP {
-            self.pricing.send_shares(store, outbox);
+        match self.parties.walking.and_then(|party| party.stride(measure, step, self.pricing.is_on, luck)) {
+            Some(stride) if step.is_multiple_of(2) => walks::approach(store, stride, outbox),
+            Some(stride) => guests::choose(store, stride, inbox, outbox),
+            None => {}
         }
-        prices::settle(store, inbox, coin, outbox);
         prices::tell_mates(store, outbox);
-        moves
     }
 }
 
 /// Takes in what the searches said in the last exchange.
 pub fn hear(store: &mut Store, inbox: &Inbox, coin: Coin) {
     forest::hear(store, inbox, coin);
-    walks::hear(store, inbox);
+    guests::hear(store, inbox);
     prices::hear(store, inbox);
 }

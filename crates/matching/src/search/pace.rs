@@ -96,6 +96,10 @@ impl Pace {
         self.since.was_rough |= is_rough;
         self.phase = match self.phase {
             Phase::Resting => Phase::Resting,
+            // A stream has begun, and the long paths that are left would only add to its churn.
+            Phase::Growing(_) if standing.is_tolerated() && changes > grid.pairs / PAIRS_PER_NEGLIGIBLE => {
+                Phase::Resting
+            }
             Phase::Growing(before) => {
                 let now = before.after(standing);
                 self.since.work = now.work + grid.cover_by_lefts + grid.cover_by_rights;

@@ -14,25 +14,26 @@
 use roundhouse_model::Coin;
 use serde::{Deserialize, Serialize};
 
-use super::Standing;
+use super::{SETTLED_STEP, Standing};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{MatePriced, Priced, Share, SharesLost};
-use crate::store::{Slot, Store, refill};
+use crate::store::{Slot, Store, Vertices, refill};
 use crate::word::Word;
 
 /// With fewer edges to a vertex a walk has no choice to make, and prices would cost more than the edges do.
 const EDGES_PER_VERTEX_MIN: u64 = 2;
 /// Prices begin at this many, so that a graph on the border does not pay for them again and again.
 const EDGES_PER_VERTEX_FIRST: u64 = 3;
-/// A sweep moves a price this many times as far as the sum says, which about halves the sweeps that it takes.
-const OVERSHOOT: f32 = 1.5;
+/// A sweep moves a price this many times as far as the sum says, which saves most of the sweeps. At 1.9 prices swing.
+const OVERSHOOT: f32 = 1.7;
 /// The vertices of one side, by hash, as a range that a sweep goes through.
 const HASHES: u64 = 1 << 16;
 /// Inserting as many edges as the graph has pays for sweeping this many sides.
 const SIDES_PER_TURNOVER: u64 = 12;
 /// The most sides that may be owed. After as many, prices have settled as far as matters.
 const SIDES_OWED_MAX: u64 = 24;
+const SWEEP_EIGHTHS: u64 = 7;
 /// Finding a slice's vertices takes a look at them all, so a slice is at least this share of what would fit.
 const SLICES_PER_FULL_MAX: u64 = 16;
 
@@ -43,8 +44,8 @@ pub struct Pricing {
     pub is_on: bool,
     /// How many hashes have been swept before this job. The sides take turns.
     swept: u64,
-    /// How many this job sweeps.
-    slice: u64,
+    /// How many this job sweeps in its first step, which is only for catching up, and how many in its third.
+    slices: [u64; 2],
     /// How many are owed after that.
     owed: u64,
 }
@@ -65,35 +66,50 @@ impl Pricing {
                 return false;
             }
         };
-        self.swept += self.slice;
+        self.swept += self.slices.iter().sum::<u64>();
         self.owed = (self.owed + earned).min(HASHES * SIDES_OWED_MAX);
-        let side = self.side();
-        let fitting = layout.line_len(side.other()) as u64 * line_bytes / 2 / Priced::BYTES as u64;
-        let full = (HASHES * fitting).div_ceil(vertices[side]).min(HASHES);
-        let is_due = !is_loading && self.owed * SLICES_PER_FULL_MAX >= full;
-        self.slice = if is_due { self.owed.min(full).min(HASHES - self.swept % HASHES) } else { 0 };
-        self.owed -= self.slice;
+        // A side is cut into equal slices, each of whose shares leave an eighth of a line to all else.
+        let full = |side: Side| {
+            let fitting = layout.line_len(side.other()) as u64 * line_bytes * SWEEP_EIGHTHS / 8 / Share::BYTES as u64;
+            HASHES.div_ceil(vertices[side].div_ceil(fitting).max(1))
+        };
+        let is_due = !is_loading && self.owed * SLICES_PER_FULL_MAX >= full(side_at(self.swept));
+        let (mut from, are_due) = (self.swept, [is_due && self.owed > HASHES, is_due]);
+        self.slices = are_due.map(|is_due| {
+            let slice = if is_due { self.owed.min(full(side_at(from))).min(HASHES - from % HASHES) } else { 0 };
+            (from, self.owed) = (from + slice, self.owed - slice);
+            slice
+        });
         is_due
     }
 
     pub fn is_sweeping(&self) -> bool {
-        self.slice > 0
+        self.slices != [0; 2]
     }
 
-    fn side(&self) -> Side {
-        Side::BOTH[(self.swept / HASHES % 2) as usize]
+    /// Whether the prices are still far from where they will settle.
+    pub fn is_learning(&self) -> bool {
+        self.slices[0] > 0
     }
 
-    /// Sends this cell's shares for the newcomers and for the job's slice, which the homes get all in one exchange.
-    pub fn send_shares(&self, store: &Store, outbox: &mut Outbox) {
-        for side in Side::BOTH.into_iter().filter(|_| self.is_on) {
+    /// Sends this cell's shares for the slice of this `step` and for the newcomers. A home gets them all at once.
+    pub fn send_shares(&self, store: &Store, step: u32, outbox: &mut Outbox) {
+        let (from, slice) = match step {
+            0 if self.is_learning() => (self.swept, self.slices[0]),
+            SETTLED_STEP if self.is_on => (self.swept + self.slices[0], self.slices[1]),
+            _ => return,
+        };
+        for side in Side::BOTH {
             let (vertices, coin) = (&store.sides[side], store.layout.coin(side));
-            let slice = if side == self.side() { self.slice } else { 0 };
+            let slice = if side == side_at(from) { slice } else { 0 };
             let is_swept =
-                |slot: &Slot| (coin.toss(vertices.table.id(*slot)) % HASHES).wrapping_sub(self.swept % HASHES) < slice;
-            let newcomers = vertices.queues.young.iter().filter(|&slot| !vertices.table.prices(slot).own.is_known());
-            let swept = (0..if slice > 0 { vertices.table.slots() } else { 0 }).filter(is_swept);
-            let (mut slots, mut bunch) = (newcomers.filter(|slot| !is_swept(slot)).chain(swept), Vec::new());
+                |slot: Slot| (coin.toss(vertices.table.id(slot)) % HASHES).wrapping_sub(from % HASHES) < slice;
+            // Before that step, the other cells of a newcomer's line have yet to hear of it.
+            let is_ready =
+                |slot: Slot| step == SETTLED_STEP || !vertices.queues.young.has(slot) || is_priced(vertices, slot);
+            let newcomers = vertices.queues.young.iter().filter(|&slot| !is_priced(vertices, slot) && !is_swept(slot));
+            let swept = (0..if slice > 0 { vertices.table.slots() } else { 0 }).filter(|&slot| is_swept(slot));
+            let (mut slots, mut bunch) = (newcomers.chain(swept).filter(|&slot| is_ready(slot)), Vec::new());
             while refill(&mut bunch, &mut slots) {
                 vertices.adjacency.warm(&bunch);
                 bunch.drain(..).for_each(|slot| send_share(store, side, slot, outbox));
@@ -107,12 +123,21 @@ impl Pricing {
     }
 }
 
+/// The side that a sweep is in after so many hashes.
+fn side_at(swept: u64) -> Side {
+    Side::BOTH[(swept / HASHES % 2) as usize]
+}
+
+fn is_priced(vertices: &Vertices, slot: Slot) -> bool {
+    vertices.table.prices(slot).own.is_known()
+}
+
 fn send_share(store: &Store, side: Side, slot: Slot, outbox: &mut Outbox) {
     let (near, far) = (&store.sides[side], &store.sides[side.other()]);
     if near.table.state(slot).is_sure() && !near.adjacency.is_bare(slot) {
         let sum: f32 = near.adjacency.links(slot).map(|link| far.table.prices(link.neighbour()).own.weight()).sum();
         let vertex = near.table.id(slot);
-        outbox.offer(side, store.layout.home_position(side, vertex), Share { vertex, sum_bits: sum.to_bits() });
+        outbox.offer(side, store.layout.home_position(side, vertex), Share::new(vertex, sum));
     }
 }
 
@@ -124,7 +149,7 @@ pub fn settle(store: &Store, inbox: &Inbox, coin: Coin, outbox: &mut Outbox) {
         shares.sort_unstable_by_key(|share| (share.vertex, share.sum_bits));
         let (table, is_whole) = (&store.sides[side].table, inbox.count::<SharesLost>(side) == 0);
         for shares in shares.chunk_by(|a, b| a.vertex == b.vertex) {
-            let (vertex, sum) = (shares[0].vertex, shares.iter().map(|share| f32::from_bits(share.sum_bits)).sum());
+            let (vertex, sum) = (shares[0].vertex, shares.iter().map(Share::sum).sum());
             let Some(old) = table.find(vertex).map(|slot| table.prices(slot).own) else { continue };
             let price = old.moved_towards(sum, OVERSHOOT, coin.toss(vertex) as u8);
             // A part of the sum would raise the prices of a whole line. It is better than nothing only for a newcomer.

@@ -20,10 +20,27 @@ pub struct Augmented {
     pub is_maximum: bool,
 }
 
+/// A matching of a subgraph, as each vertex's mate or [`NONE`].
+pub struct Mates {
+    pub of_choosers: Vec<u32>,
+    pub of_chosen: Vec<u32>,
+}
+
+impl Mates {
+    /// The matching that was gathered.
+    pub fn of(graph: &Subgraph) -> Self {
+        Self { of_choosers: graph.choosers.mates.clone(), of_chosen: graph.chosen.mates.clone() }
+    }
+
+    #[inline]
+    pub fn pair(&mut self, chooser: u32, chosen: u32) {
+        (self.of_choosers[chooser as usize], self.of_chosen[chosen as usize]) = (chosen, chooser);
+    }
+}
+
 struct Phases<'a> {
     graph: &'a Subgraph,
-    mates: Vec<u32>,
-    mates_of_chosen: Vec<u32>,
+    mates: Mates,
     /// How many pairs lie between each chooser and a free one; [`NONE`] once the phase has been there.
     layers: Vec<u32>,
     /// The most pairs that a path of this phase may undo.
@@ -32,11 +49,16 @@ struct Phases<'a> {
 
 /// Enlarges the subgraph's matching, in up to `phases_max` phases.
 pub fn augment(graph: &Subgraph, phases_max: usize) -> Augmented {
-    let (mates, mates_of_chosen) = (graph.choosers.mates.clone(), graph.chosen.mates.clone());
-    let mut queue = Vec::with_capacity(mates.len());
-    queue.extend((0..mates.len() as u32).filter(|&chooser| mates[chooser as usize] == NONE));
+    augment_from(graph, Mates::of(graph), phases_max)
+}
+
+/// The same for a matching that has already been enlarged.
+pub fn augment_from(graph: &Subgraph, mates: Mates, phases_max: usize) -> Augmented {
+    let choosers = mates.of_choosers.len();
+    let mut queue = Vec::with_capacity(choosers);
+    queue.extend((0..choosers as u32).filter(|&chooser| mates.of_choosers[chooser as usize] == NONE));
     queue.sort_unstable_by_key(|&chooser| (graph.choosers.plenty[chooser as usize], chooser));
-    let mut phases = Phases { graph, layers: vec![NONE; mates.len()], mates, mates_of_chosen, pairs_max: 0 };
+    let mut phases = Phases { graph, layers: vec![NONE; choosers], mates, pairs_max: 0 };
     let mut is_maximum = false;
     let phases_max = phases_max.min(PHASES_MAX) as u32;
     for phase in 0..phases_max {
@@ -49,7 +71,7 @@ pub fn augment(graph: &Subgraph, phases_max: usize) -> Augmented {
             break;
         }
     }
-    Augmented { mates: phases.mates, is_maximum }
+    Augmented { mates: phases.mates.of_choosers, is_maximum }
 }
 
 impl Phases<'_> {
@@ -60,7 +82,7 @@ impl Phases<'_> {
         let (mut at, mut found) = (0, false);
         while let Some(&chooser) = queue.get(at) {
             for &chosen in self.graph.neighbours(chooser) {
-                match self.mates_of_chosen[chosen as usize] {
+                match self.mates.of_chosen[chosen as usize] {
                     NONE => found = true,
                     next if self.layers[next as usize] == NONE => {
                         self.layers[next as usize] = self.layers[chooser as usize] + 1;
@@ -78,13 +100,13 @@ impl Phases<'_> {
     fn extend(&mut self, chooser: u32) -> bool {
         let layer = std::mem::replace(&mut self.layers[chooser as usize], NONE);
         let neighbours = self.graph.neighbours(chooser);
-        let free = neighbours.iter().find(|&&chosen| self.mates_of_chosen[chosen as usize] == NONE);
+        let free = neighbours.iter().find(|&&chosen| self.mates.of_chosen[chosen as usize] == NONE);
         let leads_on = |&&chosen: &&u32| {
-            let next = self.mates_of_chosen[chosen as usize];
+            let next = self.mates.of_chosen[chosen as usize];
             layer < self.pairs_max && self.layers[next as usize] == layer + 1 && self.extend(next)
         };
         let Some(&chosen) = free.or_else(|| neighbours.iter().find(leads_on)) else { return false };
-        (self.mates[chooser as usize], self.mates_of_chosen[chosen as usize]) = (chosen, chooser);
+        self.mates.pair(chooser, chosen);
         true
     }
 }

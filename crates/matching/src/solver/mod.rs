@@ -4,14 +4,17 @@
 //! and needs neither a lock nor a confirmation.
 
 mod augment;
+mod dearest;
 mod subgraph;
 
 pub use augment::augment;
-use augment::{PATH_PAIRS_MAX, PHASES_MAX};
+use augment::{Augmented, Mates, PATH_PAIRS_MAX, PHASES_MAX, augment_from};
+pub use dearest::Thrift;
+use dearest::flip_dearest;
 pub use subgraph::{NONE, Numbering, Part, Subgraph};
 
 use crate::budget::news_bytes;
-use crate::gather::Seating;
+use crate::gather::{Extra, Seating};
 use crate::layout::{Layout, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{ToPair, ToUnpair};
@@ -65,7 +68,7 @@ impl NewsRoom {
 pub fn solve(
     layout: &Layout,
     seating: &Seating,
-    tables: u64,
+    (tables, thrift): (u64, Thrift),
     line_bytes: usize,
     inbox: &Inbox,
     outbox: &mut Outbox,
@@ -75,7 +78,12 @@ pub fn solve(
     let share_bytes = news_bytes(line_bytes) / (seating.seats_max as usize * tables.max(1) as usize);
     let quota = |side: Side| share_bytes.min(line_bytes / layout.line_len(side.other()));
     let room = NewsRoom::new(*layout, Side::BOTH.map(quota));
-    flip_paths(&graph, seating.chooser, PHASES_MAX, room, |ids, paired| send_across(layout, ids, paired, outbox))
+    let mut mates = Mates::of(&graph);
+    if matches!(seating.extra, Extra::Party(_) | Extra::Forest(_)) {
+        flip_dearest(&graph, &mut mates, thrift);
+    }
+    let augmented = augment_from(&graph, mates, PHASES_MAX);
+    flip_difference(&graph, seating.chooser, augmented, room, |ids, paired| send_across(layout, ids, paired, outbox))
 }
 
 /// Sends the news that an edge has become a pair, or has ceased to be one, to a cell in each of its ends' lines.
@@ -97,10 +105,19 @@ pub fn flip_paths(
     graph: &Subgraph,
     chooser: Side,
     phases_max: usize,
+    room: NewsRoom,
+    flip: impl FnMut([u64; 2], bool),
+) -> Solved {
+    flip_difference(graph, chooser, augment(graph, phases_max), room, flip)
+}
+
+fn flip_difference(
+    graph: &Subgraph,
+    chooser: Side,
+    augmented: Augmented,
     mut room: NewsRoom,
     mut flip: impl FnMut([u64; 2], bool),
 ) -> Solved {
-    let augmented = augment(graph, phases_max);
     let (mut solved, mut is_maximum, mut path) = (Solved::default(), augmented.is_maximum, Vec::new());
     // New pairs that undo nothing go first, since they gain the most for their room.
     for undoing in [false, true] {

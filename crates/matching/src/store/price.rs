@@ -32,6 +32,17 @@ impl Price {
         self.steps > 0
     }
 
+    /// How many options the vertex has, as a logarithm in the same steps.
+    #[inline]
+    pub fn plenty(self) -> u8 {
+        !self.steps
+    }
+
+    /// What the price would be if it knew of nothing but the vertex's `degree`.
+    pub fn of_degree(degree: usize) -> Self {
+        Self::default().moved_towards(degree as f32, 1.0, 0)
+    }
+
     /// The weight. An unknown one counts for nothing.
     #[inline]
     pub fn weight(self) -> f32 {

@@ -23,8 +23,6 @@ pub struct Queues {
     pub party: Marks,
     /// The walks go on from these.
     pub holes: Marks,
-    /// A walk has taken these, whose pairs this cell owns and has yet to follow.
-    pub taken: Marks,
     /// This cell owns the pairs of these, and has yet to tell the mates' lines their prices.
     pub repriced: Marks,
     /// The heads of these have the ghost of a broken pair.
@@ -32,9 +30,9 @@ pub struct Queues {
 }
 
 impl Queues {
-    pub(super) fn all(&mut self) -> [&mut Marks; 10] {
-        let Self { dirty, unasked, frontier, idle, young, party, holes, taken, repriced, haunted } = self;
-        [dirty, unasked, frontier, idle, young, party, holes, taken, repriced, haunted]
+    pub(super) fn all(&mut self) -> [&mut Marks; 9] {
+        let Self { dirty, unasked, frontier, idle, young, party, holes, repriced, haunted } = self;
+        [dirty, unasked, frontier, idle, young, party, holes, repriced, haunted]
     }
 
     /// Takes `slot` off every queue. Most are empty, and looking at each would be a cache miss.
@@ -45,8 +43,8 @@ impl Queues {
 
     /// Writes them in the order of [`Queues::all`].
     pub(super) fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        let Self { dirty, unasked, frontier, idle, young, party, holes, taken, repriced, haunted } = self;
-        [dirty, unasked, frontier, idle, young, party, holes, taken, repriced, haunted]
+        let Self { dirty, unasked, frontier, idle, young, party, holes, repriced, haunted } = self;
+        [dirty, unasked, frontier, idle, young, party, holes, repriced, haunted]
             .into_iter()
             .try_for_each(|queue| queue.save(saver))
     }
