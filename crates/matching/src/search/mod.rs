@@ -105,7 +105,7 @@ impl Agenda {
         outbox: &mut Outbox,
     ) {
         let luck = coin.with(step.into());
-        prices::settle(store, inbox, luck, outbox);
+        prices::settle(store, inbox, self.pricing.overshoot(), luck, outbox);
         self.pricing.send_shares(store, step, outbox);
         if step + 1 == SETTLED_STEP && self.parties.gathered.is_some() {
             guests::dismiss(store);

@@ -25,12 +25,17 @@ use crate::word::Word;
 const EDGES_PER_VERTEX_MIN: u64 = 2;
 /// Prices begin at this many, so that a graph on the border does not pay for them again and again.
 const EDGES_PER_VERTEX_FIRST: u64 = 3;
-/// A sweep moves a price this many times as far as the sum says, which saves most of the sweeps. At 1.9 prices swing.
-const OVERSHOOT: f32 = 1.7;
+/// A sweep moves a price this many times as far as the sum says, which about halves the sweeps that it takes.
+const OVERSHOOT: f32 = 1.5;
+/// It goes further still while more than so many sides are owed. That leaves prices noisy, which the last sweeps calm.
+const HASTY_OVERSHOOT: f32 = 1.7;
+const HASTY_SIDES: u64 = 8;
 /// The vertices of one side, by hash, as a range that a sweep goes through.
 const HASHES: u64 = 1 << 16;
 /// Inserting as many edges as the graph has pays for sweeping this many sides.
 const SIDES_PER_TURNOVER: u64 = 12;
+/// And breaking all the pairs pays for this many, as pairs tend to be on the edges that count most in a sum.
+const SIDES_PER_STORM: u64 = 6;
 /// The most sides that may be owed. After as many, prices have settled as far as matters.
 const SIDES_OWED_MAX: u64 = 24;
 const SWEEP_EIGHTHS: u64 = 7;
@@ -59,7 +64,9 @@ impl Pricing {
         self.is_on =
             (was_on || !is_loading) && !is_small && grid.edges >= edges_per_vertex * (vertices[0] + vertices[1]);
         let earned = match (was_on, self.is_on) {
-            (true, true) => (HASHES * SIDES_PER_TURNOVER * grid.inserted).div_ceil(grid.edges),
+            (true, true) => (HASHES * SIDES_PER_TURNOVER * grid.inserted)
+                .div_ceil(grid.edges)
+                .max(HASHES * SIDES_PER_STORM * grid.broken / (grid.pairs + 1)),
             (false, true) => HASHES * SIDES_OWED_MAX,
             (_, false) => {
                 *self = Self::default();
@@ -90,6 +97,10 @@ impl Pricing {
     /// Whether the prices are still far from where they will settle.
     pub fn is_learning(&self) -> bool {
         self.slices[0] > 0
+    }
+
+    pub fn overshoot(&self) -> f32 {
+        if self.owed > HASTY_SIDES * HASHES { HASTY_OVERSHOOT } else { OVERSHOOT }
     }
 
     /// Sends this cell's shares for the slice of this `step` and for the newcomers. A home gets them all at once.
@@ -142,7 +153,7 @@ fn send_share(store: &Store, side: Side, slot: Slot, outbox: &mut Outbox) {
 }
 
 /// Does a home's work: adds up the shares, and broadcasts the prices that have changed.
-pub fn settle(store: &Store, inbox: &Inbox, coin: Coin, outbox: &mut Outbox) {
+pub fn settle(store: &Store, inbox: &Inbox, overshoot: f32, coin: Coin, outbox: &mut Outbox) {
     for side in Side::BOTH {
         let mut shares: Vec<Share> = inbox.collect(side);
         // The sum's bits are part of the key, so that floats are added in one order whatever the library's sort.
@@ -151,7 +162,7 @@ pub fn settle(store: &Store, inbox: &Inbox, coin: Coin, outbox: &mut Outbox) {
         for shares in shares.chunk_by(|a, b| a.vertex == b.vertex) {
             let (vertex, sum) = (shares[0].vertex, shares.iter().map(Share::sum).sum());
             let Some(old) = table.find(vertex).map(|slot| table.prices(slot).own) else { continue };
-            let price = old.moved_towards(sum, OVERSHOOT, coin.toss(vertex) as u8);
+            let price = old.moved_towards(sum, overshoot, coin.toss(vertex) as u8);
             // A part of the sum would raise the prices of a whole line. It is better than nothing only for a newcomer.
             if price != old && (is_whole || !old.is_known()) && outbox.can_broadcast::<Priced>(side) {
                 outbox.broadcast(side, Priced { vertex, price });
