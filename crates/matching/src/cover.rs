@@ -13,12 +13,28 @@ use crate::store::{Slot, Store};
 const DEGREE_MAX: usize = 32;
 /// What remembering one vertex takes, when the set has just doubled.
 const REMEMBERED_BYTES: usize = 18;
+/// A vertex with a lower weight than this has options of its own, and is not just one of many around a hub.
+const WEIGHT_MAX: f32 = 0.5;
 
-/// This cell's share of the cover that has the matched vertices of `side`. It uses up to `scratch_bytes`.
-pub fn one_sided(store: &Store, side: Side, scratch_bytes: usize) -> u64 {
+/// This cell's shares of two covers that have the matched vertices of `side`. It uses up to `scratch_bytes`.
+///
+/// A free vertex that several cells take counts in each. So the second cover takes the cheap ones whole, at their homes,
+/// as all the cells of a line know the same price. It is the smaller unless the prices are stale.
+pub fn one_sided(store: &Store, side: Side, scratch_bytes: usize) -> [u64; 2] {
+    let table = &store.sides[side].table;
+    let is_cheap = |slot| table.prices(slot).own.is_known() && table.prices(slot).own.weight() < WEIGHT_MAX;
+    let unmatched = || (0..table.slots()).filter(|&slot| !table.state(slot).is_matched());
+    let [cheap, dear] = [true, false]
+        .map(|cheap| of_edges(store, side, unmatched().filter(|&slot| is_cheap(slot) == cheap), scratch_bytes));
+    let cheap_at_home = unmatched().filter(|&slot| table.state(slot).is_home() && is_cheap(slot)).count() as u64;
+    [cheap, cheap_at_home].map(|cheap| store.pairs.count + store.broken_count() + cheap + dear)
+}
+
+/// The size of a cover of the edges that this cell has at `slots`.
+fn of_edges(store: &Store, side: Side, slots: impl Iterator<Item = Slot>, scratch_bytes: usize) -> u64 {
     let (near, far) = (&store.sides[side], &store.sides[side.other()]);
-    let (mut size, mut taken) = (store.pairs.count + store.broken_count(), FxHashSet::<Slot>::default());
-    for slot in (0..near.table.slots()).filter(|&slot| !near.table.state(slot).is_matched()) {
+    let (mut size, mut taken) = (0, FxHashSet::<Slot>::default());
+    for slot in slots {
         let degree = near.adjacency.degree(slot, DEGREE_MAX);
         let neighbours = || near.adjacency.links(slot).map(|link| link.neighbour());
         if degree == DEGREE_MAX || neighbours().any(|other| far.adjacency.degree(other, DEGREE_MAX) <= degree) {

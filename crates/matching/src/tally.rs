@@ -40,6 +40,9 @@ tally! {
     /// Two vertex covers from [`cover::one_sided`](crate::cover::one_sided), or 0 until a storm or a second pass has counted them.
     cover_by_paired_lefts by wrapping_add,
     cover_by_paired_rights by wrapping_add,
+    /// Two more from there, which have the cheap free vertices of the side as well.
+    cover_by_cheap_lefts by wrapping_add,
+    cover_by_cheap_rights by wrapping_add,
     /// The most edges of which one solver has just found a maximum matching.
     solved_edges by max,
 

@@ -69,8 +69,14 @@ impl Agreed {
         let covers = [grid.cover_by_pairs, grid.cover_by_lefts, grid.cover_by_rights, grid.cover_by_forest];
         // Deletions never raise the maximum, and an insert raises it by one at most.
         let carried = if grid.solved_edges == edges { size } else { self.upper_bound + grid.inserted };
-        let counted = [grid.cover_by_paired_lefts, grid.cover_by_paired_rights].into_iter().filter(|&size| size > 0);
-        let upper_bound = covers.into_iter().chain(counted).fold(carried, u64::min);
+        let counted = [
+            grid.cover_by_paired_lefts,
+            grid.cover_by_paired_rights,
+            grid.cover_by_cheap_lefts,
+            grid.cover_by_cheap_rights,
+        ];
+        let upper_bound =
+            covers.into_iter().chain(counted.into_iter().filter(|&size| size > 0)).fold(carried, u64::min);
         let is_proved = upper_bound * 1000 <= size * (2000 + u64::from(measure.setup.epsilon_thousandths));
         if !is_proved || grid.unannounced > 0 {
             return None;

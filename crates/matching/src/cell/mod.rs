@@ -33,7 +33,7 @@ struct Job {
     flipped: u64,
     undone: u64,
     /// This cell's shares of the one-sided covers. A job changes no edge, so they hold until it ends.
-    covers: [u64; 2],
+    covers: [[u64; 2]; 2],
     lookups: Lookups,
     /// What one step of a storm leaves for the next.
     notes: Notes,
