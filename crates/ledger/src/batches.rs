@@ -110,12 +110,14 @@ impl Ledger {
         self.measures().any(|measure| self.pending(measure).is_some())
     }
 
-    /// Whether entries are piling up behind a checkpoint, so that batches and entries had better be few and large.
+    /// Whether entries are piling up behind a checkpoint or a long job, so that batches and entries had better be few and large.
     pub fn is_short_of_entries(&self) -> bool {
         let is_long = |track: &Track| {
             track.trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4 || track.trail.run_count() >= RUNS_MAX / 4
         };
-        self.is_checkpointing() && (self.log_entries() >= ENTRIES_MAX / 4 || self.tracks.iter().any(is_long))
+        let is_waiting = self.log_entries() >= ENTRIES_MAX / 4 || self.tracks.iter().any(is_long);
+        // A job that began without a checkpoint keeps the next one from even being ordered.
+        (self.is_checkpointing() && is_waiting) || (!self.is_manual && self.log_entries() >= ENTRIES_MAX / 2)
     }
 
     /// About what one copy of every cell takes.

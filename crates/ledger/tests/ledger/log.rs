@@ -169,6 +169,19 @@ fn a_quiet_measure_does_not_pin_the_log() {
 }
 
 #[test]
+fn entries_are_spared_before_a_long_job_of_betweenness_lets_them_run_out() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    bench.save(delete(BETWEENNESS)).unwrap();
+    bench.try_close(false).unwrap();
+    let mut count = 0;
+    while !bench.ledger.is_short_of_entries() {
+        assert_eq!(bench.status(delete(MATCHING)), 200);
+        count += 1;
+    }
+    assert!((100_000..=200_000).contains(&count), "{count}");
+}
+
+#[test]
 fn a_manual_batch_takes_its_updates_even_one_at_a_time() {
     let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
     assert!((0..200_000).all(|_| bench.status(delete(MATCHING)) == 200));
