@@ -51,6 +51,7 @@ written before any code, and P1 to P8 are [the contract's promises](../docs/cont
 | clients and operators | |
 |---|---|
 | [gateway-reads](gateway-reads.md) | reads that never go backward, and writes that are never sent twice |
+| [far-reads](far-reads.md) | reading a large matching over a slow network |
 | [slow-clients](slow-clients.md) | why the HTTP server is our own |
 | [loading](loading.md) | loading files, and what it costs the nodes |
 | [security](security.md) | keys and tokens within 64 MiB |

@@ -118,9 +118,13 @@ What is left, and why:
 - On three nodes with one down, no checkpoint gets its three copies, so nothing is cut. After 4,096 batches they slow to two a second, and writes
   are refused at 1 GiB of log or after about two hours (worked out from the caps, not run). Two copies would do for the promise, as the log itself is on only two then.
   But a damaged log is mended entry by entry and a checkpoint only whole, so we keep the slack. `replace` ends the wait.
-- At most 40,000 producers are remembered. The contract wants each for an hour, and the ledger must fit a shared node's memory and one frame.
-  A tighter record would move the cap, and not remove it.
-- A betweenness job that runs for many minutes pins the log too, and at the cap the matching's writers wait for it.
+- At most 110,000 producers are remembered. The contract wants each for an hour, and the ledger must fit a shared node's memory and one frame.
+  It was 40,000, at 85 bytes each, until the records were kept encoded, at under 24 (726b3ae). Three full nodes then took 110,000 names, and one of them
+  came back with an empty disk, with no node over 40 MiB (one run). To remove the cap the ledger would have to live on disk and be sent in pieces.
+- A betweenness job that runs for many minutes pins the log too, and at the cap the matching's writers wait for it. Small writes reached the cap on entries
+  first, as they were packed sparingly only while a checkpoint was pending, and none can be ordered during such a job. Now they are from half the cap on.
+  The cap on bytes remains: 1 GiB or four times the cells' size, unless `log_bytes_max` is set. Only a log for each measure would lift that, at the price of
+  two syncs for one order of requests.
 
 ## Time
 

@@ -54,10 +54,28 @@ with readers the leader's event loop was 0.4 of a core. With both (60f7a85), thr
 We had planned a cache of `changes`, as twenty followers ask 49 cells for the same pages ten times a second. That turned out
 to cost 0.4 cores in all, so there is none.
 
+### What a lookup could still wait for
+
+On 100 real machines the p99 had been 461 ms, at a commit before those above. We did not have those machines to trace it, and so followed a lookup through the code.
+
+| could it wait for | |
+|---|---|
+| a cell's step, its pages, a copy of a checkpoint | No more than 3 ms: views are read on the event loop, without a lock, and a long step leaves the loop to another thread. |
+| the cell finishing the batch that another has reported | Yes, for the rest of that one step, and it must: an older batch could go backward. |
+| a slow twin | 20 ms, now 10. |
+| the answer to a guess that the leader had already shown to be old | Up to 200 ms. It is now dropped. |
+| **the leader's disk** | **Yes.** Raft's read waits until all that is committed is applied, and applying stops to write the ledger at every cut point, or to read old entries. |
+
+The last is more than P3 needs. A result is shown only from a leader's *applied* state, so it is enough that the leader proves that it leads, and has applied an
+entry of its own term (`Log::vouch`, 4ad8cd9). A test stalls the leader's disk, and has that answered while the full read waits. Refusals of writes still use the full read.
+
+The command above, without its exact solve, then gave a p50 of 14 ms and a p99 of 72 ms, but at a load average of 120 to 160 on 32 cores, when freshness was 3.9 s (one run). That says
+little either way. Whether the disk was the cause on the 100 machines is **not shown**. A gateway's `/metrics` has the time that it took itself, to tell it from the client's.
+
 ## Streams
 
-A stream holds a cursor for each cell and nothing else. It fetches up to 16 pages at once, only when the client has taken the
-last ones, so a slow client pins no page. A subscriber is the same thing with one more cursor, the batch.
+A stream holds a cursor for each cell. At first it fetched up to 16 pages at once, and only when the client had taken the last ones.
+That was too slow on a far network, so it now [fetches ahead](far-reads.md). A subscriber is the same thing with one more cursor, the batch.
 
 The gateway adds up the digest of what it sends, and cuts the stream off if that is not the published one. Whatever goes wrong
 in a cell's history, a client cannot be given a wrong matching as whole.

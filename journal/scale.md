@@ -55,12 +55,13 @@ Between two runs, loading `roads` went from 15 s to 60, and to 145 with the dela
 ## A large matching is slow to read over a slow network
 
 On 300 machines with the delay, `wide` gave no figures. The benchmark first fetches the whole matching, some 15M pairs, and then the changes since. By then that
-batch had expired, as it may after 60 s. We take the fetch to be bound by round trips from the gateway to the cells, but have not measured it. **Not fixed.**
+batch had expired, as it may after 60 s. The fetch was bound by round trips from the gateway to the cells: [far-reads](far-reads.md) has the cure.
 
 ## A new cluster needs a new id
 
 We emptied all 300 machines for a second run, over three seconds, and kept the configuration. Workers that came up first learned the old cluster's board from those
-that had yet to stop, and waited for its checkpoint for good. It never claimed to be healthy. Losing every disk of the log is beyond the promises, but a clearer message would help.
+that had yet to stop, and waited for its checkpoint for good. It never claimed to be healthy. Losing every disk of the log is beyond the promises, but the status now names
+nodes whose board is later than the leader's, which only another log can have made, and says what to do.
 
 ## The benchmark's own memory
 

@@ -106,3 +106,26 @@ checkpoints after a sixth of the usual work, and not two fifths. The two ran sid
 | after (011ef3b, d6ea340) | 0.90 | 1.28 | 1.51 | 1.83 |
 
 It also showed that slow empty jobs could call for checkpoints, and those for more empty jobs, for ever. A small cluster that must do better should run with `--twins on`.
+
+### Where the rest of that gap went
+
+In the simulation, where a replay takes no time, 60 failures of the leader still left gaps of 0.78 to 1.38 s. Its messages showed four waits in a row (7f1fd31).
+
+| wait | was | now |
+|---|---|---|
+| until a follower campaigns; a wide range is of no use, as votes never split | 0.55–0.75 s | 0.55–0.65 s |
+| until the new leader has a pulse from a node that could take the cell | up to 0.25 s | a node sends one when it hears of a new leader |
+| until it looks at that | up to 0.1 s | 0.02 s, in its first second |
+| a new relay asks a follower first, and that may be the paused leader | 0.25 s | 0.04 s |
+
+The same 60 then gave 0.78 to 0.90 s, and `crates/sim/tests/stories.rs` holds them under 1 s. On real nodes, with the command above at `--edges 500k --rate 50k`,
+at the lowest priority and a load average of 130 to 150:
+
+| gap, s, over 18 failures of the leader | least | median | most but for one stall | in that stall |
+|---|--:|--:|--:|--:|
+| before (499b04a) | 0.78 | 1.12 | 1.56 | 1.53, **2.37, 2.58** |
+| after (726b3ae), side by side with it | 0.87 | 1.08 | 1.35 | **2.16, 2.22, 2.23** |
+| after, again, the three runs 4 s apart | 0.74 | 1.04 | 1.40 | none |
+
+The stall hit all six clusters in the same seconds, so we take it for the machine's, most likely its one disk. We were not timing syncs then. An election needs syncs, so a disk that stalls for a
+second at that moment still costs the 2 s.
