@@ -47,10 +47,10 @@ The last has a recall of 0.927, against two samples of 524,288 pairs that agree 
 of new pairs from the atlas's pressure did worse than a fixed pace, as demand follows a pair's joining by ten turns. With equal weights a search must finish whole levels, and
 the same graph got 16,500 pairs, of which about 2% were abandoned, for a bound of 0.031.
 
-## What is left to waves
+## What was left to waves
 
-Grids, and anything with a long path, once no cell can gather them. Lists at the homes halved their rounds. They now turn back after 10,000 rounds (three minutes' worth under
-`--round-delay`) or 256 MB from one cell, and add the share of the targets that they missed to the bound. That is a poor answer in place of a stalled log.
+Grids, and anything with a long path, once no cell can gather them. Lists at the homes halved their rounds. They turned back after 10,000 rounds (three minutes' worth under
+`--round-delay`) or 256 MB from one cell, and added the share of the targets that they missed to the bound. That is a poor answer in place of a stalled log.
 
 | graph | cells | before | after |
 |---|--:|---|---|
@@ -60,5 +60,5 @@ Grids, and anything with a long path, once no cell can gather them. Lists at the
 | grid of equal weights, 3M | 20 | refused as full | 6,548 rounds, 3 sources, bound 1 |
 | complete, 1,500 vertices | 20 | waves; 1,000 vertices took 4,382 rounds and 57 GB | 14 rounds, 0.27 GB, exact |
 
-**The 3M grid's answer is honest and useless.** A lane takes 34 bytes a vertex, so a cell has room for three. A network that is slow without `--round-delay` saying so
-makes 10,000 rounds long enough for the log to fill, and writes then get 429 until the job ends.
+The 3M grid's answer was honest and useless, so grids are now searched in [bands](betweenness-bands.md). Waves still take a deep graph that has a giant vertex, or whose rims cannot be
+made wide enough, such as a small world with a long path. There the bound may still be 1.

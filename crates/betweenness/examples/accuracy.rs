@@ -55,6 +55,12 @@ struct Arguments {
     /// Draw this many samples whatever time and memory they cost, and print the first result as a file for --truth.
     #[arg(long)]
     make_truth: Option<u64>,
+    /// Print the first result as lines `vertex,score`.
+    #[arg(long)]
+    print_scores: bool,
+    /// Hold the job to the rounds that it would have with this `--round-delay`, in milliseconds.
+    #[arg(long, conflicts_with = "samples")]
+    round_delay_ms: Option<u64>,
     /// Print the graph as lines `u,v,weight`, and do nothing else.
     #[arg(long)]
     print_graph: bool,
@@ -151,6 +157,9 @@ fn main() -> Result<()> {
         if let Some(samples) = arguments.samples {
             measure = measure.with_effort(Effort { samples, ..Effort::USUAL });
         }
+        if let Some(round_delay_ms) = arguments.round_delay_ms {
+            measure = measure.with_effort(Effort::with_delay(round_delay_ms));
+        }
         if arguments.own_nodes {
             measure = measure.on_own_nodes();
         }
@@ -164,7 +173,7 @@ fn main() -> Result<()> {
         let (mut rig, mut traffic) = (Rig::new(measure), Traffic::new(routes.clone(), 1));
         let result = run(&mut rig, &traffic.load(usize::MAX));
         truth.iter().for_each(|truth| judge(&result, truth));
-        if arguments.make_truth.is_some() {
+        if arguments.print_scores || arguments.make_truth.is_some() {
             let numbers: BTreeMap<u64, u64> =
                 routes.iter().flat_map(|&(a, b, _)| [a, b]).map(|it| (traffic.id(it), it)).collect();
             result.top.iter().for_each(|ranked| println!("{},{}", numbers[&ranked.vertex], ranked.score));

@@ -10,7 +10,7 @@
 //! 5. The flows go back through the eliminations, which gives every vertex a score, and one cell picks the best.
 //!
 //! Up to 4,096 vertices all are sources, and the scores are exact. A graph that does not contract is searched as it is, in
-//! the same room: a small world between random pairs, and a grid from fewer sources and under a wider bound.
+//! the same room: a small world between random pairs, and a grid in bands of many hops, from fewer sources.
 //!
 //! ```
 //! use std::sync::Arc;
