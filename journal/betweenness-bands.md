@@ -49,11 +49,11 @@ Writes get 429 when the log reaches four times the cells' state, and at least 1 
 |---|---|
 | Let the leader hurry a job when the log grows | The result would depend on timing, against P6. |
 | Keep each measure's updates in a log of its own | One order over both graphs is what a batch number and a producer's `seq` mean. |
-| **Few rounds, whatever the network** | Chosen. |
+| **Few rounds, whatever the network, and a longer log for long jobs** | Chosen. |
 
 Bands and waves now get 1,280 rounds and not 10,000, so a slow network that nobody declared makes a job of about four minutes and not twenty-five. Under `--round-delay` they get a minute and a half.
-Beside the 3M grid the log may reach 3.4 GB even with no other state, which at 500,000 updates a second and 12 bytes each is over nine minutes. **This is a margin and not a proof:** a small cluster,
-with 1 GiB, has three minutes at that rate.
+A small cluster's 1 GiB would still have lasted only three minutes at 500,000 updates a second, so the least limit is 4 GiB while a job has taken over 30 s: twelve minutes, for two jobs.
+**This is a margin and not a proof.** Betweenness that cannot run at all, or runs on starved cores, stops all writes in the end, as the log has to be bounded.
 
 The lower limit found a fault in waves. With room for many sources at once, their narrow window took so many rounds that all turned back, for a bound of 1. They now take no more sources than the rounds allow.
 
@@ -61,3 +61,4 @@ The lower limit found a fault in waves. With room for many sources at once, thei
 
 The waves' test had come to ask only for a bound under 1. It now runs 24 seeds against exact Brandes, with a bound under 0.25 where the best score is 0.73, and a long run of waves must find the best hundred.
 Bands have the same test on a grid with a wall, long edges and a separate part. Their scores must also not change with the rim's width, beyond 1e-7.
+A throwaway driver ran 171 random mixtures of grids, strips, lattices, tails and lone edges, on 1 to 42 cells with every allocation counted. None passed its room, and none of the small ones, about half, its bound.

@@ -115,6 +115,14 @@ impl Ledger {
         receipt
     }
 
+    fn log_bytes_max(&self) -> u64 {
+        if self.tracks.iter().any(|track| !track.policy.every_batch && track.has_long_job(self.now_ms)) {
+            self.limits.log_bytes_max_for_long_jobs(self.state_bytes())
+        } else {
+            self.limits.log_bytes_max(self.state_bytes())
+        }
+    }
+
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
         let Some(track) = self.tracks.get(request.measure.index()) else { return Some(Obstacle::NoMeasure) };
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
@@ -124,8 +132,7 @@ impl Ledger {
         let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > updates_max);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
         let can_wait = !self.is_manual || self.is_checkpointing();
-        let is_long = self.log_bytes() >= self.limits.log_bytes_max(self.state_bytes())
-            || track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
+        let is_long = self.log_bytes() >= self.log_bytes_max() || track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
         let is_out_of_memory = self.log_entries() >= ENTRIES_MAX || track.trail.run_count() >= RUNS_MAX;
         [
             self.room_obstacle(request, now_ms),

@@ -31,6 +31,9 @@ pub(crate) const RUNS_MAX: usize = 32_768;
 /// The most members. No more can be added.
 pub(crate) const NODES_MAX: usize = 4_096;
 
+/// A job that has run for longer than this is long.
+pub(crate) const USUAL_JOB_MS_MAX: u64 = 30_000;
+
 /// A checkpoint is due when this many entries depend on it.
 pub(crate) const CHECKPOINT_EVERY_ENTRIES: u64 = 8_192;
 /// It is also due after this many jobs.
@@ -74,5 +77,11 @@ impl Limits {
     /// The size of the log at which requests are told to wait.
     pub(crate) fn log_bytes_max(self, state_bytes: u64) -> u64 {
         self.log_bytes_max.unwrap_or((4 * state_bytes).max(1024 * MIB)).max(4)
+    }
+
+    /// The same while a measure that skips batches has long jobs. The log cannot be cut for two of those, which on a large
+    /// grid and a slow network come to ten minutes, and the other measure must go on at its full rate meanwhile.
+    pub(crate) fn log_bytes_max_for_long_jobs(self, state_bytes: u64) -> u64 {
+        self.log_bytes_max(state_bytes.max(1024 * MIB))
     }
 }

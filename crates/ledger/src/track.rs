@@ -9,6 +9,7 @@ use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::cuts::Point;
+use crate::limits::USUAL_JOB_MS_MAX;
 use crate::results::Results;
 use crate::room::Needs;
 use crate::trail::Trail;
@@ -102,6 +103,12 @@ impl Track {
     /// Since when the oldest unpublished job has had the cells to itself.
     pub fn running_since_ms(&self) -> Option<u64> {
         self.in_flight.front().map(|oldest| oldest.closed_ms.max(self.results.newest_ms()))
+    }
+
+    /// Whether the job that is running, or the one before it, is a long one.
+    pub fn has_long_job(&self, now_ms: u64) -> bool {
+        let running_ms = self.running_since_ms().map(|since_ms| now_ms.saturating_sub(since_ms));
+        running_ms.max(self.timings.front().map(|timing| timing.ran_ms)) > Some(USUAL_JOB_MS_MAX)
     }
 
     /// The median of some figure of the latest jobs, which ignores one that met a fault.

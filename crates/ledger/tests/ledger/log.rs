@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use roundhouse_ledger::leader::{Pace, Turn};
 use roundhouse_ledger::{Answer, Command, DIAGONAL_UPDATES_MAX, Mark};
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{FeedError, LogIndex, Request};
 
@@ -204,4 +204,18 @@ fn a_manual_batch_takes_its_updates_even_past_the_logs_cap() {
     assert_eq!(bench.status(thousand()), 429);
     settle(&mut bench);
     assert_eq!(bench.status(thousand()), 200);
+}
+
+#[test]
+fn a_long_job_of_betweenness_leaves_the_matching_four_times_the_log() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    assert_eq!(bench.status(delete(BETWEENNESS)), 200);
+    let batch = bench.try_close(false).unwrap();
+    bench.commit(Command::Publish(report(MATCHING, batch, 0)));
+    // It weighs 16 MiB.
+    let heavy = Request { reserve_bytes: vec![(CellId(0), 0); 1 << 20], ..delete(MATCHING) };
+    let taken = |bench: &mut Bench| (0..300).take_while(|_| bench.status(heavy.clone()) == 200).count();
+    assert_eq!(taken(&mut bench), 64);
+    bench.pass_ms(31_000);
+    assert!((190..=192).contains(&taken(&mut bench)));
 }
