@@ -33,7 +33,8 @@ impl Lookups {
                 bunch.iter().for_each(|&slot| vertices.prefetch(slot));
                 for (&slot, Answer { state, prices }) in bunch.iter().zip(&mut answers) {
                     learn(vertices, slot, state);
-                    *vertices.table.prices_mut(slot) = prices;
+                    vertices.set_price(side, slot, prices.own);
+                    vertices.table.set_mate_price(slot, prices.mate);
                     if side == store.source && state.colour().is_some() {
                         vertices.queues.frontier.set(slot);
                     }

@@ -81,7 +81,7 @@ fn news(inbox: &Inbox, side: Side) -> impl Iterator<Item = (u64, u64, bool)> {
 fn pair(vertices: &mut Vertices, slot: Slot, owner: Position) {
     vertices.table.set_state(slot, vertices.table.state(slot).matched_at(owner));
     vertices.queues.dirty.clear(slot);
-    vertices.table.prices_mut(slot).mate = Price::default();
+    vertices.table.set_mate_price(slot, Price::default());
 }
 
 fn free(vertices: &mut Vertices, slot: Slot) {

@@ -37,6 +37,8 @@ tally! {
     cover_by_rights by wrapping_add,
     /// A vertex cover: König's, from what the search has reached.
     cover_by_forest by wrapping_add,
+    /// A vertex cover: König's again, as far as the prices show it.
+    cover_by_prices by wrapping_add,
     /// Two vertex covers from [`cover::one_sided`](crate::cover::one_sided), or 0 until a storm or a second pass has counted them.
     cover_by_paired_lefts by wrapping_add,
     cover_by_paired_rights by wrapping_add,

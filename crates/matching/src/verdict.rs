@@ -66,7 +66,13 @@ impl Agreed {
     /// Ends the job if `grid` shows that its result is whole and provably good. Late is allowed; wrong is not.
     pub fn verdict(&mut self, measure: &Matching, grid: &Tally) -> Option<Outcome> {
         let Tally { edges, graph_digest, pairs: size, matching_digest, .. } = *grid;
-        let covers = [grid.cover_by_pairs, grid.cover_by_lefts, grid.cover_by_rights, grid.cover_by_forest];
+        let covers = [
+            grid.cover_by_pairs,
+            grid.cover_by_lefts,
+            grid.cover_by_rights,
+            grid.cover_by_forest,
+            grid.cover_by_prices,
+        ];
         // Deletions never raise the maximum, and an insert raises it by one at most.
         let carried = if grid.solved_edges == edges { size } else { self.upper_bound + grid.inserted };
         let counted = [

@@ -172,6 +172,29 @@ fn steered_walks_keep_up_with_large_jobs() {
     }
 }
 
+/// One block has three loads to a carrier and the other three carriers to a load, so counting either side proves little.
+#[test]
+fn prices_keep_the_bound_tight_and_true_under_a_stream() {
+    const SCARCE: u64 = 1000;
+    let (setup, coin) = (setup(9, (2, 3), 6 << 20), Coin::new(9));
+    let mut grid = Checked::new(setup);
+    let of_block = |i: u64| (i % (3 * SCARCE), coin.below(i, SCARCE));
+    let mirrored = |(left, right): Edge| (3 * SCARCE + right, SCARCE + left);
+    let edges = |range: std::ops::Range<u64>| inserts(range.map(of_block).flat_map(|edge| [edge, mirrored(edge)]));
+    grid.run(&edges(0..20_000));
+    grid.rest();
+    for job in 0..40 {
+        let mut updates: Vec<_> = grid.pairs.iter().step_by(50).map(|&(l, r)| Update::delete(l, r)).collect();
+        updates.extend(edges(20_000 + 20 * job..20_020 + 20 * job));
+        // Each of these joins two vertices that are in surplus, and so raises the maximum.
+        updates.extend(inserts((10 * job..10 * job + 10).map(|i| (i, SCARCE + i))));
+        grid.run(&updates);
+        // The load was solved exactly, so prices are learnt only once the stream begins.
+        assert!(job < 15 || grid.summary.upper_bound <= grid.maximum * 41 / 40, "job {job}: {:?}", grid.summary);
+        setup.grid.cells().for_each(|cell| drop(grid.grid.reload(cell)));
+    }
+}
+
 #[test]
 fn a_job_with_nothing_to_repair_takes_three_exchanges_and_asks_for_no_other() {
     let mut grid = Checked::new(setup(8, (2, 2), ROOMY));

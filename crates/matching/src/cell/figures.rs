@@ -3,7 +3,7 @@
 use super::MatchingCell;
 use crate::gather::Sent;
 use crate::layout::Side;
-use crate::search::forest;
+use crate::search::{forest, surplus};
 use crate::solver::Solved;
 use crate::store::Vertices;
 use crate::tally::Tally;
@@ -24,6 +24,7 @@ impl MatchingCell {
             cover_by_lefts: lefts.at_home + lefts.unsure,
             cover_by_rights: rights.at_home + rights.unsure,
             cover_by_forest: forest::cover(store),
+            cover_by_prices: surplus::cover(store),
             cover_by_paired_lefts: job.covers[Side::Left][0],
             cover_by_paired_rights: job.covers[Side::Right][0],
             cover_by_cheap_lefts: job.covers[Side::Left][1],

@@ -16,6 +16,7 @@ mod guests;
 mod pace;
 mod party;
 mod prices;
+pub mod surplus;
 mod walks;
 
 pub use forest::Forest;
@@ -124,4 +125,5 @@ pub fn hear(store: &mut Store, inbox: &Inbox, coin: Coin) {
     forest::hear(store, inbox, coin);
     guests::hear(store, inbox);
     prices::hear(store, inbox);
+    surplus::check(store);
 }

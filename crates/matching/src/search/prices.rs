@@ -9,7 +9,7 @@
 //! priced once from its neighbours, and a slow *sweep* goes round the rest. Each cell sends its share of the sum to the
 //! vertex's home, which broadcasts the price. The pair's owner passes it on to the mate's line.
 //!
-//! They are only hints: whatever does not fit in a message is dropped.
+//! Whatever does not fit in a message is dropped, so a price may be wrong. But it is the same all along its line.
 
 use roundhouse_model::Coin;
 use serde::{Deserialize, Serialize};
@@ -201,7 +201,7 @@ pub fn hear(store: &mut Store, inbox: &Inbox) {
             inbox.records::<Priced>(side),
             |priced| priced.vertex,
             |vertices, slot, Priced { price, .. }| {
-                vertices.table.prices_mut(slot).own = price;
+                vertices.set_price(side, slot, price);
                 if vertices.table.state(slot).owner() == Some(here) {
                     vertices.queues.repriced.set(slot);
                 }
@@ -210,7 +210,7 @@ pub fn hear(store: &mut Store, inbox: &Inbox) {
         store.sides[side].for_each_sure(
             inbox.records::<MatePriced>(side),
             |priced| priced.vertex,
-            |vertices, slot, MatePriced { price, .. }| vertices.table.prices_mut(slot).mate = price,
+            |vertices, slot, MatePriced { price, .. }| vertices.table.set_mate_price(slot, price),
         );
     }
 }

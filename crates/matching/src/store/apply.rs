@@ -88,6 +88,11 @@ impl Store {
                 if found[Side::Left].is_none() && found[Side::Right].is_some() { Side::Right } else { Side::Left };
             self.sides[side].queues.dirty.set(slots[side]);
         }
+        let is_out = |side: Side| self.sides[side].table.prices(slots[side]).own.is_out_of_cover(side);
+        // Many graphs have no surplus, and are spared the look at a price.
+        if self.sides[Side::Left].table.census().surplus > 0 && Side::BOTH.into_iter().all(is_out) {
+            self.sides[Side::Left].queues.exposed.set(slots[Side::Left]);
+        }
         if states[self.source].colour().is_some() && !states[self.source.other()].is_spoken_for() {
             self.sides[self.source].queues.frontier.set(slots[self.source]);
         }

@@ -1,10 +1,15 @@
 //! A vertex's weight in one byte. [`search::prices`](crate::search::prices) says what it is for.
 
+use crate::layout::Side;
 use crate::word::packed;
 
 const STEPS_PER_OCTAVE: u8 = 4;
 /// The price of a weight of one.
 const PAR: u8 = 176;
+/// A price this far above [`PAR`] shows a surplus. No edge is worth over one, so all its neighbours are as far below.
+const SURPLUS_STEPS: u8 = 32;
+/// Less a little, as prices overshoot and grow stale.
+const SCARCE_STEPS: u8 = 30;
 /// The bits of an `f32` grow by this much with each step, if the mantissa is taken for the rest of the logarithm.
 ///
 /// That is off by a tenth of an octave at most. Unlike the library's logarithm, it is the same on every machine.
@@ -30,6 +35,22 @@ packed! {
 impl Price {
     pub fn is_known(self) -> bool {
         self.steps > 0
+    }
+
+    #[inline]
+    pub fn is_surplus(self) -> bool {
+        self.steps >= PAR + SURPLUS_STEPS
+    }
+
+    #[inline]
+    pub fn is_scarce(self) -> bool {
+        self.is_known() && self.steps <= PAR - SCARCE_STEPS
+    }
+
+    /// Whether a vertex of `side` is left out of the cover of [`search::surplus`](crate::search::surplus).
+    #[inline]
+    pub fn is_out_of_cover(self, side: Side) -> bool {
+        if side == Side::Left { self.is_surplus() } else { !self.is_scarce() }
     }
 
     /// How many options the vertex has, as a logarithm in the same steps.

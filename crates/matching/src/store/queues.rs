@@ -25,14 +25,16 @@ pub struct Queues {
     pub holes: Marks,
     /// This cell owns the pairs of these, and has yet to tell the mates' lines their prices.
     pub repriced: Marks,
+    /// Every edge that the prices leave uncovered has an end in here.
+    pub exposed: Marks,
     /// The heads of these have the ghost of a broken pair.
     pub(super) haunted: Marks,
 }
 
 impl Queues {
-    pub(super) fn all(&mut self) -> [&mut Marks; 9] {
-        let Self { dirty, unasked, frontier, idle, young, party, holes, repriced, haunted } = self;
-        [dirty, unasked, frontier, idle, young, party, holes, repriced, haunted]
+    pub(super) fn all(&mut self) -> [&mut Marks; 10] {
+        let Self { dirty, unasked, frontier, idle, young, party, holes, repriced, exposed, haunted } = self;
+        [dirty, unasked, frontier, idle, young, party, holes, repriced, exposed, haunted]
     }
 
     /// Takes `slot` off every queue. Most are empty, and looking at each would be a cache miss.
@@ -43,8 +45,8 @@ impl Queues {
 
     /// Writes them in the order of [`Queues::all`].
     pub(super) fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        let Self { dirty, unasked, frontier, idle, young, party, holes, repriced, haunted } = self;
-        [dirty, unasked, frontier, idle, young, party, holes, repriced, haunted]
+        let Self { dirty, unasked, frontier, idle, young, party, holes, repriced, exposed, haunted } = self;
+        [dirty, unasked, frontier, idle, young, party, holes, repriced, exposed, haunted]
             .into_iter()
             .try_for_each(|queue| queue.save(saver))
     }

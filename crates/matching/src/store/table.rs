@@ -10,7 +10,7 @@ use roundhouse_model::Coin;
 use super::index::Index;
 use super::marks::{Gaps, Marks};
 use super::paged::Paged;
-use super::{BUNCH, Prices, SLOTS_MAX, Slot, State, refill};
+use super::{BUNCH, Price, Prices, SLOTS_MAX, Slot, State, refill};
 use crate::checkpoint::{Loader, Saver, ensure};
 
 /// Counts over one side's records, from which the vertex covers are added up.
@@ -22,9 +22,23 @@ pub struct Census {
     pub reached_at_home: u64,
     /// Vertices that their homes may not have heard of.
     pub unsure: u64,
+    /// Vertices whose prices show a surplus.
+    pub surplus: u64,
+    /// Those of them whose home this is, and the scarce ones likewise.
+    pub surplus_at_home: u64,
+    pub scarce_at_home: u64,
 }
 
 impl Census {
+    /// A record is a home's for all its life, so this need not follow changes of state.
+    #[inline]
+    fn count_price(&mut self, state: State, price: Price, times: i64) {
+        let add = |sum: &mut u64, counted: bool| *sum = sum.wrapping_add_signed(times * i64::from(counted));
+        add(&mut self.surplus, price.is_surplus());
+        add(&mut self.surplus_at_home, state.is_home() && price.is_surplus());
+        add(&mut self.scarce_at_home, state.is_home() && price.is_scarce());
+    }
+
     #[inline]
     fn count(&mut self, state: State, times: i64) {
         let add = |sum: &mut u64, counted: bool| *sum = sum.wrapping_add_signed(times * i64::from(counted));
@@ -144,8 +158,15 @@ impl Table {
     }
 
     #[inline]
-    pub fn prices_mut(&mut self, slot: Slot) -> &mut Prices {
-        &mut self.prices[slot]
+    pub(super) fn set_price(&mut self, slot: Slot, price: Price) {
+        self.census.count_price(self.states[slot], self.prices[slot].own, -1);
+        self.census.count_price(self.states[slot], price, 1);
+        self.prices[slot].own = price;
+    }
+
+    #[inline]
+    pub fn set_mate_price(&mut self, slot: Slot, price: Price) {
+        self.prices[slot].mate = price;
     }
 
     pub fn census(&self) -> Census {
@@ -174,6 +195,7 @@ impl Table {
     #[inline]
     pub(super) fn vacate(&mut self, slot: Slot) {
         self.index.remove(self.hash(self.ids[slot]), slot);
+        self.census.count_price(self.states[slot], self.prices[slot].own, -1);
         self.census.count(self.states[slot], -1);
         (self.ids[slot], self.states[slot], self.prices[slot]) = Default::default();
     }
@@ -208,7 +230,10 @@ impl Table {
         (self.ids, self.states, self.prices) = (Paged::load(loader)?, Paged::load(loader)?, Paged::load(loader)?);
         ensure([self.ids.len(), self.states.len(), self.prices.len()] == [slots; 3], "its vertices do not add up")?;
         self.rebuild_index(|slot| vacant.has(slot));
-        (0..slots).filter(|&slot| !vacant.has(slot)).for_each(|slot| self.census.count(self.states[slot], 1));
+        for slot in (0..slots).filter(|&slot| !vacant.has(slot)) {
+            self.census.count(self.states[slot], 1);
+            self.census.count_price(self.states[slot], self.prices[slot].own, 1);
+        }
         Ok(())
     }
 }

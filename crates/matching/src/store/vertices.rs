@@ -6,8 +6,9 @@ use roundhouse_model::Coin;
 
 use super::marks::Marks;
 use super::queues::Queues;
-use super::{Adjacency, BUNCH, Link, SLOTS_MAX, Slot, State, Table};
+use super::{Adjacency, BUNCH, Link, Price, SLOTS_MAX, Slot, State, Table};
 use crate::checkpoint::{Loader, Saver, ensure};
+use crate::layout::Side;
 
 /// The marks grow by this many slots at a time.
 const MARKS_STEP: usize = 2048;
@@ -88,6 +89,15 @@ impl Vertices {
             }
         });
         visit_bunch(&mut bunch);
+    }
+
+    /// Sets the price of a vertex of this `side`. All the cells of its line must, at the same step.
+    #[inline]
+    pub fn set_price(&mut self, side: Side, slot: Slot, price: Price) {
+        if price.is_out_of_cover(side) && !self.table.prices(slot).own.is_out_of_cover(side) {
+            self.queues.exposed.set(slot);
+        }
+        self.table.set_price(slot, price);
     }
 
     /// Makes a record for an id that has none.

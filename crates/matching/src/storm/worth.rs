@@ -57,11 +57,11 @@ impl<'a> Worth<'a> {
         let (table, mut sums) = (&mut store.sides[chosen].table, vec![0.0; weighed.iter().len()]);
         for slot in 0..table.slots() {
             if table.state(slot).status() == Status::Free {
-                table.prices_mut(slot).mate = table.prices(slot).own;
+                table.set_mate_price(slot, table.prices(slot).own);
             }
         }
         weighed.meet(chosen, inbox, |number, _, _, note| sums[number] += Price { steps: note.score }.weight().recip());
-        weighed.iter().zip(sums).for_each(|((slot, _), sum)| table.prices_mut(slot).mate = inverse(sum));
+        weighed.iter().zip(sums).for_each(|((slot, _), sum)| table.set_mate_price(slot, inverse(sum)));
     }
 
     /// A newcomer among priced choosers counts for nothing, as any guess could be wrong a thousandfold.
