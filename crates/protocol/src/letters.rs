@@ -150,11 +150,3 @@ impl Piece {
     /// The size of every piece but the last.
     pub const BYTES_MAX: u64 = 120 << 10;
 }
-
-/// From the first twin to the second: all its letters of one round.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Passed(pub Vec<Post>);
-
-impl Notice for Passed {
-    const KIND: u8 = 59;
-}

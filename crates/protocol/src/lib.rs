@@ -32,7 +32,7 @@ pub use changes::PackedChanges;
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
 pub use heartbeat::{Beacon, Bulletin, DatedPulse, Heartbeats, Holders, Pulse};
 pub use leader::{Leadership, LogClient, WhoLeads};
-pub use letters::{FetchPiece, Letter, Page, Passed, Piece, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
+pub use letters::{FetchPiece, Letter, Page, Piece, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use news::{Amendment, BoardNews};
 pub use read::{
     GetStatus, GetVitals, Lookup, MeasureStatus, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status,

@@ -62,14 +62,6 @@ pub(crate) async fn run(
     let mut copy = Copy { site, desk, id, state: Arc::new(Mutex::new(state)), poster, collector };
     let reporter = (id == REPORTING_CELL).then(|| Reporter::start(site.clone()));
     loop {
-        if after.0 % 10 == 0
-            && let Ok(stat) = std::fs::read_dir("/proc/self/task")
-        {
-            let read =
-                |task: io::Result<std::fs::DirEntry>| std::fs::read_to_string(task.ok()?.path().join("schedstat")).ok();
-            let cpu_ns: u64 = stat.filter_map(|task| read(task)?.split(' ').next()?.parse::<u64>().ok()).sum();
-            tracing::info!("trial {} {} {} {cpu_ns}", desk.measure.0, after.0, crate::mail::is_one_plane(after));
-        }
         let began = Instant::now();
         let (job, last_page, idle) = copy.take_pages(after).await;
         let (outcome, exchanges) = copy.run_rounds(after, job, last_page).await?;

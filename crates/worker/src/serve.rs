@@ -40,9 +40,6 @@ pub(crate) fn register(site: &Arc<Site>) {
     });
     site.host.listen(with(&server, Server::take_letter));
     site.host.listen(with(&server, Server::hear_twin));
-    site.host.listen(with(&server, |server, roundhouse_protocol::Passed(posts)| {
-        posts.into_iter().for_each(|post| server.clone().take_letter(post));
-    }));
     site.host.serve(with(&server, Server::resend));
     site.host.serve(with(&server, Server::piece));
     site.host.serve(with(&server, Server::lookup));

@@ -102,14 +102,6 @@ impl<'a> Collector<'a> {
         self.stocks.tidy();
         self.plane.refresh(self.site, self.desk);
         let (bodies, ready_at) = loop {
-            let leads = self.plane.leads_at(stamp);
-            if leads == Some(true)
-                && let Some(letters) = inbox.mailbox.lock().wanted_letters()
-            {
-                let route = |from| Route { measure: self.desk.measure, from, to: self.cell };
-                let posts = letters.into_iter().map(|(from, letter)| roundhouse_protocol::Post(route(from), letter));
-                self.site.host.tell(self.plane.twins.iter().copied(), &roundhouse_protocol::Passed(posts.collect()));
-            }
             if let Some(taken) = inbox.mailbox.lock().take() {
                 break taken;
             }
@@ -117,7 +109,7 @@ impl<'a> Collector<'a> {
             // A page is a single letter, and an answer may come from any copy.
             let is_calm_round = matches!(stamp.stage, Stage::Round(_)) && !self.chase.has_asked();
             let awaited = inbox.mailbox.lock().awaited();
-            self.hush(|sender| is_calm_round && leads != Some(false) && Some(sender) != awaited);
+            self.hush(|sender| is_calm_round && Some(sender) != awaited);
             let overdue = async {
                 sleep_until(look_again_at).await;
                 if stamp.stage == Stage::Page(0) {

@@ -122,11 +122,6 @@ impl Mailbox {
         self.heard.iter().filter(|(_, heard)| heard.after > self.wanted.after.next()).map(|(&from, _)| from)
     }
 
-    pub(super) fn wanted_letters(&self) -> Option<Vec<(Sender, Letter)>> {
-        let letter = |&from: &Sender| (from, self.letters[&(self.wanted, from)].letter.clone());
-        self.is_complete().then(|| self.senders.iter().map(letter).collect())
-    }
-
     fn is_complete(&self) -> bool {
         !self.is_taken && self.missing.is_empty()
     }

@@ -9,5 +9,4 @@ mod round_trip;
 mod stock;
 
 pub(crate) use collect::{Collector, Inbox};
-pub(crate) use plane::is_one_plane;
 pub(crate) use post::{Poster, Twin};

@@ -15,7 +15,6 @@ pub(super) struct Plane {
     pub(super) twins: Vec<NodeId>,
     /// Whether it shares the posting with one twin.
     pub(super) is_paired: bool,
-    is_first: bool,
     /// One for each of the desk's receivers.
     pub(super) ways: Vec<Way>,
     /// The nodes that send this one next to nothing but a round's letters, each with the cell that it runs.
@@ -31,19 +30,7 @@ pub(super) struct Way {
     pub(super) other: Option<NodeId>,
 }
 
-/// A trial, with no care for failures: in every other ten jobs, only first twins exchange letters.
-pub(crate) fn is_one_plane(after: roundhouse_model::Batch) -> bool {
-    static IS_ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ROUNDHOUSE_TRIAL").is_ok());
-    *IS_ON && after.0 > 60 && after.0 / 10 % 2 == 1
-}
-
 impl Plane {
-    /// In a round with one plane, whether this copy is in it.
-    pub(super) fn leads_at(&self, stamp: roundhouse_protocol::Stamp) -> Option<bool> {
-        let is_round = matches!(stamp.stage, roundhouse_protocol::Stage::Round(_));
-        (self.is_paired && is_round && is_one_plane(stamp.after)).then_some(self.is_first)
-    }
-
     /// Follows the newest board.
     pub(super) fn refresh(&mut self, site: &Site, desk: &Desk) {
         site.with_whole_board(|board| {
@@ -70,14 +57,7 @@ impl Plane {
         let nodes = partners.filter(|&(_, cell)| cell != desk.sender).chain(twins.iter().map(|&it| (it, desk.sender)));
         let may_doze = is_first_cell(board, here, desk.measure);
         let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(board, node)).collect();
-        Self {
-            board_version: board.version,
-            twins,
-            is_paired: place.is_some(),
-            is_first: place == Some(0),
-            ways,
-            quiet,
-        }
+        Self { board_version: board.version, twins, is_paired: place.is_some(), ways, quiet }
     }
 }
 

@@ -83,10 +83,7 @@ impl<'a> Poster<'a> {
         }
 
         plane.refresh(site, desk);
-        if plane.leads_at(stamp) == Some(false) {
-            return;
-        }
-        let is_twin_ahead = twin_posted >= Some(stamp) || plane.leads_at(stamp).is_some();
+        let is_twin_ahead = twin_posted >= Some(stamp);
         let is_twin_trusted = is_twin_ahead || !desk.twin.is_late.load(Ordering::Relaxed);
         let mut withheld = Vec::new();
         for (way, letter) in plane.ways.iter().zip(letters).filter(|(way, _)| is_wanted(desk, way.to, stamp)) {
