@@ -27,6 +27,9 @@ pub struct Cluster {
     pub round_delay_ms: u64,
     /// Whether a batch closes only when a client asks.
     pub manual_batches: bool,
+    /// The least time between two batches. A longer one saves CPU and costs freshness. Unset, it is 100.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub batch_pause_ms: Option<u64>,
     /// Whether each matching cell runs on two nodes. Unset, it does from eight nodes up.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub twins: Option<bool>,
@@ -131,6 +134,7 @@ impl Default for Cluster {
             memory_bytes: 64 * MIB,
             round_delay_ms: 0,
             manual_batches: false,
+            batch_pause_ms: None,
             twins: None,
             epsilon_thousandths: 100,
             checkpoint_every_bytes: None,

@@ -45,7 +45,7 @@ async fn close_batches(office: Arc<Office>) {
         let turn = office.lead(|ledger, tenure| {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
-            (Pace { wants_room }.turn(ledger, now_ms), now_ms)
+            (Pace { wants_room, pause_ms: office.plan.cluster().batch_pause_ms }.turn(ledger, now_ms), now_ms)
         });
         let pause = match turn {
             Ok((Turn::Close(closing), _)) => {

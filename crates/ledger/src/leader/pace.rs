@@ -15,7 +15,10 @@ use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
 
 /// The least time between two closes, as every job costs each cell a few rounds of messages however small it is.
 const CLOSE_PAUSE_MS: u64 = 100;
-/// The same while the log cannot be cut and is running out of entries, as on three nodes with one down.
+/// What an operator may set it to. A minute's results must fit their cap, and a second leaves time for a fault.
+const CLOSE_PAUSE_MS_MIN: u64 = 20;
+const CLOSE_PAUSE_MS_MAX: u64 = 1_000;
+/// The least pause while the log cannot be cut and is running out of entries, as on three nodes with one down.
 const SPARING_PAUSE_MS: u64 = 500;
 /// The same for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
@@ -25,6 +28,8 @@ const SKIPPING_PAUSE_MS: u64 = 1_000;
 pub struct Pace {
     /// Whether an insert is waiting for room that only checkpoints can free.
     pub wants_room: bool,
+    /// The least time between two closes, if the operator has set it.
+    pub pause_ms: Option<u64>,
 }
 
 /// What to do about the open batch.
@@ -46,7 +51,8 @@ impl Pace {
         }
         let is_bound = |&measure: &MeasureId| ledger.track(measure).policy.every_batch;
         let wanted = ledger.measures().filter_map(|measure| self.wants_job_ms(ledger, measure)).min();
-        let pause_ms = if ledger.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS };
+        let least_ms = if ledger.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS_MIN };
+        let pause_ms = self.pause_ms.unwrap_or(CLOSE_PAUSE_MS).clamp(least_ms, CLOSE_PAUSE_MS_MAX);
         let free = ledger.measures().filter(is_bound).map(|measure| free_ms(ledger.track(measure), pause_ms));
         match wanted.map(|wanted_ms| free.fold(wanted_ms, u64::max)) {
             None | Some(u64::MAX) => Turn::Rest,

@@ -113,4 +113,7 @@ fn empty_batches_close_while_the_cells_have_work_left() {
     unfinished.outcome.unfinished = true;
     bench.commit(Command::Publish(unfinished));
     assert_eq!(Pace::default().turn(&bench.ledger, 0), Turn::WaitUntil(100));
+    for (set_ms, at_ms) in [(0, 20), (250, 250), (u64::MAX, 1_000)] {
+        assert_eq!(Pace { pause_ms: Some(set_ms), ..Pace::default() }.turn(&bench.ledger, 0), Turn::WaitUntil(at_ms));
+    }
 }

@@ -21,6 +21,9 @@ pub struct Settings {
     /// Closes a batch only on `POST /v1/batches`.
     #[arg(long)]
     pub manual_batches: bool,
+    /// The least time between two batches, from 20ms to 1s. A longer one saves CPU and costs freshness [default: 100ms].
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub batch_pause: Option<Duration>,
     /// Whether each matching cell runs on two nodes [default: on from eight nodes up].
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub twins: Option<bool>,
@@ -42,11 +45,13 @@ impl Settings {
     /// `cluster`, with the settings that were given.
     pub(super) fn applied_to(&self, cluster: Cluster) -> Cluster {
         let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64());
+        let ms = |time: Option<Duration>| time.map(|time| time.as_millis() as u64);
         Cluster {
             seed: self.seed.unwrap_or(cluster.seed),
             memory_bytes: bytes(self.memory).unwrap_or(cluster.memory_bytes),
-            round_delay_ms: self.round_delay.map_or(cluster.round_delay_ms, |delay| delay.as_millis() as u64),
+            round_delay_ms: ms(self.round_delay).unwrap_or(cluster.round_delay_ms),
             manual_batches: self.manual_batches || cluster.manual_batches,
+            batch_pause_ms: ms(self.batch_pause).or(cluster.batch_pause_ms),
             twins: self.twins.or(cluster.twins),
             epsilon_thousandths: self.epsilon_thousandths.unwrap_or(cluster.epsilon_thousandths),
             checkpoint_every_bytes: bytes(self.checkpoint_every).or(cluster.checkpoint_every_bytes),
