@@ -10,7 +10,7 @@
 //!
 //! let plan = Arc::new(Plan::new(&Cluster::of_size(1))?);
 //! let measures = Measures::new(&plan);
-//! let routes = World::new(1).start(NodeId(0), |host| Node { host, plan, measures }.start());
+//! let routes = World::new(1).start(NodeId(0), |host| Node { host, plan, measures }.start().routes);
 //! assert!(routes.is_some(), "a cluster's only node serves clients");
 //! # Ok::<(), roundhouse_plan::PlanError>(())
 //! ```
@@ -73,9 +73,17 @@ pub struct Node {
     pub measures: Measures,
 }
 
+/// What a node that has started leaves to its process.
+pub struct Started {
+    /// A gateway's routes, for the caller to serve.
+    pub routes: Option<Router>,
+    /// Whether the cluster has had nothing to do for a while.
+    pub is_at_rest: watch::Receiver<bool>,
+}
+
 impl Node {
-    /// Starts the parts that the node's roles call for. A gateway's routes are returned, for the caller to serve.
-    pub fn start(self) -> Option<Router> {
+    /// Starts the parts that the node's roles call for.
+    pub fn start(self) -> Started {
         let Self { host, plan, measures } = self;
         let (cluster, roles) = (plan.cluster(), plan.roles(host.id()));
         cluster.nodes.iter().for_each(|node| host.net().learn(node.id, &node.address));
@@ -93,7 +101,7 @@ impl Node {
                 host: host.clone(),
                 log: log.clone(),
                 board: board.clone(),
-                is_at_rest,
+                is_at_rest: is_at_rest.clone(),
                 measures: measures.all(),
                 round_delay: Duration::from_millis(cluster.round_delay_ms),
             })
@@ -116,6 +124,6 @@ impl Node {
         });
         let (matching, betweenness) = (measures.matching, Some(measures.betweenness as _));
         let gateway = roundhouse_gateway::Parts { host, plan, log, board, caught_up, matching, betweenness };
-        roles.gateway.then(|| roundhouse_gateway::router(gateway))
+        Started { routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)), is_at_rest }
     }
 }

@@ -69,7 +69,7 @@ impl Machines {
             return;
         }
         let (plan, measures) = (self.plan.clone(), Measures::new(self.replay_plan.as_ref().unwrap_or(&self.plan)));
-        let boot = |host| Node { host, plan, measures }.start();
+        let boot = |host| Node { host, plan, measures }.start().routes;
         self.routes.extend(self.world.start(node, boot).map(|routes| (node, routes)));
         self.world.set_slowness(node, self.slowness_ms);
     }

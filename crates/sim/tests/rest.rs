@@ -62,3 +62,21 @@ fn a_copy_that_missed_a_job_at_rest_catches_up() {
     sim.await_health();
     sim.finish().unwrap();
 }
+
+#[test]
+fn the_loss_of_the_leader_or_a_deputy_at_rest_makes_no_other_node_look_lost() {
+    const DEPUTY: NodeId = NodeId(35);
+    for seed in 0..4 {
+        let (mut sim, _) = resting(seed);
+        let lost = if seed % 2 == 0 { sim.await_health().leader.unwrap() } else { DEPUTY };
+        sim.machines.world.partition(&[lost], &sim.machines.nodes());
+        sim.run_for(3 * SECOND);
+        let gateway = NodeId(u32::from(lost == NodeId(0)));
+        for _ in 0..20 {
+            let Answer::Health(health) = sim.ask(gateway, Ask::Status) else { panic!("seed {seed}: no status") };
+            let names_it = |problem: &String| problem.contains(&format!("[{lost}]")) || problem.contains("log node");
+            assert!(health.problems.iter().all(names_it), "seed {seed}: {:?}", health.problems);
+            sim.run_for(SECOND / 10);
+        }
+    }
+}

@@ -82,7 +82,7 @@ pub(super) fn http() -> Target {
         let plan = Arc::new(Plan::new(&Cluster::of_size(1)).expect("one node is a cluster"));
         let ((host, _), (listener, address)) = (start_host(&folder, 0).await, listen().await);
         let (limits, disk, measures) = (Limits::of(&plan, host.id()), host.disk().clone(), Measures::new(&plan));
-        let routes = Node { host, plan, measures }.start().expect("a cluster's only node serves clients");
+        let routes = Node { host, plan, measures }.start().routes.expect("a cluster's only node serves clients");
         let tokens = Keys::at(folder.path()).tokens().expect("they were just written");
         tokio::spawn(serve(listener, guarded(routes, tokens), limits, disk));
         while !exchange(&address, b"GET /healthz HTTP/1.0\r\n\r\n").await.starts_with(b"HTTP/1.1 200") {}

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use roundhouse_host::Host;
 use roundhouse_plan::budget::MIB;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::system::{self, Heap};
@@ -23,10 +24,13 @@ const HEADROOM_BYTES_MIN: u64 = 24 * MIB;
 /// The pause after a refusal doubles up to this. The heap may just have shrunk, or the kernel may never be able to.
 const REFUSAL_PAUSE_MAX: Duration = Duration::from_secs(60);
 
-/// Runs for ever. `memory_bytes` is the node's cap.
-pub(super) async fn look_after(host: Host, memory_bytes: u64) {
+/// Runs for ever, except while `is_at_rest`. `memory_bytes` is the node's cap.
+pub(super) async fn look_after(host: Host, memory_bytes: u64, mut is_at_rest: Option<watch::Receiver<bool>>) {
     let (mut huge_end, mut next_try, mut refusal_pause) = (0, Instant::now(), Duration::ZERO);
     loop {
+        if let Some(is_at_rest) = &mut is_at_rest {
+            let _or_shutting_down = is_at_rest.wait_for(|is_at_rest| !is_at_rest).await.is_err();
+        }
         sleep(LOOK_PAUSE).await;
         let room_bytes = || memory_bytes.saturating_sub(host.vitals().resident_bytes);
         let pages = system::heap().filter(|_| Instant::now() >= next_try).and_then(|it| huge_pages(&it, room_bytes));

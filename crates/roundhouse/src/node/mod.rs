@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use roundhouse_machine::{EventLoop, Folder, FolderError, Identity, Port, Thrift};
 use roundhouse_model::NodeId;
-use roundhouse_node::{Measures, Node};
+use roundhouse_node::{Measures, Node, Started};
 use roundhouse_plan::Plan;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -108,9 +108,10 @@ impl Run {
         let (measures, disk) = (Measures::new(&plan), host.disk().clone());
         let plan = Arc::new(plan);
         tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
-        // A task, so that it also goes on during a long step.
-        tokio::spawn(heap::look_after(host.clone(), plan.cluster().memory_bytes));
-        let routes = Node { host, plan, measures }.start();
+        let memory_bytes = plan.cluster().memory_bytes;
+        let Started { routes, is_at_rest } = Node { host: host.clone(), plan, measures }.start();
+        // A task, so that it also goes on during a long step. Readers keep the other roles busy even at rest.
+        tokio::spawn(heap::look_after(host, memory_bytes, roles.is_only_worker().then_some(is_at_rest)));
         if let Some((routes, http)) = routes.zip(http) {
             tokio::spawn(http.serve(routes, disk));
         }

@@ -126,6 +126,8 @@ pub(crate) async fn keep(site: &Arc<Site>) {
         }
         if duties.iter().all(|&which| site.shelf.is_held(which)) {
             let _ = timeout(REST_PAUSE, boards.changed()).await;
+            // Either of those ends the cluster's rest: a file that is dropped shows in the pulse.
+            site.stirring().await;
         }
     }
 }
