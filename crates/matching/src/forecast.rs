@@ -42,7 +42,6 @@ pub enum Outlook {
     /// Wait so many steps, until its broken pairs and its new vertices are known.
     Drain(u64),
     Weigh,
-    /// Bid, as all rows have seen it coming and have weighed.
     Bid,
 }
 
@@ -60,8 +59,7 @@ pub struct Forecast {
 impl Forecast {
     /// The weather of the job whose first step had this tally.
     pub fn weather(&self, opening: &Tally) -> Weather {
-        let broken_at_worst = opening.broken_max * self.layout.grid.cell_count() as u64;
-        let is_storm = opening.unannounced > 0 || self.is_swamped_by(broken_at_worst) || self.is_great(opening);
+        let is_storm = opening.stormy_rows > 0 || self.is_great(opening);
         let is_renewed = opening.edges > SMALL_EDGES_MAX && opening.inserted > self.edges / EDGES_PER_INSERT;
         // A lone cell has nobody to ship to.
         if (is_storm || is_renewed)
@@ -71,21 +69,14 @@ impl Forecast {
             return Weather::Whole;
         }
         if is_storm {
-            // No row is likely to have seen an eighth less than its share.
-            let has_weighed = opening.unannounced == 0 && self.is_swamped_by(opening.broken - opening.broken / 8);
-            return Weather::Storm(match self.drains(opening) {
-                0 if has_weighed => Outlook::Bid,
-                0 => Outlook::Weigh,
-                steps => Outlook::Drain(steps),
-            });
+            return Weather::Storm(self.outlook(opening));
         }
         if self.is_calm(opening) { Weather::Calm } else { Weather::Rough }
     }
 
     /// The weather that one `row`'s tally suggests, a step before the grid's is known. Rows may differ.
     ///
-    /// If it says a storm, [`Forecast::weather`] is sure to follow with one, or with `Whole`. So it goes by the broken pairs
-    /// alone, as a hub's inserts all fall in one row.
+    /// If any says a storm, the grid follows. So that goes by the broken pairs alone, as a hub's inserts all fall in one row.
     pub fn guess(&self, row: &Tally) -> Weather {
         let rows = u64::from(self.layout.grid.rows);
         let [broken, inserted, dirty] = [row.broken, row.inserted, row.dirty].map(|figure| figure * rows);
@@ -133,13 +124,19 @@ impl Forecast {
         matters && seen_in_place.max(inserted.min(dirty * EDGES_PER_FREED)) > self.table_edges(self.line_bytes)
     }
 
-    /// How many steps must pass after the second until the broken pairs and the new vertices are known.
-    fn drains(&self, opening: &Tally) -> u64 {
-        let for_news =
-            opening.unannounced.div_ceil((news_quota_bytes(self.layout.grid, self.line_bytes) / Paired::BYTES) as u64);
-        let for_answers = self.is_great(opening) && opening.unasked > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
-        // The second step has taken its part of both.
-        for_news.saturating_sub(1).max(for_answers.into())
+    /// What a storm with this `opening` tally does in its third step.
+    fn outlook(&self, opening: &Tally) -> Outlook {
+        let quota = news_quota_bytes(self.layout.grid, self.line_bytes) / Paired::BYTES;
+        let is_great = self.is_great(opening);
+        let awaits_answers = is_great && opening.unasked > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
+        // The second step has taken its part of the news and the asks.
+        match opening.unannounced.div_ceil(quota as u64).saturating_sub(1).max(awaits_answers.into()) {
+            // New pairs that take long to announce leave no time to weigh.
+            0 if is_great && opening.inserted.min(opening.dirty) > self.news_pairs() => Outlook::Bid,
+            0 if opening.stormy_rows == self.layout.grid.rows.into() && opening.unannounced == 0 => Outlook::Bid,
+            0 => Outlook::Weigh,
+            steps => Outlook::Drain(steps),
+        }
     }
 
     /// How many pairs one exchange can tell of, in the whole grid.

@@ -54,8 +54,8 @@ tally! {
     inserted_max by max,
     /// Pairs whose edges this job deleted.
     broken by wrapping_add,
-    /// The most of them in one cell.
-    broken_max by max,
+    /// Rows that have guessed a storm from them. A row adds this to its sum.
+    stormy_rows by wrapping_add,
     /// The most that one cell has still to announce.
     unannounced by max,
     /// New vertices whose homes are still to be asked about them.

@@ -3,6 +3,8 @@
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
+use std::collections::BTreeSet;
+
 use common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::{Update, mix};
 use roundhouse_workload::{Workload, adversarial};
@@ -81,11 +83,31 @@ fn a_great_batch_on_a_modest_graph_is_solved_whole_in_six_exchanges() {
     }
 }
 
+/// Nearly all the edges of this graph are mistakes, and a solver can hold a twentieth of them.
+#[test]
+fn the_result_of_a_great_storm_is_near_the_maximum_and_undoes_no_pair() {
+    for shape in [(2, 3), (5, 5)] {
+        let mut workload = Workload::dense(400_000, 2);
+        let mut grid = loaded(shape, 3 << 20, &mut workload);
+        grid.rest();
+        for step in [1, 2] {
+            let storm: BTreeSet<_> = grid.pairs.iter().copied().step_by(step).collect();
+            let spared = &grid.pairs - &storm;
+            let updates: Vec<_> = storm.iter().map(|&(left, right)| Update::delete(left, right)).collect();
+            // It takes seven if only some of the rows have seen it coming.
+            assert!(grid.run(&updates).exchanges <= 7);
+            assert!(grid.quality() >= 0.95 && spared.is_subset(&grid.pairs), "{shape:?}: {}", grid.quality());
+        }
+    }
+}
+
 /// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
-/// The smallest grids cannot spread that much news in time, and get what a manual batch is sure to hold.
+/// One row cannot spread that much news in time, and gets what a manual batch is sure to hold.
 #[test]
 fn deleting_pairs_again_and_again_never_takes_over_nine_exchanges() {
-    for (shape, count) in [((2, 2), 4000), ((3, 3), 4000), ((4, 6), 10_000), ((9, 9), 10_000)] {
+    for (shape, count) in
+        [((1, 3), 4000), ((2, 2), 10_000), ((2, 3), 10_000), ((3, 3), 10_000), ((4, 6), 10_000), ((9, 9), 10_000)]
+    {
         for (number, graph) in
             [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered].into_iter().enumerate()
         {

@@ -33,7 +33,6 @@ impl MatchingCell {
             inserted: job.inserted,
             inserted_max: job.inserted,
             broken: job.broken,
-            broken_max: job.broken,
             dirty,
             sampled: sent.edges,
             tables: sent.tables,

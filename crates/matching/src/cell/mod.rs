@@ -12,6 +12,7 @@ use roundhouse_model::{CellId, Coin, Round, Update};
 use roundhouse_rounds::{Cell, Moment, Step, View};
 
 use crate::checkpoint::{Loader, Saver};
+use crate::forecast::Weather;
 use crate::homes::{self, Lookups};
 use crate::mail::{Inbox, Outbox};
 use crate::schedule::{Schedule, Stage};
@@ -66,9 +67,9 @@ impl MatchingCell {
     fn exchange(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
         let coin = self.measure.job_coin(at.batch);
         let inbox = Inbox::new(&self.store.layout, self.store.here, messages);
-        let heard = Heard::of(&inbox);
+        let mut heard = Heard::of(&inbox);
         self.job.inserted_max = self.job.inserted_max.max(self.job.inserted).max(heard.grid.inserted_max);
-        self.move_on(at.round, coin, &heard);
+        self.move_on(at.round, coin, &mut heard);
         let stage = self.job.schedule.stage;
         self.hear(&inbox, coin, view);
         let mut outbox = self.outbox();
@@ -100,13 +101,14 @@ impl MatchingCell {
     }
 
     /// Finds out what this step is for.
-    fn move_on(&mut self, round: Round, coin: Coin, heard: &Heard) {
+    fn move_on(&mut self, round: Round, coin: Coin, heard: &mut Heard) {
         if round == Round(0) {
             self.job.schedule = Schedule::start(self.store.layout.grid, self.agreed.is_flowing(&self.measure));
             return self.open(coin);
         }
         let forecast = self.agreed.forecast(&self.measure, self.line_bytes());
         let weather = if round == Round(1) { forecast.guess(&heard.row) } else { forecast.weather(&heard.grid) };
+        heard.row.stormy_rows = u64::from(round == Round(1) && matches!(weather, Weather::Storm(_)));
         self.job.schedule.advance(weather, &forecast, &heard.grid);
         if !matches!(self.job.schedule.stage, Stage::Bid | Stage::Visit) {
             self.job.notes = Notes::default();

@@ -15,6 +15,8 @@ use crate::{cover, news};
 
 /// The key of a job's coin for a storm's choices. The passes have the keys from 0 up.
 const STORM: u64 = u64::MAX;
+/// With more edges to a pair, a cover that each cell makes alone has most free vertices several times.
+const SPARSE_EDGES_PER_PAIR: u64 = 16;
 
 impl MatchingCell {
     /// Does one step of a storm, and returns this cell's tally of it. The searches stand still.
@@ -55,9 +57,11 @@ impl MatchingCell {
 
     fn bid(&mut self, venue: &Venue, spare_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Tally {
         Worth::learn(&mut self.store, venue.chooser.other(), &std::mem::take(&mut self.job.notes), inbox);
-        // A storm may lower the maximum, and then only these covers show that the pass is enough.
-        let scratch_bytes = self.line_bytes().min(spare_bytes);
-        self.job.covers = Side::BOTH.map(|side| cover::one_sided(&self.store, side, scratch_bytes));
+        // A storm may lower the maximum of a sparse graph by much, and then only these covers show that the pass is enough.
+        if self.job.schedule.pass > 0 || self.agreed.edges <= SPARSE_EDGES_PER_PAIR * self.agreed.pairs {
+            let scratch_bytes = self.line_bytes().min(spare_bytes);
+            self.job.covers = Side::BOTH.map(|side| cover::one_sided(&self.store, side, scratch_bytes));
+        }
         if self.job.schedule.pass > 0 {
             self.store.clean();
         }

@@ -12,6 +12,8 @@ pub const PATH_PAIRS_MAX: u32 = 64;
 pub const PHASES_MAX: usize = 64;
 /// This share of the phases come first and take only the shortest paths, which undo the fewest pairs.
 const PHASES_PER_SHORT: u32 = 8;
+/// So many choosers in a row take their turn together, as their edges lie together in memory.
+const CHOOSERS_PER_TURN: u32 = 8;
 
 pub struct Augmented {
     /// Each chooser's new mate.
@@ -57,7 +59,9 @@ pub fn augment_from(graph: &Subgraph, mates: Mates, phases_max: usize) -> Augmen
     let choosers = mates.of_choosers.len();
     let mut queue = Vec::with_capacity(choosers);
     queue.extend((0..choosers as u32).filter(|&chooser| mates.of_choosers[chooser as usize] == NONE));
-    queue.sort_unstable_by_key(|&chooser| (graph.choosers.plenty[chooser as usize], chooser));
+    // Choosers are numbered sender by sender. If the first always won, its cell would come to own most of the pairs.
+    let turn = |chooser: u32| (chooser / CHOOSERS_PER_TURN).reverse_bits();
+    queue.sort_unstable_by_key(|&chooser| (graph.choosers.plenty[chooser as usize], turn(chooser), chooser));
     let mut phases = Phases { graph, layers: vec![NONE; choosers], mates, pairs_max: 0 };
     let mut is_maximum = false;
     let phases_max = phases_max.min(PHASES_MAX) as u32;

@@ -6,19 +6,19 @@ use crate::mail::{Inbox, Outbox};
 use crate::records::Expected;
 use crate::store::{Slot, Status, Store};
 
-/// Luck breaks ties, by raising a bid up to this share.
-const LUCK_MAX: f32 = 0.1;
+/// A score is the logarithm of a bid's worth, in eighths of an octave from this worth up.
+const WORTH_MIN: f32 = 1.0 / (1 << 24) as f32;
+const BITS_PER_SCORE: u32 = 1 << 20;
 
 /// Broadcasts this cell's best bids.
 pub fn bid(store: &Store, venue: &Venue, spare_bytes: usize, outbox: &mut Outbox) -> Notes {
     let (worth, choosers) = (Worth::new(store, venue.chooser), &store.sides[venue.chooser].table);
     let appraise = |slot: Slot| {
         let sum: f32 = worth.chances(slot).map(|(worth, _)| worth).sum();
-        (sum > 0.0).then(|| (sum * (1.0 + LUCK_MAX * venue.luck(slot.into())), 0))
+        let score = sum.to_bits().saturating_sub(WORTH_MIN.to_bits()) / BITS_PER_SCORE;
+        (sum > 0.0).then_some((sum, score.min(u8::MAX.into()) as u8))
     };
-    // A score is a rank among the cell's bids. Prices can be off for a whole line, whose host would be mobbed.
-    let score = |_, higher: f32| u8::MAX - (256.0 * higher) as u8;
-    let bids = Notes::send((store, venue, venue.chooser), appraise, score, spare_bytes, outbox);
+    let bids = Notes::send(store, venue, venue.chooser, appraise, spare_bytes, outbox);
     // A cell wins about as many choosers as it is the home of.
     let states = (0..choosers.slots()).map(|slot| choosers.state(slot));
     let at_home = states.filter(|state| state.is_home() && state.status() == Status::Free).count();

@@ -28,12 +28,12 @@ pub struct Notes(Vec<Kept>);
 impl Notes {
     /// Broadcasts notes on the free vertices of `side`, as many as the channels and `spare_bytes` have room for.
     ///
-    /// `appraise` says how much a vertex's note matters, if at all, and gives it a value. `score` makes the note's byte
-    /// from that value, and from the share of the notes that matter more.
+    /// `appraise` says how much a vertex's note matters, if at all, and gives its score.
     pub fn send(
-        (store, venue, side): (&Store, &Venue, Side),
+        store: &Store,
+        venue: &Venue,
+        side: Side,
         appraise: impl Fn(Slot) -> Option<(f32, u8)>,
-        score: impl Fn(u8, f32) -> u8,
         spare_bytes: usize,
         outbox: &mut Outbox,
     ) -> Self {
@@ -43,19 +43,14 @@ impl Notes {
         let mut free = (0..vertices.table.slots()).filter(|&slot| vertices.table.state(slot).status() == Status::Free);
         while refill(&mut bunch, &mut free) {
             vertices.adjacency.warm(&bunch);
-            for (slot, (weight, value)) in bunch.drain(..).filter_map(|slot| Some((slot, appraise(slot)?))) {
-                list.consider(!weight.to_bits(), [slot, value.into()]);
+            for (slot, (weight, score)) in bunch.drain(..).filter_map(|slot| Some((slot, appraise(slot)?))) {
+                list.consider(!weight.to_bits(), [slot, score.into()]);
             }
         }
         let best = list.finish().take(room);
         let (count, mut kept) = (best.len(), Vec::with_capacity(best.len()));
-        for (rank, (_, [slot, value])) in best.enumerate() {
-            let score = score(value as u8, rank as f32 / count as f32);
-            kept.push(Kept {
-                print: venue.print(vertices.table.id(slot)),
-                rest: (slot << u8::BITS) | u32::from(score),
-            });
-        }
+        let print = |slot| venue.print(vertices.table.id(slot));
+        kept.extend(best.map(|(_, [slot, score])| Kept { print: print(slot), rest: (slot << u8::BITS) | score }));
         kept.sort_unstable();
         outbox.reserve_broadcast(side, count * Note::BYTES);
         kept.iter().for_each(|own| outbox.broadcast(side, Note { print: own.print, score: own.rest as u8 }));

@@ -49,7 +49,7 @@ impl<'a> Worth<'a> {
             let price = worth.chosen.table.prices(slot).own;
             (sum > 0.0).then(|| (if price.is_known() { sum * price.weight() } else { 1.0 / sum }, inverse(sum).steps))
         };
-        Notes::send((store, venue, venue.chooser.other()), appraise, |steps, _| steps, spare_bytes, outbox)
+        Notes::send(store, venue, venue.chooser.other(), appraise, spare_bytes, outbox)
     }
 
     /// Gives the free vertices of the `chosen` side their weights: from the sums if `weighed` has them, or their prices.
