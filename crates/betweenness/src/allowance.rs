@@ -12,7 +12,7 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     /// The job's own frames, and the lists that have an entry for each cell.
-    const BOOKKEEPING_BYTES: usize = 96 << 10;
+    pub const BOOKKEEPING_BYTES: usize = 96 << 10;
 
     pub fn new(room_bytes: usize) -> Self {
         Self { room_bytes, free_bytes: room_bytes.saturating_sub(Self::BOOKKEEPING_BYTES) }

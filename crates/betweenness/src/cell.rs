@@ -7,15 +7,15 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::Update;
-use roundhouse_rounds::{Cell, Moment, Step, View};
+use roundhouse_rounds::{Cell, Moment, Outcome, Step, View};
 
-use crate::job;
+use crate::job::{self, Ending};
 use crate::link::{Link, Mailbox, Rounds};
-use crate::ranking::{self, Ranked};
+use crate::ranking;
 use crate::share::Share;
 
-/// A job owns the cell's share while it runs. It gives it back with the ranking that it replaced, if any.
-type Job = Rounds<'static, (Share, Option<Vec<Ranked>>)>;
+/// A job owns the cell's share while it runs.
+type Job = Rounds<'static, (Share, Ending)>;
 
 pub(crate) struct RoutesCell {
     resting: Option<Share>,
@@ -39,22 +39,22 @@ impl Cell for RoutesCell {
         if let Some(mut share) = self.resting.take() {
             let mut link = Link::new(share.layout.me, share.layout.cells, self.mailbox.clone());
             self.running = Some(Box::pin(async move {
-                let replaced = job::run(&mut share, &mut link, at.batch).await;
-                (share, replaced)
+                let ending = job::run(&mut share, &mut link, at.batch).await;
+                (share, ending)
             }));
         } else {
             self.mailbox.lock().inbox = Some(inbox);
         }
         let job = self.running.as_mut().expect("a cell rests or runs");
-        let Poll::Ready((share, replaced)) = job.as_mut().poll(&mut Context::from_waker(Waker::noop())) else {
+        let Poll::Ready((share, ending)) = job.as_mut().poll(&mut Context::from_waker(Waker::noop())) else {
             return Step::Send(self.mailbox.lock().outbox.take().expect("a job waits only for an exchange"));
         };
-        if let Some(old) = replaced {
+        if let Some(old) = ending.replaced {
             ranking::publish(&old, &share.ranking, view);
         }
         let outcome = share.layout.room.outcome(&share.summary, share.shape);
         (self.resting, self.running) = (Some(share), None);
-        Step::Done(outcome)
+        Step::Done(Outcome { peak_bytes: Some(ending.peak_bytes), ..outcome })
     }
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {

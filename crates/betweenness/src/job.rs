@@ -40,6 +40,16 @@ struct Opening {
     /// What it holds, without its regions and with them.
     vital_bytes: u64,
     held_bytes: u64,
+    /// What it held with all the updates applied, of which some may have undone others.
+    applied_bytes: u64,
+}
+
+/// What a job leaves besides the cell's share.
+pub(crate) struct Ending {
+    /// The old ranking, unless nothing has changed.
+    pub replaced: Option<Vec<Ranked>>,
+    /// The most that any cell can have taken.
+    pub peak_bytes: u64,
 }
 
 struct Job<'a> {
@@ -53,26 +63,30 @@ struct Job<'a> {
     summary: Summary,
 }
 
-/// Brings the summary and the ranking of `share` up to date. Returns the old ranking, unless nothing has changed.
-pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> Option<Vec<Ranked>> {
-    let tally = share.store.close();
-    let own = Opening { tally, vital_bytes: share.vital_bytes() as u64, held_bytes: share.held_bytes() as u64 };
-    let openings = link.share(own).await;
+/// Brings the summary and the ranking of `share` up to date.
+pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> Ending {
+    let (applied_bytes, tally) = (share.held_bytes() as u64, share.store.close());
+    let (vital_bytes, held_bytes) = (share.vital_bytes() as u64, share.held_bytes() as u64);
+    let openings = link.share(Opening { tally, vital_bytes, held_bytes, applied_bytes }).await;
     let total = openings.iter().fold(Tally::default(), |sum, cell| sum + cell.tally);
+    // The room of the removed edges is not given back before the job ends.
+    let granted_bytes = share.layout.room.bytes(share.shape.after(total.added));
+    let applied_bytes = openings.iter().map(|cell| cell.applied_bytes).max().unwrap_or(0);
+    let peak_bytes = (applied_bytes + Allowance::BOOKKEEPING_BYTES as u64).max(granted_bytes as u64);
     if total.changed == 0 {
         share.summary.contraction_work = 0;
-        return None;
+        return Ending { replaced: None, peak_bytes };
     }
     share.patience = share.patience.saturating_sub(total.changed);
     let summary = Summary { edges: total.edges, graph_digest: total.digest, ..Summary::default() };
     let allowance = Allowance::new(share.layout.room.comfortable_bytes(total.edges));
     let mut job = Job { share, link, batch: batch.0, total, allowance, summary };
 
-    job.catch_up(&openings).await;
+    job.catch_up(&openings, Allowance::new(granted_bytes)).await;
     let Estimate { ranking, samples, error_bound } = job.estimate().await;
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
     share.summary = Summary { samples, error_bound, confidence, ..job.summary };
-    Some(std::mem::replace(&mut share.ranking, ranking))
+    Ending { replaced: Some(std::mem::replace(&mut share.ranking, ranking)), peak_bytes }
 }
 
 /// What `allowance` leaves free on the cell with the most `kept_bytes`, but for picking the best.
@@ -82,7 +96,7 @@ fn left_of(allowance: Allowance, censuses: &Censuses, kept_bytes: fn(&Census) ->
 
 impl Job<'_> {
     /// Passes the changes on to the directory, and to the regions if they are worth keeping.
-    async fn catch_up(&mut self, openings: &[Opening]) {
+    async fn catch_up(&mut self, openings: &[Opening], granted: Allowance) {
         let Self { share, link, total, allowance, .. } = self;
         let most = |figure: fn(&Opening) -> u64| openings.iter().map(figure).max().unwrap_or(0) as usize;
         let (added_max, drift) = (most(|cell| cell.tally.added), total.added + total.removed);
@@ -110,9 +124,6 @@ impl Job<'_> {
             regions.catch_up(link, &share.store, &share.directory, free.free_bytes()).await;
             share.regions = Some(regions);
         } else if drift > 0 {
-            // The room of the removed edges is not given back before the job ends.
-            let room = share.layout.room;
-            let granted = Allowance::new(room.bytes(share.shape) + room.growth_bytes(total.added) as usize);
             link.set_window(granted.less(most(|cell| cell.vital_bytes)).window_beside_vital(counting_bytes));
             share.directory.count_degrees(link, &share.store, None).await;
         }

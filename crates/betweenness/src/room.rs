@@ -67,6 +67,12 @@ impl Shape {
         u64::from(degree).min(EXACT_VERTICES_MAX).saturating_sub(USUAL_DEGREE)
     }
 
+    /// The worst that `inserts` can make of it.
+    pub fn after(self, inserts: u64) -> Self {
+        let Self { vertices, edges, excess_degree } = self;
+        Self { vertices: vertices + 2 * inserts, edges: edges + inserts, excess_degree: excess_degree + 2 * inserts }
+    }
+
     /// The most edges that such a graph could have, if deletions made it of this one.
     fn exact_edges_max(self) -> u64 {
         self.edges.min((EXACT_VERTICES_MAX * USUAL_DEGREE + self.excess_degree) / 2)
@@ -158,7 +164,7 @@ impl Room {
         let top_bytes = (cell_bytes + small_bytes).min(self.comfortable_bytes_max());
         let top_bytes = top_bytes.max(self.steep_bytes_max()).max(self.exact_ramp_top_bytes(shape));
         let ramp = Ramp { steepness: STEEPNESS, bytes_max: top_bytes.saturating_sub(cell_bytes) };
-        Outcome { summary: summary.encode(), cell_bytes, ramp, unfinished: false }
+        Outcome { summary: summary.encode(), cell_bytes, ramp, ..Outcome::default() }
     }
 }
 
@@ -189,12 +195,7 @@ mod tests {
                 for (shape, inserts) in counts().flat_map(|inserts| [(dense(edges), inserts), (lone(edges), inserts)]) {
                     let (outcome, reserved) = (room.outcome(&Summary::default(), shape), room.growth_bytes(inserts));
                     let claim_bytes = outcome.cell_bytes + reserved + outcome.ramp.bytes(reserved);
-                    let worst = Shape {
-                        edges: edges + inserts,
-                        vertices: shape.vertices + 2 * inserts,
-                        excess_degree: shape.excess_degree + 2 * inserts,
-                    };
-                    let is_kept = claim_bytes > node_bytes || room.bytes(worst) as u64 <= claim_bytes;
+                    let is_kept = claim_bytes > node_bytes || room.bytes(shape.after(inserts)) as u64 <= claim_bytes;
                     assert!(is_kept, "{room:?}, {shape:?} and {inserts} inserts");
                 }
             }

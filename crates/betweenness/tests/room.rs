@@ -111,3 +111,11 @@ fn every_room_between_the_least_and_the_comfortable() {
         }
     }
 }
+
+#[test]
+fn edges_that_come_and_go_within_a_job() {
+    let mut rig = Rig::new(cramped(1, 3, 1).with_effort(HASTY));
+    let come = inserts(routes::grid(EDGES as usize / 2, 1, 1));
+    let go = come.iter().map(|edge| Update::delete(edge.src, edge.dst));
+    assert_eq!(rig.run(&come.iter().copied().chain(go).collect::<Vec<_>>()).summary.edges, 0);
+}

@@ -13,7 +13,7 @@
 //! use roundhouse_plan::{Cluster, Plan};
 //! use roundhouse_rounds::Outcome;
 //!
-//! let empty = Outcome { summary: Default::default(), cell_bytes: 0, ramp: Default::default(), unfinished: false };
+//! let empty = Outcome::default();
 //! let mut ledger = Ledger::new(&Plan::new(&Cluster::of_size(3))?, &[empty]);
 //! let close = Entry { stamp: Stamp::default(), command: Command::Close(Closing::default()) };
 //! assert_eq!(ledger.apply(1, &close), Answer::Closed(Ok(Batch(1))));

@@ -70,10 +70,10 @@ impl Needs {
     }
 
     /// Hands back the oldest job's reservations, now that the cells have said what they really need.
-    pub fn settle(&mut self, &Outcome { cell_bytes, ramp, .. }: &Outcome, is_checkpoint: bool) {
+    pub fn settle(&mut self, &Outcome { cell_bytes, peak_bytes, ramp, .. }: &Outcome, is_checkpoint: bool) {
         let job_bytes = self.jobs_bytes.pop_front().expect("a published job was closed");
-
-        let during_bytes = cell_bytes.max(self.settled_bytes + job_bytes + self.ramp.bytes(job_bytes));
+        let granted_bytes = self.settled_bytes + job_bytes + self.ramp.bytes(job_bytes);
+        let during_bytes = peak_bytes.map_or(granted_bytes, |bytes| bytes.min(granted_bytes)).max(cell_bytes);
         self.peak_bytes = self.peak_bytes.max(during_bytes);
         self.recent_peak_bytes = if is_checkpoint { cell_bytes } else { self.recent_peak_bytes.max(during_bytes) };
         (self.settled_bytes, self.ramp) = (cell_bytes, ramp);

@@ -95,7 +95,13 @@ impl Measure for Matching {
 
     fn empty(&self) -> Outcome {
         let cell_bytes = self.budget.stored_bytes(Contents::default(), 0) + self.budget.working_bytes(0, 0);
-        Outcome { summary: Summary::default().encode(), cell_bytes, ramp: self.budget.ramp(0), unfinished: false }
+        Outcome {
+            summary: Summary::default().encode(),
+            cell_bytes,
+            peak_bytes: None,
+            ramp: self.budget.ramp(0),
+            unfinished: false,
+        }
     }
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {

@@ -98,6 +98,7 @@ impl Agreed {
             summary: Summary { size, upper_bound, edges, graph_digest, matching_digest }.encode(),
             cell_bytes: grid.stored_bytes + measure.budget.working_bytes(edges, 0),
             ramp: measure.budget.ramp(edges),
+            peak_bytes: None,
             unfinished: grid.chores > 0 || (gap > 0 && (grid.dirty > 0 || is_searching)),
         })
     }

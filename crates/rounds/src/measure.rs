@@ -98,12 +98,15 @@ pub enum Step {
 }
 
 /// What a job came to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outcome {
     /// The result's headline figures, in the measure's own encoding and in at most 256 bytes.
     pub summary: Bytes,
     /// The most room that any one cell can need from now on if nothing more is inserted, working memory included.
     pub cell_bytes: u64,
+    /// The most that any one cell can have taken during this job, if that is known. It is held for a replay until the next
+    /// checkpoint. Otherwise all that was reserved is.
+    pub peak_bytes: Option<u64>,
     /// How much more than was reserved a later job may take, and its outcome ask for.
     pub ramp: Ramp,
     /// Whether a further job would do useful work even with no updates. It must turn false in the end.

@@ -107,7 +107,10 @@ impl Rig {
         let charge = charge + self.ramp.bytes(charge);
         let granted = self.meter.room_bytes.fetch_add(charge, Ordering::Relaxed) + charge;
         self.batch = self.batch.next();
+        self.meter.peak_bytes.store(0, Ordering::Relaxed);
         let report = self.cells.run(self.batch, updates);
+        let peak_bytes = Some(self.meter.peak_bytes.load(Ordering::Relaxed));
+        assert!(peak_bytes <= report.outcome.peak_bytes, "a cell took {peak_bytes:?} bytes, and reported fewer");
         assert!(report.outcome.cell_bytes <= granted + 1, "the room grew by more than was reserved");
         self.meter.room_bytes.store(report.outcome.cell_bytes, Ordering::Relaxed);
         self.ramp = report.outcome.ramp;
@@ -121,8 +124,8 @@ impl Rig {
         self.measure.setup().grid.cells().map(|cell| self.cells.reload(cell)).collect()
     }
 
-    /// The most that a cell has taken since this was last asked, and its room now.
+    /// The most that a cell took in the last job, and its room now.
     pub fn peak_and_room_bytes(&self) -> (u64, u64) {
-        (self.meter.peak_bytes.swap(0, Ordering::Relaxed), self.meter.room_bytes.load(Ordering::Relaxed))
+        (self.meter.peak_bytes.load(Ordering::Relaxed), self.meter.room_bytes.load(Ordering::Relaxed))
     }
 }

@@ -62,12 +62,7 @@ impl Bench {
 }
 
 pub fn outcome(cell_bytes: u64) -> Outcome {
-    Outcome {
-        summary: cell_bytes.to_le_bytes().to_vec().into(),
-        cell_bytes,
-        ramp: Default::default(),
-        unfinished: false,
-    }
+    Outcome { summary: cell_bytes.to_le_bytes().to_vec().into(), cell_bytes, ..Outcome::default() }
 }
 
 pub fn report(measure: MeasureId, batch: Batch, cell_bytes: u64) -> Finished {

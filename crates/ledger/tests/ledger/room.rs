@@ -5,7 +5,7 @@ use roundhouse_model::{CellId, NodeId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::Request;
 
-use crate::bench::{Bench, delete, insert};
+use crate::bench::{Bench, delete, insert, report};
 
 fn bench(node_count: u32, manual_batches: bool) -> Bench {
     Bench::new(Cluster { room_bytes_max: Some(1000), manual_batches, ..Cluster::of_size(node_count) })
@@ -44,6 +44,21 @@ fn an_open_manual_batch_never_settles_by_itself_so_it_means_full() {
     assert_eq!(bench.status(insert(MATCHING, 200)), 507);
     bench.try_close(false).unwrap();
     assert_eq!(bench.status(insert(MATCHING, 200)), 429);
+}
+
+/// Under manual batches nothing would hand it back until a client closed another batch.
+#[test]
+fn what_a_job_reserved_and_did_not_take_is_not_held_for_its_replay() {
+    for (peak_bytes, status) in [(None, 507), (Some(700), 507), (Some(600), 200)] {
+        let mut bench = bench(1, true);
+        bench.save(insert(BETWEENNESS, 900)).unwrap();
+        let batch = bench.try_close(false).unwrap();
+        let mut finished = report(BETWEENNESS, batch, 500);
+        finished.outcome.peak_bytes = peak_bytes;
+        bench.commit(Command::Publish(report(MATCHING, batch, 0)));
+        bench.commit(Command::Publish(finished));
+        assert_eq!(bench.status(insert(MATCHING, 400)), status);
+    }
 }
 
 /// A replay from before the deletion would have the large matching cell beside the grown betweenness cell.
