@@ -45,7 +45,8 @@ async fn close_batches(office: Arc<Office>) {
         let turn = office.lead(|ledger, tenure| {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
-            (Pace { wants_room, pause_ms: office.plan.cluster().batch_pause_ms }.turn(ledger, now_ms), now_ms)
+            let (pause_ms, wants_slack) = (office.plan.cluster().batch_pause_ms, tenure.stragglers.want_slack(now_ms));
+            (Pace { wants_room, pause_ms, wants_slack }.turn(ledger, now_ms), now_ms)
         });
         let pause = match turn {
             Ok((Turn::Close(closing), _)) => {
@@ -103,11 +104,13 @@ async fn carry_out(office: &Office, command: Command) {
     }
 }
 
-fn next_chore(ledger: &Ledger, tenure: &Tenure, limits: Limits, upkept_ms: &mut u64) -> Option<Command> {
-    let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
+fn next_chore(ledger: &Ledger, tenure: &mut Tenure, limits: Limits, upkept_ms: &mut u64) -> Option<Command> {
+    let now_ms = tenure.now_ms();
+    let survey = Survey::new(ledger, &tenure.roll, now_ms);
     let place = |moves: Vec<_>| (!moves.is_empty()).then_some(Command::Place(moves));
     place(survey.rescues()).or_else(|| survey.chore(limits)).or_else(|| {
-        (upkept_ms.abs_diff(tenure.now_ms()) >= UPKEEP_PAUSE_MS).then(|| *upkept_ms = tenure.now_ms())?;
+        (upkept_ms.abs_diff(now_ms) >= UPKEEP_PAUSE_MS).then(|| *upkept_ms = now_ms)?;
+        tenure.stragglers.note(survey.behind(), now_ms);
         place(survey.upkeep())
     })
 }

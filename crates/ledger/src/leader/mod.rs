@@ -5,10 +5,12 @@ mod pace;
 mod placement;
 mod roll;
 mod rosters;
+mod stragglers;
 mod survey;
 mod waiters;
 
 pub use pace::{Pace, Turn};
 pub use roll::Roll;
+pub use stragglers::Stragglers;
 pub use survey::Survey;
 pub use waiters::Waiters;

@@ -20,7 +20,9 @@ const CLOSE_PAUSE_MS_MIN: u64 = 20;
 const CLOSE_PAUSE_MS_MAX: u64 = 1_000;
 /// The least pause while the log cannot be cut and is running out of entries, as on three nodes with one down.
 const SPARING_PAUSE_MS: u64 = 500;
-/// The same for a measure that skips batches.
+/// While a straggler is helped, the cells get as long to rest as they worked, but closes are no further apart than this.
+const SLACK_PAUSE_MS_MAX: u64 = 1_200;
+/// The least time between two closes for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
 
 /// What the pace depends on beside the ledger.
@@ -30,6 +32,8 @@ pub struct Pace {
     pub wants_room: bool,
     /// The least time between two closes, if the operator has set it.
     pub pause_ms: Option<u64>,
+    /// Whether a copy needs the others to rest, if it is to catch up with them.
+    pub wants_slack: bool,
 }
 
 /// What to do about the open batch.
@@ -51,9 +55,10 @@ impl Pace {
         }
         let is_bound = |&measure: &MeasureId| ledger.track(measure).policy.every_batch;
         let wanted = ledger.measures().filter_map(|measure| self.wants_job_ms(ledger, measure)).min();
-        let least_ms = if ledger.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS_MIN };
-        let pause_ms = self.pause_ms.unwrap_or(CLOSE_PAUSE_MS).clamp(least_ms, CLOSE_PAUSE_MS_MAX);
-        let free = ledger.measures().filter(is_bound).map(|measure| free_ms(ledger.track(measure), pause_ms));
+        let free = ledger
+            .measures()
+            .filter(is_bound)
+            .map(|measure| free_ms(ledger.track(measure), self.spacing_ms(ledger, measure)));
         match wanted.map(|wanted_ms| free.fold(wanted_ms, u64::max)) {
             None | Some(u64::MAX) => Turn::Rest,
             Some(at_ms) if at_ms > now_ms => Turn::WaitUntil(at_ms),
@@ -63,6 +68,14 @@ impl Pace {
                 Turn::Close(Closing { joining, frees_room: self.wants_room })
             }
         }
+    }
+
+    /// The least time between two closes for `measure`, which takes every batch.
+    fn spacing_ms(self, ledger: &Ledger, measure: MeasureId) -> u64 {
+        let least_ms = if ledger.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS_MIN };
+        let pause_ms = self.pause_ms.unwrap_or(CLOSE_PAUSE_MS).clamp(least_ms, CLOSE_PAUSE_MS_MAX);
+        let slack_ms = if self.wants_slack { 2 * ledger.track(measure).typical(|timing| timing.busy_ms) } else { 0 };
+        pause_ms.max(slack_ms.min(SLACK_PAUSE_MS_MAX))
     }
 
     /// From when `measure` would like a job, if it has a use for one.

@@ -69,6 +69,13 @@ impl<'a> Survey<'a> {
         self.ledger.seats.members.keys().copied().filter(|&node| !self.is_live(node)).collect()
     }
 
+    /// The live nodes with a copy that has not caught up, of a measure that takes every batch.
+    pub fn behind(&self) -> impl Iterator<Item = NodeId> {
+        let is_paced = |duty: &Duty| duty.task == Task::Run && self.ledger.track(duty.measure).policy.every_batch;
+        let behind = |duty| self.holders_where(duty, |node| self.is_live(node) && !self.is_doing(node, duty));
+        self.ledger.seats.duties().filter(is_paced).flat_map(behind)
+    }
+
     /// The pending checkpoint of `measure`, if it is published and every cell of it has been synced often enough.
     ///
     /// A keeper counts even if it has fallen silent since it said so, which is no worse than its doing so a moment

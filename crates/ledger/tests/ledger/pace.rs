@@ -19,9 +19,10 @@ struct Cells {
     /// The work of the job of each number, given its updates.
     busy_ms: fn(usize, u64) -> u64,
     updates_per_request: u32,
+    has_straggler: bool,
 }
 
-const FAST: Cells = Cells { travel_ms: [1, 0], busy_ms: |_, _| 4, updates_per_request: 1 };
+const FAST: Cells = Cells { travel_ms: [1, 0], busy_ms: |_, _| 4, updates_per_request: 1, has_straggler: false };
 const FAR: Cells = Cells { travel_ms: [225, 75], busy_ms: |_, _| 600, ..FAST };
 
 /// Writes to both graphs every 10 ms for 20 s, and runs for 60 s. Returns the matching's jobs, each with the times at
@@ -30,6 +31,7 @@ fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
     let mut bench = Bench::new(Cluster::of_size(1));
     let (mut jobs, mut skipping, mut due) = (Vec::new(), Vec::new(), <[VecDeque<(u64, Finished)>; 2]>::default());
     let (mut free_ms, mut open_updates) = (0, 0);
+    let pace = Pace { wants_slack: cells.has_straggler, ..Pace::default() };
     for now_ms in 0..60_000 {
         bench.now_ms = now_ms;
         if now_ms < 20_000 && now_ms % 10 == 0 {
@@ -44,7 +46,7 @@ fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
                 bench.commit(Command::Stabilize(report.measure, report.batch));
             }
         }
-        if let Turn::Close(closing) = Pace::default().turn(&bench.ledger, now_ms) {
+        if let Turn::Close(closing) = pace.turn(&bench.ledger, now_ms) {
             let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing.clone())) else { panic!() };
             let idle_ms = (now_ms + cells.travel_ms[0]).saturating_sub(free_ms);
             let busy_ms = (cells.busy_ms)(jobs.len(), std::mem::take(&mut open_updates));
@@ -103,6 +105,14 @@ fn near_saturation_batches_grow_instead_of_queueing() {
     let busy_ms = |_, updates| 100 + updates / 500;
     let (jobs, _) = run(Cells { busy_ms, updates_per_request: 4_000, ..FAST }, 3_000);
     assert!(worst_wait_ms(&jobs, 2) < 1_200, "{jobs:?}");
+}
+
+#[test]
+fn for_a_straggler_the_cells_rest_as_long_as_they_work_but_results_keep_their_pace() {
+    let straggling = |busy_ms| Cells { busy_ms, has_straggler: true, ..FAST };
+    for (cells, pause_ms) in [(straggling(|_, _| 300), 600), (straggling(|_, _| 900), 1_200)] {
+        assert!(run(cells, 3_000).0[3..12].windows(2).all(|pair| pair[1].0 - pair[0].0 == pause_ms));
+    }
 }
 
 #[test]
