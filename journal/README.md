@@ -43,6 +43,8 @@ written before any code, and P1 to P8 are [the contract's promises](../docs/cont
 |---|---|
 | [checkpoints](checkpoints.md) | what a checkpoint costs, and how little of it stops a cell |
 | [outboxes](outboxes.md) | keeping sent letters from crowding the log off the disk |
+| [one-disk](one-disk.md) | pacing bulk writes, so that the log's syncs never queue behind them |
+| [catching-up](catching-up.md) | replaying faster than the others go on, on a slow network and on busy cores |
 | [twins](twins.md) | twins, or replay alone |
 | [twin-traffic](twin-traffic.md) | what twins send to whom |
 | [placement](placement.md) | add a copy on a guess, drop one only on proof |

@@ -38,7 +38,9 @@ The message of 8858b78 says that it merges faster. We had not measured that, and
   machine hands free memory back to its host. The same writes to pages that it still had ran at 3 GB/s. So on such a machine, what the outboxes and
   checkpoints hold at once matters more than how fast they are written.
 
-## On one machine, `wide` is still limited by the disk
+## On one machine, `wide` was limited by the disk
+
+[That has since been mended](one-disk.md).
 
     roundhouse bench wide --edges 50M --nodes 300 --rate 500k --duration 45s --settle 1s --quality-samples 0
 

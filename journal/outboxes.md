@@ -67,4 +67,4 @@ At 500k a second we have one run, on a busy machine and with none before to set 
 ## What is left
 
 The limit is the machine's, and other programs' dirty pages count against it, a fresh build's too. With less memory it comes sooner. Nothing here helps
-[`wide` on one disk](checkpoints.md), whose checkpoints are too large by themselves.
+[`wide` on one disk](checkpoints.md), whose checkpoints are too large by themselves. [Pacing the writes](one-disk.md) later did, and now writes outboxes back before the kernel would.
