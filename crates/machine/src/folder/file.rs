@@ -1,7 +1,7 @@
 //! An open file of a data folder.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
@@ -93,7 +93,7 @@ fn write_back_piece(file: &fs::File, start: u64) -> io::Result<()> {
     if unsafe { libc::sync_file_range(file.as_raw_fd(), start as _, PIECE_BYTES as _, flags) } == 0 {
         return Ok(());
     }
-    // A sandbox may lack the call. Then the sync that follows does all the work.
+    // A sandbox may lack or forbid the call. Then the sync that follows does all the work.
     let error = io::Error::last_os_error();
-    if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
+    if matches!(error.kind(), ErrorKind::Unsupported | ErrorKind::PermissionDenied) { Ok(()) } else { Err(error) }
 }
