@@ -23,7 +23,7 @@ const FIXED_BYTES: u64 = 160 << 10;
 /// A link of 4 bytes in a list or a leaf, and its share of their slack. A vertex's only link is in its record.
 const LINK_BYTES: u64 = 5;
 pub const EDGE_BYTES: u64 = 2 * LINK_BYTES;
-/// An id (8), a state (4), prices (2), a head (4), the index at its emptiest (6.1), eleven marks (1.4) and their pages.
+/// An id (8), a state (4), prices (2), a head (4), the index at its emptiest (6.1), twelve marks (1.5) and their pages.
 const RECORD_BYTES: u64 = 26;
 /// What a list needs beyond its links: 2 for the word that names its vertex, and 3 to make a link into a broken pair.
 const LIST_BYTES: u64 = 5;

@@ -104,7 +104,7 @@ fn learn(vertices: &mut Vertices, slot: Slot, state: State) {
     if state.is_matched() {
         vertices.queues.dirty.clear(slot);
     } else {
-        vertices.queues.young.set(slot);
+        vertices.queues.note_free(slot);
     }
     if vertices.adjacency.is_bare(slot) {
         vertices.queues.idle.set(slot);

@@ -81,6 +81,7 @@ fn news(inbox: &Inbox, side: Side) -> impl Iterator<Item = (u64, u64, bool)> {
 fn pair(vertices: &mut Vertices, slot: Slot, owner: Position) {
     vertices.table.set_state(slot, vertices.table.state(slot).matched_at(owner));
     vertices.queues.dirty.clear(slot);
+    vertices.queues.free.clear(slot);
     vertices.table.set_mate_price(slot, Price::default());
 }
 
@@ -90,7 +91,7 @@ fn free(vertices: &mut Vertices, slot: Slot) {
         vertices.queues.idle.set(slot);
     } else {
         vertices.queues.dirty.set(slot);
-        vertices.queues.young.set(slot);
+        vertices.queues.note_free(slot);
     }
 }
 

@@ -5,7 +5,7 @@ use super::shortlist::Shortlist;
 use super::{Harvest, Seating};
 use crate::layout::{Position, Side};
 use crate::records::Role;
-use crate::store::{BUNCH, Flag, Slot, State, Store, Tag, Vertices, refill};
+use crate::store::{BUNCH, Flag, Link, Slot, State, Store, Tag, Vertices, refill};
 
 /// A hub is worth having as a guest, but not worth reading to its end.
 const LINKS_PER_HOLE_MAX: usize = 1024;
@@ -96,7 +96,8 @@ fn consider_hole(store: &Store, seating: &Seating, side: Side, hole: Slot, list:
     let (own, seat) = (near.table.state(hole), seat_of(near, hole));
     let tag = own.tag().unwrap_or(Tag::new(side, seating.coin.toss(near.table.id(hole))));
     let mut exits = [0, 1];
-    for link in near.adjacency.links(hole).take(LINKS_PER_HOLE_MAX) {
+    let may_be_useful = |link: &Link| far.queues.party.has(link.neighbour()) | far.queues.free.has(link.neighbour());
+    for link in near.adjacency.links(hole).take(LINKS_PER_HOLE_MAX).filter(may_be_useful) {
         let other = far.table.state(link.neighbour());
         let is_useful = if other.is_matched() { other.tag().is_some() } else { own.is_matched() };
         let is_sent = own.is_matched() && side == Side::Right && is_hole(other, Side::Left);

@@ -62,7 +62,11 @@ impl Standing<'_> {
 
     /// Whether so little is missing that churn counts for more than quality.
     fn is_tolerated(&self) -> bool {
-        self.gap <= self.grid.pairs / PAIRS_PER_TOLERATED
+        self.gap <= self.tolerated()
+    }
+
+    fn tolerated(&self) -> u64 {
+        self.grid.pairs / PAIRS_PER_TOLERATED
     }
 
     /// Whether what is missing was left by a load or a storm, or by a stream that has ended.
@@ -108,6 +112,9 @@ impl Agenda {
         let luck = coin.with(step.into());
         prices::settle(store, inbox, self.pricing.overshoot(), luck, outbox);
         self.pricing.send_shares(store, step, outbox);
+        if step + 1 == SETTLED_STEP {
+            surplus::check(store);
+        }
         if step + 1 == SETTLED_STEP && self.parties.gathered.is_some() {
             guests::dismiss(store);
         }
@@ -125,5 +132,4 @@ pub fn hear(store: &mut Store, inbox: &Inbox, coin: Coin) {
     forest::hear(store, inbox, coin);
     guests::hear(store, inbox);
     prices::hear(store, inbox);
-    surplus::check(store);
 }

@@ -23,7 +23,7 @@ const GUESTS_PER_UPSET: u64 = 2;
 const GUESTS_PER_GAIN: u64 = 32;
 /// But if one pair in this many may be missing, a job allows one guest for each of those. That grows as the square.
 ///
-/// The last percent costs the most work and the most churn, so parties are slow to go after it.
+/// The last percent costs the most work and the most churn, so within what is tolerated it shrinks as the cube.
 const PAIRS_PER_STINT: u64 = 200;
 /// The allowance is this many times as large for a backlog.
 const BACKLOG_STINTS: u64 = 2;
@@ -117,7 +117,9 @@ impl Parties {
         let &Standing { grid, gap, .. } = standing;
         self.savings.jobs += 1;
         self.savings.upset += standing.upset();
-        self.savings.guests += gap.saturating_mul(gap).div_ceil(grid.pairs / PAIRS_PER_STINT + 1);
+        let (stint, tolerated) =
+            (gap.saturating_mul(gap).div_ceil(grid.pairs / PAIRS_PER_STINT + 1), standing.tolerated());
+        self.savings.guests += if gap < tolerated { (stint * gap).div_ceil(tolerated) } else { stint };
         if let Some(Party { guests_max, .. }) = self.gathered.take() {
             self.last = Yield { guests_max, gain: grid.flipped, undone: grid.undone };
         }

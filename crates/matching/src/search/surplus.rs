@@ -11,7 +11,7 @@
 use crate::layout::Side;
 use crate::store::{Slot, Store};
 
-/// How many marked vertices a step looks at. Marks that are rightly there stay, so this bounds the work on them.
+/// How many marked vertices a job looks at. Marks that are rightly there stay, so this bounds the work on them.
 const CHECKS_MAX: usize = 512;
 
 /// This cell's share of the cover, at a moment when no ask is on its way.

@@ -26,8 +26,6 @@ const LINKS_PER_HOLE_MAX: usize = 128;
 /// A line looks at one old free vertex for so many approaches that it makes, and at up to this many times as many young.
 const APPROACHES_PER_ROOT: usize = 2;
 const YOUNG_PER_ROOT_MAX: usize = 4;
-/// How many slots are looked at for each old free vertex that is wanted. Where they are rarer, they matter little.
-const SLOTS_PER_ROOT_MAX: usize = 32;
 /// The strides after so many start no more walks, which would crowd out those that are under way.
 const ROOTED_STRIDES: u64 = 2;
 
@@ -100,12 +98,11 @@ pub fn approach(store: &mut Store, stride: Stride, outbox: &mut Outbox) {
     }
 }
 
-/// Makes holes of the young vertices, and of old ones if those are fewer than `wanted`.
+/// Makes holes of the young vertices, and of old free ones by turns if those are fewer than `wanted`.
 ///
 /// At a party's first stride the young are on their way to a solver, which will match most of them.
 fn add_roots(vertices: &mut Vertices, stride: Stride, wanted: usize) {
     let Vertices { table, queues, .. } = vertices;
-    let is_free = |slot| table.state(slot).status() == Status::Free;
     let (mut lap, mut added) = (queues.young.lap(), 0);
     while stride.number > 0
         && let Some(slot) = queues.young.next(&mut lap)
@@ -113,14 +110,14 @@ fn add_roots(vertices: &mut Vertices, stride: Stride, wanted: usize) {
         if !stride.is_priced || table.prices(slot).own.is_known() {
             queues.young.clear(slot);
         }
-        if is_free(slot) && added < YOUNG_PER_ROOT_MAX * wanted {
+        if queues.free.has(slot) && added < YOUNG_PER_ROOT_MAX * wanted {
             queues.holes.set(slot);
             added += 1;
         }
     }
-    let first = stride.luck.below(0, table.slots().into()) as Slot;
-    let slots = (first..table.slots()).chain(0..first).take(wanted * SLOTS_PER_ROOT_MAX);
-    slots.filter(|&slot| is_free(slot)).take(wanted.saturating_sub(added)).for_each(|slot| queues.holes.set(slot));
+    let mut lap = queues.free.lap();
+    let old = std::iter::from_fn(|| queues.free.next(&mut lap)).take(wanted.saturating_sub(added));
+    old.for_each(|slot| queues.holes.set(slot));
 }
 
 /// Considers up to `per_hole` moves of each hole, as `[hole, taken]`. The lowest byte of a key is the hole's price.

@@ -109,7 +109,7 @@ impl Store {
     fn admit(&mut self, side: Side, id: u64) -> Slot {
         if self.layout.home_position(side, id) == self.here[side] {
             let slot = self.sides[side].add(id, State::new_at_home());
-            self.sides[side].queues.young.set(slot);
+            self.sides[side].queues.note_free(slot);
             return slot;
         }
         let slot = self.sides[side].add(id, State::default());

@@ -19,6 +19,8 @@ pub struct Queues {
     pub idle: Marks,
     /// These have become free, or new to this cell, and have not started a walk since.
     pub young: Marks,
+    /// These have been young, and are still free. It spares the search a look at the states of all the others.
+    pub free: Marks,
     /// These are on a walk, as its root or as an end of a guest.
     pub party: Marks,
     /// The walks go on from these.
@@ -32,9 +34,16 @@ pub struct Queues {
 }
 
 impl Queues {
-    pub(super) fn all(&mut self) -> [&mut Marks; 10] {
-        let Self { dirty, unasked, frontier, idle, young, party, holes, repriced, exposed, haunted } = self;
-        [dirty, unasked, frontier, idle, young, party, holes, repriced, exposed, haunted]
+    /// Notes that a vertex has become free, or has turned out to be.
+    #[inline]
+    pub fn note_free(&mut self, slot: Slot) {
+        self.young.set(slot);
+        self.free.set(slot);
+    }
+
+    pub(super) fn all(&mut self) -> [&mut Marks; 11] {
+        let Self { dirty, unasked, frontier, idle, young, free, party, holes, repriced, exposed, haunted } = self;
+        [dirty, unasked, frontier, idle, young, free, party, holes, repriced, exposed, haunted]
     }
 
     /// Takes `slot` off every queue. Most are empty, and looking at each would be a cache miss.
@@ -45,8 +54,8 @@ impl Queues {
 
     /// Writes them in the order of [`Queues::all`].
     pub(super) fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        let Self { dirty, unasked, frontier, idle, young, party, holes, repriced, exposed, haunted } = self;
-        [dirty, unasked, frontier, idle, young, party, holes, repriced, exposed, haunted]
+        let Self { dirty, unasked, frontier, idle, young, free, party, holes, repriced, exposed, haunted } = self;
+        [dirty, unasked, frontier, idle, young, free, party, holes, repriced, exposed, haunted]
             .into_iter()
             .try_for_each(|queue| queue.save(saver))
     }
