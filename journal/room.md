@@ -83,6 +83,21 @@ contracted in the old room no longer will; those that we tried still do, with th
 In the failed run betweenness also published nothing for 62 s. That fits repeated replay: a job took 11 to 15 s, its cells have no twins, catching up
 took 9 to 12 s each of three times, and twice the next fault hit a worker within 3 s of that. We did not change it.
 
+## A manual job's reservation was held for good
+
+The checker's `repeat` on sixteen nodes (`--seed 1038 --seconds 16 --worlds 800000 -- --checkpoint-every 1MiB`) got 507 for 236 updates of `compat`, with 6,000 edges there.
+We suspected a recent change to the room of betweenness, but the disks showed a race as old as the rule. By the formulas, a job of 200,000 routes reserves 9.6 MB in a cell that is
+already at its 33, and that stays its *past* until a checkpoint. This job had none, because the client closed it 0.4 s after the result before, whose checkpoint was still pending. Under manual
+batches nothing but the next close can order one.
+
+| option | why not |
+|---|---|
+| **A measure reports its true peak** | The real cure, as most of that reservation is never used. Betweenness does (858f1db). The matching does not, and can hold room in the same way. |
+| A new checkpoint replaces a pending one | A client that closes often would never get a stable one. |
+| **A manual job that reserved more than is left ends in a checkpoint, and its close waits for the one before** | Added for that. Others' inserts then get 429 until it is stable. The run passed with this alone. |
+
+The close waits for up to 8 s, and then goes ahead. So with a keeper down for longer, or a client that does not wait for long jobs, the 507 can still come, and lasts until the next close.
+
 ## How much fits
 
 Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 MiB and commit 1fc39ec. One run each; none met a 429.

@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_model::CellId;
+use roundhouse_model::{CellId, MeasureId};
 use roundhouse_protocol::Request;
 use roundhouse_rounds::{Outcome, Ramp};
 use serde::{Deserialize, Serialize};
@@ -161,6 +161,15 @@ impl Ledger {
             is_in_the_way |= more_bytes.saturating_mul(cells(member, request.measure)) > left_bytes / shares;
         }
         is_in_the_way
+    }
+
+    /// Whether the open batch has reserved more in a cell of `measure` than one of its nodes has yet to give out.
+    pub(crate) fn has_reserved_more_than_is_left(&self, measure: MeasureId) -> bool {
+        let (claims, reserved_bytes) =
+            (self.claims_bytes(Depth::Past, None), self.track(measure).needs.open_bytes_max(&[]));
+        let left_bytes = |member: &Member| member.room_bytes().saturating_sub(sum_on(member, &claims));
+        let runs_it = |member: &&Member| member.tenants(Task::Run).any(|duty| duty.measure == measure);
+        self.seats.members.values().filter(runs_it).any(|member| reserved_bytes > left_bytes(member))
     }
 
     /// The sum of the claims on `member`.

@@ -13,7 +13,7 @@ use crate::office::{Office, Tenure, ask_again};
 
 /// How long a request may wait for a job to end. A refusal would cost its writer a whole second.
 const HOLD: Duration = Duration::from_millis(700);
-/// How long a client's close may wait for the jobs before it.
+/// How long a client's close may wait for the jobs before it, or for their checkpoint.
 const CLOSE_HOLD: Duration = Duration::from_secs(8);
 /// While this many entries of requests are being committed, the next gathers requests until it is full.
 const ENTRIES_IN_FLIGHT_MAX: usize = 4;
@@ -175,7 +175,9 @@ async fn commit(office: Arc<Office>, entry: Vec<Queued>, _place: Option<OwnedSem
 }
 
 async fn close(office: Arc<Office>) -> FromLeader<Result<Batch, Refusal>> {
-    office.lead_until(Instant::now() + CLOSE_HOLD, |ledger, _| ledger.closing_obstacle().is_none()).await?;
+    let is_ready =
+        |ledger: &Ledger, _: &mut Tenure| ledger.closing_obstacle().is_none() && !ledger.is_too_soon_to_close();
+    office.lead_until(Instant::now() + CLOSE_HOLD, is_ready).await?;
     let closing = office.lead(|ledger, tenure| match ledger.closing_obstacle() {
         Some(obstacle) => Err(obstacle),
         None => Ok(Closing { joining: Vec::new(), frees_room: tenure.wanted_room_ms.take().is_some() }),

@@ -61,6 +61,28 @@ fn what_a_job_reserved_and_did_not_take_is_not_held_for_its_replay() {
     }
 }
 
+/// Otherwise the matching would be told that the cluster is full, until the client happened to close another batch.
+#[test]
+fn a_manual_job_that_reserved_most_of_what_was_left_hands_it_back_by_itself() {
+    let mut bench = bench(1, true);
+    bench.save(insert(BETWEENNESS, 100)).unwrap();
+    bench.run(false, [0, 100]);
+    assert_eq!(bench.ledger.board().measures[BETWEENNESS.index()].pending, None);
+
+    bench.save(insert(BETWEENNESS, 800)).unwrap();
+    assert!(!bench.ledger.is_too_soon_to_close());
+    let batch = bench.run(false, [0, 200]);
+    assert_eq!(bench.status(insert(MATCHING, 500)), 429);
+    bench.save(insert(BETWEENNESS, 600)).unwrap();
+    assert!(bench.ledger.is_too_soon_to_close());
+    bench.commit(Command::Stabilize(BETWEENNESS, batch));
+    assert!(!bench.ledger.is_too_soon_to_close());
+
+    let batch = bench.run(false, [0, 300]);
+    bench.commit(Command::Stabilize(BETWEENNESS, batch));
+    assert_eq!(bench.status(insert(MATCHING, 700)), 200);
+}
+
 /// A replay from before the deletion would have the large matching cell beside the grown betweenness cell.
 #[test]
 fn room_that_one_measure_freed_goes_to_another_only_after_a_checkpoint() {
