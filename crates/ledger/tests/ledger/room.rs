@@ -46,10 +46,10 @@ fn an_open_manual_batch_never_settles_by_itself_so_it_means_full() {
     assert_eq!(bench.status(insert(MATCHING, 200)), 429);
 }
 
-/// Under manual batches nothing would hand it back until a client closed another batch.
+/// Others would have to wait for its checkpoint.
 #[test]
 fn what_a_job_reserved_and_did_not_take_is_not_held_for_its_replay() {
-    for (peak_bytes, status) in [(None, 507), (Some(700), 507), (Some(600), 200)] {
+    for (peak_bytes, status) in [(None, 429), (Some(700), 429), (Some(600), 200)] {
         let mut bench = bench(1, true);
         bench.save(insert(BETWEENNESS, 900)).unwrap();
         let batch = bench.try_close(false).unwrap();
