@@ -85,7 +85,9 @@ impl Pace {
         let has_changed = track.wear.first_update.is_some() || track.wear.jobs >= CHECKPOINT_EVERY_JOBS;
         let wants_checkpoint =
             (has_changed && ledger.is_checkpoint_due(measure, 0)) || (self.wants_room && ledger.can_free_room(measure));
-        let has_work = track.has_updates || (track.is_unfinished && track.in_flight.is_empty()) || wants_checkpoint;
+        // One job seldom finishes what the last left. So the next need not wait for its result, which on a slow network
+        // would leave the cells idle for two hops in seven. That costs one empty job at the end.
+        let has_work = track.has_updates || track.is_unfinished || wants_checkpoint;
         if track.policy.every_batch {
             return has_work.then_some(0);
         }
