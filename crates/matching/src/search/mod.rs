@@ -118,7 +118,7 @@ impl Agenda {
         if step + 1 == SETTLED_STEP && self.parties.gathered.is_some() {
             guests::dismiss(store);
         }
-        match self.parties.walking.and_then(|party| party.stride(measure, step, self.pricing.is_on, luck)) {
+        match self.parties.striding().and_then(|party| party.stride(measure, step, self.pricing.is_on, luck)) {
             Some(stride) if step.is_multiple_of(2) => walks::approach(store, stride, outbox),
             Some(stride) => guests::choose(store, stride, inbox, outbox),
             None => {}

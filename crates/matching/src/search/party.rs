@@ -30,7 +30,7 @@ const BACKLOG_STINTS: u64 = 2;
 /// While little is missing, parties should undo one pair in this many a job at most.
 const PAIRS_PER_UNDONE: u64 = 220;
 /// Its parties walk for a third job once the last one's paths undid so many pairs each.
-const LONG_PATH_PAIRS: u64 = 3;
+const LONG_PATH_PAIRS: u64 = 6;
 /// Walks meet as the square of their number. So small jobs save up for one guest in so many pairs, or for so many jobs.
 const PAIRS_PER_GUEST: u64 = 25;
 const SAVING_JOBS_MAX: u64 = 8;
@@ -101,6 +101,8 @@ struct Savings {
 pub struct Parties {
     /// The party that walks in the next job, or has walked and waits for the solvers.
     pub walking: Option<Party>,
+    /// Whether it must stand still in that job, as a harvest would leave its strides no room.
+    is_paused: bool,
     /// The one that the next job gathers.
     pub gathered: Option<Party>,
     planned: u64,
@@ -110,6 +112,11 @@ pub struct Parties {
 }
 
 impl Parties {
+    /// The party that makes strides in this job.
+    pub fn striding(&self) -> Option<Party> {
+        self.walking.filter(|_| !self.is_paused)
+    }
+
     /// Moves on at the end of a job, and says whether there is work for another.
     ///
     /// A party `must_wait` while a forest has the solvers. What it gains says little while prices are `learning`.
@@ -124,9 +131,10 @@ impl Parties {
             self.last = Yield { guests_max, gain: grid.flipped, undone: grid.undone };
         }
         self.gathered = self.walking.take_if(|party| {
-            party.walked += 1;
+            party.walked += u64::from(!self.is_paused);
             party.walked >= party.jobs && !must_wait
         });
+        self.is_paused = must_wait;
         let Savings { jobs, guests, .. } = self.savings;
         let is_saving = standing.upset() > 0 && jobs < SAVING_JOBS_MAX && guests < grid.pairs / PAIRS_PER_GUEST;
         if self.walking.is_none() && !is_saving {
