@@ -168,7 +168,7 @@ fn steered_walks_keep_up_with_large_jobs() {
         let updates = workload.stream(3000);
         grid.run_for(&mut workload, &updates);
         // No forest runs above 0.967. Without prices this fails.
-        assert!(grid.quality() >= 0.98, "job {job}: {}", grid.quality());
+        assert!(grid.quality() >= 0.985, "job {job}: {}", grid.quality());
     }
 }
 

@@ -34,6 +34,8 @@ const LONG_PATH_PAIRS: u64 = 6;
 /// Walks meet as the square of their number. So small jobs save up for one guest in so many pairs, or for so many jobs.
 const PAIRS_PER_GUEST: u64 = 25;
 const SAVING_JOBS_MAX: u64 = 8;
+/// Or until one pair in this many is waiting to be mended.
+const PAIRS_PER_WAITING: u64 = 200;
 /// Without updates, parties stop once they gain less than one pair in this many.
 const PAIRS_PER_LEAST_GAIN: u64 = 2000;
 
@@ -135,8 +137,9 @@ impl Parties {
             party.walked >= party.jobs && !must_wait
         });
         self.is_paused = must_wait;
-        let Savings { jobs, guests, .. } = self.savings;
-        let is_saving = standing.upset() > 0 && jobs < SAVING_JOBS_MAX && guests < grid.pairs / PAIRS_PER_GUEST;
+        let Savings { jobs, upset, guests } = self.savings;
+        let is_little = guests < grid.pairs / PAIRS_PER_GUEST && upset < grid.pairs / PAIRS_PER_WAITING;
+        let is_saving = standing.upset() > 0 && jobs < SAVING_JOBS_MAX && is_little;
         if self.walking.is_none() && !is_saving {
             self.walking = self.plan(standing, is_learning);
         }
