@@ -42,9 +42,7 @@ runs each. All answers were correct.
 | both, and fat LTO with one codegen unit | | 11.6, 11.9, 12.2 | 140, 139, 146 |
 
 Together they save a fifth of all CPU, the matching's own included. Freshness does not move on a machine with cores to spare: most of it is the wait for a batch to close.
-Link-time optimisation saves another 6%, but takes the release build from 57 to 205 s, so it is not the default. To have it:
-
-    CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 cargo build --release
+Link-time optimisation saves another 6%, but takes the release build from 57 to 205 s, so it became the default only [later](cpu.md).
 
 ## Wrong guesses
 
@@ -58,13 +56,13 @@ Link-time optimisation saves another 6%, but takes the release build from 57 to 
   Now its cell of the first measure decides.
 
 Not built, and why: a cell could pass its whole inbox to its twin in one message, which would nearly halve the letters. But the twin would then no longer
-be able to go on alone at once, and that is what it is for. Sending a line's letters through one of its cells would cut more, and double the rounds.
+be able to go on alone at once, and that is what it is for ([tried since](cpu.md#another-design-one-plane-of-letters)). Sending a line's letters through one of its cells would cut more, and double the rounds.
 
 ## At rest
 
 A thousand idle nodes took 2.2 cores. They now take 1.75, on a busy machine again (f0224d1): a worker no longer scans the board six times a second,
 and pulses every 250 ms instead of 200. **That is not "almost none".** What is left is 31,000 wake-ups a second at 55 µs, nearly all for heartbeats. A fault must show in
-the status within 2 s, and each pulse goes to two deputies so that the loss of one silences nobody. Fewer pulses would spend that slack, and we kept it.
+the status within 2 s, and each pulse goes to two deputies so that the loss of one silences nobody. Fewer pulses would spend that slack, so we kept them until we found [a way to rest](rest.md).
 
 ## Silent strangers
 
