@@ -118,3 +118,9 @@ program's own file: Linux maps those around each one that runs. We expected link
 and left the resident part within 0.7 MiB of where it was. So the budget now says 9 and 12 (b841ebf), and a view, whose buffers were halved, gets 1 in place of 2.
 
 At 68bf3ca one, three and sixteen nodes hold 360,000, 820,000 and 2,540,000 edges that share no vertex, and peak at 39, 40 and 50 MiB.
+
+## Full, with no edges
+
+The contract test of a full cluster once got 507 for an insert after *all* edges had been deleted and that result was published. Cells forget vertices and close the gaps over the next few
+jobs, and the deletes had come in so few batches that none of that had happened yet. With `--batch-pause 1s` it lasted two seconds. Now the answer is 429 while the last request had no inserts and the cells
+say that they have work left.

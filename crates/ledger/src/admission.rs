@@ -31,6 +31,8 @@ pub enum Obstacle {
     Reservations,
     #[error("the remaining room is held for a replay until the next checkpoint")]
     Past,
+    #[error("the room that the last deletes free has not been given back yet")]
+    Freeing,
     #[error("the log is waiting for a checkpoint")]
     Log,
     #[error("a node is short of room while it stands in for another")]

@@ -125,8 +125,10 @@ impl Ledger {
         };
         // Nothing but a client settles a manual batch, or starts the checkpoint that ends the past.
         let lasting = if self.is_manual { Depth::OpenBatch } else { Depth::Settled };
+        let is_freeing = !self.is_manual && self.track(request.measure).is_freeing();
         let obstacle = |member: &Member| match member.crowded_since_ms() {
             Some(since_ms) if now_ms < since_ms + CROWDING_EXCUSE_MS => Obstacle::Crowded,
+            _ if overflows(member, lasting) && is_freeing => Obstacle::Freeing,
             _ if overflows(member, lasting) => Obstacle::Full,
             _ if overflows(member, Depth::InFlight) => Obstacle::Reservations,
             _ if self.is_manual && !self.is_checkpointing() => Obstacle::FullUntilCheckpoint,

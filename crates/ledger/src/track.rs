@@ -28,6 +28,8 @@ pub(crate) struct Track {
     pub in_flight: VecDeque<InFlight>,
     /// Whether the newest result's cells had work left over.
     pub is_unfinished: bool,
+    /// Whether the last request had no inserts.
+    was_deleting: bool,
     /// When the newest job was closed, and the newest that had updates.
     pub closed_ms: Option<u64>,
     pub closed_updates_ms: Option<u64>,
@@ -81,6 +83,7 @@ impl Track {
             has_updates: false,
             in_flight: VecDeque::new(),
             is_unfinished: false,
+            was_deleting: false,
             closed_ms: None,
             closed_updates_ms: None,
             opened_ms: None,
@@ -111,6 +114,11 @@ impl Track {
         running_ms.max(self.timings.front().map(|timing| timing.ran_ms)) > Some(USUAL_JOB_MS_MAX)
     }
 
+    /// Whether the cells may be about to need less. They give back the room of a great deletion over several jobs.
+    pub fn is_freeing(&self) -> bool {
+        self.was_deleting && self.is_unfinished
+    }
+
     /// The median of some figure of the latest jobs, which ignores one that met a fault.
     pub fn typical(&self, figure: impl Fn(&Timing) -> u64) -> u64 {
         let mut figures: Vec<u64> = self.timings.iter().map(figure).collect();
@@ -134,6 +142,7 @@ impl Track {
             *open = open.saturating_add(*more);
         }
         self.has_updates = true;
+        self.was_deleting = request.reserve_bytes.is_empty();
         self.opened_ms.get_or_insert(now_ms);
         self.saved_updates += u64::from(request.update_count);
         self.needs.reserve(&request.reserve_bytes);

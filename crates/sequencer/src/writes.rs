@@ -116,7 +116,7 @@ async fn keep_place(office: &Office, request: &Request, obstacle: Obstacle) {
 
 /// Whether the obstacle is likely to be gone within [`HOLD`]. A slow measure's requests would only crowd out others.
 fn is_passing(office: &Office, request: &Request, verdict: Verdict) -> bool {
-    matches!(verdict, Verdict::Refuse(Obstacle::OpenBatch | Obstacle::Reservations))
+    matches!(verdict, Verdict::Refuse(Obstacle::OpenBatch | Obstacle::Reservations | Obstacle::Freeing))
         && office.plan.policy(request.measure).every_batch
 }
 

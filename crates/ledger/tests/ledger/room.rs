@@ -27,6 +27,20 @@ fn reservations_in_flight_mean_wait_and_settled_need_means_full() {
     assert_eq!(bench.status(insert(MATCHING, 600)), 200);
 }
 
+#[test]
+fn a_cluster_is_not_called_full_until_it_has_given_back_the_room_of_its_deletes() {
+    let mut bench = bench(1, false);
+    bench.save(insert(MATCHING, 1000)).unwrap();
+    bench.run(false, [1000, 0]);
+    bench.save(delete(MATCHING)).unwrap();
+    let mut tidying = report(MATCHING, bench.try_close(false).unwrap(), 1000);
+    tidying.outcome.unfinished = true;
+    bench.commit(Command::Publish(tidying));
+    assert_eq!(bench.status(insert(MATCHING, 1)), 429);
+    bench.run(false, [1000, 0]);
+    assert_eq!(bench.status(insert(MATCHING, 1)), 507);
+}
+
 /// The first cell's report counts for the second too, which would then have claimed 1,200.
 #[test]
 fn one_cells_job_and_anothers_reservations_must_fit_together() {
