@@ -43,7 +43,7 @@ whose cells are as large as at full size. The load average was 110 to 135. With 
 
 | change | odd over even, when the even have it | when the odd have it | saves | |
 |---|--:|--:|--:|---|
-| the heap in huge pages | 1.25 | 0.86 (a first form) | 13% or more | **kept** (99f804f) |
+| the heap in huge pages | 1.25 | 0.86 (a first form, 36 nodes) | 13% or more | **kept** (99f804f) |
 | fat LTO, one codegen unit | 1.16 | 1.00 | 7% | **kept** |
 | thin LTO, one codegen unit | 1.11 | 1.06 | 2% | |
 | prefetching the neighbours' states and prices | 1.08 | 1.07 | under 1% | |
@@ -73,4 +73,4 @@ and have its peers send it the next. It cannot tell a paused twin from a long ro
 
 ## Where that leaves it
 
-FINAL
+See [BENCHMARKS.md](../BENCHMARKS.md).

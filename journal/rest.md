@@ -26,7 +26,7 @@ save, and the smallest have no twins to cover that half second. Nor does a deput
 
 ## Measured
 
-`roundhouse up --nodes N`, and then 15 s of `/proc/PID/task/*/schedstat`. One run each, on 32 cores at a load average of about 80 from other work.
+`roundhouse up --nodes N`, and then 15 s of `/proc/PID/task/*/schedstat`. One run each, on 32 cores at a load average of 70 to 80 from other work.
 The two clusters of 40 ran side by side.
 
 | | nodes | cores | wake-ups a second | those of the median node |
@@ -35,7 +35,7 @@ The two clusters of 40 ran side by side.
 | slow pulses, and no asking (edf9655) | 40 | 0.045 | 789 | 8.5 |
 | before (f0224d1, [an earlier run](wake-ups.md#at-rest)) | 1,000 | 1.75 | 31,000 | |
 | slow pulses, and no asking (99f804f) | 1,000 | 0.64 | 9,100 | 5.1 |
-| and no chores (93ad9f4) | 1,000 | IDLE | | |
+| and no chores (93ad9f4) | 1,000 | 0.52 | 7,400 | 3.1 |
 
 What is left is the pulses, of which the deputies have a good part, and the log's own heartbeats and its relays' calls. Those of the log are what makes a leader's
 loss cost under a second, so they stay.
