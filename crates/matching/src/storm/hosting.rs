@@ -23,7 +23,7 @@ const LINE_BYTES_PER_WELCOME: usize = 11;
 /// With a guest in fewer than this, the grants would not fit.
 const LINE_BYTES_PER_GUEST: usize = 9;
 /// Everybody waits for it, so it stops after about this many looks at an edge. The first few phases find nearly all.
-const LOOKS_MAX: usize = 3 << 20;
+const LOOKS_MAX: usize = 5 << 19;
 const PHASES_MIN: usize = 4;
 
 /// How many hosts a line should have for so many `guests`.
