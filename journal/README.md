@@ -24,7 +24,8 @@ written before any code, and P1 to P8 are [the contract's promises](../docs/cont
 | the measures | |
 |---|---|
 | [matching-rounds](matching-rounds.md) | four or five exchanges a job, against propose and accept |
-| [matching-storms](matching-storms.md) | solving in place when a gather cannot carry enough |
+| [matching-storms](matching-storms.md) | weighing, bidding and hosting when a gather cannot carry enough |
+| [matching-diagonal](matching-diagonal.md) | the first design for storms, and shipping a modest graph whole |
 | [matching-quality](matching-quality.md) | from maximal to near-maximum |
 | [matching-search](matching-search.md) | prices and short walks, so that the search's work follows the updates |
 | [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |

@@ -79,7 +79,7 @@ deadline of 2 s, and cutting it off breaks the 2+ε promise. At **c0a2512**, whi
 The relays must then be one line of the grid (a *table*), so a pass takes √N solvers' worth of edges. We guessed that this was
 enough, since a line cannot hear many more new pairs than that anyway. It was not: deleting all pairs of `dense` took **13
 exchanges** and ended at 0.50. So a line that heard of a great storm then spread its vertices over several tables, which *is* the
-papers' random partition. That held until **5ffc8e6**, which solves in place instead.
+papers' random partition. That held until **5ffc8e6**, which [solved in place](matching-diagonal.md) instead.
 
 | all 50,000 pairs deleted, 5M edges, 7×7 | exchanges | quality |
 |---|--:|--:|

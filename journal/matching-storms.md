@@ -1,111 +1,124 @@
-# Storms: solving where the edges are
+# Storms: let every free vertex choose its solver
 
-When every pair of `dense` was deleted, the next result had 0.70 of the maximum, and on small grids sparse storms took 13 to 17
-exchanges. A gather can carry about five edges a vertex then, and most of them end at different solvers.
+With the [diagonal](matching-diagonal.md), `bench storm` had a quality of 0.91 to 0.93 and a gap of 2.0 s, and small grids took up to 22 exchanges.
 
-Figures are from the study, seed 1, and are deterministic. `--edges 5000000 --cell-mib 5` strains the caps as 50M edges do at 44 MiB.
-"Model" marks a throwaway sequential simulation of the same graphs, which is not in the repository.
+"Study" is the engine in one process, where quality and exchanges are deterministic. This is the benchmark's cycle at a tenth of the
+size: of each 16 jobs, one deletes all pairs, one a fifth, and two a few.
 
 ```sh
-cargo run --release -p roundhouse-matching --example study -- dense --edges 5000000 --grid 7x7 --cell-mib 5 \
-    --load-jobs 10 --jobs 1 --checks 1 --edges-per-update 100000 --storm 50000
+cargo run --release -p roundhouse-matching --example study -- dense --cell-mib 5 --load-jobs 10 \
+    --jobs 16 --checks 4 --edges-per-update 125 --storm-every 4 --trace
 ```
 
-## The grid is already a random partition
+"Model" is a throwaway sequential simulation on the same graphs with seven solvers, which is not in the repository.
 
-The cells of a diagonal share no vertex, and hold 7M of the 50M edges, where a gather over all 49 cells carried 2.4M. So they solve
-their own edges, with nothing gathered (**5ffc8e6**). That strands the vertices with no edge there, which then *visit* another solver.
+## Where the pairs were lost
 
-| model, all pairs deleted, 7×7 | `dense` | `nested` | power law |
+- **In the storm's own job.** It ended at 0.954, and the search spent 0.8% of churn a result only to stay there. What a job finds before
+  it publishes costs no churn, so that is the place to gain.
+- **Storms wear the graph down.** They delete the very edges that scarce vertices need, and the stream puts back ordinary ones. Four
+  cycles took that 0.954 to 0.924, though the maximum hardly moved. We had only ever measured the first storm.
+- **Prices go stale** for the same reason, and they are for the whole graph. After a partial storm only the edges between free vertices count.
+
+## One pass, in which all choose
+
+The diagonal first matched each vertex in a solver that chance gave it, and only the rest could choose. Now (**9e10a64**) every free
+load goes to the column where its edges are worth most, and the cells find that column by bidding. A host keeps no ids, so it holds 70,000 loads with about
+five edges each. It undoes no pair, and the pairs are spread over all cells.
+
+| model, fresh graph | all pairs deleted | a fifth |
+|---|--:|--:|
+| the best that is possible without undoing a pair | 1.000 | 0.991 |
+| 2, 3, **4**, **6** and 16 edges a load | 0.889, 0.958, 0.976, 0.981, 0.983 | 0.960, 0.968, 0.971, 0.972, 0.973 |
+| 4 edges, with 2 solvers and with 13 | 1.000, 0.950 | 0.984, 0.964 |
+| 4 edges, with 1, 4 and 10 phases | 0.871, 0.972, 0.975 | 0.959, 0.971, 0.971 |
+| 4 edges, and the column drawn by lot, by the cube of its worth | 0.963 | 0.970 |
+
+So a line has a second host only when a load could bring under three edges. That left about one exchange to spend.
+
+| model, after three storms, from 0.975 | more exchanges | all pairs | a fifth, scattered |
 |---|--:|--:|--:|
-| two gathers at one table | 0.64 | 0.69 | 0.69 |
-| a gather, then two diagonals | 0.78 | 0.71 | 0.71 |
-| one diagonal | 0.87 | 0.66 | 0.61 |
-| three diagonals in turn | 0.87 | 0.74 | 0.76 |
-| one diagonal, then a gather | 0.87 | 0.78 | 0.87 |
-| **one diagonal, then visits** | 0.90 | 0.80 | 0.86 |
-| and two more rounds of visits | 0.905 | 0.84 | 0.92 |
+| one pass | 0 | 0.949 | 0.941 |
+| correct both prices for the deleted edge | 0 | 0.957 | 0.942 |
+| **weigh the free carriers afresh, on the residual edges** | 1 | 0.960 | 0.950 |
+| the same, overshooting by half as the sweeps do | 1 | 0.957 | 0.947 |
+| the loads first, then the carriers | 2 | 0.962 | 0.952 |
+| a second pass, for those still free | 4 | 0.953 | 0.947 |
+| a second pass by rows, which may undo the first's pairs | 4 | 0.962 | 0.948 |
+| hosts take old pairs too, and undo up to one or two a path | 0 | | 0.950 or 0.956, at 1% or 2% of churn |
+| the best that is possible without undoing a pair | | 1.000 | 0.960 |
 
-We guessed that visits would give 0.96. They stall at 0.90, because a visitor goes where it has the most edges, and most edges of
-`dense` lead to a better carrier than the load deserves. The search's [prices](matching-search.md) know that, and outlast a storm.
+We had expected the second pass to win, and built the plain one first. One exchange of weighing does as much as its four. Without prices, as in a load, weighing takes
+0.68 to 0.89. Spare partners, kept ready ahead of a storm, would double the search, and we did not build them.
 
-| model, `dense` | quality |
-|---|--:|
-| visitors go where their edges are worth most | 0.91 |
-| **and the first solve leaves out edges worth under 1/50**, with 0.8 visiting edges a pair | 0.96 |
-| the same under 1/20: more visitors than the solvers can hear | 0.90 |
-| no first solve, every load visits, and no cap | 0.99 |
-| both sides move to their heaviest neighbours, and so pass each other | 0.89–0.93 |
+| study: all pairs deleted, in each of four cycles | seed 1 | worst result, seeds 1 to 3 | churn a result |
+|---|---|--:|--:|
+| diagonal, 499b04a | 0.954, 0.942, 0.935, 0.924 | 0.910–0.913 | 0.79–0.96% |
+| bids alone, in five exchanges (seed 1 only) | 0.988, 0.959, 0.939, 0.919 | 0.914 | 0.41–0.86% |
+| weighing too, in six | 0.991, 0.977, 0.965, 0.954 | 0.934, 0.948 (seeds 1, 2) | 0.34–0.67% |
+| **baf6b90**, with the newer search | 0.991, 0.979, 0.968, 0.961 | 0.939–0.946 | 0.35–0.56% |
 
-The first build of that (**983c31a**) gave 0.92. With the caps raised, one solver had 6,100 loads for 7,000 carriers and another 7,900. Whole lines'
-prices were off by up to 40%: a relay's full channels had dropped 7% of the shares that prices are summed from. Offers now go by
-rank (**303d3d2**), and a home ignores a sum with a part missing (**5ed80e5**). That last change took seeds 1 to 3 from 0.926, 0.949
-and 0.940 to 0.954, 0.948 and 0.946.
+No use: twice the memory (0.001), other shares of luck or other orders of edges (0.002), ranks in place of worths as bids (the same, so they went).
 
-Since 983c31a only one side visits, which is half the code. Without prices it costs up to 5 points: the first batch of `wide` on 3×3
-fell from 0.94 to 0.89. **73597f1** has the version in which both do.
+## Never more than ten rounds
 
-## Three things that the diagonal broke
+We ran eight graphs on seven grids at a tenth of the size, with three storms in a row that each stand for 500,000 pairs. For example:
 
-- **It owns most of the pairs afterwards**, so the next storm's news would have left through one channel in seven. The room for
-  broken pairs now goes by each cell's share of its line's pairs, which every cell can count from the news (**617af08**).
-- **Clients delete what it publishes**, which are its best edges. When a coin chose the same diagonal again, three storms in a row
-  gave 0.88, 0.81 and 0.74 at 20M edges. The diagonal now moves on by one with each storm (**0e78454**).
-- **A row that foresaw a storm skipped its sample, and with it its vetoes.** When the storm did not come, a vertex was matched twice.
-  The random test of P4 caught that before it landed.
+```sh
+cargo run --release -p roundhouse-matching --example study -- half --edges 480000 --grid 2x2 --cell-mib 5 \
+    --load-jobs 10 --jobs 1 --checks 3 --edges-per-update 100000000 --storm 52000
+```
 
-## A modest graph goes whole
+The others are `dense` (1.5M edges), `wide` (200,000), `nested` (900,000), `paths` (112,000), `layers` (430,000), `stars` (280,000) and `scattered`
+(190,000). One node and three have `--cell-mib 3`. Most of these storms delete every pair, and the quality is that of the storm's own result.
 
-On the smallest grids a diagonal was no better than a gather, and on `half` worse. But 200,000 edges fit one solver at 8 bytes each,
-if it may hear three and a half lines while the others are idle. So after a great batch such a graph is shipped whole (**449f7a6**).
-
-| a first batch of 200,000 edges, `--cell-mib 28` | gather, f4fe8a1 | diagonal, 5ed80e5 | 449f7a6 |
-|---|--:|--:|--:|
-| `dense`, 1×3 | 0.84 | 0.91 | 1.00 |
-| `nested`, 1×3 | 0.92 | 0.84 | 0.999 |
-| `half`, 1×3 | 0.87 | 0.76 | 0.96 |
-| `layers`, 2×2 | 0.90 | 0.89 | 0.9997 |
-| flights (179,000), 1×3 | 0.97 | 0.97 | 1.00 |
-| `wide`, 2×2: too many vertices to go whole | 0.56 | 0.91 | 0.91 |
-| `paths`, 2×2: the same | 0.96, in 9 exchanges | 0.88 | 0.88 |
-
-## Where it stands
-
-The storm's own result. The search changed too between these commits, but does nothing in that job.
-
-| graph, grid, pairs deleted | f4fe8a1: quality | exchanges | 449f7a6: quality | exchanges |
+| grid (nodes) | 499b04a: most exchanges | quality | baf6b90: most exchanges | quality |
 |---|--:|--:|--:|--:|
-| `dense` 5M, 7×7, a tenth | 0.985 | 5 | 0.985 | 5 |
-| a fifth | 0.961 | 5 | 0.962 | 5 |
-| half | 0.86 | 5 | 0.967 | 7 |
-| all | 0.70 | 5 | 0.955 | 7 |
-| `dense` 5M, 13×13, all | 0.70 | 5 | 0.944 | 7 |
-| `dense` 2M, 2×2, all | 0.92 | 5 | 0.986 | 7 |
-| `nested` 2M, 7×7, 100,000 | 0.55 | 5 | 0.86 | 7 |
-| `wide` 2.2M, 7×7, 500,000 | 0.78 | 5 | 0.94 | 7 |
-| `wide` 2.2M, 3×3, 500,000 | 0.92 | 13 | 0.91 | 7 |
-| `wide` 1.6M, 2×2, 500,000 | 0.88 | 17 | 0.77 | 8 |
-| `paths` 1M, 3×3, 500,000 | 0.99 | 17 | 0.73 | 7 |
+| 1×1 (1) | | 0.48–0.78 | | 0.91–1.00 |
+| 1×3 (3) | 22 | 0.48–0.77 | **18** | 0.54–0.98 |
+| 1×3, the equal of 200,000 pairs | 16 | 0.48–0.97 | 9 | 0.77–1.00 |
+| 2×2 (9) | 11 | 0.48–0.98 | 9 | 0.57–1.00 |
+| 2×3 (16) | 9 | 0.61–0.93 | 8 | 0.76–1.00 |
+| 4×6 | 9 | 0.79–0.95 | 7 | 0.84–1.00 |
+| 7×7 (128) | 9 | 0.83–1.00 | 6 | 0.83–1.00 |
+| 12×12 | 9 | 0.77–1.00 | 8 | 0.73–1.00 |
 
-The last two are worse at once because they now end on time; two to four more jobs bring them to 0.95.
+The long jobs had four causes.
 
-On a cluster of 128 nodes with `--round-delay 150ms`, one run each, on 32 cores that were busy with other work (load average 35 to 75). All answers were correct.
+- **New pairs had one exchange to be announced**, and what did not fit took a whole pass. Now they wait with their owners, and take as many exchanges as the hosts say.
+- **The first of equal choosers always won**, which was the one from the first cell of the line. On stars that cell came to own most pairs, and the next storm's news left
+  through it alone. Solvers now take choosers in a scrambled order, and drains are counted from the fullest cell.
+- **Farewells shared the news' exchanges**, and filled the inboxes. They now wait.
+- **A storm that lowers the maximum** leaves the old bound too high. On sparse graphs the cells now count covers while they bid.
 
-| `roundhouse bench` | commit | rounds, median / most | longest gap | longest wait | quality at the end | churn |
+## Where the time goes
+
+In the study at 50M edges, deleting all pairs costs a cell 80 ms of CPU: 22 for the news and weighing, 13 to bid, 18 to visit and 13 to hear the new
+pairs. A host takes 55 ms. On one machine 98 copies share 32 cores, so that comes to 0.3 s at best, on top of 0.9 s for the six exchanges, the sockets and
+the views. We guessed that looking up the neighbours' records was most of it, and copied the weights into a byte each. That gained 5%, and we dropped it.
+
+On a cluster, with the machine busy (load average 40 to 55), such a job took 1.8 s, against 0.7 to 1.1 s for the others. The two steps that hear news took longest, 75 to 170 ms
+in the median copy, since they also write the views. A host took 55 to 90 ms.
+
+## On a cluster
+
+An otherwise idle 32-core machine that also ran the generator. All answers were correct, and quality is the lowest of four samples.
+
+    roundhouse bench storm --round-delay 150ms --edges 50M --nodes 128 --rate 500k --settle 22s --quality-samples 3 --duration 29s --seed N
+
+| commit | run | rounds, median / most | longest gap | longest wait | quality | churn |
 |---|---|--:|--:|--:|--:|--:|
-| `storm --edges 50M --rate 500k --duration 25s --settle 3s` | 449f7a6 | 5 / 8 | 1.87 s | 3.12 s | 0.927 | 1.1% |
-| `dense --edges 50M --rate 500k --duration 15s --settle 3s` | 449f7a6 | 5 / 6 | 1.00 s | 2.11 s (p99 1.96) | 0.966 | 1.5% |
-| `storm --edges 20M --hub both --fault kill --victim worker --rate 200k --duration 40s --settle 10s` | 5ed80e5 | 5 / 8 | 1.73 s | 2.93 s | 0.947 | 1.5% |
+| baf6b90 | seed 31 | 6 / 7 | 1.88 s | 3.89 s | 0.946 | 0.75% |
+| baf6b90 | seed 32 | 5 / 7 | 1.75 s | 3.90 s | 0.969 | 0.32% |
+| baf6b90 | seed 41, `--hub both --fault kill --victim worker --duration 30s` | 5 / 7 | 1.88 s | 3.83 s | 0.966 | 0.70% |
 
-The first two begin 3 s after a load, at a quality of 0.92 and with prices that have not settled. The last is a hub, storms, crashes and
-the delay at once. At 50M edges that run did not finish within the two minutes that we gave it, so we have no figure.
+Seed 31 had not reached 0.98 when its stream began. In it and in seed 41, one result undid over 6% of the pairs.
 
 ## Misses
 
-- Under a storm every 3 s, quality is still under 0.95 and churn over 0.5%.
-- A line can hear of about 90,000 changed pairs in one exchange, and nothing helps a storm that needs more than its exchanges carry.
-  At a fiftieth of the room (263a748), the equal of 500,000 pairs of two-sided stars took up to 16 exchanges on 2×2 and 11 on 3×3. The equal of
-  200,000 takes at most 9 there, and so does 500,000 on 4×6 and 9×9 (`tests/rounds.rs`). A first batch of `half` with the equal of
-  2M pairs took 15 on 5×7.
-- A visitor may undo old pairs of the diagonal: up to 1.4% of all pairs in the study's storms.
-- Prices are off while a graph is loaded, so a load in ten great batches still ends at 0.85, and needs 12 more jobs to reach 0.95.
+- **Three nodes are one row**, and a row hears of about 100,000 pairs in an exchange. A batch that breaks or makes over about 200,000 there takes more than ten rounds:
+  up to 19 for 500,000. Deleting them takes five exchanges to announce, before anything is matched. Nine nodes take 500,000 in time.
+- **The result of a scattered storm of a fifth is 2.5 points lower than the one before**, of which 1.5 cannot be had without churn. From the second cycle on
+  that is 0.94 to 0.955, for one to three results. Hosts that take old pairs are the next thing to build.
+- Over nine cycles the worn graph levels off: 0.95 after all pairs are deleted, 0.96 between storms, and churn rises to 1%.
+- When a trap or a sparse graph loses all its pairs, the storm's own result is mostly 0.83 to 0.95, and the search does the rest.

@@ -61,7 +61,7 @@
 //!
 //! Round compression is from Czumaj, Łącki, Mądry, Mitrović, Onak and Sankowski (2018) and from Ghaffari, Gouleakis,
 //! Konrad, Mitrović and Rubinfeld (2018). They part the vertices at random, which keeps one edge in k for k solvers and
-//! so suits only dense graphs. We do that in a great storm. Otherwise one end of each edge chooses its solver, or the
+//! so suits only dense graphs. We part only one side at random and let the other choose its solver, or else the
 //! partition follows the trees of a search. Repairing only what a batch broke is from Nowicki and Onak (2021).
 //! Walking along a fractional matching is from Goel, Kapralov and Khanna (2010), whose walks are random and ours greedy.
 //!
