@@ -32,6 +32,9 @@ async fn gather(plain: &Plain<'_>, link: &mut Link, ends: Ends<End>) -> Whole {
         next[home] += 1;
     })
     .await;
+    // The degrees come from letters, and say how much is allocated.
+    let hop_count: usize = degrees.iter().map(|&degree| degree as usize).sum();
+    assert_eq!(hop_count, 2 * plain.edges, "the homes' degrees do not add up to the edges");
 
     let mut graph = Whole::with_degrees(degrees);
     let edges = plain.store.table().iter().map(|edge| {
