@@ -111,8 +111,9 @@ An otherwise idle 32-core machine that also ran the generator. All answers were 
 | baf6b90 | seed 31 | 6 / 7 | 1.88 s | 3.89 s | 0.946 | 0.75% |
 | baf6b90 | seed 32 | 5 / 7 | 1.75 s | 3.90 s | 0.969 | 0.32% |
 | baf6b90 | seed 41, `--hub both --fault kill --victim worker --duration 30s` | 5 / 7 | 1.88 s | 3.83 s | 0.966 | 0.70% |
+| 3f63918 | seed 31, `--settle 25s`, on another machine, which was *busy* | 5 / 7 | 1.81 s | 3.41 s | 0.957 | 0.50% |
 
-Seed 31 had not reached 0.98 when its stream began. In it and in seed 41, one result undid over 6% of the pairs.
+The first run had not reached 0.98 when its stream began. In it and in the third, one result undid over 6% of the pairs.
 
 ## Misses
 

@@ -31,7 +31,8 @@ const LIST_BYTES: u64 = 5;
 const WORKING_LINES: u64 = 8;
 /// The working memory of an empty graph. It is small, as a node may have to take on all the cells of a small grid.
 const WORKING_BYTES_FIRST: u64 = 768 << 10;
-/// Past this, larger messages only make a round slower. The largest is under three lines, and must fit a frame of 6 MiB.
+/// Past this, larger messages only make a round slower. The largest is under three lines, and must fit a frame of 6
+/// MiB.
 const WORKING_BYTES_MAX: u64 = 16 << 20;
 /// What each edge of the whole graph adds to the working memory, until that is at its cap.
 const WORKING_BYTES_PER_EDGE: u64 = 320;

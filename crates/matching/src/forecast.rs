@@ -76,7 +76,8 @@ impl Forecast {
 
     /// The weather that one `row`'s tally suggests, a step before the grid's is known. Rows may differ.
     ///
-    /// If any says a storm, the grid follows. So that goes by the broken pairs alone, as a hub's inserts all fall in one row.
+    /// If any says a storm, the grid follows. So that goes by the broken pairs alone, as a hub's inserts all fall in
+    /// one row.
     pub fn guess(&self, row: &Tally) -> Weather {
         let rows = u64::from(self.layout.grid.rows);
         let [broken, inserted, dirty] = [row.broken, row.inserted, row.dirty].map(|figure| figure * rows);

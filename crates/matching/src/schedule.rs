@@ -9,13 +9,14 @@
 //! ```
 //!
 //! A job that cannot prove its bound at the end goes on with another pass, from `Sample` or `Bid`. A storm with more
-//! news than an exchange carries has steps of `Drain` before it weighs, and more of `Announce`. If it drains for long, it
-//! does without weighing.
+//! news than an exchange carries has steps of `Drain` before it weighs, and more of `Announce`. If it drains for long,
+//! it does without weighing.
 //!
-//! In a steady stream a job *flows*: it gathers what earlier jobs freed while its own news is still on the way, and leaves
-//! what it frees itself to the next. The grid's tally is two steps old, so only step 2 shows whether the job is as calm
-//! as that needs. But step 1 knows the row's tally, and a row that looks rough samples again instead of relaying, or weighs. So a
-//! wrong guess costs no exchange. Whatever is on its way for the other course is dropped, which a solver never minds.
+//! In a steady stream a job *flows*: it gathers what earlier jobs freed while its own news is still on the way, and
+//! leaves what it frees itself to the next. The grid's tally is two steps old, so only step 2 shows whether the job is
+//! as calm as that needs. But step 1 knows the row's tally, and a row that looks rough samples again instead of
+//! relaying, or weighs. So a wrong guess costs no exchange. Whatever is on its way for the other course is dropped,
+//! which a solver never minds.
 
 use roundhouse_model::Grid;
 
@@ -48,7 +49,7 @@ pub enum Stage {
     /// Broadcast them along those lines.
     Scatter,
 
-    /// Announce the broken pairs that the first two steps had no room for.
+    /// Announce the broken pairs that the first step had no room for.
     Drain,
     /// Tell each free chosen vertex's line how much its free neighbours in this cell need it.
     Weigh,
@@ -180,8 +181,8 @@ impl Schedule {
 
     /// Whether the job ends here if its bound is proved, going by the `grid`'s tally.
     ///
-    /// That is after a pass, or else halfway through a later one. Sampling finds out which vertices have no residual edge
-    /// left, and that alone often proves the bound. The pass is then finished only if it is worth the wait.
+    /// That is after a pass, or else halfway through a later one. Sampling finds out which vertices have no residual
+    /// edge left, and that alone often proves the bound. The pass is then finished only if it is worth the wait.
     pub fn may_end(&self, grid: &Tally) -> bool {
         let is_worth_finishing =
             self.exchanges + 2 <= self.exchanges_max && grid.sampled > grid.pairs / PAIRS_PER_SAMPLED;

@@ -50,14 +50,16 @@ impl MatchingCell {
             Stage::Ship => whole::ship(&self.store, line_bytes, outbox),
             Stage::Convey => whole::convey(&self.store, line_bytes, inbox, outbox),
             Stage::Crack => solved = whole::solve(&self.store, coin, line_bytes, inbox, outbox),
-            _ => self.do_chores(outbox),
+            Stage::Drain => self.do_chores(outbox),
+            _ => unreachable!("{stage:?} is a step of an ordinary pass"),
         }
         self.tally(Sent::default(), solved)
     }
 
     fn bid(&mut self, venue: &Venue, spare_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Tally {
         Worth::learn(&mut self.store, venue.chooser.other(), &std::mem::take(&mut self.job.notes), inbox);
-        // A storm may lower the maximum of a sparse graph by much, and then only these covers show that the pass is enough.
+        // A storm may lower the maximum of a sparse graph by much, and then only these covers show that the pass is
+        // enough.
         if self.job.schedule.pass > 0 || self.agreed.edges <= SPARSE_EDGES_PER_PAIR * self.agreed.pairs {
             let scratch_bytes = self.line_bytes().min(spare_bytes);
             self.job.covers = Side::BOTH.map(|side| cover::one_sided(&self.store, side, scratch_bytes));

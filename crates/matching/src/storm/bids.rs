@@ -1,4 +1,5 @@
-//! How a free chooser finds the line where it has the best chances. No cell sees all its edges, so the cells bid for it.
+//! How a free chooser finds the line where it has the best chances. No cell sees all its edges, so the cells bid for
+//! it.
 
 use super::{Notes, Venue, Worth};
 use crate::layout::{Position, Side};
@@ -26,7 +27,8 @@ pub fn bid(store: &Store, venue: &Venue, spare_bytes: usize, outbox: &mut Outbox
     bids
 }
 
-/// The choosers for which no other cell in the line of `side` has beaten this one's `bids`, in the order of their slots.
+/// The choosers for which no other cell in the line of `side` has beaten this one's `bids`, in the order of their
+/// slots.
 ///
 /// Of any two cells' bids on one print, just one beats the other. So no chooser is won twice.
 pub fn won(store: &Store, side: Side, bids: Notes, inbox: &Inbox) -> Vec<Slot> {

@@ -1,9 +1,10 @@
 //! After a storm or a great batch: a pass that leaves most edges where they are.
 //!
-//! A gather carries a few edges for each free vertex at most, and then drops those that lead to another solver. When most
-//! vertices are free that leaves far too few. But the grid is itself a random partition: each line has all the edges of
-//! its own vertices, the *chosen* ones. So each line solves for itself, and a free vertex of the other side, a *chooser*,
-//! picks the line where its edges are worth most. Only its best edges there ever travel, and only for one hop.
+//! A gather carries a few edges for each free vertex at most, and then drops those that lead to another solver. When
+//! most vertices are free that leaves far too few. But the grid is itself a random partition: each line has all the
+//! edges of its own vertices, the *chosen* ones. So each line solves for itself, and a free vertex of the other side, a
+//! *chooser*, picks the line where its edges are worth most. Only its best edges there ever travel, and only for one
+//! hop.
 //!
 //! | stage | what happens | module |
 //! |---|---|---|
@@ -13,8 +14,8 @@
 //! | host | the host finds a maximum matching of them, and *grants* each pair to the cell that has its edge | `hosting` |
 //! | announce | that cell broadcasts the pair, in as many exchanges as the news takes | `grants` |
 //!
-//! A vertex has one host: a chosen one by its hash, and a chooser by bids that its whole line heard. Hosts see only free
-//! vertices, so a storm undoes no pair. A graph that is small enough goes to one solver instead (`whole`).
+//! A vertex has one host: a chosen one by its hash, and a chooser by bids that its whole line heard. Hosts see only
+//! free vertices, so a storm undoes no pair. A graph that is small enough goes to one solver instead (`whole`).
 
 mod bids;
 mod grants;

@@ -1,7 +1,8 @@
 //! A graph that one solver can hold, though no sample can: after a great batch it is shipped whole and solved exactly.
 //!
 //! An edge takes 8 bytes here and not a sample's 19, and as all other cells are idle the solver may hear several lines'
-//! worth. All pairs go with it, so a vertex in none of them is free, and the solver is safe with any subset of the edges.
+//! worth. All pairs go with it, so a vertex in none of them is free, and the solver is safe with any subset of the
+//! edges.
 
 use roundhouse_model::Coin;
 

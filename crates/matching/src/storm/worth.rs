@@ -1,9 +1,9 @@
-//! What an edge is worth in a storm: the product of its ends' weights, which is its part in a fractional maximum matching.
+//! What an edge is worth in a storm: the product of its ends' weights, or its part in a fractional maximum matching.
 //!
 //! Most edges of a dense graph have next to none, as taking one strands a vertex that had no other choice. The
-//! [prices](crate::search) know that, and outlast a storm. But they are for the whole graph, and now only the edges between
-//! free vertices count. So the chosen vertices are weighed afresh, by one of Sinkhorn's steps on those edges alone. In a
-//! graph without prices, that shares each chosen vertex out evenly among its choosers.
+//! [prices](crate::search) know that, and outlast a storm. But they are for the whole graph, and now only the edges
+//! between free vertices count. So the chosen vertices are weighed afresh, by one of Sinkhorn's steps on those edges
+//! alone. In a graph without prices, that shares each chosen vertex out evenly among its choosers.
 //!
 //! A free vertex has no mate, so its fresh weight is kept in the place of its mate's price.
 
@@ -52,7 +52,8 @@ impl<'a> Worth<'a> {
         Notes::send(store, venue, venue.chooser.other(), appraise, spare_bytes, outbox)
     }
 
-    /// Gives the free vertices of the `chosen` side their weights: from the sums if `weighed` has them, or their prices.
+    /// Gives the free vertices of the `chosen` side their weights: from the sums if `weighed` has them, or their
+    /// prices.
     pub fn learn(store: &mut Store, chosen: Side, weighed: &Notes, inbox: &Inbox) {
         let (table, mut sums) = (&mut store.sides[chosen].table, vec![0.0; weighed.iter().len()]);
         for slot in 0..table.slots() {
