@@ -28,6 +28,8 @@ written before any code, and P1 to P8 are [the contract's promises](../docs/cont
 | [matching-diagonal](matching-diagonal.md) | the first design for storms, and shipping a modest graph whole |
 | [matching-quality](matching-quality.md) | from maximal to near-maximum |
 | [matching-search](matching-search.md) | prices and short walks, so that the search's work follows the updates |
+| [matching-churn](matching-churn.md) | a party in every job, and the dearest paths first: fewer pairs undone, and a quicker cold start |
+| [matching-bound](matching-bound.md) | a cover from the prices, which stays tight under a stream |
 | [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
 | [betweenness-method](betweenness-method.md) | a ladder of searches, under one promise of room |
 | [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract |

@@ -2,7 +2,7 @@
 
 On `dense`, repairing only residual edges sinks to 0.92 of the maximum, and the goal is 0.98 while clients book the published pairs.
 That takes augmenting paths, each flipped whole by one solver. The question is which edges to gather.
-This page is how the forests came about. [matching-search](matching-search.md) has since replaced the invitations and the pace, and has today's figures.
+This page is how the forests came about. [matching-search](matching-search.md) has since replaced the invitations and the pace.
 
 Quality is from the study (see `matching-rounds.md`), on 5M edges and a 7×7 grid with `--cell-mib 5` unless said. "Model" marks a
 throwaway sequential simulation on the same graphs, which is not in the repository. CPU times are a thread's, on a machine with two

@@ -2,6 +2,7 @@
 
 [matching-quality](matching-quality.md) reached 0.98 with forests, which visit the whole graph for each harvest. In a profile of `dense` at full size
 they took two fifths of all the nodes' CPU, and on `wide` half, where results fell 8 s apart. We wanted the same quality from work that follows the batch.
+[matching-churn](matching-churn.md) and [matching-bound](matching-bound.md) have since taken up the misses at the end, and have today's figures.
 
 "Model" is a throwaway sequential simulation, which is not in the repository. "Study" is the engine in one process, where quality and churn are deterministic:
 

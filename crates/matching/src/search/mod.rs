@@ -5,10 +5,12 @@
 //! go on from job to job. Neither changes the matching: a path is flipped by a solver, which sees all of it within one
 //! job. So a mark that has gone stale costs a chance, and never a valid result.
 //!
-//! - [`walks`] are cheap and follow the updates. [`prices`] steer them, and [`party`] sets their number. They repair
-//!   nearly all that the updates break.
+//! - [`walks`] are cheap and follow the updates. [`prices`] steer them, [`guests`] are the pairs that they pick, and
+//!   [`party`] sets their number. They repair nearly all that the updates break.
 //! - [`forest`] visits all that can be reached from a free vertex, finds long paths, and proves a tight bound.
 //!   [`pace`] runs it only as often as it is needed.
+//!
+//! The prices also give a bound of their own, in [`surplus`].
 
 pub mod forest;
 mod growth;
@@ -114,9 +116,10 @@ impl Agenda {
         self.pricing.send_shares(store, step, outbox);
         if step + 1 == SETTLED_STEP {
             surplus::check(store);
-        }
-        if step + 1 == SETTLED_STEP && self.parties.gathered.is_some() {
-            guests::dismiss(store);
+            // Its last sample has been taken, and the next party's first guests are about to be chosen.
+            if self.parties.gathered.is_some() {
+                guests::dismiss(store);
+            }
         }
         match self.parties.striding().and_then(|party| party.stride(measure, step, self.pricing.is_on, luck)) {
             Some(stride) if step.is_multiple_of(2) => walks::approach(store, stride, outbox),

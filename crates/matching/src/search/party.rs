@@ -121,7 +121,7 @@ impl Parties {
 
     /// Moves on at the end of a job, and says whether there is work for another.
     ///
-    /// A party `must_wait` while a forest has the solvers. What it gains says little while prices are `learning`.
+    /// A party `must_wait` while a forest has the solvers. What one gains says little while prices are being learnt.
     pub fn advance(&mut self, standing: &Standing, must_wait: bool, is_learning: bool) -> bool {
         let &Standing { grid, gap, .. } = standing;
         self.savings.jobs += 1;

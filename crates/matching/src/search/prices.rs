@@ -2,8 +2,8 @@
 //!
 //! Give each vertex a weight, and each edge the product of its ends' weights. Setting a vertex's weight to one over the
 //! sum of its neighbours' makes its edges add up to one, and doing so to each side in turn (Sinkhorn and Knopp, 1967)
-//! tends to a fractional maximum matching. A [`Price`](crate::store::Price) is the logarithm of such a weight. It begins as the degree, and
-//! comes to reflect who competes for whom across the whole graph.
+//! tends to a fractional maximum matching. A [`Price`](crate::store::Price) is the logarithm of such a weight.
+//! It begins as the degree, and comes to reflect who competes for whom across the whole graph.
 //!
 //! Prices belong to the graph and not to the matching, so neither bookings nor storms make them stale. A newcomer is
 //! priced once from its neighbours, and a slow *sweep* goes round the rest. Each cell sends its share of the sum to the
@@ -38,6 +38,7 @@ const SIDES_PER_TURNOVER: u64 = 12;
 const SIDES_PER_STORM: u64 = 6;
 /// The most sides that may be owed. After as many, prices have settled as far as matters.
 const SIDES_OWED_MAX: u64 = 24;
+/// A slice's shares take this many eighths of a line at most. If any is lost, its home must ignore them all.
 const SWEEP_EIGHTHS: u64 = 7;
 /// Finding a slice's vertices takes a look at them all, so a slice is at least this share of what would fit.
 const SLICES_PER_FULL_MAX: u64 = 16;
@@ -75,7 +76,7 @@ impl Pricing {
         };
         self.swept += self.slices.iter().sum::<u64>();
         self.owed = (self.owed + earned).min(HASHES * SIDES_OWED_MAX);
-        // A side is cut into equal slices, each of whose shares leave an eighth of a line to all else.
+        // A side is cut into equal slices.
         let full = |side: Side| {
             let fitting = layout.line_len(side.other()) as u64 * line_bytes * SWEEP_EIGHTHS / 8 / Share::BYTES as u64;
             HASHES.div_ceil(vertices[side].div_ceil(fitting).max(1))
@@ -99,6 +100,7 @@ impl Pricing {
         self.slices[0] > 0
     }
 
+    /// How many times as far as its sum says a price moves in this job.
     pub fn overshoot(&self) -> f32 {
         if self.owed > HASTY_SIDES * HASHES { HASTY_OVERSHOOT } else { OVERSHOOT }
     }

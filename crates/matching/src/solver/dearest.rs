@@ -4,7 +4,7 @@
 //! plenty of options will soon be matched for nothing, and a dear one only along a long path. So a path costs the
 //! `plenty` of its two ends, and something for each pair on the way, and the cheapest paths are flipped first.
 //!
-//! This is greedy, and makes no promise. The phases of [`augment`](super::augment) find whatever it leaves.
+//! This is greedy, and makes no promise. The phases of [`augment`](super::augment()) find whatever it leaves.
 
 use super::augment::{Mates, PATH_PAIRS_MAX};
 use super::subgraph::{NONE, Subgraph};

@@ -1,4 +1,4 @@
-//! A vertex's weight in one byte. [`search::prices`](crate::search::prices) says what it is for.
+//! A vertex's weight in one byte. `search::prices` says what it is for.
 
 use crate::layout::Side;
 use crate::word::packed;
