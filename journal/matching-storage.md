@@ -67,6 +67,11 @@ On top comes working memory, which is a sixth of the room and at most 16 MiB. Si
 The last column is a worker's whole process, code included. No grid lies between the first two, so 43 is the fewest nodes that hold `dense`.
 Sixteen cells would need 46 MB each. They would fit, but for the 6 MB that an empty cell of betweenness claims on the same node.
 
+We looked again just before f040e29, at 43 nodes and 500k updates a second, with four samples of all workers' maps. A worker had 38.5 to 39.6 MiB, which is **16.3 bytes an edge**
+on average. The heap is 12.2 of those. The other 4.1 are 9.7 MiB that hardly depend on the graph, and 8.6 MiB of that is the program's own file and its libraries. Fat LTO, which
+makes the file smaller, left 6.4 MiB of it resident in place of 6.6, and that run had 16.5 bytes an edge. So 16 stays missed, by under a byte. Unmapping the code again and again
+would reach it, but would free nothing: the nodes of a machine share those pages. We did not build that.
+
 With ten million edges a cell, a worker that lost its disk was healthy again after 14 and 16 s, and results were never over 0.33 s apart. The
 narrowest field is a slot's 24 bits. Past 436 MB of room a record is charged more than it takes, so that a cell is full before its slots run out.
 
