@@ -123,3 +123,5 @@ The first run had not reached 0.98 when its stream began. In it and in the third
   that is 0.94 to 0.955, for one to three results. Hosts that take old pairs are the next thing to build.
 - Over nine cycles the worn graph levels off: 0.95 after all pairs are deleted, 0.96 between storms, and churn rises to 1%.
 - When a trap or a sparse graph loses all its pairs, the storm's own result is mostly 0.83 to 0.95, and the search does the rest.
+- Storms that keep coming leave it no time for that on `nested`. With 3M edges on 12×12, and 52,000 pairs deleted in every fourth job, it stayed at 0.88 to 0.90
+  (b3e4a7d). `wide` held 0.96 to 0.98 under the same storms.
