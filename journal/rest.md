@@ -19,8 +19,9 @@ heap and its checkpoints (93ad9f4), except to read them back once a minute.
 
 ## What it costs
 
-While there is work, nothing has changed. A node that fails *at rest* makes the status unhealthy after at most 1.8 s, where it took 1.2 s, and is replaced half a
-second later than it would be otherwise. A write does not wait for the rest to end, as pages are sent unasked. Clusters of under 16 nodes never rest: they have little to
+While there is work, nothing has changed. A node that fails *at rest* is replaced half a second later than it would be otherwise. At first the status made the same
+allowance, and a property test of placement caught it calling a dead node live after 1.3 s. Now it makes none, so a resting node that stalls for 0.45 s may show as a problem, where it took 0.95 s.
+A write does not wait for the rest to end, as pages are sent unasked. Clusters of under 16 nodes never rest: they have little to
 save, and the smallest have no twins to cover that half second. Nor does a deputy whose leader takes over 200 ms to answer.
 `crates/sim/tests/rest.rs` holds the count of messages, the 2 s, and the loss of the leader or a deputy at rest.
 

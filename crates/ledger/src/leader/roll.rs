@@ -9,7 +9,7 @@ use super::rosters::Rosters;
 use crate::Ledger;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
-pub(super) const SILENT_MS: u64 = 1_200;
+const SILENT_MS: u64 = 1_200;
 /// A pulse proves nothing once the beacon that it quotes is this old. It allows for the beacon's way down as well.
 const PROOF_AGE_MS_MAX: u64 = 1_800;
 /// No follower campaigns until its leader has been silent for this long.
@@ -35,7 +35,7 @@ pub struct Roll {
 pub(super) struct Heard {
     pub pulse: Pulse,
     pub at_ms: u64,
-    /// How much later than usual the next may come, because the cluster was at rest.
+    /// How much later than usual the next may come, because the cluster was at rest. Health makes no such allowance.
     leave_ms: u64,
     /// A time before it was made, if it quotes this leader.
     made_after_ms: Option<u64>,
@@ -47,6 +47,10 @@ impl Heard {
     /// Whether the pulse was surely made lately, and did not merely arrive lately.
     pub fn is_recent(&self, now_ms: u64) -> bool {
         self.made_after_ms.is_some_and(|after_ms| now_ms < after_ms + PROOF_AGE_MS_MAX)
+    }
+
+    pub fn is_live(&self, now_ms: u64) -> bool {
+        now_ms < self.at_ms + SILENT_MS
     }
 
     fn silence_ms(&self, now_ms: u64) -> u64 {
@@ -101,7 +105,7 @@ impl Roll {
             return;
         }
         let same_life = last.filter(|last| last.pulse.incarnation == pulse.incarnation);
-        let steady = same_life.filter(|last| last.silence_ms(now_ms) < SILENT_MS);
+        let steady = same_life.filter(|last| last.is_live(now_ms));
         let steady_since_ms = steady.map_or(now_ms, |last| last.steady_since_ms);
         // An abridged pulse has the vitals that its deputy last sent, and counts must not seem to go back.
         if let Some(last) = same_life.filter(|last| last.pulse.vitals.messages > pulse.vitals.messages) {

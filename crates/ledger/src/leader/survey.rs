@@ -6,7 +6,7 @@ use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_protocol::Holding;
 
 use super::Roll;
-use super::roll::{Heard, SILENT_MS};
+use super::roll::Heard;
 use crate::{Command, Duty, Ledger, Limits, Task};
 
 /// A copy has caught up if it has finished what was published this long before its pulse arrived, and all that was
@@ -89,7 +89,7 @@ impl<'a> Survey<'a> {
     }
 
     pub(super) fn is_live(&self, node: NodeId) -> bool {
-        self.is_live_within(node, SILENT_MS)
+        self.roll.heard(node).is_some_and(|heard| heard.is_live(self.now_ms))
     }
 
     fn is_live_within(&self, node: NodeId, silence_ms: u64) -> bool {
