@@ -99,9 +99,14 @@ On real clusters at cc0d6e1, by [BENCHMARKS.md](../BENCHMARKS.md)'s commands wit
 | cc0d6e1, 31 | busy | not before the stream | 0.979 | 0.76% | 2.64 s |
 | cc0d6e1, 32 | busy | not before the stream | 0.982 | 0.99% | 4.07 s |
 | cc0d6e1, 32 | less busy, with the nodes' folders in memory | 18.1 s | 0.989 | 0.32% | 1.68 s |
+| 0921328, 31 | busy | 22.7 s | 0.983 | 0.52% | 2.07 s |
+| 0921328, 33 | less busy | 20.7 s | 0.982 | 0.40% | 1.79 s |
 
 The first three streams began on a backlog, at 0.959 to 0.976. In the third no result came for 3 s, which the benchmark takes for rest, so it settled for only 13 s. We suspect the shared disk, and did not prove it.
 In the fourth, each of the twelve jobs that sweep prices took about 1.1 s, and the others 0.8 to 1.0.
+
+In the last two, a long party that set out at rest was gathered in the stream's first jobs. One result then undid 4.1% and 2.9%, and the others 0.40% and 0.34% on average. Size over bound dipped
+to 0.978 or 0.979 for two results after it, which the one exact sample did not see. Dropping such a party when a stream begins should spare that, and is not built.
 
 **CPU.** At 50M edges and one update to 700, steps took 2.3 to 2.6 µs an update at 0f53156, and 2.2 to 2.3 at 499b04a, side by side. **7ab1c5a** then put a mark on free vertices, so
 that neither roots nor a party's edges need a look at every state, and made the allowance fall as the cube of a small gap. At 5M edges that took steps from 2.37 to 1.96 µs, at the same quality.
