@@ -10,14 +10,14 @@ use crate::{Limits, Membership, Move, Precedence};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     /// When the leader proposed it.
-    pub stamp: Stamp,
+    pub stamp: Timestamp,
     /// What it says.
     pub command: Command,
 }
 
 /// A reading of the ledger's clock, which only leaders advance, and never faster than real time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct Timestamp {
     /// The time.
     pub at_ms: u64,
     /// An entry that had committed by then. An entry's own stamp cannot say when it committed: that may be much later.

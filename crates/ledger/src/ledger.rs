@@ -12,7 +12,7 @@ use crate::cuts::{Cuts, Point};
 use crate::producers::Producers;
 use crate::seats::Seats;
 use crate::track::Track;
-use crate::{Answer, Command, Entry, Limits, Membership, Precedence, Stamp, Stretch};
+use crate::{Answer, Command, Entry, Limits, Membership, Precedence, Stretch, Timestamp};
 
 /// Everything that the log's nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,7 +79,7 @@ impl Ledger {
         assert!(index > self.end.index, "entry {index} comes after entry {}", self.end.index);
         self.now_ms = self.now_ms.max(entry.stamp.at_ms);
         self.producers.sweep(self.now_ms);
-        self.tracks.iter_mut().for_each(|track| track.results.age(Stamp { at_ms: self.now_ms, ..entry.stamp }));
+        self.tracks.iter_mut().for_each(|track| track.results.age(Timestamp { at_ms: self.now_ms, ..entry.stamp }));
 
         // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
         let mut answer = Answer::Noted;
@@ -103,8 +103,8 @@ impl Ledger {
     }
 
     /// The time of the latest entry, and its index.
-    pub fn stamp(&self) -> Stamp {
-        Stamp { at_ms: self.now_ms, committed: self.end.index }
+    pub fn stamp(&self) -> Timestamp {
+        Timestamp { at_ms: self.now_ms, committed: self.end.index }
     }
 
     /// The newest entry after which the log may some day be cut.

@@ -8,14 +8,14 @@
 //! it applies them.
 //!
 //! ```
-//! use roundhouse_ledger::{Answer, Closing, Command, Entry, Ledger, Stamp};
+//! use roundhouse_ledger::{Answer, Closing, Command, Entry, Ledger, Timestamp};
 //! use roundhouse_model::Batch;
 //! use roundhouse_plan::{Cluster, Plan};
 //! use roundhouse_rounds::Outcome;
 //!
 //! let empty = Outcome::default();
 //! let mut ledger = Ledger::new(&Plan::new(&Cluster::of_size(3))?, &[empty]);
-//! let close = Entry { stamp: Stamp::default(), command: Command::Close(Closing::default()) };
+//! let close = Entry { stamp: Timestamp::default(), command: Command::Close(Closing::default()) };
 //! assert_eq!(ledger.apply(1, &close), Answer::Closed(Ok(Batch(1))));
 //! # Ok::<(), roundhouse_plan::PlanError>(())
 //! ```
@@ -37,7 +37,7 @@ mod track;
 mod trail;
 
 pub use admission::{Obstacle, Verdict};
-pub use entry::{Answer, Closing, Command, Entry, Stamp};
+pub use entry::{Answer, Closing, Command, Entry, Timestamp};
 pub use ledger::{Ledger, Standing};
 pub use limits::{DIAGONAL_UPDATES_MAX, Limits, REQUESTS_PER_ENTRY_MAX};
 pub use precedence::Precedence;

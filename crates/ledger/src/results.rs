@@ -6,7 +6,7 @@ use roundhouse_model::Batch;
 use roundhouse_protocol::{Published, Publishing};
 use serde::{Deserialize, Serialize};
 
-use crate::Stamp;
+use crate::Timestamp;
 
 /// The contract's 60 s, and slack for clocks that run at different rates and for news on its way to a gateway.
 const READABLE_MS: u64 = 64_000;
@@ -71,7 +71,7 @@ impl Results {
     }
 
     /// Lets time pass.
-    pub fn age(&mut self, stamp: Stamp) {
+    pub fn age(&mut self, stamp: Timestamp) {
         let undated = self.0.iter_mut().rev().take_while(|kept| kept.committed_ms.is_none());
         undated.filter(|kept| kept.index <= stamp.committed).for_each(|kept| kept.committed_ms = Some(stamp.at_ms));
         while self.has_expired(stamp.at_ms) {

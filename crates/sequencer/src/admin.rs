@@ -9,36 +9,36 @@ use roundhouse_protocol::{
     Admin, AdminError, FromLeader, GetStatus, GetVitals, Leadership, NodeEntry, Progress, Status, WhoLeads,
 };
 
-use crate::office::{Office, ask_again, not_served};
+use crate::log_node::{LogNode, ask_again, not_served};
 
 type Changed<T> = FromLeader<Result<T, AdminError>>;
 
-pub(crate) fn serve(office: &Arc<Office>) {
-    let log_status = office.status.clone();
-    office.host.serve(move |_, WhoLeads| {
+pub(crate) fn serve(log_node: &Arc<LogNode>) {
+    let log_status = log_node.status.clone();
+    log_node.host.serve(move |_, WhoLeads| {
         let status = log_status.borrow();
         std::future::ready(status.leader.map(|node| Leadership { term: status.term, node }))
     });
-    let server = office.clone();
-    office.serve(ask_again, move |GetStatus| status(server.clone()));
-    let server = office.clone();
-    office.serve(ask_again, move |GetVitals| {
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |GetStatus| status(server.clone()));
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |GetVitals| {
         std::future::ready(server.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).vitals()))
     });
-    let server = office.clone();
-    office.serve(ask_again, move |call| change(server.clone(), call));
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |call| change(server.clone(), call));
 }
 
-async fn status(office: Arc<Office>) -> FromLeader<Status> {
-    office.confirm().await?;
-    let log = office.status.borrow().clone();
+async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
+    log_node.confirm().await?;
+    let log = log_node.status.borrow().clone();
     let lagging = log.lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
-    office.lead(|ledger, tenure| {
+    log_node.lead(|ledger, tenure| {
         let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
         Status {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
-            leader: office.host.id(),
+            leader: log_node.host.id(),
             open_batch: ledger.open_batch(),
             measures: survey.measures(),
             silent: survey.silent(),
@@ -48,80 +48,81 @@ async fn status(office: Arc<Office>) -> FromLeader<Status> {
     })
 }
 
-async fn change(office: Arc<Office>, call: Admin) -> Changed<Progress> {
-    office.confirm().await?;
+async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
+    log_node.confirm().await?;
     match call {
         Admin::Add(new) if new.roles.log => Ok(Err(AdminError::Roles)),
-        Admin::Add(new) => Ok(join(&office, new).await?.map(|()| Progress::Done)),
-        Admin::Drain(node) => drain(&office, node).await,
+        Admin::Add(new) => Ok(join(&log_node, new).await?.map(|()| Progress::Done)),
+        Admin::Drain(node) => drain(&log_node, node).await,
         Admin::ReplaceLogNode { new, .. } if !new.roles.log => Ok(Err(AdminError::Roles)),
-        Admin::ReplaceLogNode { old, new } => replace(&office, old, new).await,
+        Admin::ReplaceLogNode { old, new } => replace(&log_node, old, new).await,
     }
 }
 
-async fn join(office: &Office, new: NodeEntry) -> Changed<()> {
-    let budget = office.plan.budget(new.roles);
-    enrol(office, Membership::Join(new, budget)).await
+async fn join(log_node: &LogNode, new: NodeEntry) -> Changed<()> {
+    let budget = log_node.plan.budget(new.roles);
+    enrol(log_node, Membership::Join(new, budget)).await
 }
 
-async fn drain(office: &Office, node: NodeId) -> Changed<Progress> {
-    if office.lead(|ledger, _| ledger.draining(node))?.is_none()
-        && let Err(error) = enrol(office, Membership::Drain(node)).await?
+async fn drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
+    if log_node.lead(|ledger, _| ledger.draining(node))?.is_none()
+        && let Err(error) = enrol(log_node, Membership::Drain(node)).await?
     {
         return Ok(Err(error));
     }
     let is_stuck =
-        office.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_drain_stuck(node));
-    if is_stuck? { call_off_drain(office, node).await } else { progress(office, node) }
+        log_node.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_drain_stuck(node));
+    if is_stuck? { call_off_drain(log_node, node).await } else { progress(log_node, node) }
 }
 
 /// Makes `node` a full worker again, and tells the operator why. Waiting for room could take for ever.
-async fn call_off_drain(office: &Office, node: NodeId) -> Changed<Progress> {
-    let nodes = office.read(|ledger| ledger.board().nodes.clone());
+async fn call_off_drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
+    let nodes = log_node.read(|ledger| ledger.board().nodes.clone());
     let worker_count = nodes.iter().filter(|entry| entry.roles.worker).count() as u32;
-    let Some(entry) = nodes.into_iter().find(|entry| entry.id == node) else { return progress(office, node) };
-    Ok(join(office, entry).await?.and(Err(AdminError::TooFewWorkers(worker_count))))
+    let Some(entry) = nodes.into_iter().find(|entry| entry.id == node) else { return progress(log_node, node) };
+    Ok(join(log_node, entry).await?.and(Err(AdminError::TooFewWorkers(worker_count))))
 }
 
 /// Each step is skipped if it has been made, so a repeat picks up where a deposed leader left off.
-async fn replace(office: &Office, old: NodeId, new: NodeEntry) -> Changed<Progress> {
-    let holds_log = |id| office.read(|ledger| ledger.board().nodes.iter().any(|node| node.id == id && node.roles.log));
+async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Progress> {
+    let holds_log =
+        |id| log_node.read(|ledger| ledger.board().nodes.iter().any(|node| node.id == id && node.roles.log));
     let new_id = new.id;
     if !holds_log(old) {
-        return if holds_log(new_id) { progress(office, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
+        return if holds_log(new_id) { progress(log_node, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
     }
-    let log_count = office.read(|ledger| ledger.board().nodes.iter().filter(|node| node.roles.log).count());
+    let log_count = log_node.read(|ledger| ledger.board().nodes.iter().filter(|node| node.roles.log).count());
     // Replacing a voter by another voter would leave the group one short. One more than usual means that this is a repeat.
-    if old == new_id || (holds_log(new_id) && log_count == office.plan.log_nodes().len()) {
+    if old == new_id || (holds_log(new_id) && log_count == log_node.plan.log_nodes().len()) {
         return Ok(Err(AdminError::Taken(new_id)));
     }
     // The board also lists a node whose own joining was given up, and that never voted.
-    if !office.status.borrow().voters.iter().any(|&voter| voter == old || voter == new_id) {
+    if !log_node.status.borrow().voters.iter().any(|&voter| voter == old || voter == new_id) {
         return Ok(Err(AdminError::NotLogNode(old)));
     }
     let address = new.address.clone();
-    if let Err(error) = join(office, new).await? {
+    if let Err(error) = join(log_node, new).await? {
         return Ok(Err(error));
     }
-    office.host.net().learn(new_id, &address);
-    if !office.log.replace_voter(old, new_id).await.map_err(not_served)? {
+    log_node.host.net().learn(new_id, &address);
+    if !log_node.log.replace_voter(old, new_id).await.map_err(not_served)? {
         return Ok(Err(AdminError::Taken(new_id)));
     }
-    match enrol(office, Membership::LeaveLog(old)).await? {
-        Ok(()) => progress(office, old),
+    match enrol(log_node, Membership::LeaveLog(old)).await? {
+        Ok(()) => progress(log_node, old),
         Err(error) => Ok(Err(error)),
     }
 }
 
-fn progress(office: &Office, node: NodeId) -> Changed<Progress> {
-    office.lead(|ledger, _| Ok(ledger.draining(node).unwrap_or(Progress::Done)))
+fn progress(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
+    log_node.lead(|ledger, _| Ok(ledger.draining(node).unwrap_or(Progress::Done)))
 }
 
-async fn enrol(office: &Office, change: Membership) -> Changed<()> {
-    if let Err(error) = office.lead(|ledger, _| ledger.check(&change))? {
+async fn enrol(log_node: &LogNode, change: Membership) -> Changed<()> {
+    if let Err(error) = log_node.lead(|ledger, _| ledger.check(&change))? {
         return Ok(Err(error));
     }
-    match office.propose(Command::Enrol(change)).await? {
+    match log_node.propose(Command::Enrol(change)).await? {
         Answer::Enrolled(enrolled) => Ok(enrolled),
         answer => unreachable!("a change of members was answered with {answer:?}"),
     }

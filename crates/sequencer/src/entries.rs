@@ -11,7 +11,7 @@ use roundhouse_consensus::Unreadable;
 use roundhouse_ledger::Entry;
 use roundhouse_protocol::FeedError;
 
-use crate::office::Office;
+use crate::log_node::LogNode;
 
 /// The most entries that are kept, however small, so that a search is short.
 const KEPT_MAX: usize = 256;
@@ -23,17 +23,17 @@ pub(crate) struct Entries {
 }
 
 impl Entries {
-    pub fn new(office: &Office) -> Self {
-        let kept_bytes_max = office.plan.budget(office.plan.roles(office.host.id())).log_bytes / 6;
+    pub fn new(log_node: &LogNode) -> Self {
+        let kept_bytes_max = log_node.plan.budget(log_node.plan.roles(log_node.host.id())).log_bytes / 6;
         Self { kept: Mutex::default(), kept_bytes_max }
     }
 
     /// The committed entry at `index`, unless it is one of Raft's own.
-    pub async fn get(&self, office: &Office, index: u64) -> Result<Option<Arc<Entry>>, FeedError> {
+    pub async fn get(&self, log_node: &LogNode, index: u64) -> Result<Option<Arc<Entry>>, FeedError> {
         if let Some(entry) = self.find(index) {
             return Ok(Some(entry));
         }
-        let entry = office.log.command(index).await.map_err(|why| match why {
+        let entry = log_node.log.command(index).await.map_err(|why| match why {
             Unreadable::Cut => FeedError::Cut,
             Unreadable::Unable => FeedError::Unable,
         })?;

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::entries::Entries;
-use crate::office::Office;
+use crate::log_node::LogNode;
 use crate::pipes::Pipes;
 
 /// A feed ends with the entry that takes it past this size.
@@ -30,21 +30,21 @@ const MOVING_WAIT: Duration = Duration::from_millis(200);
 const STILL_WAIT: Duration = Duration::from_secs(1);
 
 struct Feeder {
-    office: Arc<Office>,
+    log_node: Arc<LogNode>,
     entries: Entries,
     pipes: Pipes,
     reads: Semaphore,
 }
 
-pub(crate) fn serve(office: &Arc<Office>) {
-    let (entries, reads) = (Entries::new(office), Semaphore::new(READS_MAX));
-    let feeder = Arc::new(Feeder { office: office.clone(), entries, pipes: Pipes::default(), reads });
-    office.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call));
+pub(crate) fn serve(log_node: &Arc<LogNode>) {
+    let (entries, reads) = (Entries::new(log_node), Semaphore::new(READS_MAX));
+    let feeder = Arc::new(Feeder { log_node: log_node.clone(), entries, pipes: Pipes::default(), reads });
+    log_node.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call));
 }
 
 impl Feeder {
     async fn follow(self: Arc<Self>, mut call: Follow) -> Result<Feed, FeedError> {
-        if !self.office.has_measure(call.measure) {
+        if !self.log_node.has_measure(call.measure) {
             return Err(FeedError::Unable);
         }
         let (arrived, cursor) = (Instant::now(), self.pipes.cursor(call.pipe));
@@ -58,10 +58,10 @@ impl Feeder {
 
     /// Waits until there is enough to answer with, or the call has waited long enough.
     async fn wait(&self, call: &Follow, arrived: Instant, is_behind: bool) -> Result<Stretch, FeedError> {
-        let (began, mut news) = (Instant::now(), self.office.news());
+        let (began, mut news) = (Instant::now(), self.log_node.news());
         loop {
-            let is_caught_up = self.office.status.borrow().is_caught_up;
-            let stretch = self.office.read(|ledger| ledger.stretch(call.measure, call.after))?;
+            let is_caught_up = self.log_node.status.borrow().is_caught_up;
+            let stretch = self.log_node.read(|ledger| ledger.stretch(call.measure, call.after))?;
             let has_close = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_)));
             let wait = match stretch.marks.len() {
                 1.. if has_close || is_behind || stretch.is_full() => return Ok(stretch),
@@ -107,7 +107,7 @@ impl Feeder {
         skipped: u64,
         picked: &mut RecordsBuilder,
     ) -> Result<(), FeedError> {
-        let entry = self.entries.get(&self.office, index.0).await?;
+        let entry = self.entries.get(&self.log_node, index.0).await?;
         let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else { return Ok(()) };
         for (slot, request) in requests.iter().enumerate() {
             if request.measure == call.measure && skipped >> slot & 1 == 0 {

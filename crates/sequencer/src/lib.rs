@@ -15,12 +15,12 @@
 mod admin;
 mod entries;
 mod feed;
-mod office;
+mod leader;
+mod log_node;
 mod pipes;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
 mod results;
-mod steward;
 mod writes;
 
 use std::sync::Arc;
@@ -31,7 +31,7 @@ use roundhouse_ledger::Ledger;
 use roundhouse_plan::Plan;
 use roundhouse_rounds::Measure;
 
-use office::{Office, Replicated};
+use log_node::{LogNode, Replicated};
 
 /// All that a log node is made from.
 pub struct Parts {
@@ -45,7 +45,7 @@ pub struct Parts {
 
 /// A running log node.
 #[derive(Clone)]
-pub struct Sequencer(Arc<Office>);
+pub struct Sequencer(Arc<LogNode>);
 
 impl Sequencer {
     /// Starts the log and its services on the current runtime.
@@ -59,13 +59,13 @@ impl Sequencer {
         let settings =
             Settings { first_voters: plan.log_nodes(), generation: plan.cluster().generation.clone(), buffer_bytes };
         let log = Log::start(host.clone(), settings, Replicated(ledger));
-        let office = Arc::new(Office::new(host, plan, log));
-        writes::serve(&office);
-        feed::serve(&office);
-        results::serve(&office);
-        admin::serve(&office);
-        steward::start(&office);
-        Self(office)
+        let log_node = Arc::new(LogNode::new(host, plan, log));
+        writes::serve(&log_node);
+        feed::serve(&log_node);
+        results::serve(&log_node);
+        admin::serve(&log_node);
+        leader::start(&log_node);
+        Self(log_node)
     }
 
     /// Whether its copy of the log is recovered and current.

@@ -8,30 +8,30 @@ use roundhouse_protocol::{Finished, FromLeader, Newest, Publishing};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::office::{Office, ask_again};
+use crate::log_node::{LogNode, ask_again};
 
 /// How long a report waits for the one before it, or for its twin's to commit.
 const REPORT_WAIT: Duration = Duration::from_millis(500);
 const NEWEST_WAIT_MAX: Duration = Duration::from_secs(30);
 
-pub(crate) fn serve(office: &Arc<Office>) {
-    let server = office.clone();
-    let turns: Arc<[_]> = office.read(|ledger| ledger.measures().map(|_| Mutex::new(())).collect());
-    office.serve(ask_again, move |report| publish(server.clone(), turns.clone(), report));
-    let server = office.clone();
-    office.serve(ask_again, move |call| newest(server.clone(), call));
+pub(crate) fn serve(log_node: &Arc<LogNode>) {
+    let server = log_node.clone();
+    let turns: Arc<[_]> = log_node.read(|ledger| ledger.measures().map(|_| Mutex::new(())).collect());
+    log_node.serve(ask_again, move |report| publish(server.clone(), turns.clone(), report));
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |call| newest(server.clone(), call));
 }
 
 /// Publishes a job's result. `turns` has a lock for each measure, so that the reports of twins make one entry.
-async fn publish(office: Arc<Office>, turns: Arc<[Mutex<()>]>, report: Finished) -> FromLeader<bool> {
+async fn publish(log_node: Arc<LogNode>, turns: Arc<[Mutex<()>]>, report: Finished) -> FromLeader<bool> {
     let Some(turn) = turns.get(report.measure.index()) else { return Ok(false) };
     let deadline = Instant::now() + REPORT_WAIT;
-    office.lead_until(deadline, |ledger, _| ledger.standing(&report) != Standing::Early).await?;
+    log_node.lead_until(deadline, |ledger, _| ledger.standing(&report) != Standing::Early).await?;
     let Ok(_turn) = tokio::time::timeout_at(deadline, turn.lock()).await else { return Ok(false) };
-    if office.lead(|ledger, _| ledger.standing(&report))? == Standing::Next {
-        office.propose(Command::Publish(report.clone())).await?;
+    if log_node.lead(|ledger, _| ledger.standing(&report))? == Standing::Next {
+        log_node.propose(Command::Publish(report.clone())).await?;
     }
-    office.lead(|ledger, tenure| match ledger.standing(&report) {
+    log_node.lead(|ledger, tenure| match ledger.standing(&report) {
         Standing::Early | Standing::Next => false,
         Standing::Published => true,
         Standing::Contradicted => {
@@ -44,13 +44,13 @@ async fn publish(office: Arc<Office>, turns: Arc<[Mutex<()>]>, report: Finished)
     })
 }
 
-async fn newest(office: Arc<Office>, Newest { measure, after, wait_ms }: Newest) -> FromLeader<Publishing> {
-    if !office.has_measure(measure) {
+async fn newest(log_node: Arc<LogNode>, Newest { measure, after, wait_ms }: Newest) -> FromLeader<Publishing> {
+    if !log_node.has_measure(measure) {
         return ask_again();
     }
     let deadline = Instant::now() + Duration::from_millis(wait_ms.into()).min(NEWEST_WAIT_MAX);
-    office.lead_until(deadline, |ledger, _| Some(ledger.newest(measure)) > after).await?;
-    office.vouch().await?;
+    log_node.lead_until(deadline, |ledger, _| Some(ledger.newest(measure)) > after).await?;
+    log_node.vouch().await?;
     // Not a plain read: a node whose disk has just failed steps down, and its ledger goes back to the cut.
-    office.lead(|ledger, _| ledger.publishing(measure, after))
+    log_node.lead(|ledger, _| ledger.publishing(measure, after))
 }

@@ -9,7 +9,7 @@ use roundhouse_protocol::{CloseBatch, FromLeader, NotServed, Receipt, Refusal, R
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::office::{Office, Tenure, ask_again};
+use crate::log_node::{LogNode, Tenure, ask_again};
 
 /// How long a request may wait for a job to end. A refusal would cost its writer a whole second.
 const HOLD: Duration = Duration::from_millis(700);
@@ -27,7 +27,7 @@ const SPARING_PAUSE: Duration = Duration::from_millis(100);
 type Saved = FromLeader<Result<Receipt, Refusal>>;
 
 struct Writes {
-    office: Arc<Office>,
+    log_node: Arc<LogNode>,
     /// The bytes of all requests that are held, queued or being committed. Beyond it they are refused.
     memory: Arc<Semaphore>,
     memory_bytes: u64,
@@ -39,15 +39,15 @@ struct Queued {
     reply: oneshot::Sender<Saved>,
 }
 
-pub(crate) fn serve(office: &Arc<Office>) {
+pub(crate) fn serve(log_node: &Arc<LogNode>) {
     // A third of the log's memory, as a request is also in the log's buffers and in a frame for each follower.
     let memory_bytes =
-        (office.plan.budget(office.plan.roles(office.host.id())).log_bytes / 3).clamp(1, IN_FLIGHT_BYTES_MAX);
+        (log_node.plan.budget(log_node.plan.roles(log_node.host.id())).log_bytes / 3).clamp(1, IN_FLIGHT_BYTES_MAX);
     let (queue, queued) = mpsc::unbounded_channel();
     let memory = Arc::new(Semaphore::new(memory_bytes as usize));
-    let writes = Arc::new(Writes { office: office.clone(), memory, memory_bytes, queue });
-    tokio::spawn(pack(office.clone(), queued));
-    office.serve(ask_again, move |Submit(mut request)| {
+    let writes = Arc::new(Writes { log_node: log_node.clone(), memory, memory_bytes, queue });
+    tokio::spawn(pack(log_node.clone(), queued));
+    log_node.serve(ask_again, move |Submit(mut request)| {
         // Taken before the call's task runs, or a burst of bodies would all be in memory by then.
         let weight_bytes = request.weight_bytes().min(writes.memory_bytes);
         let memory = writes.memory.clone().try_acquire_many_owned(weight_bytes as u32).ok();
@@ -56,24 +56,24 @@ pub(crate) fn serve(office: &Arc<Office>) {
         }
         writes.clone().submit(request, memory)
     });
-    let closer = office.clone();
-    office.serve(ask_again, move |CloseBatch| close(closer.clone()));
+    let closer = log_node.clone();
+    log_node.serve(ask_again, move |CloseBatch| close(closer.clone()));
 }
 
 impl Writes {
     async fn submit(self: Arc<Self>, mut request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
-        let office = &self.office;
-        let mut verdict = office.lead(|ledger, tenure| judge(ledger, tenure, &request))?;
+        let log_node = &self.log_node;
+        let mut verdict = log_node.lead(|ledger, tenure| judge(ledger, tenure, &request))?;
         if memory.is_some() {
-            if is_passing(office, &request, verdict) {
+            if is_passing(log_node, &request, verdict) {
                 let has_passed = |ledger: &Ledger, tenure: &mut Tenure| {
-                    !is_passing(office, &request, judge(ledger, tenure, &request))
+                    !is_passing(log_node, &request, judge(ledger, tenure, &request))
                 };
-                office.lead_until(Instant::now() + HOLD, has_passed).await?;
-                verdict = office.lead(|ledger, tenure| judge(ledger, tenure, &request))?;
+                log_node.lead_until(Instant::now() + HOLD, has_passed).await?;
+                verdict = log_node.lead(|ledger, tenure| judge(ledger, tenure, &request))?;
             }
             if verdict == Verdict::Accept
-                || office.lead(|ledger, tenure| ledger.needs_refresh(&request, tenure.now_ms()))?
+                || log_node.lead(|ledger, tenure| ledger.needs_refresh(&request, tenure.now_ms()))?
             {
                 let (reply, saved) = oneshot::channel();
                 self.queue.send(Queued { request, reply }).map_err(|_| NotServed::Unsure)?;
@@ -83,11 +83,11 @@ impl Writes {
         request.records = Records::default();
         drop(memory);
         // A deposed leader does not know what its successor applied, and might refuse a repeat that is owed a receipt.
-        office.confirm().await?;
-        Ok(match office.lead(|ledger, tenure| judge(ledger, tenure, &request))? {
+        log_node.confirm().await?;
+        Ok(match log_node.lead(|ledger, tenure| judge(ledger, tenure, &request))? {
             Verdict::Repeat(receipt) => Ok(receipt),
             Verdict::Refuse(obstacle) => {
-                keep_place(office, &request, obstacle).await;
+                keep_place(log_node, &request, obstacle).await;
                 Err(obstacle.into())
             }
             Verdict::Accept => Err(Refusal::Busy),
@@ -104,24 +104,24 @@ fn judge(ledger: &Ledger, tenure: &mut Tenure, request: &Request) -> Verdict {
 }
 
 /// Has others leave room for a refused request, if it has waited longest. If that fails, its next try does it.
-async fn keep_place(office: &Office, request: &Request, obstacle: Obstacle) {
-    let claimant = office.lead(|ledger, tenure| {
+async fn keep_place(log_node: &LogNode, request: &Request, obstacle: Obstacle) {
+    let claimant = log_node.lead(|ledger, tenure| {
         let now_ms = tenure.now_ms();
         tenure.waiters.refused(ledger, request, obstacle, now_ms)
     });
     if let Ok(Some(claimant)) = claimant {
-        let _ = office.propose(Command::Precede(claimant)).await;
+        let _ = log_node.propose(Command::Precede(claimant)).await;
     }
 }
 
 /// Whether the obstacle is likely to be gone within [`HOLD`]. A slow measure's requests would only crowd out others.
-fn is_passing(office: &Office, request: &Request, verdict: Verdict) -> bool {
+fn is_passing(log_node: &LogNode, request: &Request, verdict: Verdict) -> bool {
     matches!(verdict, Verdict::Refuse(Obstacle::OpenBatch | Obstacle::Reservations | Obstacle::Freeing))
-        && office.plan.policy(request.measure).every_batch
+        && log_node.plan.policy(request.measure).every_batch
 }
 
 /// Turns the queue into entries.
-async fn pack(office: Arc<Office>, mut queue: mpsc::UnboundedReceiver<Queued>) {
+async fn pack(log_node: Arc<LogNode>, mut queue: mpsc::UnboundedReceiver<Queued>) {
     let places = Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT_MAX));
     let mut left_over = None;
     loop {
@@ -129,7 +129,7 @@ async fn pack(office: Arc<Office>, mut queue: mpsc::UnboundedReceiver<Queued>) {
         let Some(first) = first else { return };
         if first.request.weight_bytes() < ENTRY_BYTES / 2
             && queue.len() < REQUESTS_PER_ENTRY_MAX
-            && office.read(Ledger::is_short_of_entries)
+            && log_node.read(Ledger::is_short_of_entries)
         {
             sleep(SPARING_PAUSE).await;
         }
@@ -143,7 +143,7 @@ async fn pack(office: Arc<Office>, mut queue: mpsc::UnboundedReceiver<Queued>) {
             }
             place = places.clone().acquire_owned() => place.ok(),
         };
-        tokio::spawn(commit(office.clone(), entry, place));
+        tokio::spawn(commit(log_node.clone(), entry, place));
     }
 }
 
@@ -161,9 +161,9 @@ async fn fill(entry: &mut Vec<Queued>, queue: &mut mpsc::UnboundedReceiver<Queue
     None
 }
 
-async fn commit(office: Arc<Office>, entry: Vec<Queued>, _place: Option<OwnedSemaphorePermit>) {
+async fn commit(log_node: Arc<LogNode>, entry: Vec<Queued>, _place: Option<OwnedSemaphorePermit>) {
     let (requests, replies): (Vec<_>, Vec<_>) = entry.into_iter().map(|queued| (queued.request, queued.reply)).unzip();
-    let fates = match office.propose(Command::Save(requests)).await {
+    let fates = match log_node.propose(Command::Save(requests)).await {
         Ok(Answer::Saved(fates)) => fates.into_iter().map(Ok).collect(),
         Ok(answer) => unreachable!("requests were answered with {answer:?}"),
         Err(why) => vec![Err(why); replies.len()],
@@ -174,17 +174,17 @@ async fn commit(office: Arc<Office>, entry: Vec<Queued>, _place: Option<OwnedSem
     }
 }
 
-async fn close(office: Arc<Office>) -> FromLeader<Result<Batch, Refusal>> {
+async fn close(log_node: Arc<LogNode>) -> FromLeader<Result<Batch, Refusal>> {
     let is_ready =
         |ledger: &Ledger, _: &mut Tenure| ledger.closing_obstacle().is_none() && !ledger.is_too_soon_to_close();
-    office.lead_until(Instant::now() + CLOSE_HOLD, is_ready).await?;
-    let closing = office.lead(|ledger, tenure| match ledger.closing_obstacle() {
+    log_node.lead_until(Instant::now() + CLOSE_HOLD, is_ready).await?;
+    let closing = log_node.lead(|ledger, tenure| match ledger.closing_obstacle() {
         Some(obstacle) => Err(obstacle),
         None => Ok(Closing { joining: Vec::new(), frees_room: tenure.wanted_room_ms.take().is_some() }),
     })?;
     match closing {
         Err(obstacle) => Ok(Err(obstacle.into())),
-        Ok(closing) => match office.propose(Command::Close(closing)).await? {
+        Ok(closing) => match log_node.propose(Command::Close(closing)).await? {
             Answer::Closed(closed) => Ok(closed),
             answer => unreachable!("a close was answered with {answer:?}"),
         },

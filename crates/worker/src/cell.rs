@@ -15,10 +15,10 @@ use roundhouse_store::{History, checkpoint};
 use tokio::time::Instant;
 
 use crate::checkpoints;
-use crate::desk::Desk;
+use crate::handle::CopyHandle;
 use crate::mail::{Collector, Poster};
 use crate::report::Reporter;
-use crate::site::Site;
+use crate::shared::Shared;
 use crate::supervisor::Lease;
 
 /// Updates are unpacked this many at a time.
@@ -33,9 +33,9 @@ struct State {
     _lease: Lease,
 }
 
-struct Copy<'a> {
-    site: &'a Arc<Site>,
-    desk: &'a Arc<Desk>,
+struct RunningCell<'a> {
+    shared: &'a Arc<Shared>,
+    handle: &'a Arc<CopyHandle>,
     id: CellId,
     state: Arc<Mutex<State>>,
     poster: Poster<'a>,
@@ -50,65 +50,65 @@ enum Stepped {
 
 /// Runs the cell from the checkpoint `after` on, until its disk fails.
 pub(crate) async fn run(
-    site: &Arc<Site>,
-    desk: &Arc<Desk>,
+    shared: &Arc<Shared>,
+    handle: &Arc<CopyHandle>,
     id: CellId,
     mut after: Batch,
     lease: Lease,
 ) -> io::Result<Infallible> {
-    let state = load(site, Holding { measure: desk.measure, cell: id, batch: after }, lease).await?;
-    desk.results.send_replace(Some(state.history.results()));
-    let (poster, collector) = (Poster::new(site, desk), Collector::new(site, desk, id));
-    let mut copy = Copy { site, desk, id, state: Arc::new(Mutex::new(state)), poster, collector };
-    let reporter = (id == REPORTING_CELL).then(|| Reporter::start(site.clone()));
+    let state = load(shared, Holding { measure: handle.measure, cell: id, batch: after }, lease).await?;
+    handle.results.send_replace(Some(state.history.results()));
+    let (poster, collector) = (Poster::new(shared, handle), Collector::new(shared, handle, id));
+    let mut copy = RunningCell { shared, handle, id, state: Arc::new(Mutex::new(state)), poster, collector };
+    let reporter = (id == REPORTING_CELL).then(|| Reporter::start(shared.clone()));
     loop {
         let began = Instant::now();
         let (job, last_page, idle) = copy.take_pages(after).await;
         let (outcome, exchanges) = copy.run_rounds(after, job, last_page).await?;
         if let Some(reporter) = &reporter {
-            // The relay of the batch is one. What a lone cell says to itself passes between no nodes.
-            let rounds = 1 + if desk.receivers.len() > 1 { exchanges.0 } else { 0 };
+            // The report is one. What a lone cell says to itself passes between no nodes.
+            let rounds = 1 + if handle.receivers.len() > 1 { exchanges.0 } else { 0 };
             let [idle_ms, busy_ms] = [idle, began.elapsed() - idle].map(|time| time.as_millis() as u32);
             reporter
-                .report(Finished { measure: desk.measure, batch: job.batch, outcome, rounds, idle_ms, busy_ms })
+                .report(Finished { measure: handle.measure, batch: job.batch, outcome, rounds, idle_ms, busy_ms })
                 .await;
         }
         if job.checkpoint_keeping.is_some() {
             copy.write_checkpoint(job.batch).await;
         }
-        desk.reach(job.batch);
+        handle.reach(job.batch);
         after = job.batch;
     }
 }
 
-async fn load(site: &Arc<Site>, from: Holding, lease: Lease) -> io::Result<State> {
-    let (measure, disk) = (site.measures[from.measure.index()].clone(), site.host.disk().clone());
+async fn load(shared: &Arc<Shared>, from: Holding, lease: Lease) -> io::Result<State> {
+    let (measure, disk) = (shared.measures[from.measure.index()].clone(), shared.host.disk().clone());
     if from.batch == Batch(0) {
         return Ok(State { cell: measure.new_cell(from.cell), history: History::new(disk), _lease: lease });
     }
-    let file = checkpoints::obtain(site, from).await;
+    let file = checkpoints::obtain(shared, from).await;
     let read = move || {
         let (cell, history) = checkpoint::read(&file, from, &*measure, disk)?;
         Ok(State { cell, history, _lease: lease })
     };
-    let loaded = site.host.blocking(read).await;
+    let loaded = shared.host.blocking(read).await;
     if loaded.is_err() {
-        checkpoints::recheck(site, from).await;
+        checkpoints::recheck(shared, from).await;
     }
     loaded
 }
 
-impl Copy<'_> {
+impl RunningCell<'_> {
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
-        let is_urgent = self.site.measures[self.desk.measure.index()].is_urgent();
+        let is_urgent = self.shared.measures[self.handle.measure.index()].is_urgent();
         let (crew, state) = (if is_urgent { Crew::Step } else { Crew::Background }, self.state.clone());
-        self.site.host.blocking_on(crew, move || work(&mut state.lock())).await
+        self.shared.host.blocking_on(crew, move || work(&mut state.lock())).await
     }
 
     /// Applies all but the last of a job's pages. The last is applied together with the first step.
     /// Also says how long it waited for them.
     async fn take_pages(&mut self, after: Batch) -> (Job, Page, Duration) {
-        let grid = self.site.measures[self.desk.measure.index()].setup().grid;
+        let grid = self.shared.measures[self.handle.measure.index()].setup().grid;
         let relay = [Sender::Relay(grid.diagonal(self.id))];
         let (mut number, mut idle) = (0, Duration::ZERO);
         loop {
@@ -125,27 +125,27 @@ impl Copy<'_> {
     }
 
     async fn run_rounds(&mut self, after: Batch, job: Job, last_page: Page) -> io::Result<(Outcome, Round)> {
-        let peers = &self.desk.receivers;
+        let peers = &self.handle.receivers;
         let own_place = peers.binary_search(&self.id).expect("a cell is its own peer");
         let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
         let (mut page, mut inbox, mut round) = (Some(last_page), Vec::new(), Round(0));
         loop {
-            let (desk, page) = (self.desk.clone(), page.take());
+            let (handle, page) = (self.handle.clone(), page.take());
             let stamp = Stamp { after, stage: Stage::Round(round) };
-            let stable = self.site.with_board(desk.measure, |board| board.stable.batch);
+            let stable = self.shared.with_board(handle.measure, |board| board.stable.batch);
             let stepped = self.compute(move |state| {
                 if let Some(page) = page {
                     state.apply(&page);
                     state.history.begin(job.batch);
-                    desk.outbox.trim(stable);
+                    handle.outbox.trim(stable);
                 }
                 match state.cell.step(Moment { batch: job.batch, round }, inbox, &mut state.history) {
                     Step::Send(mut bodies) => {
                         // A replay makes this one again, so it is neither kept nor posted.
                         let own = std::mem::take(&mut bodies[own_place]);
-                        desk.outbox.append(stamp, bodies).map(|letters| Stepped::Sent(letters, own))
+                        handle.outbox.append(stamp, bodies).map(|letters| Stepped::Sent(letters, own))
                     }
-                    Step::Done(outcome) => state.finish(&desk, job).map(|()| Stepped::Done(outcome)),
+                    Step::Done(outcome) => state.finish(&handle, job).map(|()| Stepped::Done(outcome)),
                 }
             });
             let own = match stepped.await? {
@@ -163,14 +163,14 @@ impl Copy<'_> {
 
     /// Writes the cell to the page cache now, and the rest later. A failure is mended by [`checkpoints::keep`].
     async fn write_checkpoint(&self, batch: Batch) {
-        let which = Holding { measure: self.desk.measure, cell: self.id, batch };
-        let Some(claim) = self.site.shelf.claim(which) else { return };
+        let which = Holding { measure: self.handle.measure, cell: self.id, batch };
+        let Some(claim) = self.shared.checkpoint_files.claim(which) else { return };
         let written = self.compute(move |state| {
             checkpoint::Draft::begin(claim.create()?, which, &*state.cell, &state.history).map(|draft| (claim, draft))
         });
         match written.await {
-            Ok((claim, draft)) => drop(tokio::spawn(checkpoints::finish_in_turn(self.site.clone(), claim, draft))),
-            Err(error) => self.site.note_disk_error("writing a checkpoint", &error),
+            Ok((claim, draft)) => drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), claim, draft))),
+            Err(error) => self.shared.note_disk_error("writing a checkpoint", &error),
         }
     }
 }
@@ -186,13 +186,13 @@ impl State {
         }
     }
 
-    fn finish(&mut self, desk: &Desk, job: Job) -> io::Result<()> {
+    fn finish(&mut self, handle: &CopyHandle, job: Job) -> io::Result<()> {
         self.history.commit()?;
         if let Some(horizon) = job.checkpoint_keeping {
             self.history.forget_before(horizon)?;
-            desk.outbox.seal();
+            handle.outbox.seal();
         }
-        desk.results.send_replace(Some(self.history.results()));
+        handle.results.send_replace(Some(self.history.results()));
         Ok(())
     }
 }

@@ -29,13 +29,13 @@
 
 mod cell;
 mod checkpoints;
-mod desk;
+mod handle;
 mod mail;
 mod pins;
 mod relay;
 mod report;
 mod serve;
-mod site;
+mod shared;
 mod supervisor;
 
 use std::sync::Arc;
@@ -46,7 +46,7 @@ use roundhouse_protocol::{Board, LogClient, Pulse};
 use roundhouse_rounds::Measure;
 use tokio::sync::watch;
 
-use site::Site;
+use shared::Shared;
 
 /// What a worker is made from.
 pub struct Parts {
@@ -66,21 +66,21 @@ pub struct Parts {
 
 /// A running worker.
 #[derive(Clone)]
-pub struct Worker(Arc<Site>);
+pub struct Worker(Arc<Shared>);
 
 impl Worker {
     /// Starts a worker. It runs nothing until it has a board.
     pub fn start(parts: Parts) -> Self {
-        let site = Arc::new(Site::new(parts));
-        serve::register(&site);
+        let shared = Arc::new(Shared::new(parts));
+        serve::register(&shared);
         tokio::spawn({
-            let site = site.clone();
+            let shared = shared.clone();
             async move {
-                checkpoints::take_stock(&site).await;
-                tokio::join!(supervisor::run(&site), checkpoints::keep(&site), checkpoints::scrub(&site))
+                checkpoints::take_stock(&shared).await;
+                tokio::join!(supervisor::run(&shared), checkpoints::keep(&shared), checkpoints::scrub(&shared))
             }
         });
-        Self(site)
+        Self(shared)
     }
 
     /// What this node runs and holds, for its heartbeat.

@@ -8,7 +8,7 @@ use roundhouse_protocol::Finished;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-use crate::site::Site;
+use crate::shared::Shared;
 
 /// With this many reports waiting, the cell waits too.
 const WAITING_MAX: usize = 256;
@@ -23,9 +23,9 @@ pub(crate) struct Reporter {
 }
 
 impl Reporter {
-    pub(crate) fn start(site: Arc<Site>) -> Self {
+    pub(crate) fn start(shared: Arc<Shared>) -> Self {
         let (waiting, reports) = mpsc::channel(WAITING_MAX);
-        Self { waiting, task: tokio::spawn(send_all(site, reports)) }
+        Self { waiting, task: tokio::spawn(send_all(shared, reports)) }
     }
 
     pub(crate) async fn report(&self, finished: Finished) {
@@ -40,13 +40,13 @@ impl Drop for Reporter {
     }
 }
 
-async fn send_all(site: Arc<Site>, mut reports: mpsc::Receiver<Finished>) {
+async fn send_all(shared: Arc<Shared>, mut reports: mpsc::Receiver<Finished>) {
     let mut published = Batch(0);
     while let Some(finished) = reports.recv().await {
         if reports.len() >= REPLAY_SIGN && finished.batch > published {
-            published = site.published(finished.measure).await;
+            published = shared.published(finished.measure).await;
         }
-        while finished.batch > published && site.log.ask(&finished, TIMEOUT).await != Ok(true) {
+        while finished.batch > published && shared.log.ask(&finished, TIMEOUT).await != Ok(true) {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }

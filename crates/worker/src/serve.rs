@@ -12,8 +12,8 @@ use roundhouse_store::Results;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::desk::Desk;
-use crate::site::Site;
+use crate::handle::CopyHandle;
+use crate::shared::Shared;
 
 /// A batch is published when the first cell finishes it, so a read may find another cell a moment short of it.
 const READ_WAIT: Duration = Duration::from_millis(500);
@@ -24,26 +24,26 @@ const BULK_WAITING_MAX: usize = 256;
 const RESENT_BYTES_MAX: u32 = 1 << 20;
 
 struct Server {
-    site: Arc<Site>,
+    shared: Arc<Shared>,
     reads_waiting: Semaphore,
     bulk_waiting: Semaphore,
     /// Large answers are made one at a time, however many peers replay at once.
     bulk_turn: Semaphore,
 }
 
-pub(crate) fn register(site: &Arc<Site>) {
+pub(crate) fn register(shared: &Arc<Shared>) {
     let server = Arc::new(Server {
-        site: site.clone(),
+        shared: shared.clone(),
         reads_waiting: Semaphore::new(READS_WAITING_MAX),
         bulk_waiting: Semaphore::new(BULK_WAITING_MAX),
         bulk_turn: Semaphore::new(1),
     });
-    site.host.listen(with(&server, Server::take_letter));
-    site.host.listen(with(&server, Server::hear_twin));
-    site.host.serve(with(&server, Server::resend));
-    site.host.serve(with(&server, Server::piece));
-    site.host.serve(with(&server, Server::lookup));
-    site.host.serve(with(&server, Server::scan));
+    shared.host.listen(with(&server, Server::take_letter));
+    shared.host.listen(with(&server, Server::hear_twin));
+    shared.host.serve(with(&server, Server::resend));
+    shared.host.serve(with(&server, Server::piece));
+    shared.host.serve(with(&server, Server::lookup));
+    shared.host.serve(with(&server, Server::scan));
 }
 
 /// Makes a handler of one of the server's methods.
@@ -54,30 +54,30 @@ fn with<M, R>(server: &Arc<Server>, method: fn(Arc<Server>, M) -> R) -> impl Fn(
 
 impl Server {
     fn take_letter(self: Arc<Self>, Post(route, letter): Post) {
-        if let Some(desk) = self.site.cell_desk(route.measure, route.to) {
-            desk.inbox.put(route.from, None, [letter], Instant::now() + self.site.round_delay);
+        if let Some(handle) = self.shared.cell_handle(route.measure, route.to) {
+            handle.inbox.put(route.from, None, [letter], Instant::now() + self.shared.round_delay);
         }
     }
 
     fn hear_twin(self: Arc<Self>, posted: Posted) {
-        if let Some(desk) = self.site.desk(posted.measure, posted.from) {
-            desk.twin.hear(posted);
+        if let Some(handle) = self.shared.handle(posted.measure, posted.from) {
+            handle.twin.hear(posted);
         }
     }
 
     async fn resend(self: Arc<Self>, Resend { route, start, bytes_max }: Resend) -> Resent {
-        let Some(desk) = self.site.desk(route.measure, route.from) else { return Resent::default() };
-        let Ok(receiver) = desk.receivers.binary_search(&route.to) else { return Resent::default() };
-        let newest = desk.outbox.newest();
+        let Some(handle) = self.shared.handle(route.measure, route.from) else { return Resent::default() };
+        let Ok(receiver) = handle.receivers.binary_search(&route.to) else { return Resent::default() };
+        let newest = handle.outbox.newest();
         if newest < Some(start) {
             return Resent { letters: Vec::new(), newest };
         }
-        let site = self.site.clone();
+        let shared = self.shared.clone();
         let read = move || {
-            let resent = desk.outbox.read(receiver, start, bytes_max.min(RESENT_BYTES_MAX) as usize);
+            let resent = handle.outbox.read(receiver, start, bytes_max.min(RESENT_BYTES_MAX) as usize);
             resent.unwrap_or_else(|error| {
-                site.note_disk_error("reading sent letters", &error);
-                desk.spoil();
+                shared.note_disk_error("reading sent letters", &error);
+                handle.ask_for_restart();
                 Resent::default()
             })
         };
@@ -85,31 +85,33 @@ impl Server {
     }
 
     async fn piece(self: Arc<Self>, FetchPiece { checkpoint, offset }: FetchPiece) -> Option<Piece> {
-        let shelf = self.site.shelf.clone();
-        self.bulk(move || shelf.piece(checkpoint, offset)).await?.ok()
+        let checkpoint_files = self.shared.checkpoint_files.clone();
+        self.bulk(move || checkpoint_files.piece(checkpoint, offset)).await?.ok()
     }
 
     async fn lookup(self: Arc<Self>, Lookup { view, key }: Lookup) -> Result<Option<u64>, ReadError> {
-        let (desk, results) = self.reach(view).await?;
+        let (handle, results) = self.reach(view).await?;
         if !results.remembers(view.batch) {
             return Err(ReadError::Forgotten);
         }
-        results.lookup(view.batch, key).map_err(|error| self.spoil(&desk, &error))
+        results.lookup(view.batch, key).map_err(|error| self.ask_for_restart(&handle, &error))
     }
 
     async fn scan(self: Arc<Self>, Scan { view, since, start, changes_max }: Scan) -> Result<ScanPage, ReadError> {
-        let (desk, current) = self.reach(view).await?;
+        let (handle, current) = self.reach(view).await?;
         let scan = |results: &Results| {
-            results.scan(since, view.batch, start, changes_max.into()).map_err(|error| self.spoil(&desk, &error))
+            results
+                .scan(since, view.batch, start, changes_max.into())
+                .map_err(|error| self.ask_for_restart(&handle, &error))
         };
         let is_whole = since == Batch(0);
         if !current.remembers(view.batch) || !current.remembers(since) {
-            let pinned = desk.pins.lock().renew(view.batch, Instant::now());
+            let pinned = handle.pins.lock().renew(view.batch, Instant::now());
             return scan(&pinned.filter(|_| is_whole).ok_or(ReadError::Forgotten)?);
         }
         let page = scan(&current)?;
         if is_whole {
-            desk.pins.lock().note(view.batch, &current, page.next.is_some(), Instant::now());
+            handle.pins.lock().note(view.batch, &current, page.next.is_some(), Instant::now());
         }
         Ok(page)
     }
@@ -117,27 +119,27 @@ impl Server {
     async fn bulk<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Option<T> {
         let _waiting = self.bulk_waiting.try_acquire().ok()?;
         let _turn = self.bulk_turn.acquire().await.ok()?;
-        Some(self.site.host.blocking(read).await)
+        Some(self.shared.host.blocking(read).await)
     }
 
     /// A cell's view, once it has the batch. Reading it is short and nearly always served by the page cache, so that
     /// stays on the event loop.
-    async fn reach(&self, view: Holding) -> Result<(Arc<Desk>, Results), ReadError> {
-        let desk = self.site.cell_desk(view.measure, view.cell).ok_or(ReadError::Unable)?;
-        if desk.readable_through() < Some(view.batch) {
+    async fn reach(&self, view: Holding) -> Result<(Arc<CopyHandle>, Results), ReadError> {
+        let handle = self.shared.cell_handle(view.measure, view.cell).ok_or(ReadError::Unable)?;
+        if handle.readable_through() < Some(view.batch) {
             let _waiting = self.reads_waiting.try_acquire().map_err(|_| ReadError::Unable)?;
-            let mut news = desk.results.subscribe();
+            let mut news = handle.results.subscribe();
             let reached = news.wait_for(|results| results.as_ref().is_some_and(|it| it.through() >= view.batch));
             let _ = tokio::time::timeout(READ_WAIT, reached).await;
         }
-        let results = desk.results.borrow().clone();
+        let results = handle.results.borrow().clone();
         let results = results.filter(|results| results.through() >= view.batch).ok_or(ReadError::Unable)?;
-        Ok((desk, results))
+        Ok((handle, results))
     }
 
-    fn spoil(&self, desk: &Desk, error: &io::Error) -> ReadError {
-        self.site.note_disk_error("reading a result", error);
-        desk.spoil();
+    fn ask_for_restart(&self, handle: &CopyHandle, error: &io::Error) -> ReadError {
+        self.shared.note_disk_error("reading a result", error);
+        handle.ask_for_restart();
         ReadError::Unable
     }
 }

@@ -10,8 +10,8 @@ use roundhouse_protocol::{Board, Checkpoint, Sender};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-use crate::desk::Desk;
-use crate::site::Site;
+use crate::handle::CopyHandle;
+use crate::shared::Shared;
 use crate::{cell, relay};
 
 /// How soon a copy that failed is started again.
@@ -21,21 +21,21 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) type Lease = mpsc::Sender<()>;
 
 struct Running {
-    desk: Arc<Desk>,
+    handle: Arc<CopyHandle>,
     task: JoinHandle<()>,
     leases: mpsc::Receiver<()>,
 }
 
-pub(crate) async fn run(site: &Arc<Site>) {
-    let mut boards = site.board.clone();
+pub(crate) async fn run(shared: &Arc<Shared>) {
+    let mut boards = shared.board.clone();
     let mut running = BTreeMap::new();
     loop {
         let board = boards.borrow_and_update().clone();
         if let Some(board) = board {
-            reconcile(site, &board, &mut running).await;
+            reconcile(shared, &board, &mut running).await;
         }
         let retry = async {
-            site.spoilage.notified().await;
+            shared.restart_wanted.notified().await;
             tokio::time::sleep(RETRY_PAUSE).await;
         };
         tokio::select! {
@@ -46,24 +46,24 @@ pub(crate) async fn run(site: &Arc<Site>) {
     }
 }
 
-async fn reconcile(site: &Arc<Site>, board: &Board, running: &mut BTreeMap<(MeasureId, Sender), Running>) {
-    let wanted = assigned(board, site.host.id());
+async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(MeasureId, Sender), Running>) {
+    let wanted = assigned(board, shared.host.id());
     // The letters before the stable checkpoint are being dropped, so a copy that has not reached it never would.
-    let is_useful = |key: &_, desk: &Desk| {
-        !desk.is_spoilt() && wanted.get(key).is_some_and(|stable: &Checkpoint| desk.reached() >= stable.batch)
+    let is_useful = |key: &_, handle: &CopyHandle| {
+        !handle.needs_restart() && wanted.get(key).is_some_and(|stable: &Checkpoint| handle.reached() >= stable.batch)
     };
-    let useless: Vec<_> = running.extract_if(.., |key, copy| !is_useful(key, &copy.desk)).collect();
+    let useless: Vec<_> = running.extract_if(.., |key, copy| !is_useful(key, &copy.handle)).collect();
     // Stop first: the new copies may have been given the room of the old ones.
-    for (key, Running { desk, task, mut leases }) in useless {
-        tracing::info!(measure = %key.0, copy = ?key.1, reached = %desk.reached(), "stopping");
-        site.desks.lock().remove(&key);
+    for (key, Running { handle, task, mut leases }) in useless {
+        tracing::info!(measure = %key.0, copy = ?key.1, reached = %handle.reached(), "stopping");
+        shared.handles.lock().remove(&key);
         task.abort();
         leases.recv().await;
     }
     for (&(measure, sender), &stable) in &wanted {
-        running.entry((measure, sender)).or_insert_with(|| start(site, measure, sender, stable));
+        running.entry((measure, sender)).or_insert_with(|| start(shared, measure, sender, stable));
     }
-    site.board_version.store(board.version, Ordering::Relaxed);
+    shared.board_version.store(board.version, Ordering::Relaxed);
 }
 
 /// The copies that `node` should run, each with the checkpoint that it would start from.
@@ -78,22 +78,22 @@ fn assigned(board: &Board, node: NodeId) -> BTreeMap<(MeasureId, Sender), Checkp
     wanted
 }
 
-fn start(site: &Arc<Site>, measure: MeasureId, sender: Sender, from: Checkpoint) -> Running {
+fn start(shared: &Arc<Shared>, measure: MeasureId, sender: Sender, from: Checkpoint) -> Running {
     tracing::info!(%measure, copy = ?sender, from = %from.batch, "starting");
-    let desk = Arc::new(Desk::new(site, measure, sender, from.batch));
-    site.desks.lock().insert((measure, sender), desk.clone());
+    let handle = Arc::new(CopyHandle::new(shared, measure, sender, from.batch));
+    shared.handles.lock().insert((measure, sender), handle.clone());
     let (lease, leases) = mpsc::channel(1);
     let task = tokio::spawn({
-        let (site, desk) = (site.clone(), desk.clone());
+        let (shared, handle) = (shared.clone(), handle.clone());
         async move {
             let error = match sender {
-                Sender::Relay(_) => relay::run(&site, &desk, from).await,
-                Sender::Cell(id) => cell::run(&site, &desk, id, from.batch, lease).await,
+                Sender::Relay(_) => relay::run(&shared, &handle, from).await,
+                Sender::Cell(id) => cell::run(&shared, &handle, id, from.batch, lease).await,
             };
             let Err(error) = error;
-            site.note_disk_error("running a copy", &error);
-            desk.spoil();
+            shared.note_disk_error("running a copy", &error);
+            handle.ask_for_restart();
         }
     });
-    Running { desk, task, leases }
+    Running { handle, task, leases }
 }

@@ -1,6 +1,6 @@
 //! A ledger with a clock and a log of its own.
 
-use roundhouse_ledger::{Answer, Closing, Command, Entry, Ledger, Limits, Stamp};
+use roundhouse_ledger::{Answer, Closing, Command, Entry, Ledger, Limits, Timestamp};
 use roundhouse_model::{Batch, CellId, MeasureId, Records};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
 use roundhouse_protocol::{Finished, Producer, Receipt, Refusal, Request};
@@ -21,7 +21,7 @@ impl Bench {
     }
 
     pub fn commit(&mut self, command: Command) -> Answer {
-        let stamp = Stamp { at_ms: self.now_ms, ..self.ledger.stamp() };
+        let stamp = Timestamp { at_ms: self.now_ms, ..self.ledger.stamp() };
         self.ledger.apply(stamp.committed + 1, &Entry { stamp, command })
     }
 

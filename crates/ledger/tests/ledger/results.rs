@@ -1,6 +1,6 @@
 //! P2: one result for each batch, in order, readable for a minute.
 
-use roundhouse_ledger::{Command, Entry, Stamp, Standing};
+use roundhouse_ledger::{Command, Entry, Standing, Timestamp};
 use roundhouse_model::Batch;
 use roundhouse_plan::{Cluster, MATCHING};
 
@@ -33,7 +33,7 @@ fn the_minute_starts_when_the_next_result_has_surely_committed() {
     bench.ledger.apply(before.committed + 1, &Entry { stamp: before, command: publish });
     bench
         .ledger
-        .apply(before.committed + 2, &Entry { stamp: Stamp { at_ms: 50_000, ..before }, command: Command::Tick });
+        .apply(before.committed + 2, &Entry { stamp: Timestamp { at_ms: 50_000, ..before }, command: Command::Tick });
     bench.pass_ms(51_000);
     bench.pass_ms(60_000);
     assert_eq!(bench.ledger.publishing(MATCHING, None).oldest, Batch(0));

@@ -40,7 +40,7 @@ fn check_graph(result: &Value, network: &Network) {
 }
 
 #[test]
-fn a_lone_node_counts_no_round_but_the_relay_of_the_batch() {
+fn a_lone_node_counts_no_round_but_its_report() {
     let cluster = Cluster::new(1, "");
     let batch = send(cluster.gateway(0), &mut Network::default(), vec![Update::insert(1, 2), Update::insert(2, 3)]);
     assert_eq!(read(cluster.gateway(0), &format!("min_batch={batch}"))["rounds"], 1);

@@ -1,7 +1,7 @@
 //! Keeping the checkpoints that the board asks of this node: making, fetching, checking and dropping them.
 
 mod fetch;
-mod shelf;
+mod files;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,10 +12,10 @@ use roundhouse_protocol::{Board, Holding};
 use roundhouse_store::checkpoint::Draft;
 use tokio::time::{sleep, timeout};
 
-use crate::desk::Desk;
-use crate::site::Site;
+use crate::handle::CopyHandle;
+use crate::shared::Shared;
 use fetch::{Search, fetch};
-pub(crate) use shelf::{Claim, Shelf};
+pub(crate) use files::{CheckpointFiles, Claim};
 
 const KEEP_PAUSE: Duration = Duration::from_millis(250);
 /// A node that holds all that it should looks again at the next board, or after this long, in case a file has gone bad.
@@ -29,105 +29,107 @@ const SYNC_BYTES_PER_MS: u64 = 100_000;
 const SYNC_SPREAD_MS_MAX: u64 = 6_000;
 
 /// Checks what an earlier life of this node left on the disk.
-pub(crate) async fn take_stock(site: &Site) {
-    let shelf = site.shelf.clone();
-    if let Err(error) = site.host.blocking(move || shelf.take_stock()).await {
-        site.note_disk_error("looking for checkpoints", &error);
+pub(crate) async fn take_stock(shared: &Shared) {
+    let checkpoint_files = shared.checkpoint_files.clone();
+    if let Err(error) = shared.host.blocking(move || checkpoint_files.take_stock()).await {
+        shared.note_disk_error("looking for checkpoints", &error);
     }
 }
 
 /// A checkpoint, from this disk or else from another, however long that takes.
-pub(crate) async fn obtain(site: &Arc<Site>, which: Holding) -> Arc<dyn File> {
+pub(crate) async fn obtain(shared: &Arc<Shared>, which: Holding) -> Arc<dyn File> {
     loop {
-        if let Ok(file) = site.shelf.open(which) {
+        if let Ok(file) = shared.checkpoint_files.open(which) {
             return file;
         }
-        recheck(site, which).await;
-        if site.shelf.has(which) {
+        recheck(shared, which).await;
+        if shared.checkpoint_files.has(which) {
             sleep(KEEP_PAUSE / 10).await;
-        } else if !fetch(site, which, Search::Wide).await {
+        } else if !fetch(shared, which, Search::Wide).await {
             sleep(KEEP_PAUSE).await;
         }
     }
 }
 
 /// Drops a checkpoint if it is damaged, so that it is fetched again.
-pub(crate) async fn recheck(site: &Site, which: Holding) {
-    let shelf = site.shelf.clone();
-    site.host.blocking(move || shelf.recheck(which)).await;
+pub(crate) async fn recheck(shared: &Shared, which: Holding) {
+    let checkpoint_files = shared.checkpoint_files.clone();
+    shared.host.blocking(move || checkpoint_files.recheck(which)).await;
 }
 
 /// Finishes and syncs a new checkpoint, when this node's turn comes.
-pub(crate) async fn finish_in_turn(site: Arc<Site>, claim: Claim, draft: Draft) {
-    let cell_count = site.measures[claim.which.measure.index()].setup().grid.cell_count() as u64;
+pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Draft) {
+    let cell_count = shared.measures[claim.which.measure.index()].setup().grid.cell_count() as u64;
     let spread_ms = (draft.expected_bytes() * cell_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
     // Multiples of the golden ratio fall more evenly than random turns do.
-    let turn = site.host.id().0.wrapping_mul(0x9e37_79b9);
+    let turn = shared.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
-    match site.host.blocking(move || draft.finish()).await {
-        Ok(file) => commit_gently(site, claim, file).await,
-        Err(error) => site.note_disk_error("finishing a checkpoint", &error),
+    match shared.host.blocking(move || draft.finish()).await {
+        Ok(file) => commit_gently(shared, claim, file).await,
+        Err(error) => shared.note_disk_error("finishing a checkpoint", &error),
     }
 }
 
-/// Puts a file on the shelf. It goes to the device a piece at a time, so that no sync of the log queues behind all of it.
-async fn commit_gently(site: Arc<Site>, claim: Claim, file: Arc<dyn File>) {
+/// Puts a file on the checkpoint_files. It goes to the device a piece at a time, so that no sync of the log queues behind all of it.
+async fn commit_gently(shared: Arc<Shared>, claim: Claim, file: Arc<dyn File>) {
     let commit = async {
         loop {
             let file = file.clone();
-            let Some(pause) = site.host.blocking(move || file.write_back()).await? else { break };
+            let Some(pause) = shared.host.blocking(move || file.write_back()).await? else { break };
             sleep(pause).await;
         }
-        site.host.blocking(move || claim.commit(&*file)).await
+        shared.host.blocking(move || claim.commit(&*file)).await
     };
     if let Err(error) = commit.await {
-        site.note_disk_error("syncing a checkpoint", &error);
+        shared.note_disk_error("syncing a checkpoint", &error);
     }
 }
 
 /// Reads back the checkpoints that outlast a pause. On a busy cluster none does, and each is soon written afresh anyway.
-pub(crate) async fn scrub(site: &Site) {
+pub(crate) async fn scrub(shared: &Shared) {
     loop {
-        let held = site.shelf.held();
+        let held = shared.checkpoint_files.held();
         sleep(SCRUB_PAUSE).await;
         for which in held {
-            recheck(site, which).await;
+            recheck(shared, which).await;
         }
     }
 }
 
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint has replaced.
-pub(crate) async fn keep(site: &Arc<Site>) {
-    let mut boards = site.board.clone();
+pub(crate) async fn keep(shared: &Arc<Shared>) {
+    let mut boards = shared.board.clone();
     loop {
         sleep(KEEP_PAUSE).await;
         let Some(board) = boards.borrow_and_update().clone() else { continue };
         // Stable only moves forward, so this is safe on any board, however old.
         let is_replaced = |which: &Holding| stable(&board, which.measure).is_some_and(|stable| which.batch < stable);
-        for which in site.shelf.held().into_iter().filter(is_replaced) {
-            let shelf = site.shelf.clone();
-            site.host.blocking(move || shelf.discard(which)).await;
+        for which in shared.checkpoint_files.held().into_iter().filter(is_replaced) {
+            let checkpoint_files = shared.checkpoint_files.clone();
+            shared.host.blocking(move || checkpoint_files.discard(which)).await;
         }
-        let duties = duties(site, &board);
+        let duties = duties(shared, &board);
         for &which in &duties {
             let is_stable = stable(&board, which.measure) == Some(which.batch);
-            let runner = site.cell_desk(which.measure, which.cell).filter(|_| !is_stable);
-            if site.shelf.has(which) || runner.as_ref().is_some_and(|desk| will_make(site, desk, which)) {
+            let runner = shared.cell_handle(which.measure, which.cell).filter(|_| !is_stable);
+            if shared.checkpoint_files.has(which)
+                || runner.as_ref().is_some_and(|handle| will_make(shared, handle, which))
+            {
                 continue;
             }
             // Every keeper waits for each new checkpoint, so they must not ask the leader. Its runners will make it.
             let search = if is_stable { Search::Wide } else { Search::Near };
             // This copy went past the checkpoint and lost the file. If it was the only one, a replay must make it.
-            if !fetch(site, which, search).await
-                && let Some(desk) = runner.filter(|desk| desk.reached() >= which.batch)
+            if !fetch(shared, which, search).await
+                && let Some(handle) = runner.filter(|handle| handle.reached() >= which.batch)
             {
-                desk.spoil();
+                handle.ask_for_restart();
             }
         }
-        if duties.iter().all(|&which| site.shelf.is_held(which)) {
+        if duties.iter().all(|&which| shared.checkpoint_files.is_held(which)) {
             let _ = timeout(REST_PAUSE, boards.changed()).await;
             // Either of those ends the cluster's rest: a file that is dropped shows in the pulse.
-            site.stirring().await;
+            shared.stirring().await;
         }
     }
 }
@@ -136,9 +138,9 @@ pub(crate) async fn keep(site: &Arc<Site>) {
 ///
 /// One that is far behind its twin takes the twin's instead, and starts again from it once it is stable. On a busy
 /// cluster a replay gains on the others only slowly, and would hold up the checkpoint all that time.
-fn will_make(site: &Site, desk: &Desk, which: Holding) -> bool {
-    let has_twin = site.with_board(which.measure, |board| board.copies(desk.sender).len() > 1);
-    desk.reached() < which.batch && !(has_twin && desk.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
+fn will_make(shared: &Shared, handle: &CopyHandle, which: Holding) -> bool {
+    let has_twin = shared.with_board(which.measure, |board| board.copies(handle.sender).len() > 1);
+    handle.reached() < which.batch && !(has_twin && handle.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
 }
 
 fn stable(board: &Board, measure: MeasureId) -> Option<Batch> {
@@ -146,11 +148,12 @@ fn stable(board: &Board, measure: MeasureId) -> Option<Batch> {
 }
 
 /// The stable and pending checkpoints of the cells that this node keeps or runs.
-fn duties(site: &Site, board: &Board) -> Vec<Holding> {
+fn duties(shared: &Shared, board: &Board) -> Vec<Holding> {
     let mut duties = Vec::new();
     for (measure, part) in (0..).map(MeasureId).zip(&board.measures) {
         let cells = (0..).map(CellId).zip(part.keepers.iter().zip(&part.runners));
-        let own = cells.filter(|(_, (keepers, runners))| keepers.iter().chain(*runners).any(|&n| n == site.host.id()));
+        let own =
+            cells.filter(|(_, (keepers, runners))| keepers.iter().chain(*runners).any(|&n| n == shared.host.id()));
         for (cell, _) in own {
             let batches = [Some(part.stable.batch).filter(|&batch| batch > Batch(0)), part.pending];
             duties.extend(batches.into_iter().flatten().map(|batch| Holding { measure, cell, batch }));

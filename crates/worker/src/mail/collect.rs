@@ -20,8 +20,8 @@ use super::plane::Plane;
 use super::post::GRACE;
 use super::round_trip::RoundTrip;
 use super::stock::Stocks;
-use crate::desk::Desk;
-use crate::site::Site;
+use crate::handle::CopyHandle;
+use crate::shared::Shared;
 
 /// An answer is still taken this late, although another copy has long been asked.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
@@ -79,8 +79,8 @@ impl Inbox {
 
 /// Takes one copy's letters out of its inbox.
 pub(crate) struct Collector<'a> {
-    site: &'a Arc<Site>,
-    desk: &'a Arc<Desk>,
+    shared: &'a Arc<Shared>,
+    handle: &'a Arc<CopyHandle>,
     cell: CellId,
     chase: Chase,
     stocks: Stocks,
@@ -89,18 +89,18 @@ pub(crate) struct Collector<'a> {
 }
 
 impl<'a> Collector<'a> {
-    pub(crate) fn new(site: &'a Arc<Site>, desk: &'a Arc<Desk>, cell: CellId) -> Self {
+    pub(crate) fn new(shared: &'a Arc<Shared>, handle: &'a Arc<CopyHandle>, cell: CellId) -> Self {
         let (chase, stocks, plane, hushed) = Default::default();
-        Self { site, desk, cell, chase, stocks, plane, hushed }
+        Self { shared, handle, cell, chase, stocks, plane, hushed }
     }
 
     /// The bodies of the letters that `senders` sent at `stamp`, however long that takes.
     pub(crate) async fn receive(&mut self, stamp: Stamp, senders: &[Sender]) -> Vec<Bytes> {
-        let inbox = &self.desk.inbox;
+        let inbox = &self.handle.inbox;
         inbox.mailbox.lock().want(stamp, senders);
         self.chase.begin(Instant::now());
         self.stocks.tidy();
-        self.plane.refresh(self.site, self.desk);
+        self.plane.refresh(self.shared, self.handle);
         let (bodies, ready_at) = loop {
             if let Some(taken) = inbox.mailbox.lock().take() {
                 break taken;
@@ -113,7 +113,7 @@ impl<'a> Collector<'a> {
             let overdue = async {
                 sleep_until(look_again_at).await;
                 if stamp.stage == Stage::Page(0) {
-                    self.site.stirring().await;
+                    self.shared.stirring().await;
                 }
             };
             tokio::select! {
@@ -133,17 +133,17 @@ impl<'a> Collector<'a> {
 
     /// Asks for the letters that are overdue. Returns when to look again.
     fn chase_missing(&mut self) -> Instant {
-        let inbox = &self.desk.inbox;
-        let delays = Delays { network: inbox.round_trip.lock().estimate(), held: self.site.round_delay };
+        let inbox = &self.handle.inbox;
+        let delays = Delays { network: inbox.round_trip.lock().estimate(), held: self.shared.round_delay };
         let (asks, next) = self.chase.plan(&inbox.mailbox.lock(), Instant::now(), delays);
         for ask in asks {
-            if self.stocks.answer(self.desk, &ask) {
+            if self.stocks.answer(self.handle, &ask) {
                 continue;
             }
             if inbox.is_far_behind(ask.from) && delays.network + delays.held >= GRACE {
-                self.stocks.begin(self.site, self.desk, self.cell, ask);
+                self.stocks.begin(self.shared, self.handle, self.cell, ask);
             } else {
-                tokio::spawn(ask_again(self.site.clone(), self.desk.clone(), self.cell, ask));
+                tokio::spawn(ask_again(self.shared.clone(), self.handle.clone(), self.cell, ask));
             }
         }
         next
@@ -155,7 +155,7 @@ impl<'a> Collector<'a> {
         if !hushed.clone().eq(self.hushed.iter().copied()) {
             self.hushed.clear();
             self.hushed.extend(hushed);
-            self.site.host.net().hush(&self.hushed);
+            self.shared.host.net().hush(&self.hushed);
         }
     }
 }
@@ -166,24 +166,24 @@ impl Drop for Collector<'_> {
     }
 }
 
-async fn ask_again(site: Arc<Site>, desk: Arc<Desk>, to: CellId, ask: Ask) {
-    if let Some(resent) = ask_copy(&site, &desk, to, ask).await {
-        desk.inbox.put(ask.from, resent.newest, resent.letters, Instant::now() + site.round_delay);
+async fn ask_again(shared: Arc<Shared>, handle: Arc<CopyHandle>, to: CellId, ask: Ask) {
+    if let Some(resent) = ask_copy(&shared, &handle, to, ask).await {
+        handle.inbox.put(ask.from, resent.newest, resent.letters, Instant::now() + shared.round_delay);
     }
 }
 
 /// The answer of the copy whose turn it is. The caller holds it for the round delay.
-pub(super) async fn ask_copy(site: &Site, desk: &Desk, to: CellId, ask: Ask) -> Option<Resent> {
+pub(super) async fn ask_copy(shared: &Shared, handle: &CopyHandle, to: CellId, ask: Ask) -> Option<Resent> {
     let Ask { from, turn, start, bytes_max } = ask;
     // Askers start at different copies, to share the work.
-    let turn = turn + site.host.id().index();
-    let node = site.with_board(desk.measure, |board| {
+    let turn = turn + shared.host.id().index();
+    let node = shared.with_board(handle.measure, |board| {
         let copies = board.copies(from);
         turn.checked_rem(copies.len()).map(|place| copies[place])
     })?;
-    let call = Resend { route: Route { measure: desk.measure, from, to }, start, bytes_max };
+    let call = Resend { route: Route { measure: handle.measure, from, to }, start, bytes_max };
     let asked_at = Instant::now();
-    let resent = site.call(node, &call, RESEND_TIMEOUT).await.ok()?;
-    desk.inbox.round_trip.lock().note(asked_at.elapsed().saturating_sub(site.round_delay));
+    let resent = shared.call(node, &call, RESEND_TIMEOUT).await.ok()?;
+    handle.inbox.round_trip.lock().note(asked_at.elapsed().saturating_sub(shared.round_delay));
     Some(resent)
 }

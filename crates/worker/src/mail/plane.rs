@@ -4,8 +4,8 @@ use roundhouse_model::{CellId, MeasureId, NodeId};
 use roundhouse_protocol::{Board, Sender};
 
 use super::post::GRACE;
-use crate::desk::Desk;
-use crate::site::Site;
+use crate::handle::CopyHandle;
+use crate::shared::Shared;
 
 /// The copies in the same place on the board as this one. On a calm day its letters stay among them.
 #[derive(Default)]
@@ -15,7 +15,7 @@ pub(super) struct Plane {
     pub(super) twins: Vec<NodeId>,
     /// Whether it shares the posting with one twin.
     pub(super) is_paired: bool,
-    /// One for each of the desk's receivers.
+    /// One for each of the copy's receivers.
     pub(super) ways: Vec<Way>,
     /// The nodes that send this one next to nothing but a round's letters, each with the cell that it runs.
     pub(super) quiet: Vec<(NodeId, Sender)>,
@@ -32,30 +32,31 @@ pub(super) struct Way {
 
 impl Plane {
     /// Follows the newest board.
-    pub(super) fn refresh(&mut self, site: &Site, desk: &Desk) {
-        site.with_whole_board(|board| {
+    pub(super) fn refresh(&mut self, shared: &Shared, handle: &CopyHandle) {
+        shared.with_whole_board(|board| {
             if board.version != self.board_version {
-                *self = Self::new(board, site, desk);
+                *self = Self::new(board, shared, handle);
             }
         });
     }
 
-    fn new(board: &Board, site: &Site, desk: &Desk) -> Self {
-        let (here, part) = (site.host.id(), &board.measures[desk.measure.index()]);
-        let copies = part.copies(desk.sender);
+    fn new(board: &Board, shared: &Shared, handle: &CopyHandle) -> Self {
+        let (here, part) = (shared.host.id(), &board.measures[handle.measure.index()]);
+        let copies = part.copies(handle.sender);
         // On a slow network the word between twins, which is held like any message, would always come too late.
         let place = copies.iter().position(|&node| node == here);
-        let place = place.filter(|_| copies.len() == 2 && site.round_delay < GRACE);
+        let place = place.filter(|_| copies.len() == 2 && shared.round_delay < GRACE);
         let way = |&to: &CellId| match (part.copies(Sender::Cell(to)), place) {
             (pair @ [_, _], Some(place)) => Way { to, partners: vec![pair[place]], other: Some(pair[1 - place]) },
             (all, _) => Way { to, partners: all.to_vec(), other: None },
         };
-        let ways: Vec<_> = desk.receivers.iter().map(way).collect();
+        let ways: Vec<_> = handle.receivers.iter().map(way).collect();
         let twins: Vec<_> = copies.iter().copied().filter(|&node| node != here).collect();
 
         let partners = ways.iter().flat_map(|way| way.partners.iter().map(|&node| (node, Sender::Cell(way.to))));
-        let nodes = partners.filter(|&(_, cell)| cell != desk.sender).chain(twins.iter().map(|&it| (it, desk.sender)));
-        let may_doze = is_first_cell(board, here, desk.measure);
+        let nodes =
+            partners.filter(|&(_, cell)| cell != handle.sender).chain(twins.iter().map(|&it| (it, handle.sender)));
+        let may_doze = is_first_cell(board, here, handle.measure);
         let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(board, node)).collect();
         Self { board_version: board.version, twins, is_paired: place.is_some(), ways, quiet }
     }

@@ -15,8 +15,8 @@ use roundhouse_protocol::{Letter, Post, Posted, Route, Sender, Stamp};
 use tokio::sync::watch;
 
 use super::plane::Plane;
-use crate::desk::Desk;
-use crate::site::Site;
+use crate::handle::CopyHandle;
+use crate::shared::Shared;
 
 /// How far a twin may lag before this copy stands in for it.
 pub(super) const GRACE: Duration = Duration::from_millis(25);
@@ -59,56 +59,56 @@ impl Twin {
 
 /// Posts the letters of one copy of a cell or a relay.
 pub(crate) struct Poster<'a> {
-    site: &'a Arc<Site>,
-    desk: &'a Arc<Desk>,
+    shared: &'a Arc<Shared>,
+    handle: &'a Arc<CopyHandle>,
     plane: Plane,
 }
 
 impl<'a> Poster<'a> {
-    pub(crate) fn new(site: &'a Arc<Site>, desk: &'a Arc<Desk>) -> Self {
-        Self { site, desk, plane: Plane::default() }
+    pub(crate) fn new(shared: &'a Arc<Shared>, handle: &'a Arc<CopyHandle>) -> Self {
+        Self { shared, handle, plane: Plane::default() }
     }
 
-    /// Posts one stamp's letters, one for each of the desk's receivers.
+    /// Posts one stamp's letters, one for each of the copy's receivers.
     pub(crate) fn post(&mut self, letters: Vec<Letter>) {
-        let Self { site, desk, plane } = self;
-        let (measure, from, stamp) = (desk.measure, desk.sender, letters[0].stamp);
+        let Self { shared, handle, plane } = self;
+        let (measure, from, stamp) = (handle.measure, handle.sender, letters[0].stamp);
         let digest = letters.iter().fold(0, |digest, letter| mix(digest ^ u64::from(letter.checksum)));
         let posted = Posted { measure, from, stamp, digest };
-        desk.twin.compare(posted);
+        handle.twin.compare(posted);
         // The others are long past a replay's letters. Another replay that wants them asks.
-        let twin_posted = *desk.twin.posted.borrow();
+        let twin_posted = *handle.twin.posted.borrow();
         if twin_posted.is_some_and(|twin| twin.after > stamp.after.next()) {
             return;
         }
 
-        plane.refresh(site, desk);
+        plane.refresh(shared, handle);
         let is_twin_ahead = twin_posted >= Some(stamp);
-        let is_twin_trusted = is_twin_ahead || !desk.twin.is_late.load(Ordering::Relaxed);
+        let is_twin_trusted = is_twin_ahead || !handle.twin.is_late.load(Ordering::Relaxed);
         let mut withheld = Vec::new();
-        for (way, letter) in plane.ways.iter().zip(letters).filter(|(way, _)| is_wanted(desk, way.to, stamp)) {
+        for (way, letter) in plane.ways.iter().zip(letters).filter(|(way, _)| is_wanted(handle, way.to, stamp)) {
             let post = Post(Route { measure, from, to: way.to }, letter);
-            site.host.tell(way.partners.iter().copied().chain(way.other.filter(|_| !is_twin_trusted)), &post);
+            shared.host.tell(way.partners.iter().copied().chain(way.other.filter(|_| !is_twin_trusted)), &post);
             withheld.extend(way.other.filter(|_| is_twin_trusted && !is_twin_ahead).map(|node| (node, post)));
         }
-        site.host.tell(plane.twins.iter().copied(), &posted);
+        shared.host.tell(plane.twins.iter().copied(), &posted);
         if is_twin_ahead {
-            desk.twin.is_late.store(false, Ordering::Relaxed);
+            handle.twin.is_late.store(false, Ordering::Relaxed);
         } else if plane.is_paired {
-            tokio::spawn(stand_in(site.clone(), desk.clone(), stamp, withheld));
+            tokio::spawn(stand_in(shared.clone(), handle.clone(), stamp, withheld));
         }
     }
 }
 
-fn is_wanted(desk: &Desk, to: CellId, stamp: Stamp) -> bool {
-    let heard = desk.inbox.heard(Sender::Cell(to));
-    Sender::Cell(to) != desk.sender && heard.is_none_or(|heard| heard.after <= stamp.after.next())
+fn is_wanted(handle: &CopyHandle, to: CellId, stamp: Stamp) -> bool {
+    let heard = handle.inbox.heard(Sender::Cell(to));
+    Sender::Cell(to) != handle.sender && heard.is_none_or(|heard| heard.after <= stamp.after.next())
 }
 
-async fn stand_in(site: Arc<Site>, desk: Arc<Desk>, stamp: Stamp, withheld: Vec<(NodeId, Post)>) {
-    let is_late = !desk.twin.keeps_up_with(stamp).await;
-    desk.twin.is_late.store(is_late, Ordering::Relaxed);
+async fn stand_in(shared: Arc<Shared>, handle: Arc<CopyHandle>, stamp: Stamp, withheld: Vec<(NodeId, Post)>) {
+    let is_late = !handle.twin.keeps_up_with(stamp).await;
+    handle.twin.is_late.store(is_late, Ordering::Relaxed);
     if is_late {
-        withheld.iter().for_each(|(node, post)| site.host.tell([*node], post));
+        withheld.iter().for_each(|(node, post)| shared.host.tell([*node], post));
     }
 }

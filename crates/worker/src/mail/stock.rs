@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep};
 
 use super::chase::Ask;
 use super::collect::ask_copy;
-use crate::desk::Desk;
-use crate::site::Site;
+use crate::handle::CopyHandle;
+use crate::shared::Shared;
 
 /// What all calls fetch at a time: a third from the relay, and the rest from the cells. It is in memory until it is written.
 const FETCH_BYTES: usize = 3 << 20;
@@ -36,18 +36,19 @@ struct Stock {
 
 impl Stocks {
     /// Answers `ask` from its sender's stock, at once or when the letters come. Says whether there is such a stock.
-    pub(super) fn answer(&self, desk: &Desk, ask: &Ask) -> bool {
+    pub(super) fn answer(&self, handle: &CopyHandle, ask: &Ask) -> bool {
         let stock = self.0.get(&ask.from).filter(|stock| !stock.filling.is_finished());
-        stock.is_some_and(|stock| hand_over(&stock.letters, desk, ask).is_ok())
+        stock.is_some_and(|stock| hand_over(&stock.letters, handle, ask).is_ok())
     }
 
     /// Begins a stock with the letters that `ask` is for, in place of any earlier one from that sender.
-    pub(super) fn begin(&mut self, site: &Arc<Site>, desk: &Arc<Desk>, to: CellId, ask: Ask) {
-        let (site, desk, letters) = (site.clone(), desk.clone(), Arc::new(Outbox::new(site.host.disk().clone())));
+    pub(super) fn begin(&mut self, shared: &Arc<Shared>, handle: &Arc<CopyHandle>, to: CellId, ask: Ask) {
+        let (shared, handle, letters) =
+            (shared.clone(), handle.clone(), Arc::new(Outbox::new(shared.host.disk().clone())));
         let stock = letters.clone();
         let filling = tokio::spawn(async move {
-            if let Err(error) = fill(&stock, &site, &desk, to, ask).await {
-                site.note_disk_error("stocking up for a replay", &error);
+            if let Err(error) = fill(&stock, &shared, &handle, to, ask).await {
+                shared.note_disk_error("stocking up for a replay", &error);
             }
         });
         self.0.insert(ask.from, Stock { letters, filling });
@@ -66,26 +67,26 @@ impl Drop for Stock {
 }
 
 /// Fetches letters into `stock` until the replay has used all of them, and is close behind their sender.
-async fn fill(stock: &Outbox, site: &Site, desk: &Desk, to: CellId, ask: Ask) -> io::Result<()> {
+async fn fill(stock: &Outbox, shared: &Shared, handle: &CopyHandle, to: CellId, ask: Ask) -> io::Result<()> {
     let bytes_max = match ask.from {
         Sender::Relay(_) => FETCH_BYTES / 3,
-        Sender::Cell(_) => FETCH_BYTES * 2 / 3 / desk.receivers.len(),
+        Sender::Cell(_) => FETCH_BYTES * 2 / 3 / handle.receivers.len(),
     };
     let mut next = Ask { bytes_max: bytes_max as u32, ..ask };
     loop {
-        let resent = ask_copy(site, desk, to, next).await.unwrap_or_default();
-        site.hold().await;
+        let resent = ask_copy(shared, handle, to, next).await.unwrap_or_default();
+        shared.hold().await;
         let last = resent.letters.last().map(|letter| letter.stamp);
-        let is_used_up = stock.newest() < Some(desk.inbox.wanted());
-        if is_used_up && !desk.inbox.is_far_behind(ask.from) && (last.is_none() || last >= resent.newest) {
-            desk.inbox.put(ask.from, resent.newest, resent.letters, Instant::now());
+        let is_used_up = stock.newest() < Some(handle.inbox.wanted());
+        if is_used_up && !handle.inbox.is_far_behind(ask.from) && (last.is_none() || last >= resent.newest) {
+            handle.inbox.put(ask.from, resent.newest, resent.letters, Instant::now());
             return Ok(());
         }
         for Letter { stamp, body, .. } in resent.letters.into_iter().filter(|it| Some(it.stamp) > stock.newest()) {
             stock.append(stamp, vec![body])?;
         }
-        if desk.inbox.is_missing(ask.from) {
-            hand_over(stock, desk, &ask)?;
+        if handle.inbox.is_missing(ask.from) {
+            hand_over(stock, handle, &ask)?;
         }
         match last {
             Some(last) => next.start = last.next(),
@@ -98,8 +99,8 @@ async fn fill(stock: &Outbox, site: &Site, desk: &Desk, to: CellId, ask: Ask) ->
 }
 
 /// Puts as many of the next letters in the mailbox as `ask` has room for.
-fn hand_over(stock: &Outbox, desk: &Desk, ask: &Ask) -> io::Result<()> {
-    let letters = stock.read(0, desk.inbox.wanted(), ask.bytes_max as usize)?.letters;
-    desk.inbox.put(ask.from, None, letters, Instant::now());
+fn hand_over(stock: &Outbox, handle: &CopyHandle, ask: &Ask) -> io::Result<()> {
+    let letters = stock.read(0, handle.inbox.wanted(), ask.bytes_max as usize)?.letters;
+    handle.inbox.put(ask.from, None, letters, Instant::now());
     Ok(())
 }

@@ -10,7 +10,7 @@ use roundhouse_protocol::{FeedItem, Follow, LogIndex};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::line::Line;
-use crate::site::Site;
+use crate::shared::Shared;
 
 /// After this much silence the next log node is asked as well. A paused node looks just like a quiet log.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
@@ -19,7 +19,7 @@ const FIRST_HEDGE_AFTER: Duration = Duration::from_millis(40);
 const STAND_IN_FOR: Duration = Duration::from_secs(3);
 
 pub(super) struct Follower<'a> {
-    site: &'a Site,
+    shared: &'a Shared,
     call: Follow,
     /// The line that brought the last feed.
     line: Option<Line<'a>>,
@@ -28,8 +28,8 @@ pub(super) struct Follower<'a> {
 }
 
 impl<'a> Follower<'a> {
-    pub(super) fn new(site: &'a Site, measure: MeasureId, lanes: LaneSet, after: LogIndex) -> Self {
-        Self { site, call: Follow { measure, lanes, after, pipe: None }, line: None, stand_in: None }
+    pub(super) fn new(shared: &'a Shared, measure: MeasureId, lanes: LaneSet, after: LogIndex) -> Self {
+        Self { shared, call: Follow { measure, lanes, after, pipe: None }, line: None, stand_in: None }
     }
 
     /// The next stretch of the log. If that has been cut this waits for ever, and the supervisor starts a new relay.
@@ -51,7 +51,7 @@ impl<'a> Follower<'a> {
             if let Ok((Some(feed), at)) = timeout(replace(&mut patience, HEDGE_AFTER), first_answer).await {
                 break (lines.swap_remove(at), feed);
             }
-            let log_nodes = self.site.log.log_nodes();
+            let log_nodes = self.shared.log.log_nodes();
             lines.retain(|line| log_nodes.contains(&line.node));
         };
         if Some(line.node) != first_choice {
@@ -62,7 +62,7 @@ impl<'a> Follower<'a> {
     }
 
     fn open_line(&self, node: NodeId) -> Line<'a> {
-        Line::new(&self.site.host, node, Follow { pipe: Some(self.site.host.fresh_number()), ..self.call.clone() })
+        Line::new(&self.shared.host, node, Follow { pipe: Some(self.shared.host.fresh_number()), ..self.call.clone() })
     }
 
     /// The log nodes, in the order to ask them.
@@ -70,10 +70,10 @@ impl<'a> Follower<'a> {
     /// Relays spread over the followers, and spare the leader, which has every write to take and to send on. Staying with
     /// whoever answered first would gather them all there, because a leader is the first to know that an entry is committed.
     fn preferences(&self) -> impl Iterator<Item = NodeId> {
-        let leader = self.site.log.leader();
+        let leader = self.shared.log.leader();
         let (mut followers, leader): (Vec<_>, Vec<_>) =
-            self.site.log.log_nodes().into_iter().partition(|&node| Some(node) != leader);
-        let own_place = self.site.host.id().index() % followers.len().max(1);
+            self.shared.log.log_nodes().into_iter().partition(|&node| Some(node) != leader);
+        let own_place = self.shared.host.id().index() % followers.len().max(1);
         followers.rotate_left(own_place);
         let stand_in = self.stand_in.filter(|&(_, until)| Instant::now() < until).map(|(node, _)| node);
         stand_in

@@ -12,20 +12,20 @@ use std::sync::Arc;
 
 use roundhouse_protocol::{Checkpoint, FeedItem, Job};
 
-use crate::desk::Desk;
+use crate::handle::CopyHandle;
 use crate::mail::Poster;
-use crate::site::Site;
+use crate::shared::Shared;
 use follow::Follower;
 use pager::{Pager, Pages};
 
 /// Relays everything after the checkpoint `from`, until the disk fails.
-pub(crate) async fn run(site: &Arc<Site>, desk: &Arc<Desk>, from: Checkpoint) -> io::Result<Infallible> {
-    let measure = &site.measures[desk.measure.index()];
-    let lanes: Vec<_> = desk.receivers.iter().map(|&cell| measure.lanes_of(cell)).collect();
-    let mut follower = Follower::new(site, desk.measure, lanes.concat().into_iter().collect(), from.closed_at);
-    let (mut pager, mut poster) = (Pager::new(lanes, from.batch), Poster::new(site, desk));
+pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Checkpoint) -> io::Result<Infallible> {
+    let measure = &shared.measures[handle.measure.index()];
+    let lanes: Vec<_> = handle.receivers.iter().map(|&cell| measure.lanes_of(cell)).collect();
+    let mut follower = Follower::new(shared, handle.measure, lanes.concat().into_iter().collect(), from.closed_at);
+    let (mut pager, mut poster) = (Pager::new(lanes, from.batch), Poster::new(shared, handle));
     // Only a replaying cell wants older pages, and it asks. Posting them all would flood the others.
-    let published = site.published(desk.measure).await;
+    let published = shared.published(handle.measure).await;
     loop {
         for item in follower.next().await {
             let close = match item {
@@ -33,26 +33,26 @@ pub(crate) async fn run(site: &Arc<Site>, desk: &Arc<Desk>, from: Checkpoint) ->
                 FeedItem::Close(job) => Some(job),
             };
             for Pages { stamp, bodies } in pager.take(item) {
-                let letters = desk.outbox.append(stamp, bodies)?;
+                let letters = handle.outbox.append(stamp, bodies)?;
                 if stamp.after >= published {
                     poster.post(letters);
                 }
             }
             if let Some(job) = close {
-                finish(site, desk, job).await;
+                finish(shared, handle, job).await;
             }
         }
     }
 }
 
-async fn finish(site: &Site, desk: &Arc<Desk>, job: Job) {
-    desk.reach(job.batch);
+async fn finish(shared: &Shared, handle: &Arc<CopyHandle>, job: Job) {
+    handle.reach(job.batch);
     if job.checkpoint_keeping.is_some() {
-        desk.outbox.seal();
+        handle.outbox.seal();
     }
-    let stable = site.with_board(desk.measure, |board| board.stable.batch);
-    if desk.outbox.can_trim(stable) {
-        let desk = desk.clone();
-        site.host.blocking(move || desk.outbox.trim(stable)).await;
+    let stable = shared.with_board(handle.measure, |board| board.stable.batch);
+    if handle.outbox.can_trim(stable) {
+        let handle = handle.clone();
+        shared.host.blocking(move || handle.outbox.trim(stable)).await;
     }
 }

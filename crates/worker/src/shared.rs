@@ -15,37 +15,37 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::Parts;
-use crate::checkpoints::Shelf;
-use crate::desk::Desk;
+use crate::checkpoints::CheckpointFiles;
+use crate::handle::CopyHandle;
 
 /// How long the heartbeat warns of a disk after its last error.
 const DISK_DOUBT: Duration = Duration::from_secs(3);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 
-pub(crate) struct Site {
+pub(crate) struct Shared {
     pub(crate) host: Host,
     pub(crate) log: LogClient,
     pub(crate) board: watch::Receiver<Option<Arc<Board>>>,
     is_at_rest: watch::Receiver<bool>,
     pub(crate) measures: Vec<Arc<dyn Measure>>,
     pub(crate) round_delay: Duration,
-    pub(crate) shelf: Arc<Shelf>,
+    pub(crate) checkpoint_files: Arc<CheckpointFiles>,
     /// The copies that run here. Only the supervisor changes it.
-    pub(crate) desks: Mutex<BTreeMap<(MeasureId, Sender), Arc<Desk>>>,
+    pub(crate) handles: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
     /// The board that the supervisor last acted on.
     pub(crate) board_version: AtomicU64,
-    /// Tells the supervisor that a copy is spoilt.
-    pub(crate) spoilage: Arc<Notify>,
+    /// Tells the supervisor that a copy must start afresh.
+    pub(crate) restart_wanted: Arc<Notify>,
     disk_failed_at: Mutex<Option<Instant>>,
 }
 
-impl Site {
+impl Shared {
     pub(crate) fn new(Parts { host, log, board, is_at_rest, measures, round_delay }: Parts) -> Self {
         Self {
-            shelf: Arc::new(Shelf::new(host.disk().clone())),
-            desks: Mutex::default(),
+            checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
+            handles: Mutex::default(),
             board_version: AtomicU64::new(0),
-            spoilage: Arc::default(),
+            restart_wanted: Arc::default(),
             disk_failed_at: Mutex::default(),
             host,
             log,
@@ -56,12 +56,12 @@ impl Site {
         }
     }
 
-    pub(crate) fn desk(&self, measure: MeasureId, sender: Sender) -> Option<Arc<Desk>> {
-        self.desks.lock().get(&(measure, sender)).cloned()
+    pub(crate) fn handle(&self, measure: MeasureId, sender: Sender) -> Option<Arc<CopyHandle>> {
+        self.handles.lock().get(&(measure, sender)).cloned()
     }
 
-    pub(crate) fn cell_desk(&self, measure: MeasureId, cell: CellId) -> Option<Arc<Desk>> {
-        self.desk(measure, Sender::Cell(cell))
+    pub(crate) fn cell_handle(&self, measure: MeasureId, cell: CellId) -> Option<Arc<CopyHandle>> {
+        self.handle(measure, Sender::Cell(cell))
     }
 
     /// Looks at one measure's part of the board.
@@ -104,23 +104,24 @@ impl Site {
     }
 
     pub(crate) fn pulse(&self) -> Pulse {
-        let running = |desk: &Arc<Desk>| match desk.sender {
-            Sender::Cell(cell) => Some(Holding { measure: desk.measure, cell, batch: desk.readable_through()? }),
+        let running = |handle: &Arc<CopyHandle>| match handle.sender {
+            Sender::Cell(cell) => Some(Holding { measure: handle.measure, cell, batch: handle.readable_through()? }),
             Sender::Relay(_) => None,
         };
         Pulse {
             node: self.host.id(),
             incarnation: self.host.incarnation(),
             board_version: self.board_version.load(Ordering::Relaxed),
-            running: self.desks.lock().values().filter_map(running).collect(),
-            keeping: self.shelf.held(),
+            running: self.handles.lock().values().filter_map(running).collect(),
+            keeping: self.checkpoint_files.held(),
             disk_failing: self.disk_failed_at.lock().is_some_and(|at| at.elapsed() < DISK_DOUBT),
             vitals: self.host.vitals(),
         }
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        let is_loaded = |desk: &Arc<Desk>| matches!(desk.sender, Sender::Relay(_)) || desk.readable_through().is_some();
-        self.board_version.load(Ordering::Relaxed) > 0 && self.desks.lock().values().all(is_loaded)
+        let is_loaded =
+            |handle: &Arc<CopyHandle>| matches!(handle.sender, Sender::Relay(_)) || handle.readable_through().is_some();
+        self.board_version.load(Ordering::Relaxed) > 0 && self.handles.lock().values().all(is_loaded)
     }
 }

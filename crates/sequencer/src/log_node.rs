@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::{Roll, Stragglers, Waiters};
-use roundhouse_ledger::{Answer, Command, Entry, Ledger, Stamp};
+use roundhouse_ledger::{Answer, Command, Entry, Ledger, Timestamp};
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, NotServed};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
-/// The most that the ledger's clock moves between two looks at it, which the steward takes ten times a second.
+/// The most that the ledger's clock moves between two looks at it, which the leader's loop takes ten times a second.
 ///
 /// A leader that was paused, or whose clock jumped, must not expire results or take every node for silent.
 const CLOCK_STEP_MAX: Duration = Duration::from_millis(400);
@@ -43,7 +43,7 @@ impl StateMachine for Replicated {
     }
 }
 
-pub(crate) struct Office {
+pub(crate) struct LogNode {
     pub host: Host,
     pub plan: Arc<Plan>,
     pub log: Log<Replicated>,
@@ -95,7 +95,7 @@ impl Tenure {
     }
 }
 
-impl Office {
+impl LogNode {
     pub fn new(host: Host, plan: Arc<Plan>, log: Log<Replicated>) -> Self {
         Self { host, plan, status: log.status(), log, followed: Mutex::new(None), tenure: Mutex::new(None) }
     }
@@ -152,7 +152,7 @@ impl Office {
 
     /// Stamps a command and commits it.
     pub async fn propose(&self, command: Command) -> FromLeader<Answer> {
-        let stamp = self.lead(|ledger, tenure| Stamp { at_ms: tenure.now_ms(), ..ledger.stamp() })?;
+        let stamp = self.lead(|ledger, tenure| Timestamp { at_ms: tenure.now_ms(), ..ledger.stamp() })?;
         self.log.propose(Entry { stamp, command }).await.map_err(not_served)
     }
 

@@ -11,10 +11,10 @@ use tokio::sync::{Notify, watch};
 
 use crate::mail::{Inbox, Twin};
 use crate::pins::Pins;
-use crate::site::Site;
+use crate::shared::Shared;
 
 /// One copy of a cell or a relay, from its start at a checkpoint until it is stopped. A relay only sends.
-pub(crate) struct Desk {
+pub(crate) struct CopyHandle {
     pub(crate) measure: MeasureId,
     pub(crate) sender: Sender,
     /// The cells that it sends to, in order.
@@ -26,13 +26,13 @@ pub(crate) struct Desk {
     pub(crate) results: watch::Sender<Option<Results>>,
     pub(crate) pins: Mutex<Pins<Results>>,
     reached: AtomicU64,
-    is_spoilt: AtomicBool,
-    spoilage: Arc<Notify>,
+    needs_restart: AtomicBool,
+    restart_wanted: Arc<Notify>,
 }
 
-impl Desk {
-    pub(crate) fn new(site: &Site, measure: MeasureId, sender: Sender, start: Batch) -> Self {
-        let definition = &site.measures[measure.index()];
+impl CopyHandle {
+    pub(crate) fn new(shared: &Shared, measure: MeasureId, sender: Sender, start: Batch) -> Self {
+        let definition = &shared.measures[measure.index()];
         let receivers = match sender {
             Sender::Relay(diagonal) => definition.setup().grid.cells_on(diagonal).collect(),
             Sender::Cell(cell) => definition.peers(cell),
@@ -41,14 +41,14 @@ impl Desk {
             measure,
             sender,
             receivers,
-            outbox: Outbox::new(site.host.disk().clone()),
+            outbox: Outbox::new(shared.host.disk().clone()),
             inbox: Inbox::new(Stamp::first_after(start)),
             twin: Twin::default(),
             results: watch::Sender::new(None),
             pins: Mutex::new(Pins::new()),
             reached: AtomicU64::new(start.0),
-            is_spoilt: AtomicBool::new(false),
-            spoilage: site.spoilage.clone(),
+            needs_restart: AtomicBool::new(false),
+            restart_wanted: shared.restart_wanted.clone(),
         }
     }
 
@@ -66,12 +66,12 @@ impl Desk {
     }
 
     /// Has the supervisor start this copy afresh, because something that only a replay can make again is lost.
-    pub(crate) fn spoil(&self) {
-        self.is_spoilt.store(true, Ordering::Relaxed);
-        self.spoilage.notify_one();
+    pub(crate) fn ask_for_restart(&self) {
+        self.needs_restart.store(true, Ordering::Relaxed);
+        self.restart_wanted.notify_one();
     }
 
-    pub(crate) fn is_spoilt(&self) -> bool {
-        self.is_spoilt.load(Ordering::Relaxed)
+    pub(crate) fn needs_restart(&self) -> bool {
+        self.needs_restart.load(Ordering::Relaxed)
     }
 }

@@ -11,7 +11,7 @@ use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
 use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, Heartbeats, Holders};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::office::{Office, Tenure, ask_again};
+use crate::log_node::{LogNode, Tenure, ask_again};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(100);
 /// The same in a leader's first second, when results may be waiting for it to move the last leader's cells.
@@ -22,35 +22,36 @@ const UPKEEP_PAUSE_MS: u64 = 500;
 /// For this long after an insert needed a checkpoint, jobs get one. It spans the pause of a measure that skips batches.
 const WANTS_ROOM_MS: u64 = 2_000;
 
-pub(crate) fn start(office: &Arc<Office>) {
-    let server = office.clone();
-    office.serve(ask_again, move |call| std::future::ready(hear(&server, call)));
-    let server = office.clone();
-    office
+pub(crate) fn start(log_node: &Arc<LogNode>) {
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |call| std::future::ready(hear(&server, call)));
+    let server = log_node.clone();
+    log_node
         .serve(ask_again, move |Holders(held)| std::future::ready(server.lead(|_, tenure| tenure.roll.holders(held))));
-    tokio::spawn(close_batches(office.clone()));
-    tokio::spawn(keep_house(office.clone()));
+    tokio::spawn(close_batches(log_node.clone()));
+    tokio::spawn(do_chores(log_node.clone()));
 }
 
-fn hear(office: &Office, call: Heartbeats) -> FromLeader<Bulletin> {
-    office.lead(|ledger, tenure| {
+fn hear(log_node: &LogNode, call: Heartbeats) -> FromLeader<Bulletin> {
+    log_node.lead(|ledger, tenure| {
         let now_ms = tenure.now_ms();
         tenure.roll.hear_squad(ledger, call, now_ms)
     })
 }
 
-async fn close_batches(office: Arc<Office>) {
-    let mut news = office.news();
+async fn close_batches(log_node: Arc<LogNode>) {
+    let mut news = log_node.news();
     loop {
-        let turn = office.lead(|ledger, tenure| {
+        let turn = log_node.lead(|ledger, tenure| {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
-            let (pause_ms, wants_slack) = (office.plan.cluster().batch_pause_ms, tenure.stragglers.want_slack(now_ms));
+            let (pause_ms, wants_slack) =
+                (log_node.plan.cluster().batch_pause_ms, tenure.stragglers.want_slack(now_ms));
             (Pace { wants_room, pause_ms, wants_slack }.turn(ledger, now_ms), now_ms)
         });
         let pause = match turn {
             Ok((Turn::Close(closing), _)) => {
-                if !matches!(office.propose(Command::Close(closing)).await, Ok(Answer::Closed(Ok(_)))) {
+                if !matches!(log_node.propose(Command::Close(closing)).await, Ok(Answer::Closed(Ok(_)))) {
                     sleep(LOOK_PAUSE).await;
                 }
                 continue;
@@ -62,28 +63,28 @@ async fn close_batches(office: Arc<Office>) {
     }
 }
 
-async fn keep_house(office: Arc<Office>) {
-    let limits = Limits::of(office.plan.cluster());
-    let (mut upkept_ms, mut learned_version, mut status) = (0, 0, office.status.clone());
+async fn do_chores(log_node: Arc<LogNode>) {
+    let limits = Limits::of(log_node.plan.cluster());
+    let (mut upkept_ms, mut learned_version, mut status) = (0, 0, log_node.status.clone());
     loop {
         // A follower too must know where a new voter is, even if no leader is there to tell it.
-        office.read(|ledger| {
+        log_node.read(|ledger| {
             if ledger.board().members_version != learned_version {
                 learned_version = ledger.board().members_version;
-                ledger.board().nodes.iter().for_each(|node| office.host.net().learn(node.id, &node.address));
+                ledger.board().nodes.iter().for_each(|node| log_node.host.net().learn(node.id, &node.address));
             }
         });
-        office.begin_generation().await;
-        if let Ok(Some(command)) = office.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
-            carry_out(&office, command).await;
+        log_node.begin_generation().await;
+        if let Ok(Some(command)) = log_node.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
+            carry_out(&log_node, command).await;
         }
-        let is_new = office.lead(|_, tenure| tenure.age_ms() < FIRST_LOOKS_MS) == Ok(true);
+        let is_new = log_node.lead(|_, tenure| tenure.age_ms() < FIRST_LOOKS_MS) == Ok(true);
         // A tenure begins with the first look at it, so that should come at once.
         let _ = timeout(if is_new { FIRST_LOOK_PAUSE } else { LOOK_PAUSE }, status.changed()).await;
     }
 }
 
-async fn carry_out(office: &Office, command: Command) {
+async fn carry_out(log_node: &LogNode, command: Command) {
     let mut starters = BTreeSet::new();
     match &command {
         Command::Place(moves) => {
@@ -97,10 +98,10 @@ async fn carry_out(office: &Office, command: Command) {
         _ => {}
     }
     // If it fails it is decided afresh, by this leader or the next.
-    if office.propose(command).await.is_ok() && !starters.is_empty() {
+    if log_node.propose(command).await.is_ok() && !starters.is_empty() {
         // Results may be waiting for these nodes, and their next pulses would fetch the board up to 0.7 s later.
-        let news = office.read(|ledger| BoardNews::of(ledger.board(), ledger.board().members_version));
-        news.iter().for_each(|news| office.host.tell(starters.iter().copied(), news));
+        let news = log_node.read(|ledger| BoardNews::of(ledger.board(), ledger.board().members_version));
+        news.iter().for_each(|news| log_node.host.tell(starters.iter().copied(), news));
     }
 }
 

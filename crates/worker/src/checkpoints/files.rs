@@ -1,6 +1,6 @@
 //! The checkpoints on this node's disk.
 //!
-//! The log is cut on the strength of [`Shelf::held`], so a checkpoint is listed only once it is checked and synced. It
+//! The log is cut on the strength of [`CheckpointFiles::held`], so a checkpoint is listed only once it is checked and synced. It
 //! is made under another name and renamed after the sync, so that a crash leaves all of it or nothing.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use roundhouse_store::checkpoint;
 
 const UNFINISHED_SUFFIX: &str = ".checkpoint.unfinished";
 
-pub(crate) struct Shelf {
+pub(crate) struct CheckpointFiles {
     disk: Arc<dyn Disk>,
     entries: Mutex<BTreeMap<Holding, Entry>>,
 }
@@ -27,11 +27,11 @@ enum Entry {
 
 /// The sole right to make one checkpoint's file. Dropping it gives up.
 pub(crate) struct Claim {
-    shelf: Arc<Shelf>,
+    checkpoint_files: Arc<CheckpointFiles>,
     pub(super) which: Holding,
 }
 
-impl Shelf {
+impl CheckpointFiles {
     pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
         Self { disk, entries: Mutex::default() }
     }
@@ -50,7 +50,7 @@ impl Shelf {
         let mut entries = self.entries.lock();
         (!entries.contains_key(&which)).then(|| {
             entries.insert(which, Entry::Claimed);
-            Claim { shelf: self.clone(), which }
+            Claim { checkpoint_files: self.clone(), which }
         })
     }
 
@@ -113,14 +113,14 @@ impl Shelf {
 
 impl Claim {
     pub(crate) fn create(&self) -> io::Result<Arc<dyn File>> {
-        self.shelf.disk.create(&self.unfinished_name())
+        self.checkpoint_files.disk.create(&self.unfinished_name())
     }
 
     pub(super) fn commit(self, file: &dyn File) -> io::Result<()> {
         file.sync()?;
-        self.shelf.disk.rename(&self.unfinished_name(), &checkpoint::name(self.which))?;
-        self.shelf.disk.sync_names()?;
-        self.shelf.entries.lock().insert(self.which, Entry::Held);
+        self.checkpoint_files.disk.rename(&self.unfinished_name(), &checkpoint::name(self.which))?;
+        self.checkpoint_files.disk.sync_names()?;
+        self.checkpoint_files.entries.lock().insert(self.which, Entry::Held);
         Ok(())
     }
 
@@ -131,9 +131,9 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        if !self.shelf.is_held(self.which) {
-            let _ = self.shelf.disk.remove(&self.unfinished_name());
-            self.shelf.entries.lock().remove(&self.which);
+        if !self.checkpoint_files.is_held(self.which) {
+            let _ = self.checkpoint_files.disk.remove(&self.unfinished_name());
+            self.checkpoint_files.entries.lock().remove(&self.which);
         }
     }
 }
