@@ -61,4 +61,6 @@ The lower limit found a fault in waves. With room for many sources at once, thei
 
 The waves' test had come to ask only for a bound under 1. It now runs 24 seeds against exact Brandes, with a bound under 0.25 where the best score is 0.73, and a long run of waves must find the best hundred.
 Bands have the same test on a grid with a wall, long edges and a separate part. Their scores must also not change with the rim's width, beyond 1e-7.
-A throwaway driver ran 171 random mixtures of grids, strips, lattices, tails and lone edges, on 1 to 42 cells with every allocation counted. None passed its room, and none of the small ones, about half, its bound.
+A throwaway driver ran 171 random mixtures of grids, strips, lattices, tails and lone edges, on 1 to 42 cells with every allocation counted, and some of them in bands. None passed its room, and none of the small ones its bound.
+
+On a cluster the load is the slow part, as each job on the way searches a partial grid in full: over four minutes on a busy machine.

@@ -50,3 +50,18 @@ gave 0.972 to 0.999 with 4,100 samples and 0.973 to 0.998 with 6,160, nearly all
 Where the core is tiny, as around hubs, the samples are raised as far as a budget of visits allows. A first rule doubled them on `roads` too, for no target's benefit.
 Roads with 3,000 airports have a large core and need more samples all the same: one seed gave 0.908 with 4,100 and 0.938 with 8,200. So a graph with any vertex of a degree
 over 32 gets at least twice the samples, if they fit. Three seeds then gave 0.938 to 0.982.
+
+## Spending more, a second time
+
+On `roads` the vertices of ranks 940 to 970 score 0.1021, and those of 975 to 1,030 score 0.1017. Whichever stretch a sample favours takes the last 27 places, so recall is near 0.997 or 0.973.
+
+| samples | seeds | recall | bound | CPU-s, cold |
+|--:|--:|---|--:|--:|
+| 4,100 | 13 | 0.972–0.999 | 0.0065 | 26–29 |
+| **8,200** (7981cea) | 12 | eight at 0.997 or more, four at 0.972 or 0.973 | 0.0036 | 38–46 |
+| 16,400 | 6 | 0.973, 0.973, 0.985, 0.989, 0.997, 0.997 | 0.0022 | 65–69 |
+
+No affordable sample parts them: the error is still over the gap of 0.0004, and two samples of 32,768 agree on only 0.989. We took 8,200 for the bound, and for roads that we have not seen.
+
+Seattle fell to 0.962 on one cell, and we found 0.963 on five nodes too. Both had halved their samples for want of room, by 0.3 MB in the second case. Much of a cell's regions is only a cache for the
+next job: the shortcuts of every level. A graph of middling size now sheds those before it gives up samples, and its next job contracts everything. Then 36 runs gave 0.981 to 0.998.

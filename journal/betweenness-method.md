@@ -60,3 +60,13 @@ A cold job has about twenty kinds of exchange, some of them repeated until a win
 state machine that would have been most of the crate. Instead the cell polls one future, once a round, and `link.shuffle(..).await` ends a round.
 Cells are saved only between jobs, so the future never has to be. The price was one fight with the compiler, which cannot prove such a future
 `Send` when it holds iterator closures; the exchanges return boxed futures for that reason.
+
+## Beside the matching
+
+With `--round-delay` the matching's p99 was 2.2 s beside `roads` and its crashes, against 1.8 s alone. We suspected the crashes, the disk, and the CPU. A thread's niceness did indeed count for nothing
+between the nodes of one machine, as each is a session, so workers that run only betweenness now lower their sessions. We have not timed that apart.
+
+On an idle machine the worst freshness of each second showed another cause. All seconds over 2 s came in the first twelve after a short settling, while the matching was still growing from its load.
+Eight kills never took it past 1.85 s. With the usual settling the p99 was 1.74 s, in one run ([figures](../BENCHMARKS.md#betweenness)).
+
+A job now also reports the most that it can have taken (858f1db). Before, all that was reserved for it stayed held for a replay. Under manual batches that once refused the matching's inserts until the next close.
