@@ -11,8 +11,9 @@ several; too long, and it waits for nothing. We did not build one. A batch close
 so slow jobs get large batches by themselves, and a lone update is closed at once. A floor of 100 ms keeps an easy load
 from paying for a thousand empty rounds a second.
 
-The floor is a trade between freshness and CPU. One run each of `dense --edges 50M --nodes 128 --rate 500k --duration 28s` with the constant changed,
-with the pace of 419dfa9, on a 32-core machine with no other work. Its host was busy, most of all in the first run, whose p99 is its doing.
+The floor is a trade between freshness and CPU. One run each of `dense --edges 50M --nodes 128 --rate 500k --duration 28s` with
+the constant changed, with the pace of 419dfa9, on a 32-core machine with no other work. Its host was busy, most of all in the
+first run, whose p99 is its doing.
 
 | floor | freshness p50 / p99, ms | CPU-s a million | unforced churn a result |
 |--:|--:|--:|--:|
@@ -42,10 +43,11 @@ too soon, and an update can wait for parts of three jobs.
 
 ### Now: by measured times
 
-That rule guessed the hop from a job's time and its rounds, was told of `--round-delay`, and left hops under 50 ms alone. On a network that is really
-slow the cells are idle for more than a hop, as the report's way up and the close's way to the relays take time too. So the reporting cell now says
-how long it worked on the job and whether it had to wait for it. The rest of the time from close to report is *travel*. The next batch closes one job's work
-after the last could start, or when the report comes if that is sooner. It has no setting and no threshold.
+That rule guessed the hop from a job's time and its rounds, was told of `--round-delay`, and left hops under 50 ms alone. On a
+network that is really slow the cells are idle for more than a hop, as the report's way up and the close's way to the relays take
+time too. So the reporting cell now says how long it worked on the job and whether it had to wait for it. The rest of the time
+from close to report is *travel*. The next batch closes one job's work after the last could start, or when the report comes if
+that is sooner. It has no setting and no threshold.
 
     roundhouse bench dense --nodes 16 --edges 3M --rate 100k --duration 20s --settle 2s --seed N
 
@@ -58,13 +60,13 @@ Seeds 1 to 3, the commits side by side. For the slow network, a patch held every
 
 Under `--round-delay` the old guess was already right, and the gain is within the noise.
 
-A job that queued says only that travel is *at most* what it seems. Taking the least of the last five jobs would let a queue feed on itself; leaving queued jobs
-out made every sixth job late in the test of `pace.rs`, as perfect timing looks like queueing. So the estimate falls with any job, and rises only with one that
-did not queue, by at most an eighth of a job.
+A job that queued says only that travel is *at most* what it seems. Taking the least of the last five jobs would let a queue feed
+on itself; leaving queued jobs out made every sixth job late in the test of `pace.rs`, as perfect timing looks like queueing. So
+the estimate falls with any job, and rises only with one that did not queue, by at most an eighth of a job.
 
-A batch also closed as soon as it was half full, so that the largest request would always fit. Near saturation that queued four half-sized jobs, and an update
-waited behind all of them. Now it closes early only at seven eighths, and a request that does not fit is held. We have that only from the test's model of the
-cells, and no comparison on a cluster.
+A batch also closed as soon as it was half full, so that the largest request would always fit. Near saturation that queued four
+half-sized jobs, and an update waited behind all of them. Now it closes early only at seven eighths, and a request that does not
+fit is held. We have that only from the test's model of the cells, and no comparison on a cluster.
 
 Betweenness gets a job only when it is free, and only at a close: the log is in order, so a job for batch N cannot start once
 updates of N + 1 are in. Catching up therefore costs the matching one empty batch, which seemed cheaper than a second kind of entry.
@@ -105,26 +107,29 @@ idle measure. The ledger now keeps a *trail* for each measure: the entries that 
 updates needs no entry at all. At first the trail had a record for each entry, which capped the log at 40,000 entries, and so
 broke the promise of 200,000 updates in a manual batch for a client that sends them one by one. It is now kept in runs.
 
-A run also bridges up to eight entries of the other graph (ef7c701), and the property test of the feed changed with that. A reviewer found it
-as strict on what matters: exactly the applied requests are fed, in order. But it had stopped objecting to marks on entries with nothing
-for the measure, however many. It now allows eight in a row, and only before an applied request. Its random events seldom make a longer
-gap, so a plain test pins that bound.
+A run also bridges up to eight entries of the other graph (ef7c701), and the property test of the feed changed with that. A
+reviewer found it as strict on what matters: exactly the applied requests are fed, in order. But it had stopped objecting to marks
+on entries with nothing for the measure, however many. It now allows eight in a row, and only before an applied request. Its
+random events seldom make a longer gap, so a plain test pins that bound.
 
-A checkpoint was due whenever the log had grown by a quarter of the cells' size. At a high rate checkpoints then wrote up to four times as much as the log. Replay is
-bounded by the jobs' working time anyway, so it became the cells' whole size (98bbfa3), and later [half of it](outboxes.md). Removing a 16 MiB segment took 60 to 160 ms on a disk that discards what is freed,
-and the log's writer did it, for every segment of a cut in a row. Another task does now (3f03586).
+A checkpoint was due whenever the log had grown by a quarter of the cells' size. At a high rate checkpoints then wrote up to four
+times as much as the log. Replay is bounded by the jobs' working time anyway, so it became the cells' whole size (98bbfa3), and
+later [half of it](outboxes.md). Removing a 16 MiB segment took 60 to 160 ms on a disk that discards what is freed, and the log's
+writer did it, for every segment of a cut in a row. Another task does now (3f03586).
 
 What is left, and why:
-- On three nodes with one down, no checkpoint gets its three copies, so nothing is cut. After 4,096 batches they slow to two a second, and writes
-  are refused at 1 GiB of log or after about two hours (worked out from the caps, not run). Two copies would do for the promise, as the log itself is on only two then.
-  But a damaged log is mended entry by entry and a checkpoint only whole, so we keep the slack. `replace` ends the wait.
-- At most 110,000 producers are remembered. The contract wants each for an hour, and the ledger must fit a shared node's memory and one frame.
-  It was 40,000, at 85 bytes each, until the records were kept encoded, at under 24 (726b3ae). Three full nodes then took 110,000 names, and one of them
-  came back with an empty disk, with no node over 40 MiB (one run). To remove the cap the ledger would have to live on disk and be sent in pieces.
-- A betweenness job that runs for many minutes pins the log too, and at the cap the matching's writers wait for it. Small writes reached the cap on entries
-  first, as they were packed sparingly only while a checkpoint was pending, and none can be ordered during such a job. Now they are from half the cap on.
-  The cap on bytes remains: 1 GiB or four times the cells' size, unless `log_bytes_max` is set. Only a log for each measure would lift that, at the price of
-  two syncs for one order of requests.
+- On three nodes with one down, no checkpoint gets its three copies, so nothing is cut. After 4,096 batches they slow to two a
+  second, and writes are refused at 1 GiB of log or after about two hours (worked out from the caps, not run). Two copies would do
+  for the promise, as the log itself is on only two then. But a damaged log is mended entry by entry and a checkpoint only whole,
+  so we keep the slack. `replace` ends the wait.
+- At most 110,000 producers are remembered. The contract wants each for an hour, and the ledger must fit a shared node's memory
+  and one frame. It was 40,000, at 85 bytes each, until the records were kept encoded, at under 24 (726b3ae). Three full nodes
+  then took 110,000 names, and one of them came back with an empty disk, with no node over 40 MiB (one run). To remove the cap the
+  ledger would have to live on disk and be sent in pieces.
+- A betweenness job that runs for many minutes pins the log too, and at the cap the matching's writers wait for it. Small writes
+  reached the cap on entries first, as they were packed sparingly only while a checkpoint was pending, and none can be ordered
+  during such a job. Now they are from half the cap on. The cap on bytes remains: 1 GiB or four times the cells' size, unless
+  `log_bytes_max` is set. Only a log for each measure would lift that, at the price of two syncs for one order of requests.
 
 ## Time
 

@@ -1,8 +1,8 @@
 # A forced recovery may lose updates, and nothing else
 
-The first override was a flag, `node --force-recovery` (last in fd4eae9): the node took its floor from whoever answered. A review pointed out
-that the log then hands out batch numbers and indexes a second time, while cells, relays, checkpoints and gateways still
-hold what was lost under those numbers.
+The first override was a flag, `node --force-recovery` (last in fd4eae9): the node took its floor from whoever answered. A review
+pointed out that the log then hands out batch numbers and indexes a second time, while cells, relays, checkpoints and gateways
+still hold what was lost under those numbers.
 
 We wrote three stories before the fix (`cargo test -p roundhouse-sim --test forced`), and ran them against the flag. All
 failed. On three nodes batch 3 got a second result. On nine, twice, nothing was ever published again.

@@ -24,15 +24,18 @@ On 128 nodes with 2M edges at 100k updates/s (0464094; single runs; the load ave
 | p50 / p99 | | 10 / 63 ms | 15 / 40 ms behind |
 
 The target for lookups is a p99 of 50 ms, and this run missed it. No process was over a quarter busy, but a plain lookup is six
-messages one after another, each of which waited for a core. So the cell is now asked for the batch at hand *while* the leader is asked (4dafafa), which leaves four.
+messages one after another, each of which waited for a core. So the cell is now asked for the batch at hand *while* the leader is
+asked (4dafafa), which leaves four.
 
 ### The slow lookups were mostly the client's
 
-At full size on one machine the p99 was 266 to 923 ms. Our first guess was that the leader's proof waited for its followers' disks. It does not: syncs of 200 ms left lookups alone.
-We then timed a 10 ms sleep in every event loop. The gateways' and the log's were at most 62 ms late, and the *benchmark's* up to 715 ms.
+At full size on one machine the p99 was 266 to 923 ms. Our first guess was that the leader's proof waited for its followers'
+disks. It does not: syncs of 200 ms left lookups alone. We then timed a 10 ms sleep in every event loop. The gateways' and the
+log's were at most 62 ms late, and the *benchmark's* up to 715 ms.
 
-Linux shares a busy machine first between sessions, and each node is one. During a job about 100 of them want a core, so a client gets a third of one, and it needed 0.85 on average.
-Any client on the cluster's machine would meet that. So workers on loopback addresses now lower their sessions, until together they count as eight.
+Linux shares a busy machine first between sessions, and each node is one. During a job about 100 of them want a core, so a client
+gets a third of one, and it needed 0.85 on average. Any client on the cluster's machine would meet that. So workers on loopback
+addresses now lower their sessions, until together they count as eight.
 
     roundhouse bench dense --edges 50M --nodes 128 --rate 500k --readers 10k --followers 20 --duration 20s --settle 2s --quality-samples 1
 
@@ -44,19 +47,22 @@ On a 32-core machine with no other work, at 81ad99f's read path with the count m
 | 16 (two runs) | 269, 79 | 646, 208 | 698, 351 |
 | **8** | 65 | 128 | 410 |
 
-That still misses 50 ms. It has a price where other programs want the whole machine: beside about ten sessions of compilers, at 10M edges, three runs each gave lookups of
-122 to 261 ms before and 39 to 93 ms after, but freshness of 247 to 434 ms before and 535 to 1407 ms after. One session for the whole cluster would pay that price eight times over, and was not built.
+That still misses 50 ms. It has a price where other programs want the whole machine: beside about ten sessions of compilers, at
+10M edges, three runs each gave lookups of 122 to 261 ms before and 39 to 93 ms after, but freshness of 247 to 434 ms before and
+535 to 1407 ms after. One session for the whole cluster would pay that price eight times over, and was not built.
 
-Two changes came after those runs. The benchmark's followers parse on threads of their own, as their bursts delayed its lookups. And a busy gateway rests 5 ms between its questions, and not 2:
-with readers the leader's event loop was 0.4 of a core. With both (60f7a85), three runs of 15 s at 5M edges and a load average of about 20 gave lookups a p99 of 17, 24 and 23 ms, and freshness one of
-122 to 125 ms. A graph of that size has far smaller bursts of changes, and the full size has not been run again.
+Two changes came after those runs. The benchmark's followers parse on threads of their own, as their bursts delayed its lookups.
+And a busy gateway rests 5 ms between its questions, and not 2: with readers the leader's event loop was 0.4 of a core. With both
+(60f7a85), three runs of 15 s at 5M edges and a load average of about 20 gave lookups a p99 of 17, 24 and 23 ms, and freshness one
+of 122 to 125 ms. A graph of that size has far smaller bursts of changes, and the full size has not been run again.
 
 We had planned a cache of `changes`, as twenty followers ask 49 cells for the same pages ten times a second. That turned out
 to cost 0.4 cores in all, so there is none.
 
 ### What a lookup could still wait for
 
-On 100 real machines the p99 had been 461 ms, at a commit before those above. We did not have those machines to trace it, and so followed a lookup through the code.
+On 100 real machines the p99 had been 461 ms, at a commit before those above. We did not have those machines to trace it, and so
+followed a lookup through the code.
 
 | could it wait for | |
 |---|---|
@@ -66,11 +72,13 @@ On 100 real machines the p99 had been 461 ms, at a commit before those above. We
 | the answer to a guess that the leader had already shown to be old | Up to 200 ms. It is now dropped. |
 | **the leader's disk** | **Yes.** Raft's read waits until all that is committed is applied, and applying stops to write the ledger at every cut point, or to read old entries. |
 
-The last is more than P3 needs. A result is shown only from a leader's *applied* state, so it is enough that the leader proves that it leads, and has applied an
-entry of its own term (`Log::vouch`, 4ad8cd9). A test stalls the leader's disk, and has that answered while the full read waits. Refusals of writes still use the full read.
+The last is more than P3 needs. A result is shown only from a leader's *applied* state, so it is enough that the leader proves
+that it leads, and has applied an entry of its own term (`Log::vouch`, 4ad8cd9). A test stalls the leader's disk, and has that
+answered while the full read waits. Refusals of writes still use the full read.
 
-The command above, without its exact solve, then gave a p50 of 14 ms and a p99 of 72 ms, but at a load average of 120 to 160 on 32 cores, when freshness was 3.9 s (one run). That says
-little either way. Whether the disk was the cause on the 100 machines is **not shown**. A gateway's `/metrics` has the time that it took itself, to tell it from the client's.
+The command above, without its exact solve, then gave a p50 of 14 ms and a p99 of 72 ms, but at a load average of 120 to 160 on 32
+cores, when freshness was 3.9 s (one run). That says little either way. Whether the disk was the cause on the 100 machines is
+**not shown**. A gateway's `/metrics` has the time that it took itself, to tell it from the client's.
 
 ## Streams
 

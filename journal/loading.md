@@ -20,7 +20,8 @@ them, in seconds, with a load average near 60 on 32 cores:
 | 1.7, 1.7, 1.7 | 1.7, 1.7, 1.6 | 1.8, 1.8, 2.8 | 3.6, 3.1, 2.9 |
 
 Sending the rows in doubt again under a new name looked harmless at first, as a repeated insert changes nothing. But the first
-attempt may wait in a paused gateway, land after the rest of the file, and undo its deletes. So `--settle` repeats the request under its old name and number.
+attempt may wait in a paused gateway, land after the rest of the file, and undo its deletes. So `--settle` repeats the request
+under its old name and number.
 
 Writing `load -` for quiet pipes showed a bug in the Rust client. A cluster forgets a producer after an hour, and would then
 have refused its every request with 409. Both clients now take a new name after half an idle hour.
@@ -37,9 +38,12 @@ nothing, since it never calls them. That was wrong. An idle node's resident memo
 | with them, a few commits later | 13.8 MB | 12,136 to 12,772 |
 | the same, unmapping the code after the start | 13.8 MB | 10,404 to 10,776 |
 
-Linux maps 64 KiB around each page that is touched, and a node had 7,420 of its 8,572 KiB of code resident before the commands came. So a node now
-unmaps its file's pages once it has started, and only those that it goes on using come back. The gain lasts under work: after the load above and some reads,
-its mapped files took 9,568 to 9,748 KiB against 11,308 to 11,392 (two runs). A second binary for the commands would have avoided the growth too, but a user would have had two to install.
+Linux maps 64 KiB around each page that is touched, and a node had 7,420 of its 8,572 KiB of code resident before the commands
+came. So a node now unmaps its file's pages once it has started, and only those that it goes on using come back. The gain lasts
+under work: after the load above and some reads, its mapped files took 9,568 to 9,748 KiB against 11,308 to 11,392 (two runs). A
+second binary for the commands would have avoided the growth too, but a user would have had two to install.
 
-Parquet is read without Arrow's arrays, and without Brotli. In a release build `parquet` took 12 s and the C of `zstd` 15 s, side by side. Zstandard stays because Polars writes it by default.
-Of 600 small Parquet files with one byte changed at random, none crashed or hung a load. But 411 loaded without complaint: they had no page checksums, which are checked only where a writer has added them.
+Parquet is read without Arrow's arrays, and without Brotli. In a release build `parquet` took 12 s and the C of `zstd` 15 s, side
+by side. Zstandard stays because Polars writes it by default. Of 600 small Parquet files with one byte changed at random, none
+crashed or hung a load. But 411 loaded without complaint: they had no page checksums, which are checked only where a writer has
+added them.

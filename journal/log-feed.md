@@ -36,8 +36,8 @@ We keep the change for what the 100 machines showed. These figures do not show t
 
 ## A relay that is far from the log
 
-On 30 machines with a real round trip of 150 ms between workers and the log, loading stuck at 560,000 edges a second. A relay made one call at a time, and so
-got 256 KiB for each round trip. A close that came just after a feed also waited for the next call.
+On 30 machines with a real round trip of 150 ms between workers and the log, loading stuck at 560,000 edges a second. A relay made
+one call at a time, and so got 256 KiB for each round trip. A close that came just after a feed also waited for the next call.
 
 | option | |
 |---|---|
@@ -45,8 +45,8 @@ got 256 KiB for each round trip. A close that came just after a feed also waited
 | The log pushes, against credits | A second protocol, with its own timeouts and failover. |
 | **Several calls wait at the log, and it answers each from where the last ended** | Chosen. The log's cursor is only a hint: a feed says where it starts, and after a gap the relay starts over. |
 
-The relay measures the round trip, less the time that the log held the call, and keeps one call waiting for each 30 ms of it, up to eight. On a fast network
-that is one, as before, so large feeds never pile up there.
+The relay measures the round trip, less the time that the log held the call, and keeps one call waiting for each 30 ms of it, up
+to eight. On a fast network that is one, as before, so large feeds never pile up there.
 
     roundhouse bench dense --nodes 16 --edges 3M --rate 100k --duration 20s --settle 2s --seed N
 
@@ -59,12 +59,15 @@ Seeds 1 to 3, side by side on a busy machine, with a patch that held every frame
 
 ## 3M a second: the log's syncs
 
-Once the cells had become cheaper, a run of 60 s at 3M a second (about d6ea340, on a 32-core machine with no other work) saved 2.3M a second at 7.1 CPU-s
-a million. That is 16 cores, so CPU was no longer the limit; acknowledgements were up to 18 s late. At 2M a second on 64 nodes the whole way in cost little: 0.33 CPU-s a million in the gateways,
-0.48 in the log, and 0.49 in the generator.
+Once the cells had become cheaper, a run of 60 s at 3M a second (about d6ea340, on a 32-core machine with no other work) saved
+2.3M a second at 7.1 CPU-s a million. That is 16 cores, so CPU was no longer the limit; acknowledgements were up to 18 s late. At
+2M a second on 64 nodes the whole way in cost little: 0.33 CPU-s a million in the gateways, 0.48 in the log, and 0.49 in the
+generator.
 
-The log took about half a megabyte for each sync, whatever its memory: four entries in flight, and a window of 1 MiB to each follower. 3M a second is 57 MB, which then needs syncs of under 10 ms,
-and a disk that also takes checkpoints does not give them. Now a full entry never waits for a place, and a log that has its node to itself has a buffer of 6 MiB, and room in the network to send it.
+The log took about half a megabyte for each sync, whatever its memory: four entries in flight, and a window of 1 MiB to each
+follower. 3M a second is 57 MB, which then needs syncs of under 10 ms, and a disk that also takes checkpoints does not give them.
+Now a full entry never waits for a place, and a log that has its node to itself has a buffer of 6 MiB, and room in the network to
+send it.
 
     roundhouse bench dense --nodes 48 --edges 5M --duration 0s --settle 0s --seed N      # with 60 ms added to every fdatasync
 
@@ -73,8 +76,10 @@ and a disk that also takes checkpoints does not give them. Now a full entry neve
 | before (60f7a85) | 13.1, 12.9, 13.7 | 30, 23, 30 |
 | **after** (27643c7) | 4.5, 4.1, 4.5 | 27, 31, 29 |
 
-On 16 nodes it made no difference (10.4 to 11.5 s), most likely because gateways that share their nodes hold only about two such requests each. On 24 nodes with 20 ms added it was 6.8, 5.9 and
-20.1 s against 7.4, 6.3 and 6.9; the slow run came at about the time of the stall below, and we did not look further. With 32 writers of 1 MiB bodies no log node passed 37 MiB.
+On 16 nodes it made no difference (10.4 to 11.5 s), most likely because gateways that share their nodes hold only about two such
+requests each. On 24 nodes with 20 ms added it was 6.8, 5.9 and 20.1 s against 7.4, 6.3 and 6.9; the slow run came at about the
+time of the stall below, and we did not look further. With 32 writers of 1 MiB bodies no log node passed 37 MiB.
 
-**We have not run 3M a second on a quiet machine since.** There is a second suspect. In a run on the busy machine, writes stopped for 12 s while the kernel wrote back up to 1.9 GB a second. Other work was
-using that disk too, but the cells' kept letters stay unsynced for about half a minute, and on one machine they may pass the kernel's threshold for dirty pages.
+**We have not run 3M a second on a quiet machine since.** There is a second suspect. In a run on the busy machine, writes stopped
+for 12 s while the kernel wrote back up to 1.9 GB a second. Other work was using that disk too, but the cells' kept letters stay
+unsynced for about half a minute, and on one machine they may pass the kernel's threshold for dirty pages.

@@ -39,10 +39,10 @@ We guessed that visits would give 0.96. They stall at 0.90, because a visitor go
 | no first solve, every load visits, and no cap | 0.99 |
 | both sides move to their heaviest neighbours, and so pass each other | 0.89–0.93 |
 
-The first build of that (**983c31a**) gave 0.92. With the caps raised, one solver had 6,100 loads for 7,000 carriers and another 7,900. Whole lines'
-prices were off by up to 40%: a relay's full channels had dropped 7% of the shares that prices are summed from. Offers now go by
-rank (**303d3d2**), and a home ignores a sum with a part missing (**5ed80e5**). That last change took seeds 1 to 3 from 0.926, 0.949
-and 0.940 to 0.954, 0.948 and 0.946.
+The first build of that (**983c31a**) gave 0.92. With the caps raised, one solver had 6,100 loads for 7,000 carriers and another
+7,900. Whole lines' prices were off by up to 40%: a relay's full channels had dropped 7% of the shares that prices are summed
+from. Offers now go by rank (**303d3d2**), and a home ignores a sum with a part missing (**5ed80e5**). That last change took seeds
+1 to 3 from 0.926, 0.949 and 0.940 to 0.954, 0.948 and 0.946.
 
 Since 983c31a only one side visits, which is half the code. Without prices it costs up to 5 points: the first batch of `wide` on 3×3
 fell from 0.94 to 0.89. **73597f1** has the version in which both do.
@@ -91,7 +91,8 @@ The storm's own result. The search changed too between these commits, but does n
 
 The last two are worse at once because they now end on time; two to four more jobs bring them to 0.95.
 
-On a cluster of 128 nodes with `--round-delay 150ms`, one run each, on 32 cores that were busy with other work (load average 35 to 75). All answers were correct.
+On a cluster of 128 nodes with `--round-delay 150ms`, one run each, on 32 cores that were busy with other work (load average 35 to
+75). All answers were correct.
 
 | `roundhouse bench` | commit | rounds, median / most | longest gap | longest wait | quality at the end | churn |
 |---|---|--:|--:|--:|--:|--:|
@@ -105,9 +106,9 @@ the delay at once. At 50M edges that run did not finish within the two minutes t
 ## Misses
 
 - Under a storm every 3 s, quality is still under 0.95 and churn over 0.5%.
-- A line can hear of about 90,000 changed pairs in one exchange, and nothing helps a storm that needs more than its exchanges carry.
-  At a fiftieth of the room (263a748), the equal of 500,000 pairs of two-sided stars took up to 16 exchanges on 2×2 and 11 on 3×3. The equal of
-  200,000 takes at most 9 there, and so does 500,000 on 4×6 and 9×9 (`tests/rounds.rs`). A first batch of `half` with the equal of
-  2M pairs took 15 on 5×7.
+- A line can hear of about 90,000 changed pairs in one exchange, and nothing helps a storm that needs more than its exchanges
+  carry. At a fiftieth of the room (263a748), the equal of 500,000 pairs of two-sided stars took up to 16 exchanges on 2×2 and 11
+  on 3×3. The equal of 200,000 takes at most 9 there, and so does 500,000 on 4×6 and 9×9 (`tests/rounds.rs`). A first batch of
+  `half` with the equal of 2M pairs took 15 on 5×7.
 - A visitor may undo old pairs of the diagonal: up to 1.4% of all pairs in the study's storms.
 - Prices are off while a graph is loaded, so a load in ten great batches still ends at 0.85, and needs 12 more jobs to reach 0.95.

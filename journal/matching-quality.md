@@ -38,12 +38,14 @@ Steering would need a second, fresh labelling; we left it. Three things failed:
 - Giving a share of the frontier its turn, counting only vertices that had something to claim. Most had nothing, so the leading tree had a
   turn in every step: 8% a harvest, with up to a quarter of the pairs dropped at overfull solvers. Turns now go by slot number.
 - Claiming free neighbours at once. Large trees hoard them: 74 jobs to reach 0.98, against 26.
-- Gathering one forest again in other company. It gained 5–8% for one more job on `dense`, but `nested` took 118 jobs to reach 0.95, against 84.
+- Gathering one forest again in other company. It gained 5–8% for one more job on `dense`, but `nested` took 118 jobs to reach
+  0.95, against 84.
 
 ## Most repairs are next door
 
-Forests alone held 0.978 at about 5 µs an update, with jobs of one update to 200 edges. The model showed that to be waste: with every path of up to 3, 5 or 7 edges
-flipped every other job, and nothing longer, quality settled at 0.976, 0.994 and 0.997. So we tried small neighbourhoods of the vertices that had just become free:
+Forests alone held 0.978 at about 5 µs an update, with jobs of one update to 200 edges. The model showed that to be waste: with
+every path of up to 3, 5 or 7 edges flipped every other job, and nothing longer, quality settled at 0.976, 0.994 and 0.997. So we
+tried small neighbourhoods of the vertices that had just become free:
 
 | model, no forests, after 1,000 jobs | quality |
 |---|--:|
@@ -59,10 +61,10 @@ passed 1 in 60.
 
 ## We had fitted seed 1
 
-All of that gave 0.982 on seed 1, and 0.977 on seeds 2 and 3. Our guess is that their surplus must cross thinner cuts between regions.
-Their harvests were poor, and the pace took a poor harvest to mean that little was missing. Trusting the bound instead (**cda3d8d**) only
-bought 0.977–0.982 with forests that never paused. What helped was a *ration* on the claims that a cell sends for one colour, so that a tree which has
-broken into new ground waits for others to arrive. Seed 4, 300 jobs:
+All of that gave 0.982 on seed 1, and 0.977 on seeds 2 and 3. Our guess is that their surplus must cross thinner cuts between
+regions. Their harvests were poor, and the pace took a poor harvest to mean that little was missing. Trusting the bound instead
+(**cda3d8d**) only bought 0.977–0.982 with forests that never paused. What helped was a *ration* on the claims that a cell sends
+for one colour, so that a tree which has broken into new ground waits for others to arrive. Seed 4, 300 jobs:
 
 | ration, as a share of one solver | quality | µs an update in steps |
 |---|--:|--:|
@@ -95,8 +97,8 @@ cargo run --release -p roundhouse-matching --example study -- dense --cell-mib 5
 | seed 5, not tuned on | 0.983–0.984 | 0.14–0.22% | 1.0–1.3 + 3.7–5.3 | 35 | 0.996 |
 | seed 1, jobs five times as large | 0.976–0.979 | 0.48–0.80% | 0.9–1.0 + 2.1–3.6 | 21 | 0.9998 |
 
-The rest were run just before its last change to the pace, except where a commit is named. On the small graphs every delete takes a published
-pair, and a job has 250 updates. The cold start is 2M edges in their worst order, with `--cell-mib 5 --load-jobs 10`.
+The rest were run just before its last change to the pace, except where a commit is named. On the small graphs every delete takes
+a published pair, and a job has 250 updates. The cold start is 2M edges in their worst order, with `--cell-mib 5 --load-jobs 10`.
 
 | graph | quality under load | churn a result | bound over the maximum | at rest | jobs from cold to 0.95 |
 |---|--:|--:|--:|--:|--:|
@@ -111,10 +113,11 @@ pair, and a job has 250 updates. The cold start is 2M edges in their worst order
 
 ## Misses
 
-- **CPU.** We aimed at 1.5 µs an update in all. At 50M edges applying takes 1.2 to 1.5, and the steps 1.9 to 6.6 more; on `wide` they take 11 to 19.
+- **CPU.** We aimed at 1.5 µs an update in all. At 50M edges applying takes 1.2 to 1.5, and the steps 1.9 to 6.6 more; on `wide`
+  they take 11 to 19.
 - **Large jobs.** With a slow network a job breaks 1% of the pairs, and paths follow one job behind. Quality is then 0.976 and churn 0.8%.
-- **Storms** (since improved: [matching-storms](matching-storms.md)). The result of the storm's own job was about 0.95 if a fifth of the pairs go, and 0.70 if all do. Storms that come faster
-  than every 20 jobs or so keep it under 0.95.
+- **Storms** (since improved: [matching-storms](matching-storms.md)). The result of the storm's own job was about 0.95 if a fifth
+  of the pairs go, and 0.70 if all do. Storms that come faster than every 20 jobs or so keep it under 0.95.
 - **Churn and quality conflict** when a job deletes a percent of the pairs: each repair undoes two or three more. We chose quality.
 
 ## The traps on a real cluster
@@ -134,17 +137,19 @@ roundhouse bench --file flights.csv.gz --nodes 9 --rate 5k --duration 20s
 | `paths` | 0.72 | 3.1 s | 1.000 | 0.998 | 0.01% |
 | flights | 0.96 | at once | 1.000 | 0.987 | 1.04% |
 
-**Over half an hour** (5083ebf, on one 8-core virtual machine: `bench dense --edges 10M --rate 100k --duration 1800s` against 32 nodes; 180M updates, and ids that
-never repeat) quality stayed at 0.986 to 0.988. The nodes' memory together stayed between 487 and 517 MiB, and their disks went up and down with the
-checkpoints between 0.4 and 1.1 GB, with no trend. Freshness p99 was 124 ms.
+**Over half an hour** (5083ebf, on one 8-core virtual machine: `bench dense --edges 10M --rate 100k --duration 1800s` against 32
+nodes; 180M updates, and ids that never repeat) quality stayed at 0.986 to 0.988. The nodes' memory together stayed between 487
+and 517 MiB, and their disks went up and down with the checkpoints between 0.4 and 1.1 GB, with no trend. Freshness p99 was
+124 ms.
 
 Building the crate as one codegen unit did not help: three runs of the study took 3.1 to 5.1 µs an update in steps, against 2.9 to 4.5.
 
 ## Why `wide` falls behind on one machine
 
-`bench wide --edges 50M --nodes 300 --rate 500k --duration 16s --settle 10s` at 122f0e5, one run on 32 cores, with four seconds of the stream under `perf`. The workers
-used 30 cores, and wrote 740 MB/s of letters to their outboxes. Freshness p99 was 4.4 s, at a quality of 0.998.
+`bench wide --edges 50M --nodes 300 --rate 500k --duration 16s --settle 10s` at 122f0e5, one run on 32 cores, with four seconds of
+the stream under `perf`. The workers used 30 cores, and wrote 740 MB/s of letters to their outboxes. Freshness p99 was 4.4 s, at a
+quality of 0.998.
 
-Half of all CPU was the forests: `forest::hear` 27%, `send_forest` 9%, `Forest::grow` 9%, and planting and announcing 3%. Applying the updates was not among the
-fourteen largest items. So the search goes on over a matching of 16M pairs that is already far past its target, and takes the time that freshness needs.
-[matching-search](matching-search.md) goes on from here.
+Half of all CPU was the forests: `forest::hear` 27%, `send_forest` 9%, `Forest::grow` 9%, and planting and announcing 3%. Applying
+the updates was not among the fourteen largest items. So the search goes on over a matching of 16M pairs that is already far past
+its target, and takes the time that freshness needs. [matching-search](matching-search.md) goes on from here.

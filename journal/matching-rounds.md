@@ -44,19 +44,22 @@ Commit 0e78454 against itself with flowing switched off; `dense`, 5M edges, `--c
 | five exchanges | 110 | 0.983–0.984 | 0.981–0.986 | 0.49–0.94% | 118–202 |
 | **four** | 137 | 0.983–0.985 | 0.979–0.981 | 0.51–0.69% | 165–210 |
 
-It costs up to half a point of quality, and `upper_bound` is about 0.2% looser, as newcomers are still being asked about when it is added up.
+It costs up to half a point of quality, and `upper_bound` is about 0.2% looser, as newcomers are still being asked about when it
+is added up.
 
 ## When one pass does not prove the bound
 
-Both ends of every pair are a good enough cover only when under a tenth as many vertices have residual edges. After a storm on `half`
-that took 11 exchanges on every grid but the smallest. Two changes in 263a748 brought it within 9. A later pass also counts the pairs' ends on one
-side, plus a cover of the rest that each cell makes alone. And a job may end halfway through a later pass, once its sampling has shown the bound.
+Both ends of every pair are a good enough cover only when under a tenth as many vertices have residual edges. After a storm on
+`half` that took 11 exchanges on every grid but the smallest. Two changes in 263a748 brought it within 9. A later pass also counts
+the pairs' ends on one side, plus a cover of the rest that each cell makes alone. And a job may end halfway through a later pass,
+once its sampling has shown the bound.
 
 ## Against propose/accept
 
 Commit **d1ad0d8** is the uncompressed repair: every residual edge draws a rank, and one that is best at both ends is matched, at
-two exchanges a phase. We ran the study of c0a2512 on it, and today's on **449f7a6**, on a 7×7 grid with 20,000 pairs, three storms in a row.
-"Cut off" is d1ad0d8 patched to stop proposing after five exchanges, which was our own budget when we measured it.
+two exchanges a phase. We ran the study of c0a2512 on it, and today's on **449f7a6**, on a 7×7 grid with 20,000 pairs, three
+storms in a row. "Cut off" is d1ad0d8 patched to stop proposing after five exchanges, which was our own budget when we measured
+it.
 
 | pairs deleted | propose/accept: exchanges | its quality | its MB sent | cut off: quality | compressed: exchanges | quality | MB sent |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -1,8 +1,8 @@
 # Storing a cell's edges
 
-A cell must find an edge, and walk a vertex's edges from either end, for degrees from 1 (`wide`) to 455,000 (the hub). Room is reserved
-before a write is acknowledged, so what counts is an insert's *worst* cost, and nothing may double. And a job touches a few thousand scattered
-places in a cell that has gone cold since the last, so its time is cache misses.
+A cell must find an edge, and walk a vertex's edges from either end, for degrees from 1 (`wide`) to 455,000 (the hub). Room is
+reserved before a write is acknowledged, so what counts is an insert's *worst* cost, and nothing may double. And a job touches a
+few thousand scattered places in a cell that has gone cold since the last, so its time is cache misses.
 
 | option | bytes an edge | outcome |
 |---|---|---|
@@ -12,24 +12,26 @@ places in a cell that has gone cold since the last, so its time is cache misses.
 | Sorted leaves of 4-byte links, shared by 64 vertices | 8, and 11 at worst | Built first, and last seen at 3b1930b. |
 | **A head a vertex, and lists in slabs by length** | **9, and 10 at worst** | Chosen, at ee09863. Only a hub has sorted leaves. |
 
-A pair is a flag on its edge, so there is no table of mates. The index holds no ids, so to grow it is thrown away first and built again. Every
-queue is one bit a record: a storm, which reserves nothing, cannot make one grow. `tests/room.rs` holds every cell to its reservation with a
-counting allocator, at every step.
+A pair is a flag on its edge, so there is no table of mates. The index holds no ids, so to grow it is thrown away first and built
+again. Every queue is one bit a record: a storm, which reserves nothing, cannot make one grow. `tests/room.rs` holds every cell to
+its reservation with a counting allocator, at every step.
 
 ## Why the shared leaves lost
 
-They needed no pointer a vertex, and a hub was no special case. But every question about a vertex, even whether it had any edge, was two binary
-searches, and every fourth insert called `realloc`. Looking vertices up in bunches had already taken an update from 2.0 to 1.05 µs, and we
-took the rest for misses of the TLB. That was wrong: huge pages gained only 17%, and loading, with a far warmer cache, still took 0.4 µs an edge.
+They needed no pointer a vertex, and a hub was no special case. But every question about a vertex, even whether it had any edge,
+was two binary searches, and every fourth insert called `realloc`. Looking vertices up in bunches had already taken an update from
+2.0 to 1.05 µs, and we took the rest for misses of the TLB. That was wrong: huge pages gained only 17%, and loading, with a far
+warmer cache, still took 0.4 µs an edge.
 
-Now a vertex's *head* gives its degree in one load, holds its link if it has only one, and otherwise points at one unsorted list. Lists of
-about one length share a slab, where the last fills any hole. Three other changes came in the same commit, so the gain is theirs together: an index
-whose bucket is a cache line, prefetch instructions in place of loads that were thrown away, and clearing a deleted vertex's own list at once.
+Now a vertex's *head* gives its degree in one load, holds its link if it has only one, and otherwise points at one unsorted list.
+Lists of about one length share a slab, where the last fills any hole. Three other changes came in the same commit, so the gain is
+theirs together: an index whose bucket is a cache line, prefetch instructions in place of loads that were thrown away, and
+clearing a deleted vertex's own list at once.
 
     study dense --edges 16000000 --grid 4x4 --jobs 60 --checks 1 --edges-per-update 1000     # and wide, with 6000000
 
-Thread CPU time in µs an update, three runs of each side by side, on a machine with three times as much work as cores. Quality was the same to
-three places.
+Thread CPU time in µs an update, three runs of each side by side, on a machine with three times as much work as cores. Quality was
+the same to three places.
 
 | | shared leaves, 3b1930b | heads and slabs, ee09863 |
 |---|---|---|
@@ -46,12 +48,12 @@ is mostly the time that prefetches take to be issued.
 
 ## A byte a vertex is 1.3 MB
 
-The hub's cell of `wide` on 11×11 has 1.3M records, and 925,000 of those have one link. The head added two bytes to a record, and the search's
-prices three more. Between them they took that cell from 45 to 52 MB by our arithmetic, where a node has room for 50.
+The hub's cell of `wide` on 11×11 has 1.3M records, and 925,000 of those have one link. The head added two bytes to a record, and
+the search's prices three more. Between them they took that cell from 45 to 52 MB by our arithmetic, where a node has room for 50.
 
-A lone link lives in its head and takes nothing, but we still charged 5 bytes for it. That was because a deletion reserves nothing, and a broken
-pair needs 8 bytes until it is announced. Since 06cab2e the broken pair stays in the head that its link left, as a *ghost*. With an index that
-is 70% to 84% full, the cell needs 47 MB.
+A lone link lives in its head and takes nothing, but we still charged 5 bytes for it. That was because a deletion reserves
+nothing, and a broken pair needs 8 bytes until it is announced. Since 06cab2e the broken pair stays in the head that its link
+left, as a *ghost*. With an index that is 70% to 84% full, the cell needs 47 MB.
 
 ## Density
 
@@ -67,18 +69,20 @@ On top comes working memory, which is a sixth of the room and at most 16 MiB. Si
 The last column is a worker's whole process, code included. No grid lies between the first two, so 43 is the fewest nodes that hold `dense`.
 Sixteen cells would need 46 MB each. They would fit, but for the 6 MB that an empty cell of betweenness claims on the same node.
 
-We looked again just before f040e29, at 43 nodes and 500k updates a second, with four samples of all workers' maps. A worker had 38.5 to 39.6 MiB, which is **16.3 bytes an edge**
-on average. The heap is 12.2 of those. The other 4.1 are 9.7 MiB that hardly depend on the graph, and 8.6 MiB of that is the program's own file and its libraries. Fat LTO, which
-makes the file smaller, left 6.4 MiB of it resident in place of 6.6, and that run had 16.5 bytes an edge. So 16 stays missed, by under a byte. Unmapping the code again and again
-would reach it, but would free nothing: the nodes of a machine share those pages. We did not build that.
+We looked again just before f040e29, at 43 nodes and 500k updates a second, with four samples of all workers' maps. A worker had
+38.5 to 39.6 MiB, which is **16.3 bytes an edge** on average. The heap is 12.2 of those. The other 4.1 are 9.7 MiB that hardly
+depend on the graph, and 8.6 MiB of that is the program's own file and its libraries. Fat LTO, which makes the file smaller, left
+6.4 MiB of it resident in place of 6.6, and that run had 16.5 bytes an edge. So 16 stays missed, by under a byte. Unmapping the
+code again and again would reach it, but would free nothing: the nodes of a machine share those pages. We did not build that.
 
-With ten million edges a cell, a worker that lost its disk was healthy again after 14 and 16 s, and results were never over 0.33 s apart. The
-narrowest field is a slot's 24 bits. Past 436 MB of room a record is charged more than it takes, so that a cell is full before its slots run out.
+With ten million edges a cell, a worker that lost its disk was healthy again after 14 and 16 s, and results were never over 0.33 s
+apart. The narrowest field is a slot's 24 bits. Past 436 MB of room a record is charged more than it takes, so that a cell is full
+before its slots run out.
 
 ## Ids that never repeat
 
-`roundhouse bench wide --edges 1M --nodes 9 --rate 20k --duration 30m`, at c210925 on a busy machine: 36M updates, and every answer correct. We sampled
-the nodes every 10 s, counting the open files that have no name.
+`roundhouse bench wide --edges 1M --nodes 9 --rate 20k --duration 30m`, at c210925 on a busy machine: 36M updates, and every
+answer correct. We sampled the nodes every 10 s, counting the open files that have no name.
 
 | minutes | 0–10 | 10–20 | 20–30 |
 |---|--:|--:|--:|

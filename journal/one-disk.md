@@ -1,14 +1,15 @@
 # Many nodes on one disk
 
-**Problem.** With all nodes on one machine, `wide` missed both of its targets, and 3M updates a second held only sometimes. On machines with disks of their own `wide` met them.
-We suspected [checkpoints](checkpoints.md) and [outboxes](outboxes.md) of starving the log's syncs.
+**Problem.** With all nodes on one machine, `wide` missed both of its targets, and 3M updates a second held only sometimes. On
+machines with disks of their own `wide` met them. We suspected [checkpoints](checkpoints.md) and [outboxes](outboxes.md) of
+starving the log's syncs.
 
     roundhouse bench wide --edges 50M --nodes 300 --rate 500k --duration 35s --settle 5s --quality-samples 0 --seed N
 
 ## What is written
 
-Every 2 s we read the sizes of the nodes' files, the device's counters and `Dirty`. Beside the cluster, a *probe* appended 4 KiB and synced it 20 times a second.
-One run at 499b04a on a busy machine, of 67.5M updates with the load:
+Every 2 s we read the sizes of the nodes' files, the device's counters and `Dirty`. Beside the cluster, a *probe* appended 4 KiB
+and synced it 20 times a second. One run at 499b04a on a busy machine, of 67.5M updates with the load:
 
 | | GB | bytes an update | |
 |---|--:|--:|---|
@@ -17,10 +18,12 @@ One run at 499b04a on a busy machine, of 67.5M updates with the load:
 | outboxes and views | 18.5 | 274 | never synced; those that lived under 2 s were not seen |
 | all that reached the device | 32.3 | 479 | with the little that other programs wrote |
 
-At the first checkpoint the outboxes held 10 GB, and `Dirty` went to 15.7 GB, past the 12 GB at which this machine's kernel writes back. For 15 s the device then wrote 600 MB/s,
-the probe took 0.4 to 1.1 s, and next to nothing was saved. When the checkpoint was stable, all nodes freed their old files at once, and discarding them kept the probe at 0.3 to 0.7 s.
+At the first checkpoint the outboxes held 10 GB, and `Dirty` went to 15.7 GB, past the 12 GB at which this machine's kernel writes
+back. For 15 s the device then wrote 600 MB/s, the probe took 0.4 to 1.1 s, and next to nothing was saved. When the checkpoint was
+stable, all nodes freed their old files at once, and discarding them kept the probe at 0.3 to 0.7 s.
 
-So the device had time for all of it. **What hurt was the length of its queue**, in three bursts: our syncs of whole files, the kernel's own writeback, and the discards.
+So the device had time for all of it. **What hurt was the length of its queue**, in three bursts: our syncs of whole files, the
+kernel's own writeback, and the discards.
 
 ## Options
 
@@ -40,7 +43,8 @@ Nothing changes what is durable: a checkpoint still counts only after its own sy
 
 ## Measured
 
-On a 32-core virtual machine that ran nothing else. These are all the runs there, and every answer was correct. The first two after the change were on the commits just before they landed as 32b8408.
+On a 32-core virtual machine that ran nothing else. These are all the runs there, and every answer was correct. The first two
+after the change were on the commits just before they landed as 32b8408.
 
 | `wide` | seed | saved, p99 | freshness, p99 | longest gap | load | probe, worst | disk, most |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -57,16 +61,20 @@ On a 32-core virtual machine that ran nothing else. These are all the runs there
 | after | 41 | 3.00M | 126 ms | 700 ms | 8.4 s | 5.95 |
 | after | 42 | 3.00M | 57 ms | 263 ms | 7.2 s | 5.88 |
 
-**We guessed that the two misses had one cause, and showed it only for `wide`.** The old code held 3M a second too on that day, with at most 7 GB dirty and the probe under 160 ms. The run that once
-saved only 2.43M was not sampled, so we do not know whether its disk or its cores were slower. The new code's loads took half the time, in too few runs to say that they always do.
+**We guessed that the two misses had one cause, and showed it only for `wide`.** The old code held 3M a second too on that day,
+with at most 7 GB dirty and the probe under 160 ms. The run that once saved only 2.43M was not sampled, so we do not know whether
+its disk or its cores were slower. The new code's loads took half the time, in too few runs to say that they always do.
 
 ## What is left
 
-- `wide` still takes 19 GB of disk and 45 CPU-s a million updates, and a checkpoint is still 8.7 GB. It keeps the device busy for about 10 s of every 25.
+- `wide` still takes 19 GB of disk and 45 CPU-s a million updates, and a checkpoint is still 8.7 GB. It keeps the device busy for
+  about 10 s of every 25.
 - The probe still sees up to half a second now and then. We did not find out why.
 - Nodes know that they share a disk by their addresses. Two clusters on one machine each take a whole share.
 
 ## A view that kept its past
 
-The smaller records led us to lengthen `disks_stay_bounded_under_endless_load` for a while, and it failed: three minutes after the load, a node still had over 12 MiB. A view forgets expired changes when its
-runs are merged, and after a busy time the small runs that follow never outweigh the large one. Since c5e2379 expired runs are condensed at a checkpoint, if a third of their versions may go.
+The smaller records led us to lengthen `disks_stay_bounded_under_endless_load` for a while, and it failed: three minutes after the
+load, a node still had over 12 MiB. A view forgets expired changes when its runs are merged, and after a busy time the small runs
+that follow never outweigh the large one. Since c5e2379 expired runs are condensed at a checkpoint, if a third of their versions
+may go.

@@ -21,8 +21,9 @@ who proposes to whom in every later round.
 
 ## A third form, which beats us
 
-We had left out feeding the last matching back in, as that is our own design of repairing residual edges, written in another system. But it is a dozen lines of
-ordinary differential, anyone who needed the speed would write it, and a ratio that held only until they did would mislead. So `feedback` is a peer too.
+We had left out feeding the last matching back in, as that is our own design of repairing residual edges, written in another
+system. But it is a dozen lines of ordinary differential, anyone who needed the speed would write it, and a ratio that held only
+until they did would mislead. So `feedback` is a peer too.
 
 A trial at 50M edges on a quiet 32-core machine (2ab265c), with one run of 2 to 3 s at each rate:
 
@@ -33,13 +34,14 @@ A trial at 50M edges on a quiet 32-core machine (2ab265c), with one run of 2 to 
 | fed back, 16 threads | | | | 0.05 | 0.20 | 0.37 | 1.4 | 0.836 |
 | 32 threads | | | | 0.06 | 0.16 | 0.28 | 0.71 | 0.838 |
 
-That is two hundred times the rate, so our lead over the fixed point comes from keeping pairs, and not from our runtime. What Roundhouse spends beyond `feedback` buys
-the step from 0.84 to 0.985 of the maximum, a replicated log, twins, and nodes of 64 MiB.
+That is two hundred times the rate, so our lead over the fixed point comes from keeping pairs, and not from our runtime. What
+Roundhouse spends beyond `feedback` buys the step from 0.84 to 0.985 of the maximum, a replicated log, twins, and nodes of 64 MiB.
 
-Both forms get every core, vertices as 32-bit numbers that cost them nothing to assign, and an allocator that never returns a page. We did not measure those last two alone.
+Both forms get every core, vertices as 32-bit numbers that cost them nothing to assign, and an allocator that never returns a
+page. We did not measure those last two alone.
 
-What failed: loading `feedback` in one batch. The next batch must take all 50M edges out of the fixed point again, which had not ended after a minute on a busy machine.
-It is now loaded 500,000 edges at a time.
+What failed: loading `feedback` in one batch. The next batch must take all 50M edges out of the fixed point again, which had not
+ended after a minute on a busy machine. It is now loaded 500,000 edges at a time.
 
 ## From scratch is not a straw man
 
@@ -55,4 +57,5 @@ takes under 0.1 s, and at 500k updates a second one core stays about as fresh as
 A peer's time is the sum of its batches' times, and it takes whatever is due by then. So the generator, the checks, and
 turning `delete_left` into differential's single edges cost it nothing. Any error is in the peers' favour.
 
-The checks follow each batch's changes. They used to go over the whole matching, which at a hundred results a second would take far longer than the peer.
+The checks follow each batch's changes. They used to go over the whole matching, which at a hundred results a second would take
+far longer than the peer.

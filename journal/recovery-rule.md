@@ -94,13 +94,15 @@ and wins without the entry.
 | it becomes a learner, and is removed once that has committed | loses in 16 steps: it need not know that it has committed, and may still campaign |
 | **a learner, the same members again, and then removed** | no loss |
 
-Two other cures were dropped on paper. Forbidding a node without a vote to campaign does not help, as the leaver need not hold the entry that
-takes its vote. Sweeping it until its removal is *known* to be committed would hang a full restart, as no node then knows what is.
+Two other cures were dropped on paper. Forbidding a node without a vote to campaign does not help, as the leaver need not hold the
+entry that takes its vote. Sweeping it until its removal is *known* to be committed would hang a full restart, as no node then
+knows what is.
 
-The cure as first committed was wrong too, as the model showed once the leaver was the leader. Having stated the members again it may no longer
-campaign, so sweeps left its log out, while it still led and still held a wiped node's acknowledgement. A leader's log now always counts (b7fc13d).
-With any node campaigning, one campaign and one lost disk, nothing is lost in 59,973,651 states where the leader leaves, nor in 67,422,406 where a follower
-does. Those two run with `--ignored`, in half an hour and 22 GB. Five voters being changed were not modelled.
+The cure as first committed was wrong too, as the model showed once the leaver was the leader. Having stated the members again it
+may no longer campaign, so sweeps left its log out, while it still led and still held a wiped node's acknowledgement. A leader's
+log now always counts (b7fc13d). With any node campaigning, one campaign and one lost disk, nothing is lost in 59,973,651 states
+where the leader leaves, nor in 67,422,406 where a follower does. Those two run with `--ignored`, in half an hour and 22 GB. Five
+voters being changed were not modelled.
 
 It has one more trap: a leader that has made itself a learner goes on leading, and takes no writes. If its replacement is interrupted
 just then, it now finishes its own removal.

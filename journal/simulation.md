@@ -26,9 +26,10 @@ own setting for passing on a task's panic aborted the whole process in the middl
 
 ## Is it harsh enough?
 
-The first 640 seeds all passed, on code that was minutes old. That said more about the test than about the code, and the planted bugs showed
-how: *a vote from an empty disk* was first noticed at seed 223, and only twice in the first 376. Independent faults seldom leave one log node
-behind, and then wipe a second just as the third goes silent. Now a third of the seeds set that ambush on purpose.
+The first 640 seeds all passed, on code that was minutes old. That said more about the test than about the code, and the planted
+bugs showed how: *a vote from an empty disk* was first noticed at seed 223, and only twice in the first 376. Independent faults
+seldom leave one log node behind, and then wipe a second just as the third goes silent. Now a third of the seeds set that ambush
+on purpose.
 
 | planted bug | first seed to fail | first caught by a checker of the record |
 |---|--:|---|
@@ -51,24 +52,29 @@ Running more seeds of the same kind found nothing.
 | seed 157, on a working copy just before d558ec9 | **A drain without end.** Three workers had no room for a fourth's cells, and the drain was accepted and then waited for ever. It is now called off, with an error. | `a_drain_is_stuck_only_if_the_other_workers_have_no_room` |
 | seeds 100202, 105874, 108816 and 112444 of 20,000, on 264af79 | **Claims passed a crowded node's room**, by up to 2%: a small graph's working memory grew with inserts that had not reserved it. See [room.md](room.md); fixed in 122f0e5. | an assertion after every job of `crates/matching/tests/room.rs` |
 
-**The change to the 120 s was reviewed** by someone who had not made it. The old limit was indeed wrong: no promise says that 256 jobs take under 120 s.
-The first replacement (811e361) was looser than it had to be, as a cluster could stand still for ten minutes. The second (77cb1a3) still gave
-all the extra time in advance, so a result every 9 s could use it up. Now each 2 s is earned only when its batch is published (7a5e05c). A cluster that publishes
-nothing has the same 120 s as before, and so has one without a queue.
+**The change to the 120 s was reviewed** by someone who had not made it. The old limit was indeed wrong: no promise says that 256
+jobs take under 120 s. The first replacement (811e361) was looser than it had to be, as a cluster could stand still for ten
+minutes. The second (77cb1a3) still gave all the extra time in advance, so a result every 9 s could use it up. Now each 2 s is
+earned only when its batch is published (7a5e05c). A cluster that publishes nothing has the same 120 s as before, and so has one
+without a queue.
 
-A third reader checked 7a5e05c, and accepted it. It is the old test exactly, unless a client has closed batches ahead. Then it passes
-more than the old one did, as it must, but only a cluster that is still publishing, and by at most 2 s for each queued batch that has come out.
+A third reader checked 7a5e05c, and accepted it. It is the old test exactly, unless a client has closed batches ahead. Then it
+passes more than the old one did, as it must, but only a cluster that is still publishing, and by at most 2 s for each queued
+batch that has come out.
 
 ## The long run
 
-Commit ad7f75e, release build, on a busy machine: **20,000 seeds, none failed**. That is 203 hours of cluster time, 1.8M batches, 17M requests
-and 677M frames, for 146 CPU-minutes. It came before the clusters that fill up and those of 52 nodes, which have passed 300 and 60 seeds.
-A seed costs about 0.4 CPU-s, and half as much again in the test profile, where openraft checks its own invariants.
+Commit ad7f75e, release build, on a busy machine: **20,000 seeds, none failed**. That is 203 hours of cluster time, 1.8M batches,
+17M requests and 677M frames, for 146 CPU-minutes. It came before the clusters that fill up and those of 52 nodes, which have
+passed 300 and 60 seeds. A seed costs about 0.4 CPU-s, and half as much again in the test profile, where openraft checks its own
+invariants.
 
-We ran it again on the finished code, with new seeds (`roundhouse-sim --seed 100000 --count 20000`), and four failed: see the ledger. The 1,000
-seeds of CI would not have found that. **On 122f0e5, with the fix, the same 20,000 pass**: 206 hours of cluster time, 1.9M batches and 18M requests.
+We ran it again on the finished code, with new seeds (`roundhouse-sim --seed 100000 --count 20000`), and four failed: see the
+ledger. The 1,000 seeds of CI would not have found that. **On 122f0e5, with the fix, the same 20,000 pass**: 206 hours of cluster
+time, 1.9M batches and 18M requests.
 
 ## What it cannot see
 
 Resident memory, real sockets and the HTTP server under the routes, and whether `fsync` works. Its graphs have a few thousand
-edges, so the measures' caps are left to their own tests. It never loses two disks between healthy states, which the contract does not allow.
+edges, so the measures' caps are left to their own tests. It never loses two disks between healthy states, which the contract does
+not allow.

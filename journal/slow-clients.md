@@ -45,11 +45,13 @@ last after more than 4 s, and the node's peak was 31 MiB. A small write waits in
 
 ## Half a request cannot always wait in the kernel
 
-The kernel charges for all of a large packet until its last byte has been read. If that byte is the start of the next request, the window may stay shut, and the rest
-never come. We suspected this only behind a large body, but a test that pipelines some megabytes of requests, most of them small, stalled at its first try.
+The kernel charges for all of a large packet until its last byte has been read. If that byte is the start of the next request, the
+window may stay shut, and the rest never come. We suspected this only behind a large body, but a test that pipelines some
+megabytes of requests, most of them small, stalled at its first try.
 
-Closing such a connection is legal, but would fail clients that nearly always worked. Enlarging the socket's buffer only moves the limit. So after each answer the server
-peeks once more, and takes a fragment that is already there out of the kernel, as an upload (1e46c0f). A client that waits for its answers hardly ever has one.
+Closing such a connection is legal, but would fail clients that nearly always worked. Enlarging the socket's buffer only moves the
+limit. So after each answer the server peeks once more, and takes a fragment that is already there out of the kernel, as an upload
+(1e46c0f). A client that waits for its answers hardly ever has one.
 
 ## Arrow without Arrow's reader
 

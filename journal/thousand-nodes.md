@@ -10,26 +10,28 @@ all of it heartbeats. Every result was correct, in 6 rounds, with a freshness p9
 
 ## What broke: the log's leader reached 88 MiB
 
-That breaks P7, and no smaller cluster had shown it. A relay's call to the log gathered its updates *while* it waited for more, so each waiting
-call held up to half a megabyte, and there are 2√N relays. The memory of a log node grew with the grid.
+That breaks P7, and no smaller cluster had shown it. A relay's call to the log gathered its updates *while* it waited for more, so
+each waiting call held up to half a megabyte, and there are 2√N relays. The memory of a log node grew with the grid.
 
-A call now waits first, holding nothing, and then reads in one of two turns. That brought the leader to 54 MiB and the followers to 25. The rest
-was the leader's requests in hand, which it also holds once for each of four followers, so those are now capped at 8 MiB instead of 16.
-The highest peak of any node was then 36 MiB. Each of these figures is one run.
+A call now waits first, holding nothing, and then reads in one of two turns. That brought the leader to 54 MiB and the followers
+to 25. The rest was the leader's requests in hand, which it also holds once for each of four followers, so those are now capped at
+8 MiB instead of 16. The highest peak of any node was then 36 MiB. Each of these figures is one run.
 
-`crates/sim/tests/feed_memory.rs` guards it: the 42 relays of 1,000 nodes wait on one log node, which may hold 1 MiB for them. With the old feed it holds 13 MB.
+`crates/sim/tests/feed_memory.rs` guards it: the 42 relays of 1,000 nodes wait on one log node, which may hold 1 MiB for them.
+With the old feed it holds 13 MB.
 
 ## Counting against √N
 
-Every `Host` counts its peers of the last ten seconds, and its messages and bytes. Reads are left out. The counts ride on the pulses to `/metrics` and
-`/v1/nodes`, and `bench` prints the busiest node of each role:
+Every `Host` counts its peers of the last ten seconds, and its messages and bytes. Reads are left out. The counts ride on the
+pulses to `/metrics` and `/v1/nodes`, and `bench` prints the busiest node of each role:
 
 ```sh
 for nodes in 64 256 1000; do roundhouse bench dense --edges 2M --nodes $nodes --rate 50k --duration 20s --settle 3s --quality-samples 1; done
 ```
 
-One run each, on the engine of 9efc1c1 and 32 cores that had other work. A thousand nodes fill them, so **their batches are 2.8 times as long**, and hold that many more
-updates and heartbeats. √N grows 3.95 times from the first column to the last, and the grid's side 4.2 times.
+One run each, on the engine of 9efc1c1 and 32 cores that had other work. A thousand nodes fill them, so **their batches are 2.8
+times as long**, and hold that many more updates and heartbeats. √N grows 3.95 times from the first column to the last, and the
+grid's side 4.2 times.
 
 | the busiest | 64 nodes | 256 | 1,000 | growth a batch | a second |
 |---|--:|--:|--:|--:|--:|
@@ -48,8 +50,9 @@ updates and heartbeats. √N grows 3.95 times from the first column to the last,
 
 The leader's 148 peers were 86 in an earlier run. On a starved machine more nodes doubt who leads, and ask.
 
-Real runs mix growth with overload, and these had no faults. So `crates/sim/tests/scale.rs` counts in the simulation, where two sizes live through the same rest,
-checkpoints, election, loss of quorum and replacement of a worker. It allows 1.5 times the root. Reading the code with it in hand found four things:
+Real runs mix growth with overload, and these had no faults. So `crates/sim/tests/scale.rs` counts in the simulation, where two
+sizes live through the same rest, checkpoints, election, loss of quorum and replacement of a worker. It allows 1.5 times the root.
+Reading the code with it in hand found four things:
 
 | what grew | why | now |
 |---|---|---|
@@ -67,21 +70,24 @@ checkpoints, election, loss of quorum and replacement of a worker. It allows 1.5
 | a log node's peers without a quorum, before | 63 | 168 | 331 |
 | after | 49 | 117 | 217 |
 
-We first let a node pass over four deputies. The test then failed, as a large squad still crowded onto its fifth. It later caught a fifth thing:
-deputies that keep three calls under way sent all three again and again during an election. One that is out of touch now keeps one.
+We first let a node pass over four deputies. The test then failed, as a large squad still crowded onto its fifth. It later caught
+a fifth thing: deputies that keep three calls under way sent all three again and again during an election. One that is out of
+touch now keeps one.
 
 For the board we considered keeping a list of recent
 differences on each node. Versions in the board need no list, no cap and no agreement on where one difference ends.
 
 ## The leader's bytes
 
-One count still grew with N. The leader's calls grow with √N, but each brought a squad's pulses in full: 260 bytes a second for each member. The test let that count grow
-linearly, and from 256 to 1,000 nodes it failed even so. We had put it off because a *merged* pulse must quote its oldest beacon, which spends the slack on which `healthy` rests.
+One count still grew with N. The leader's calls grow with √N, but each brought a squad's pulses in full: 260 bytes a second for
+each member. The test let that count grow linearly, and from 256 to 1,000 nodes it failed even so. We had put it off because a
+*merged* pulse must quote its oldest beacon, which spends the slack on which `healthy` rests.
 
-Pulses need not be merged, only said more briefly. Those of one call quote a few beacons, board versions and batches between them, and a node's cells seldom change.
-So a deputy says each value once, with a bit for each pulse that has it, and names cells only where they differ from an earlier call that the leader has answered.
-The leader gets back the very pulses, each with its own beacon, so health, moves and checkpoints are decided as before. A call names the one that it builds on. A leader that lacks
-that one says so, and is told everything again at once.
+Pulses need not be merged, only said more briefly. Those of one call quote a few beacons, board versions and batches between them,
+and a node's cells seldom change. So a deputy says each value once, with a bit for each pulse that has it, and names cells only
+where they differ from an earlier call that the leader has answered. The leader gets back the very pulses, each with its own
+beacon, so health, moves and checkpoints are decided as before. A call names the one that it builds on. A leader that lacks that
+one says so, and is told everything again at once.
 
 | simulated: kB into the busiest log node, before (20d8b6a) → after | 64 nodes | 256 | 576 | 1,000 |
 |---|--:|--:|--:|--:|
@@ -91,20 +97,23 @@ that one says so, and is told everything again at once.
 | no quorum | 66 → 66 | 265 → 147 | 546 → 251 | 962 → 373 |
 | a worker is replaced | 173 → 130 | 627 → 248 | 1,461 → 381 | 2,502 → 492 |
 
-At rest that is 4.1 times as much for 15.6 times the nodes, whose root is 3.95. The test now holds this count to the same bound as the others.
+At rest that is 4.1 times as much for 15.6 times the nodes, whose root is 3.95. The test now holds this count to the same bound as
+the others.
 
-It has two costs. A new leader hears most of a squad one round trip later. And vitals, which differ for every node, come only with the two pulses of each call that are
-sent in full, by turns: by arithmetic, those of 1,000 nodes are up to a few seconds old. No decision rests on them.
+It has two costs. A new leader hears most of a squad one round trip later. And vitals, which differ for every node, come only with
+the two pulses of each call that are sent in full, by turns: by arithmetic, those of 1,000 nodes are up to a few seconds old. No
+decision rests on them.
 
 ## What still grows with N
 
-- A new leader is told every member's pulse in full, once, and after that a few bits for each pulse. Both are in the table, whose steepest row grows 5.7 times.
-  Past about 4,000 nodes a squad no longer fits a roster, and pulses are sent in full again.
+- A new leader is told every member's pulse in full, once, and after that a few bits for each pulse. Both are in the table, whose
+  steepest row grows 5.7 times. Past about 4,000 nodes a squad no longer fits a roster, and pulses are sent in full again.
 - A node that starts is sent the whole board once, as it also reads the whole configuration once. So is every node when the members change.
 
 ## A tenth of the nodes at once
 
-Single runs on one busy machine, with `dense` at 10M edges and 50k updates a second. A tenth of the workers, drawn at random, went away for 25 s. All answers were correct.
+Single runs on one busy machine, with `dense` at 10M edges and 50k updates a second. A tenth of the workers, drawn at random, went
+away for 25 s. All answers were correct.
 
 | | cells that lost both twins | longest gap | healthy again, without them | peak memory |
 |---|--:|--:|--:|--:|
@@ -113,8 +122,11 @@ Single runs on one busy machine, with `dense` at 10M edges and 50k updates a sec
 
 Their return did not make the cluster unhealthy, and the work had moved back within 10 s. Two things came of thinking it through:
 
-- Twins sat on neighbours in the list of hosts, so losing one rack would have taken both twins of its cells. They now sit half the list apart.
-- Three copies do not survive every tenth. Of 320 cells, one loses all its keepers in about a quarter of random draws, and results then wait for one of the three to return.
+- Twins sat on neighbours in the list of hosts, so losing one rack would have taken both twins of its cells. They now sit half the
+  list apart.
+- Three copies do not survive every tenth. Of 320 cells, one loses all its keepers in about a quarter of random draws, and results
+  then wait for one of the three to return.
 
-A test with workers 150 ms away also showed `healthy` flickering. Raft takes a message that was overtaken for a follower's lost disk, and forgets how far that follower had got.
-The status now remembers, and relies on the follower's own word that it has recovered.
+A test with workers 150 ms away also showed `healthy` flickering. Raft takes a message that was overtaken for a follower's lost
+disk, and forgets how far that follower had got. The status now remembers, and relies on the follower's own word that it has
+recovered.

@@ -19,8 +19,8 @@ because twins that feed different receivers would otherwise never be compared.
 
 ## Measured
 
-The baseline's command, alternately, three runs each. The second commit (a9b623b) also spreads a checkpoint's syncs over up to 15 s instead of 4,
-so the gain in the tail belongs to the two together.
+The baseline's command, alternately, three runs each. The second commit (a9b623b) also spreads a checkpoint's syncs over up to
+15 s instead of 4, so the gain in the tail belongs to the two together.
 
 | | A, a88f6ba | C, a9b623b |
 |---|---|---|
@@ -35,7 +35,8 @@ stable later, so the old one and the outboxes live longer (3.8 GB against 1.6 ju
 
 ## What is left
 
-With the matching of c0a2512 the kernel is still over a third of the nodes' CPU, nearly all of it TCP and wake-ups, for 78,000 writes a second.
-Every cell sends to its whole row and column in every round, even when it has only the running totals to say. Letting a measure
-name the peers that a round needs looked like the next thing to try, but [was not](wake-ups.md). Closing batches half as often would also halve this cost, but it would
-add about 100 ms to freshness, which is the number that matters most, so we did not.
+With the matching of c0a2512 the kernel is still over a third of the nodes' CPU, nearly all of it TCP and wake-ups, for 78,000
+writes a second. Every cell sends to its whole row and column in every round, even when it has only the running totals to say.
+Letting a measure name the peers that a round needs looked like the next thing to try, but [was not](wake-ups.md). Closing batches
+half as often would also halve this cost, but it would add about 100 ms to freshness, which is the number that matters most, so we
+did not.
