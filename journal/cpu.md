@@ -73,4 +73,14 @@ and have its peers send it the next. It cannot tell a paused twin from a long ro
 
 ## Where that leaves it
 
-See [BENCHMARKS.md](../BENCHMARKS.md).
+    roundhouse bench dense --edges 50M --nodes 128 --rate 500k --duration 20s --settle 10s --quality-samples 1
+
+One run each at about f72298a, which has no LTO, on the second machine while it also compiled (load average 24 to 40). The matching's searches had changed too since 499b04a.
+
+| | CPU-s a million | freshness p50 / p99, ms | quality |
+|---|--:|--:|--:|
+| 50M edges | 9.6 | 92 / 183 | 0.990 |
+| 5M edges | 7.6 | 75 / 130 | 0.988 |
+
+**The target of 8 is missed**, and that of twice a tenth is met. The first machine was not measured again; by the shares above it should now take about 13.
+What would reach 8 there is not to compute everything twice, or to search less. The first costs [the failures that cost nothing](twins.md), and the second quality.
