@@ -88,3 +88,15 @@ answer correct. We sampled the nodes every 10 s, counting the open files that ha
 |---|--:|--:|--:|
 | all nodes' resident memory, mean, MiB | 200.8 | 201.5 | 199.9 |
 | disk, mean and most, MiB | 365, 586 | 364, 574 | 375, 587 |
+
+At ten times that size, at 2177b6c built with fat LTO, on a busy machine: 108M updates, every answer correct, and freshness p99 0.5 s.
+
+    roundhouse bench wide --edges 10M --nodes 35 --memory 128MiB --rate 100k --duration 18m --quality-samples 0 --seed 7
+
+| minutes | 0–6 | 6–12 | 12–18 |
+|---|--:|--:|--:|
+| all nodes' resident memory, mean, MiB | 1,480 | 1,488 | 1,471 |
+| disk, mean and most, MiB | 3,236, 5,622 | 3,132, 4,906 | 3,143, 4,926 |
+
+That is 18 minutes, and not 30. An earlier try at 30 ran at the lowest priority on a machine with four times as much work as cores.
+It fell 30 s behind, and the benchmark dropped the rest of the stream after nine minutes. Its answers were correct.
