@@ -56,6 +56,23 @@ Between two runs, loading `roads` went from 15 s to 60, and to 145 with the dela
 
 On 300 machines with the delay, `wide` gave no figures. The benchmark first fetches the whole matching, some 15M pairs, and then the changes since. By then that
 batch had expired, as it may after 60 s. The fetch was bound by round trips from the gateway to the cells: [far-reads](far-reads.md) has the cure.
+With it the same run had a freshness p99 of 1.88 s.
+
+## A machine that reaches only some of its peers
+
+In the run of `wide` with faults on 300 machines, the network under us lost links of its own accord: five machines could each not
+reach a few others. They still reached their deputies, so the leader saw them as alive, and left them their cells. Three of those
+copies lacked letters for the whole run. Their twins carried the rounds, and the status named all three, but the cluster was
+unhealthy for 150 s and the log grew to 1.3 GB before a checkpoint became stable. Then they began afresh from that checkpoint.
+
+The gap of 9.6 s came when a tenth of the machines were cut off, and some cells had no current copy left, as under "Both twins at
+once". We had first taken the stuck copies for a bug in replay, until their machines turned out to be the ones with missing links.
+**Left as it is:** a copy that is alive and gains nothing for a long time should be moved, as a dead one is.
+
+## Ten nodes to a core
+
+`wide` needs some 300 nodes of 64 MiB. On 30 machines they could not keep up with even 200,000 updates a second: a job took 2 to
+3 s, and a copy that had fallen behind stayed behind until the stream ended. [catching-up](catching-up.md) came of that.
 
 ## A new cluster needs a new id
 
