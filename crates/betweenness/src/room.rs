@@ -21,7 +21,7 @@
 //! replay decides alike. Edges and vertices are spread by a keyed hash, and the promise relies on its being even.
 
 use bytemuck::{Pod, Zeroable};
-use roundhouse_rounds::{Outcome, Ramp, Setup};
+use roundhouse_rounds::{Outcome, Ramp, Setup, Slope};
 
 use crate::Summary;
 use crate::estimate::EXACT_VERTICES_MAX;
@@ -48,6 +48,8 @@ const SMALL_GRAPH_BYTES: u64 = 1 << 20;
 /// Comfort leaves this much of a node for reservations: of changing weights, which are inserts too, or of the largest
 /// request on three nodes. Without that, no graph could grow beyond comfort.
 const SPARE_BYTES: u64 = 6 << 20;
+/// What an insert takes in the stores before its job starts, over all cells, with a quarter more for an uneven hash.
+const STORED_BYTES: u64 = 32;
 /// A degree up to this is not counted in [`Shape::excess_degree`].
 const USUAL_DEGREE: u64 = 32;
 
@@ -145,10 +147,27 @@ impl Room {
         bytes.min(self.comfortable_bytes_max()) as usize
     }
 
-    pub fn bytes(&self, shape: Shape) -> usize {
+    /// What the searches need that cannot be skipped.
+    fn needed_bytes(&self, shape: Shape) -> u64 {
         let waves_bytes = (shape.edges * WAVES_BYTES.0 + shape.vertices * WAVES_BYTES.1).div_ceil(self.cells);
-        let needed_bytes = EMPTY_BYTES + waves_bytes.max(self.exact_bytes(shape.exact_edges_max()));
-        self.comfortable_bytes(shape.edges).max(needed_bytes as usize)
+        EMPTY_BYTES + waves_bytes.max(self.exact_bytes(shape.exact_edges_max()))
+    }
+
+    pub fn bytes(&self, shape: Shape) -> usize {
+        self.comfortable_bytes(shape.edges).max(self.needed_bytes(shape) as usize)
+    }
+
+    /// Reservations go on charging for comfort after it has ended. But a cell takes no more than what is needed, or than
+    /// all of comfort and the inserts that arrive before a job can give any of it up.
+    fn ceiling(&self, shape: Shape) -> [Slope; 2] {
+        let slope = |start_bytes, insert_bytes: u64| Slope {
+            start_bytes,
+            thousandths: (1000 * insert_bytes * self.cells).div_ceil(self.growth_bytes(self.cells)),
+        };
+        [
+            slope(self.needed_bytes(shape), EDGE_BYTES.div_ceil(self.cells).max(self.exact_bytes(1))),
+            slope(self.comfortable_bytes_max(), STORED_BYTES.div_ceil(self.cells)),
+        ]
     }
 
     /// How high the ramp must go for exact scores: so high that the node is full before they could outgrow the claim.
@@ -163,7 +182,8 @@ impl Room {
         let small_bytes = SMALL_GRAPH_BYTES.saturating_sub(STEEPNESS * self.growth_bytes(shape.edges));
         let top_bytes = (cell_bytes + small_bytes).min(self.comfortable_bytes_max());
         let top_bytes = top_bytes.max(self.steep_bytes_max()).max(self.exact_ramp_top_bytes(shape));
-        let ramp = Ramp { steepness: STEEPNESS, bytes_max: top_bytes.saturating_sub(cell_bytes) };
+        let ceiling = (!self.is_alone).then(|| self.ceiling(shape));
+        let ramp = Ramp { steepness: STEEPNESS, bytes_max: top_bytes.saturating_sub(cell_bytes), ceiling };
         Outcome { summary: summary.encode(), cell_bytes, ramp, ..Outcome::default() }
     }
 }
@@ -194,9 +214,33 @@ mod tests {
             for (room, edges) in counts().flat_map(|edges| [(room, edges), (room.on_own_nodes(), edges)]) {
                 for (shape, inserts) in counts().flat_map(|inserts| [(dense(edges), inserts), (lone(edges), inserts)]) {
                     let (outcome, reserved) = (room.outcome(&Summary::default(), shape), room.growth_bytes(inserts));
-                    let claim_bytes = outcome.cell_bytes + reserved + outcome.ramp.bytes(reserved);
+                    let claim_bytes = outcome.ramp.claim_bytes(outcome.cell_bytes, reserved);
                     let is_kept = claim_bytes > node_bytes || room.bytes(shape.after(inserts)) as u64 <= claim_bytes;
                     assert!(is_kept, "{room:?}, {shape:?} and {inserts} inserts");
+                }
+            }
+        }
+    }
+
+    /// The log adds up the reservations of all jobs in flight, so the end of the first must not raise the claim.
+    #[test]
+    fn the_ceiling_holds_for_a_job_that_follows_another() {
+        let counts = || std::iter::successors(Some(0), |count| Some(count * 3 + 1)).take(14);
+        for (rows, columns) in [(1, 1), (1, 3), (2, 2), (3, 4), (4, 5), (20, 20)] {
+            let setup =
+                Setup { seed: 1, grid: Grid::new(rows, columns), cell_bytes_max: 27 << 20, epsilon_thousandths: 100 };
+            let room = Room::new(setup).on_shared_nodes(24 << 20, 9 << 20);
+            let ceiling_bytes = |shape, reserved| {
+                let ramp = Ramp { ceiling: Some(room.ceiling(shape)), ..Ramp::default() };
+                ramp.claim_bytes(u64::MAX, reserved)
+            };
+            for shape in counts().map(|edges| Shape::default().after(edges)) {
+                for (first, second) in counts().flat_map(|first| counts().map(move |second| (first, second))) {
+                    let [early, late] = [first, second].map(|inserts| room.growth_bytes(inserts));
+                    let (between, promised_bytes) = (shape.after(first), ceiling_bytes(shape, early + late));
+                    assert!(ceiling_bytes(between, late) <= promised_bytes);
+                    assert!(room.bytes(between) as u64 + second * STORED_BYTES / room.cells <= promised_bytes);
+                    assert!(room.bytes(between.after(second)) as u64 <= promised_bytes);
                 }
             }
         }

@@ -112,6 +112,18 @@ fn every_room_between_the_least_and_the_comfortable() {
     }
 }
 
+/// The inserts are stored while the regions of the last job still fill all that is comfortable.
+#[test]
+fn a_great_batch_on_top_of_a_contracted_graph() {
+    for node_kib in [5_000, 6_500, 8_000] {
+        let mut rig = Rig::new(measure(1, 3, 1).on_shared_nodes(node_kib << 10, 0).with_effort(HASTY));
+        rig.run(&inserts(routes::roads(40_000, 1)));
+        for batch in [0..1_000, 1_000..20_000, 20_000..EDGES] {
+            rig.run(&inserts(batch.map(|at| (u64::MAX - 2 * at, u64::MAX - 2 * at - 1, 1)).collect()));
+        }
+    }
+}
+
 #[test]
 fn edges_that_come_and_go_within_a_job() {
     let mut rig = Rig::new(cramped(1, 3, 1).with_effort(HASTY));

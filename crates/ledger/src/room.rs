@@ -72,7 +72,7 @@ impl Needs {
     /// Hands back the oldest job's reservations, now that the cells have said what they really need.
     pub fn settle(&mut self, &Outcome { cell_bytes, peak_bytes, ramp, .. }: &Outcome, is_checkpoint: bool) {
         let job_bytes = self.jobs_bytes.pop_front().expect("a published job was closed");
-        let granted_bytes = self.settled_bytes + job_bytes + self.ramp.bytes(job_bytes);
+        let granted_bytes = self.ramp.claim_bytes(self.settled_bytes, job_bytes);
         let during_bytes = peak_bytes.map_or(granted_bytes, |bytes| bytes.min(granted_bytes)).max(cell_bytes);
         self.peak_bytes = self.peak_bytes.max(during_bytes);
         self.recent_peak_bytes = if is_checkpoint { cell_bytes } else { self.recent_peak_bytes.max(during_bytes) };
@@ -107,7 +107,7 @@ impl Needs {
     /// The claim of a cell in which `reserved_bytes` are reserved.
     fn claim_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
         let past_bytes = if depth >= Depth::Past { self.peak_bytes } else { 0 };
-        (self.settled_bytes + self.ramp.bytes(reserved_bytes)).saturating_add(reserved_bytes).max(past_bytes)
+        self.ramp.claim_bytes(self.settled_bytes, reserved_bytes).max(past_bytes)
     }
 }
 

@@ -97,6 +97,7 @@ impl Budget {
         Ramp {
             steepness: (WORKING_BYTES_PER_EDGE * self.cell_count).div_ceil(EDGE_BYTES),
             bytes_max: self.working_bytes_max - self.working_bytes(edges, 0),
+            ceiling: None,
         }
     }
 

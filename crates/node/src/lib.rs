@@ -44,7 +44,7 @@ impl Measures {
         let effort = Effort::with_delay(plan.cluster().round_delay_ms);
         let betweenness = Betweenness::new(plan.setup(BETWEENNESS)).with_effort(effort);
         let betweenness = Arc::new(match plan.shared_room_bytes() {
-            Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching)),
+            Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching, plan)),
             None => betweenness.on_own_nodes(),
         });
         Self { matching: Arc::new(matching), betweenness }
@@ -58,9 +58,15 @@ impl Measures {
 
 /// What the optional work of betweenness leaves to the matching on a shared node: all of its working memory, which even
 /// a small graph takes, and half as much again for edges and reservations.
-fn kept_bytes(matching: &Matching) -> u64 {
-    let empty = matching.empty();
-    (empty.cell_bytes + empty.ramp.bytes_max) * 3 / 2
+///
+/// A manual batch hands no reservation back while it is open, so the matching's part of the largest must fit as well.
+fn kept_bytes(matching: &Matching, plan: &Plan) -> u64 {
+    /// That part over all cells, when the batch's other inserts have only just taken all that is optional.
+    const MANUAL_BATCH_BYTES: u64 = 14 << 20;
+    let (empty, cells) = (matching.empty(), matching.setup().grid.cell_count() as u64);
+    let working_bytes = empty.cell_bytes + empty.ramp.bytes_max;
+    let batch_bytes = if plan.cluster().manual_batches { MANUAL_BATCH_BYTES / cells } else { 0 };
+    working_bytes + batch_bytes.max(working_bytes / 2)
 }
 
 /// All that a node is made from.

@@ -29,5 +29,5 @@ mod measure;
 mod view;
 
 pub use lockstep::{JobReport, Lockstep};
-pub use measure::{Cell, Measure, Moment, Outcome, Ramp, Setup, Step};
+pub use measure::{Cell, Measure, Moment, Outcome, Ramp, Setup, Slope, Step};
 pub use view::{Change, Key, View};

@@ -30,6 +30,7 @@ pub struct Setup {
 /// its inbox and its outbox, is at most the last [`Outcome::cell_bytes`] (at first [`Measure::empty`]'s) plus what
 /// [`Measure::reserve`] has charged that cell since, plus the [`Ramp`] on the busiest cell's charges. Deletions are
 /// charged nothing, so that a full cluster takes them. The next outcome asks for no more than that either.
+/// [`Ramp::claim_bytes`] adds it up, and holds it under the ramp's ceiling if there is one.
 pub trait Measure: Send + Sync {
     /// What it was built from.
     fn setup(&self) -> Setup;
@@ -123,11 +124,30 @@ pub struct Ramp {
     pub steepness: u64,
     /// All the growth that is still to come.
     pub bytes_max: u64,
+    /// For a measure whose charges include optional memory, which ends somewhere: no cell passes the higher of these.
+    pub ceiling: Option<[Slope; 2]>,
 }
 
 impl Ramp {
-    /// The most that comes on top of `reserved_bytes`.
-    pub fn bytes(self, reserved_bytes: u64) -> u64 {
-        reserved_bytes.saturating_mul(self.steepness).min(self.bytes_max)
+    /// The most that a cell can take whose outcome asked for `cell_bytes`, and in which `reserved_bytes` are reserved.
+    pub fn claim_bytes(self, cell_bytes: u64, reserved_bytes: u64) -> u64 {
+        let steep_bytes = reserved_bytes.saturating_mul(self.steepness).min(self.bytes_max);
+        let highest_bytes = |[a, b]: [Slope; 2]| a.bytes(reserved_bytes).max(b.bytes(reserved_bytes));
+        (cell_bytes + steep_bytes).saturating_add(reserved_bytes).min(self.ceiling.map_or(u64::MAX, highest_bytes))
+    }
+}
+
+/// A size that grows by a share of what is reserved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slope {
+    /// What it is with nothing reserved.
+    pub start_bytes: u64,
+    /// Its growth for every thousand bytes that are.
+    pub thousandths: u64,
+}
+
+impl Slope {
+    fn bytes(self, reserved_bytes: u64) -> u64 {
+        self.start_bytes.saturating_add(reserved_bytes.saturating_mul(self.thousandths) / 1000)
     }
 }

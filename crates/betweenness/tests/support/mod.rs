@@ -104,8 +104,8 @@ impl Rig {
         let mut charges = vec![0; self.measure.setup().grid.cell_count()];
         self.measure.reserve(updates, &mut charges);
         let charge = charges.into_iter().min().unwrap();
-        let charge = charge + self.ramp.bytes(charge);
-        let granted = self.meter.room_bytes.fetch_add(charge, Ordering::Relaxed) + charge;
+        let granted = self.ramp.claim_bytes(self.meter.room_bytes.load(Ordering::Relaxed), charge);
+        self.meter.room_bytes.store(granted, Ordering::Relaxed);
         self.batch = self.batch.next();
         self.meter.peak_bytes.store(0, Ordering::Relaxed);
         let report = self.cells.run(self.batch, updates);

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
 use crate::http::{Gateway, eventually};
+use crate::model::Model;
 
 const BETWEENNESS: &str = "/v1/graphs/routes/betweenness";
 
@@ -103,4 +104,29 @@ fn sampled_scores_are_the_same_after_crashes_as_without() {
     let (truth, bound) = (network.betweenness(), calm[2]["error_bound"].as_f64().unwrap());
     assert!(0.0 < bound && bound < 0.01);
     assert!(top(&calm[2]).iter().all(|(vertex, score)| (score - truth[vertex]).abs() <= bound));
+}
+
+/// Edges that share no vertex need the most room, and none of it is handed back while the batch is open.
+fn fill_an_open_batch(node_count: usize) {
+    let lone = |at: u64| Update::insert(2 * at, 2 * at + 1);
+    for routes_count in [200_000, 180_000, 100_000] {
+        let mut cluster = Cluster::new(node_count, "--manual-batches");
+        let (mut network, mut model) = (Network::default(), Model::default());
+        assert_eq!(send(cluster.gateway(0), &mut network, (0..routes_count).map(lone).collect()), 1);
+        model.save(cluster.gateway(1), &Vec::from_iter((routes_count..200_000).map(lone)));
+        assert_eq!(cluster.gateway(2).close_batch(), 1);
+        check_graph(&read(cluster.gateway(0), "min_batch=1"), &network);
+        model.check(cluster.gateway(1));
+        cluster.down();
+    }
+}
+
+#[test]
+fn an_open_batch_takes_200_000_inserts_into_either_graph_on_three_nodes() {
+    fill_an_open_batch(3);
+}
+
+#[test]
+fn an_open_batch_takes_200_000_inserts_into_either_graph_on_four_nodes() {
+    fill_an_open_batch(4);
 }
