@@ -11,7 +11,8 @@
 //!    | lists of hops, and messages in the narrowest windows | 40 | 4 |
 //!    | one source at a time, or the numbers of the ends before that | 24 | 46 |
 //!
-//!    A graph has at most two vertices for an edge, so the room may charge more for edges and less for vertices.
+//!    A graph has at most two vertices for an edge, so the room may charge more for edges and less for vertices. A lone
+//!    cell needs 34 of a vertex's 46 only in the piece of the graph that the source is in, so edges alone can pay for all.
 //! 2. What *exact scores* need, if deletions should leave only 4,096 vertices: every cell gathers their edges.
 //! 3. What is *comfortable*: enough to contract a road network. It stops short of the node's size, which leaves the rest
 //!    for larger graphs that are searched more slowly.
@@ -28,6 +29,8 @@ use crate::estimate::EXACT_VERTICES_MAX;
 
 /// What waves are given for an edge and for a vertex, over all cells.
 const WAVES_BYTES: (u64, u64) = (100, 54);
+/// The most that they are given for an edge on a lone cell, with its vertices.
+const LONE_WAVES_BYTES: u64 = 136;
 /// What exact scores are given for an edge: on every cell, and over all cells besides.
 const EXACT_BYTES: (u64, u64) = (18, 32);
 /// What is comfortable for an edge, over all cells. It is also what waves need if the edge has two vertices of its own.
@@ -147,9 +150,15 @@ impl Room {
         bytes.min(self.comfortable_bytes_max()) as usize
     }
 
+    /// The most that waves need for an edge, over all cells.
+    fn waves_edge_bytes(&self) -> u64 {
+        if self.cells == 1 { LONE_WAVES_BYTES } else { EDGE_BYTES }
+    }
+
     /// What the searches need that cannot be skipped.
     fn needed_bytes(&self, shape: Shape) -> u64 {
-        let waves_bytes = (shape.edges * WAVES_BYTES.0 + shape.vertices * WAVES_BYTES.1).div_ceil(self.cells);
+        let waves_bytes = shape.edges * WAVES_BYTES.0 + shape.vertices * WAVES_BYTES.1;
+        let waves_bytes = waves_bytes.min(shape.edges * self.waves_edge_bytes()).div_ceil(self.cells);
         EMPTY_BYTES + waves_bytes.max(self.exact_bytes(shape.exact_edges_max()))
     }
 
@@ -164,8 +173,10 @@ impl Room {
             start_bytes,
             thousandths: (1000 * insert_bytes * self.cells).div_ceil(self.growth_bytes(self.cells)),
         };
+        // On a lone cell, the need grows faster than this until the graph has vertices enough.
+        let shape = if self.cells == 1 { Shape { vertices: 2 * shape.edges, ..shape } } else { shape };
         [
-            slope(self.needed_bytes(shape), EDGE_BYTES.div_ceil(self.cells).max(self.exact_bytes(1))),
+            slope(self.needed_bytes(shape), self.waves_edge_bytes().div_ceil(self.cells).max(self.exact_bytes(1))),
             slope(self.comfortable_bytes_max(), STORED_BYTES.div_ceil(self.cells)),
         ]
     }
@@ -234,7 +245,8 @@ mod tests {
                 let ramp = Ramp { ceiling: Some(room.ceiling(shape)), ..Ramp::default() };
                 ramp.claim_bytes(u64::MAX, reserved)
             };
-            for shape in counts().map(|edges| Shape::default().after(edges)) {
+            for shape in counts().flat_map(|edges| [Shape::default().after(edges), Shape { edges, ..Shape::default() }])
+            {
                 for (first, second) in counts().flat_map(|first| counts().map(move |second| (first, second))) {
                     let [early, late] = [first, second].map(|inserts| room.growth_bytes(inserts));
                     let (between, promised_bytes) = (shape.after(first), ceiling_bytes(shape, early + late));

@@ -7,7 +7,7 @@ use roundhouse_model::mix;
 use roundhouse_workload::reference::recall;
 use roundhouse_workload::routes::{self, Route};
 
-use self::support::{Rig, assert_covered, inserts, measure, tail, true_scores};
+use self::support::{Rig, assert_covered, cramped, inserts, measure, tail, true_scores};
 
 const GATHERED: Effort = Effort { samples: 256, samples_max: 256, visits_per_cell: 500_000, ..Effort::USUAL };
 const FETCHED: Effort = Effort { gathered_edges_max: 0, ..GATHERED };
@@ -117,6 +117,18 @@ fn every_source_of_a_torus_gives_the_true_sum() {
         let sum: f64 = result.top.iter().map(|ranked| ranked.score).sum();
         assert!(result.summary.core_edges == 0 && (sum - (mean_hops - 1.0)).abs() < rounding, "{sum}");
     }
+}
+
+/// The sources are the same, so only rounding may differ.
+#[test]
+fn a_lane_for_only_the_reached_vertices_changes_no_score() {
+    let apart = (0..120_000).map(|at| (100_000 + 2 * at, 100_001 + 2 * at, 1));
+    let updates = inserts(routes::small_world(30_000, 2, 3, 1).into_iter().chain(apart).collect());
+    let effort = Effort { sent_bytes_per_cell: 512 << 20, rounds_max: 20_000, ..WAVES };
+    let [short, whole] = [cramped(1, 1, 1), measure(1, 1, 1)].map(|it| Rig::new(it.with_effort(effort)).run(&updates));
+    let scores = whole.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
+    assert_eq!((short.summary.samples, short.top.len()), (whole.summary.samples, whole.top.len()));
+    assert!(short.top.len() > 1_000 && short.error(&scores) < 1e-12, "{}", short.error(&scores));
 }
 
 #[test]

@@ -12,7 +12,9 @@ use self::support::{HASTY, Rig, complete, cramped, inserts, measure};
 
 /// Loads the graph in two jobs, changes it, and deletes it in two: where room is tightest, and where it ramps up.
 fn survive(routes: Vec<Route>) {
-    for measure in [measure(1, 1, 1), cramped(1, 3, 1), cramped(4, 4, 1), measure(4, 4, 1).on_own_nodes()] {
+    for measure in
+        [measure(1, 1, 1), cramped(1, 1, 1), cramped(1, 3, 1), cramped(4, 4, 1), measure(4, 4, 1).on_own_nodes()]
+    {
         let (mut rig, mut network) = (Rig::new(measure.with_effort(HASTY)), Network::default());
         let mut traffic = Traffic::new(routes.clone(), 1);
         let mut run = |network: &mut Network, updates: Vec<Update>| {
@@ -42,6 +44,24 @@ fn an_empty_cell_promises_little() {
 #[test]
 fn separate_edges() {
     survive((0..EDGES).map(|at| (2 * at, 2 * at + 1, 1)).collect());
+}
+
+/// A lone cell is tightest with somewhat more vertices than edges, where it changes from a whole lane to a short one.
+#[test]
+fn one_hub_beside_separate_edges_on_a_lone_cell() {
+    const EDGES: u64 = 240_000;
+    for percent in [2, 18, 24, 28, 32, 50] {
+        let edge = |at: u64| (if at % 100 < percent { 2 * at + 1 } else { 0 }, 2 * at + 2, 1);
+        let mut rig = Rig::new(cramped(1, 1, 1).with_effort(Effort {
+            gathered_edges_max: 0,
+            pairs_max: 0,
+            rim_hops_max: 0,
+            ..HASTY
+        }));
+        rig.run(&inserts((0..EDGES).map(edge).collect()));
+        let (peak_bytes, room_bytes) = rig.peak_and_room_bytes();
+        assert!(peak_bytes <= room_bytes, "{peak_bytes} of {room_bytes} with {percent}% apart");
+    }
 }
 
 #[test]

@@ -11,6 +11,9 @@
 //! | each copy of a cell, beyond its own heap: its view and its kept messages | 1 |
 //! | each relay | 1 |
 //!
+//! A cluster of one node has no peers and no followers. With manual batches, of which a whole one must fit, it gives
+//! its connections and its log only half of that.
+//!
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. With more memory only
 //! the room grows; with less, all but the process shrink in proportion.
 
@@ -74,6 +77,12 @@ impl Budget {
             relay_bytes: share(1),
             room_bytes_max: room_bytes_max.unwrap_or(u64::MAX),
         }
+    }
+
+    /// The same for the only node of a cluster with manual batches.
+    pub(crate) fn for_a_lone_open_batch(self) -> Self {
+        let (network_bytes, log_bytes) = (self.network_bytes / 2, self.log_bytes / 2);
+        Self { network_bytes, log_bytes, work_bytes: self.work_bytes + network_bytes + log_bytes, ..self }
     }
 
     /// What the heaps of a node's cells may add up to, when it runs `cells` of them and `relays` relays.

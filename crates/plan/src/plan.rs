@@ -109,7 +109,9 @@ impl Plan {
 
     /// How a node with `roles` divides its memory.
     pub fn budget(&self, roles: Roles) -> Budget {
-        Budget::new(self.cluster.memory_bytes, self.cluster.room_bytes_max, roles)
+        let budget = Budget::new(self.cluster.memory_bytes, self.cluster.room_bytes_max, roles);
+        let is_lone = self.founders.len() == 1 && self.founders[0].roles == roles;
+        if is_lone && self.cluster.manual_batches { budget.for_a_lone_open_batch() } else { budget }
     }
 
     /// How `measure` is run.

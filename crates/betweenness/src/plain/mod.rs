@@ -17,6 +17,7 @@ mod meet;
 mod moments;
 mod numbering;
 mod pairs;
+mod reached;
 mod sources;
 mod waves;
 mod whole;

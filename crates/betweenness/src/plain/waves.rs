@@ -16,6 +16,7 @@ use roundhouse_model::mix;
 use super::deadline::Deadline;
 use super::lists::Lists;
 use super::moments::{self, Drawn, Moments};
+use super::reached::Reached;
 use super::sources::Scaling;
 use super::{Hop, Plain};
 use crate::allowance::Allowance;
@@ -68,6 +69,9 @@ struct Visit {
 
 const UNVISITED: Visit = Visit { distance: u64::MAX, paths: Count::ZERO, pending: Count::ZERO };
 
+/// What a visit takes, with the hop at which it fires.
+const VISIT_BYTES: usize = size_of::<Visit>() + size_of::<u16>();
+
 /// What one cell, or any, says of a hop.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
@@ -87,9 +91,18 @@ struct Homes {
     visits: Vec<Visit>,
     /// For each visit, the hop at which it fires. A source has 1, and a vertex that was not reached 0.
     hops: Vec<u16>,
+    /// Where a whole lane would not fit, there is one that has visits only for these.
+    reached: Option<Reached>,
 }
 
 impl Homes {
+    /// Which visit is that of `vertex` in `lane`.
+    #[inline]
+    fn place(&mut self, lane: usize, vertex: u32) -> usize {
+        let own = (vertex - self.first) as usize;
+        self.reached.as_mut().map_or(lane * self.moments.len() + own, |reached| reached.number(own))
+    }
+
     /// The first visit from `start` on that fires at `hop`. Few do, so whole stretches are ruled out at once.
     fn next_due(&self, start: usize, hop: u16) -> Option<usize> {
         const STRETCH: usize = 128;
@@ -99,7 +112,10 @@ impl Homes {
 
     /// The wave that a visit sends.
     fn fire(&mut self, at: usize, way: Way) -> Wave {
-        let (lane, own) = (at / self.moments.len(), at % self.moments.len());
+        let (lane, own) = match &self.reached {
+            Some(reached) => (0, reached.vertex(at)),
+            None => (at / self.moments.len(), at % self.moments.len()),
+        };
         let Visit { distance, paths, pending: mut value } = self.visits[at];
         self.visits[at].pending = Count::ZERO;
         if way == Way::Back {
@@ -111,7 +127,7 @@ impl Homes {
     }
 
     fn receive(&mut self, wave: Wave, way: Way, hop: u16) {
-        let at = wave.lane as usize * self.moments.len() + (wave.vertex - self.first) as usize;
+        let at = self.place(wave.lane as usize, wave.vertex);
         let visit = &mut self.visits[at];
         if way == Way::Out && wave.distance < visit.distance {
             *visit = Visit { distance: wave.distance, ..UNVISITED };
@@ -173,21 +189,28 @@ struct Waves<'a> {
 /// It always gives an answer, in the least `allowance` that the room promises.
 pub(super) async fn search(plain: &Plain<'_>, lists: &Lists, link: &mut Link, allowance: Allowance) -> Estimate {
     let (sent_bytes_per_cell, vertices) = (plain.layout.effort.sent_bytes_per_cell, plain.vertices as u64);
-    let lane_bytes = plain.residents_max() * (size_of::<Visit>() + size_of::<u16>());
     let free = allowance.less(plain.residents_max() * size_of::<Moments>());
+    let whole_bytes = plain.residents_max() * VISIT_BYTES;
+    let short_bytes =
+        Reached::bytes(plain.vertices, plain.edges) + Reached::count_max(plain.vertices, plain.edges) * VISIT_BYTES;
+    let is_short = link.cells == 1
+        && short_bytes < whole_bytes
+        && !free.fits(whole_bytes + 3 * allowance.narrowest_window_bytes());
+    let lane_bytes = if is_short { short_bytes } else { whole_bytes };
     // Besides the waves out and in, the firings and the cache take a window between them. Lanes save more rounds.
     let window_bytes = (free.window_beside_vital(lane_bytes) * 2 / 3).min(allowance.narrowest_window_bytes());
-    let lanes_max = (plain.layout.effort.rounds_max / ROUNDS_PER_LANE) as usize;
+    let lanes_max = if is_short { 1 } else { (plain.layout.effort.rounds_max / ROUNDS_PER_LANE) as usize };
     let lanes = (free.less(3 * window_bytes).free_bytes() / lane_bytes).min(lanes_max).max(1) as u64;
     let wanted = (sent_bytes_per_cell / (SENT_BYTES_PER_EDGE * plain.stored_max() as u64)).clamp(1, vertices);
     link.set_window(window_bytes);
 
     let moments = vec![Moments::default(); plain.numbering.of(link.me).len()];
     let target_share = 1.0 / (vertices - 1) as f64;
+    let reached = is_short.then(|| Reached::new(plain.vertices, plain.edges));
     let mut waves = Waves {
         plain,
         lists,
-        homes: Homes { first: lists.first, target_share, moments, visits: Vec::new(), hops: Vec::new() },
+        homes: Homes { first: lists.first, target_share, moments, visits: Vec::new(), hops: Vec::new(), reached },
         firings_max: (window_bytes / 3 / size_of::<Option<Wave>>()).max(link.cells),
         sent_bytes_max: link.sent_bytes() + OVERRUN_MAX * sent_bytes_per_cell,
         deadline: Deadline::new(link, plain.layout.effort),
@@ -201,6 +224,7 @@ pub(super) async fn search(plain: &Plain<'_>, lists: &Lists, link: &mut Link, al
             break unsettled;
         }
     };
+    waves.homes.reached = None;
     let drawn = Drawn::of_sources(count, plain.vertices, unsettled, None);
     moments::conclude(plain, link, allowance, waves.homes.moments, drawn).await
 }
@@ -210,12 +234,16 @@ impl Waves<'_> {
     async fn pass(&mut self, link: &mut Link, sources: std::ops::Range<u64>) -> u64 {
         let (own, vertices) = (self.plain.numbering.of(link.me), self.plain.vertices as u64);
         let lanes = sources.end - sources.start;
-        let Homes { visits, hops, .. } = &mut self.homes;
-        (*visits, *hops) = (vec![UNVISITED; lanes as usize * own.len()], vec![0; lanes as usize * own.len()]);
+        let homes = &mut self.homes;
+        let visit_count = match homes.reached {
+            Some(_) => Reached::count_max(self.plain.vertices, self.plain.edges),
+            None => lanes as usize * own.len(),
+        };
+        (homes.visits, homes.hops) = (vec![UNVISITED; visit_count], vec![0; visit_count]);
         let sources = sources.map(|at| self.plain.coin.below(at, vertices) as usize).enumerate();
         for (lane, source) in sources.filter(|(_, source)| own.contains(source)) {
-            let at = lane * own.len() + source - own.start;
-            (visits[at], hops[at]) = (Visit { distance: 0, paths: Count::ONE, pending: Count::ONE }, 1);
+            let at = homes.place(lane, source as u32);
+            (homes.visits[at], homes.hops[at]) = (Visit { distance: 0, paths: Count::ONE, pending: Count::ONE }, 1);
         }
         let (began, mut depth, mut unsettled) = (link.exchanges(), 1, 0);
         while let Report { has_fired: 1, has_overrun, .. } = self.hop(link, Way::Out, depth).await {
@@ -229,6 +257,7 @@ impl Waves<'_> {
             self.hop(link, Way::Back, hop).await;
         }
         (self.homes.visits, self.homes.hops) = Default::default();
+        self.homes.reached.iter_mut().for_each(Reached::clear);
         unsettled
     }
 

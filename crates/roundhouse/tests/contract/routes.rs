@@ -122,6 +122,11 @@ fn fill_an_open_batch(node_count: usize) {
 }
 
 #[test]
+fn an_open_batch_takes_200_000_inserts_into_either_graph_on_one_node() {
+    fill_an_open_batch(1);
+}
+
+#[test]
 fn an_open_batch_takes_200_000_inserts_into_either_graph_on_three_nodes() {
     fill_an_open_batch(3);
 }
