@@ -124,3 +124,32 @@ At 68bf3ca one, three and sixteen nodes hold 360,000, 820,000 and 2,540,000 edge
 The contract test of a full cluster once got 507 for an insert after *all* edges had been deleted and that result was published. Cells forget vertices and close the gaps over the next few
 jobs, and the deletes had come in so few batches that none of that had happened yet. With `--batch-pause 1s` it lasted two seconds. Now the answer is 429 while the last request had no inserts and the cells
 say that they have work left.
+
+## A manual batch of 200,000 routes did not fit
+
+An empty cluster refused a manual batch of `routes` after 100,000 inserts on one node and 160,000 on three, where the contract says 200,000.
+
+**Three nodes** paid 133 bytes an insert on each cell for comfort, and went on paying after comfort had ended. Waves need 70. The options were weighed on paper.
+
+| option | why not |
+|---|---|
+| Charge the need, and let the ramp carry comfort | The ramp comes on top of the charge, so both are paid. And it would be so steep that one request claimed most of comfort. |
+| **Keep the price, and put a ceiling on the claim** | Chosen. No claim grows, so no load gets slower. Cells on their own nodes have no ceiling, and are as before. |
+
+The ceiling is the larger of the need, and all of comfort plus 32 bytes an insert: inserts are stored before a job can drop its regions. With manual batches, comfort also leaves the
+matching its part of a whole batch, and so ends at about 15 MiB in place of 17 on three nodes.
+
+**One node** really needed 208 bytes for an edge with two vertices of its own, which is 40 MiB of a room of 24. Two things closed that gap. Only a graph in pieces has more vertices than edges,
+and a source reaches one piece, so where a whole lane does not fit, waves keep visits only for the vertices reached (`plain/reached.rs`). That makes it 136 bytes, with the same scores.
+And a lone node with manual batches halves the shares of its connections, log and relays, as it has no peers. Its room is then 33 MiB. That part is a budget, which we measured and did not prove.
+
+Peak resident MiB at 64, with random ids that share no vertex, all requests sent at once, and 192,000 deletes and 12 reads of all pairs during the job. One run each, in the test
+profile on a busy machine, and before the relays' share was halved. The last row is from a path, a hub and a tree. After a restart no peak was higher.
+
+| `routes` + `compat` | 1 node | 3 nodes | 4 nodes |
+|---|--:|--:|--:|
+| 200,000 + 0 | 44 | 42 | 31 |
+| 185,000 + 15,000 | 43 | 41 | 36 |
+| 100,000 + 100,000 | 40 | 32 | 29 |
+| 60,000 + 140,000 | 39 | 32 | 31 |
+| 200,000 in one piece | 36 to 41 | | |

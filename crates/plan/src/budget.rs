@@ -12,7 +12,7 @@
 //! | each relay | 1 |
 //!
 //! A cluster of one node has no peers and no followers. With manual batches, of which a whole one must fit, it gives
-//! its connections and its log only half of that.
+//! its connections, its log and its relays only half of that.
 //!
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. With more memory only
 //! the room grows; with less, all but the process shrink in proportion.
@@ -82,7 +82,8 @@ impl Budget {
     /// The same for the only node of a cluster with manual batches.
     pub(crate) fn for_a_lone_open_batch(self) -> Self {
         let (network_bytes, log_bytes) = (self.network_bytes / 2, self.log_bytes / 2);
-        Self { network_bytes, log_bytes, work_bytes: self.work_bytes + network_bytes + log_bytes, ..self }
+        let (work_bytes, relay_bytes) = (self.work_bytes + network_bytes + log_bytes, self.relay_bytes / 2);
+        Self { network_bytes, log_bytes, work_bytes, relay_bytes, ..self }
     }
 
     /// What the heaps of a node's cells may add up to, when it runs `cells` of them and `relays` relays.

@@ -106,10 +106,11 @@ fn sampled_scores_are_the_same_after_crashes_as_without() {
     assert!(top(&calm[2]).iter().all(|(vertex, score)| (score - truth[vertex]).abs() <= bound));
 }
 
-/// Edges that share no vertex need the most room, and none of it is handed back while the batch is open.
+/// Edges that share no vertex need the most room, and none of it is handed back while the batch is open. A few
+/// thousand in `compat` make the tightest mix, as they claim all of the matching's working memory.
 fn fill_an_open_batch(node_count: usize) {
     let lone = |at: u64| Update::insert(2 * at, 2 * at + 1);
-    for routes_count in [200_000, 180_000, 100_000] {
+    for routes_count in [200_000, 197_000, 100_000] {
         let mut cluster = Cluster::new(node_count, "--manual-batches");
         let (mut network, mut model) = (Network::default(), Model::default());
         assert_eq!(send(cluster.gateway(0), &mut network, (0..routes_count).map(lone).collect()), 1);
