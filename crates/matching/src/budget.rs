@@ -62,9 +62,10 @@ pub struct Budget {
 }
 
 impl Budget {
-    pub fn new(setup: Setup) -> Self {
+    /// The working memory suits a cell that may take `room_bytes`.
+    pub fn new(setup: Setup, room_bytes: u64) -> Self {
         let line_bytes_min = LINE_BYTES_MIN.max(CHANNEL_BYTES_MIN * u64::from(setup.grid.rows.max(setup.grid.columns)));
-        let working_bytes_max = (setup.cell_bytes_max / 6).clamp(WORKING_LINES * line_bytes_min, WORKING_BYTES_MAX);
+        let working_bytes_max = (room_bytes / 6).clamp(WORKING_LINES * line_bytes_min, WORKING_BYTES_MAX);
         Self {
             // A cell of gigabytes must be full before its slots run out.
             record_bytes: RECORD_BYTES.max(setup.cell_bytes_max.div_ceil(SLOTS_MAX.into())),

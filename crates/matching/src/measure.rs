@@ -26,7 +26,13 @@ pub struct Matching {
 impl Matching {
     /// The measure for one cluster.
     pub fn new(setup: Setup) -> Self {
-        Self { setup, layout: Layout::new(setup.seed, setup.grid), budget: Budget::new(setup) }
+        Self { setup, layout: Layout::new(setup.seed, setup.grid), budget: Budget::new(setup, setup.cell_bytes_max) }
+    }
+
+    /// The same with the working memory of a cell that may take only `room_bytes`, which leaves more for edges.
+    #[must_use]
+    pub fn working_within(self, room_bytes: u64) -> Self {
+        Self { budget: Budget::new(self.setup, room_bytes), ..self }
     }
 
     /// The cell whose view has the mate of `vertex`, in the table [`Side::table`].

@@ -47,7 +47,9 @@ impl Measures {
             Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching, plan)),
             None => betweenness.on_own_nodes(),
         });
-        Self { matching: Arc::new(matching), betweenness }
+        // Only now, so that what the matching saves goes to its edges and not to the comfort of betweenness.
+        let matching = Arc::new(matching.working_within(plan.working_room_bytes()));
+        Self { matching, betweenness }
     }
 
     /// All of them, in the order of their ids.

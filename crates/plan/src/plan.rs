@@ -23,6 +23,8 @@ pub fn measure_name(measure: MeasureId) -> &'static str {
 
 const ONLY_WORKER: Roles = Roles { log: false, gateway: false, worker: true };
 const REPLICAS: usize = 3;
+/// A matching with no more cells than three nodes have gets no more working memory than they do.
+const FEW_CELLS_MAX: usize = 3;
 
 /// How one measure is run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,14 +130,27 @@ impl Plan {
         rooms_bytes.min().filter(|_| copies > workers.count())
     }
 
+    /// The room to which the matching fits its working memory.
+    ///
+    /// That is the largest worker's, as storms gain from it. But the smallest worker decides when the cluster is full,
+    /// and where each cell holds a large part of the graph it has no room to spare.
+    pub fn working_room_bytes(&self) -> u64 {
+        let is_tight = self.policy(MATCHING).grid.cell_count() <= FEW_CELLS_MAX;
+        let rooms_bytes = self.lone_cell_rooms_bytes();
+        if is_tight { rooms_bytes.min() } else { rooms_bytes.max() }.expect("a plan has a worker")
+    }
+
+    /// What a cell could take on each worker, were it alone there.
+    fn lone_cell_rooms_bytes(&self) -> impl Iterator<Item = u64> {
+        self.founders.iter().filter(|node| node.roles.worker).map(|node| self.budget(node.roles).room_bytes(1, 0))
+    }
+
     /// What `measure` is built from.
     pub fn setup(&self, measure: MeasureId) -> Setup {
-        let workers = self.founders.iter().filter(|node| node.roles.worker);
-        let cell_bytes_max = workers.map(|node| self.budget(node.roles).room_bytes(1, 0)).max();
         Setup {
             seed: self.cluster.seed,
             grid: self.policy(measure).grid,
-            cell_bytes_max: cell_bytes_max.expect("a plan has a worker"),
+            cell_bytes_max: self.lone_cell_rooms_bytes().max().expect("a plan has a worker"),
             epsilon_thousandths: self.cluster.epsilon_thousandths,
         }
     }
