@@ -98,6 +98,31 @@ batches nothing but the next close can order one.
 
 The close waits for up to 8 s, and then goes ahead. So with a keeper down for longer, or a client that does not wait for long jobs, the 507 can still come, and lasts until the next close.
 
+## Five nodes with twins were full too early
+
+The checker's `full --nodes 5 --seed 1022 --followers -- --twins on` asks for 500,000 edges that share no vertex, and got 507 at 485,000 in three runs of six. We suspected that
+recent work on storms or on the gateway had taken the room. It had not: the charges were unchanged, and 499b04a fails in the same way. The margin had always been under one write of 20,000.
+
+Two cells hold that graph, at 32.5 bytes an edge each. Their working memory was a sixth of the *largest* worker's room, 8 MiB. But some copy is always on a node with the log
+and a gateway, which has 24 MiB for its cells, and that node decides when the cluster is full. The first two options were weighed on paper.
+
+| option | why not |
+|---|---|
+| Take it from the shares of the log or the gateway | They are bounds for a busy node, and a calm run cannot show them to be too large. |
+| Always size working memory by the smallest worker | Storms on 8 to 15 nodes would lose nearly half of theirs, where the graph is spread thinly enough already. |
+| **Do so on grids of up to three cells** | Chosen: 4.5 MiB, as on three nodes. It changes only four to seven workers with twins, and no default. Betweenness gets none of the gain. |
+
+| `full`, with twins | runs | edges at the end | peak resident, MiB | most rounds |
+|---|--:|--:|--:|--:|
+| 5 nodes, 499b04a | 3 | 505,000, 505,000, 486,000 (failed) | 38 to 40 | 8 |
+| 5 nodes, now | 6 | 606,000 in each | 42 to 44 | 9 |
+| the same, with the ceiling on the claims of betweenness | 6 | 601,000 to 602,000 | 42 to 43 | |
+| 4 nodes, now | 1 | 562,000 | 39 | 8 |
+| 3 nodes, now | 1 | 365,000 (failed) | 38 | 1 |
+
+The machine was busy. Three nodes with twins have a single cell, whose copies each hold the whole graph at 52 bytes an edge. Half a million would take 25 MiB with no working
+memory at all, so that case stays short. We did not measure what the smaller working memory costs a storm on these grids.
+
 ## How much fits
 
 Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 MiB and commit 1fc39ec. One run each; none met a 429.
