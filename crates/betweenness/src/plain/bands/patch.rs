@@ -100,6 +100,9 @@ impl Patch {
         });
         let mut all = Vec::with_capacity(size.vertices);
         link.shuffle(introductions, |_, introduction| all.push(introduction)).await;
+        // The degrees come from letters, and say how much is allocated.
+        let hop_count: usize = all.iter().map(|it| it.degree as usize).sum();
+        assert_eq!(hop_count, size.hops, "the degrees do not add up to the patch that was found to fit");
         all.sort_unstable_by_key(|it| it.name);
         let before = |cell| all.partition_point(|it| it.name.place.cell(link.cells) < cell);
         let own = before(link.me)..before(link.me + 1);
