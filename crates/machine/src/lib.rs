@@ -65,7 +65,7 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
 }
 
 /// The process's resident memory, or 0 if the system does not say.
-fn resident_bytes() -> u64 {
+pub fn resident_bytes() -> u64 {
     // Opening it costs more than all else that a heartbeat does.
     static SIZES: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
     let mut line = [0; 64];

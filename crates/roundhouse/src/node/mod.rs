@@ -60,6 +60,7 @@ impl Run {
     pub fn run(self) -> Result<()> {
         system::tune_allocator();
         let plan = Plan::new(&config::read(&self.config)?)?;
+        system::stay_under(plan.cluster().memory_bytes);
         let is_json = plan.cluster().json_messages;
         output::begin(self.output.as_deref(), is_json)?;
         let roles = self.id.map(|id| plan.roles(NodeId(id))).unwrap_or_default();

@@ -1,11 +1,15 @@
 //! What a process asks of Linux for itself. All of the program's `unsafe` is here, but for one call that writes back a file.
 #![allow(unsafe_code)]
 
+mod allocator;
+
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, setsid};
+
+pub use self::allocator::stay_under;
 
 /// Lifts the customary limit of 1,024 open files as far as is allowed.
 pub fn raise_open_file_limit() {
