@@ -52,7 +52,7 @@ whose cells are as large as at full size. The load average was 110 to 135. With 
 **Huge pages** were the surprise. A hundred processes take turns on each core, so every step begins by walking page tables, twice over in a virtual machine. But a huge page is resident
 as a whole, and handing back one free page splits it. Asking for them from the start would let the kernel fill every hole, up to the cap and beyond. So a node collapses its heap only while
 at most 4 MiB of it is free and it is 24 MiB below its cap, and otherwise trims as before. At first a refusal stood for a minute, and a quarter of the nodes went without: a call fails now and then,
-probably when the heap shrinks under it. It needs Linux 6.1.
+probably when the heap shrinks under it. It needs Linux 6.1. They were suspected of a peak of 62 MiB, which had [another cause](between-nodes.md#resident-memory-and-the-allocator).
 
 **LTO** takes the same CPU to build, but its last minutes are on one core. `CARGO_PROFILE_RELEASE_LTO=off` is for the impatient. The tests' profile does not have it.
 
