@@ -44,7 +44,7 @@ whose cells are as large as at full size. The load average was 110 to 135. With 
 | change | odd over even, when the even have it | when the odd have it | saves | |
 |---|--:|--:|--:|---|
 | the heap in huge pages | 1.25 | 0.86 (a first form, 36 nodes) | 13% or more | **kept** (99f804f) |
-| fat LTO, one codegen unit | 1.16 | 1.00 | 7% | **kept** |
+| fat LTO, one codegen unit | 1.16 | 1.00 | 7% | **kept**, as a profile |
 | thin LTO, one codegen unit | 1.11 | 1.06 | 2% | |
 | prefetching the neighbours' states and prices | 1.08 | 1.07 | under 1% | |
 | Reno in place of the machine's BBR | 1.10 | | 1% | |
@@ -54,7 +54,8 @@ as a whole, and handing back one free page splits it. Asking for them from the s
 at most 4 MiB of it is free and it is 24 MiB below its cap, and otherwise trims as before. At first a refusal stood for a minute, and a quarter of the nodes went without: a call fails now and then,
 probably when the heap shrinks under it. It needs Linux 6.1. They were suspected of a peak of 62 MiB, which had [another cause](between-nodes.md#resident-memory-and-the-allocator).
 
-**LTO** takes the same CPU to build, but its last minutes are on one core. `CARGO_PROFILE_RELEASE_LTO=off` is for the impatient. The tests' profile does not have it.
+**LTO** was first part of the release profile (d900e9a). But its last minutes are on one core: a rebuild after a small change took 4 minutes
+instead of about half of one, and a newcomer's first command waits for that too. So it is now `cargo build --profile production`.
 
 ## Another design: one plane of letters
 
