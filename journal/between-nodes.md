@@ -69,6 +69,8 @@ of `statm`. We compared both in one run on a busy machine, with the new trims sw
 The four restarted workers stayed under 43 MiB. At 3M vertices the peak was 53.9 MiB where it had been 58.4, but we stopped that run after 207 s, before its load ended. What the trims
 cost a node that stays above 48 MiB is not measured.
 
+**`VmHWM` can fall.** We saw it go from 58.4 to 54.2 MiB at a trim, and the benchmark reported 56.0 for the node that we saw at 59.9. So its peaks may be a few MiB low, and ours are samples too.
+
 **What did not help.** An idle worker is 6.2 MiB and an idle node with all three roles 10.0 MiB, nine tenths of it the program's
 own pages. Fat LTO with one codegen unit shrank the code from 9.6 to 8.7 MB and left those at 6.4 and 10.4 MiB (a few commits
 later), for a slower build. The kernel maps pages around each one that is touched, so what counts is how scattered the used code is.
