@@ -210,6 +210,17 @@ proptest! {
     }
 }
 
+/// A case that the test above draws only under some seeds.
+#[test]
+fn health_makes_no_allowance_for_rest() {
+    let mut crew = Crew::new(on_machines(22, 22), 0);
+    for (victim, pause_ms) in [(0, 1_500), (9, 1_300)] {
+        crew.kill(NodeId(victim));
+        crew.run_ms(pause_ms);
+        assert!(!crew.problems().is_empty() || crew.holders().values().all(|nodes| nodes.len() >= 3));
+    }
+}
+
 /// Every tenth node, or a run of them as in one rack.
 #[test]
 fn a_tenth_of_600_machines_leave_and_return_and_the_cluster_comes_to_rest() {
