@@ -110,6 +110,18 @@ run again on the new code. The simulation's checkers, faults and seeds are as th
 | The core's bound is tested on a grid with weights up to 30, not 3 (e55f4f6) | As strict | Fails with 24 misses, but by rounding alone: that grid is now solved exactly, with a bound of 0 and an error of 1e-14 |
 | No test has exact scores by waves (e55f4f6) | As strict: such graphs are now gathered, and that is tested in the least room | Not run |
 
+### The tests that changed after 499b04a
+
+| change | verdict | what was tried |
+|---|---|---|
+| Property tests draw from one seed (f131688) | **Looser** over many runs. Seed 4242 found a fault in health, mended in f72298a, which seed 1 does not find | That case is now a test of its own, and fails without the mend |
+| `disks_stay_bounded_under_endless_load` went from 158 turns to 251, failed, and went back after the mend (c5e2379, b6fde66) | The same updates and limits as before, but **looser** on the log: smaller records make that twice the bound, not three times | 251 turns pass, twice of twice. In the run that was traced the folder reached 49 MiB by turn 158 and 72 of the 96 by the end, as no result had expired yet. With so little to spare, it stays at 158 |
+| Room that a manual job reserved gives 429, not 507 (a1b999f) | As strict: 92db39b frees that room on purpose, and the same inserts are refused | |
+| `a_stream_is_whole_or_is_cut_off` cuts off 200,000 pairs, not 3 (a60cba1) | As strict: a short answer is now held back, and has to be 503 | |
+| A full table of producers may take 2.5 MiB, not 2, and `throng` has 50 s, not 30 (726b3ae, b0607aa) | Stricter: both are for 110,000 producers, not 40,000 | |
+| The storms' `scattered` graph is drawn anew (9e10a64) | As strict, and the grids and counts are stricter | The old graph passes on all the new grids |
+| Waves get 16 times the traffic, and need a bound below 0.25, not 1 (709354d) | Another workload, on which the bound says something. None now covers the bound with under 20 samples | |
+
 ## By hand
 
 The contract was also read line by line against real clusters of 1, 3 to 8 and 12 nodes, with raw sockets and Python's `urllib`, `requests` and
