@@ -51,6 +51,7 @@ Running more seeds of the same kind found nothing.
 | seed 2043 on 63fc3a7, and three more later | **The checker was wrong.** A client had closed up to 256 manual batches ahead, at 0.75 s a job, and the cluster was publishing steadily when its 120 s to heal ran out. The limit now grows by 2 s for each batch queued, and only while a result comes every 10 s. | |
 | seed 157, on a working copy just before d558ec9 | **A drain without end.** Three workers had no room for a fourth's cells, and the drain was accepted and then waited for ever. It is now called off, with an error. | `a_drain_is_stuck_only_if_the_other_workers_have_no_room` |
 | seeds 100202, 105874, 108816 and 112444 of 20,000, on 264af79 | **Claims passed a crowded node's room**, by up to 2%: a small graph's working memory grew with inserts that had not reserved it. See [room.md](room.md); fixed in 122f0e5. | an assertion after every job of `crates/matching/tests/room.rs` |
+| seed 303450 of 4,000, on 401cee6 | **A copy that never caught up.** Posted letters took a replay past the point from which it was [fetching ahead](catching-up.md), the sender dropped that stretch, and the fetch asked for it for ever. The twin published, and the status said so. A fetch now never starts before the letters that are wanted. | the seed, in `tests/seeds.rs` |
 
 **The change to the 120 s was reviewed** by someone who had not made it. The old limit was indeed wrong: no promise says that 256
 jobs take under 120 s. The first replacement (811e361) was looser than it had to be, as a cluster could stand still for ten

@@ -13,6 +13,12 @@ fn every_promise_is_kept() {
     assert_pass(0..60);
 }
 
+/// Its replay once went on asking, for ever, for letters that it had passed and that their sender had dropped.
+#[test]
+fn a_replay_that_overtakes_its_own_fetching_catches_up() {
+    assert_pass([303_450].into_iter());
+}
+
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = |thread_count| {

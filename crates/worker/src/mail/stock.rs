@@ -74,6 +74,8 @@ async fn fill(stock: &Outbox, shared: &Shared, handle: &CopyHandle, to: CellId, 
     };
     let mut next = Ask { bytes_max: bytes_max as u32, ..ask };
     loop {
+        // Posted letters may have taken the copy further meanwhile, and the sender may have dropped the older ones.
+        next.start = next.start.max(handle.inbox.wanted());
         let resent = ask_copy(shared, handle, to, next).await.unwrap_or_default();
         shared.hold().await;
         let last = resent.letters.last().map(|letter| letter.stamp);
