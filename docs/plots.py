@@ -1,4 +1,4 @@
-"""Draws the plots of BENCHMARKS.md from the figures in its tables: pip install matplotlib && python docs/plots.py"""
+"""Draws the plots of BENCHMARKS.md from the figures of its runs: pip install matplotlib && python docs/plots.py"""
 
 from pathlib import Path
 
@@ -10,6 +10,33 @@ plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False})
 
 def save(figure, name):
     figure.savefig(Path(__file__).with_name(name), metadata={"Date": None})
+
+
+def each_run():
+    runs = {  # the target, and each run's p99, in seconds
+        "baseline, dense": (0.5, [1.541, 0.981, 0.350]),
+        "dense": (0.5, [0.165, 0.208, 0.125, 0.153]),
+        "a tenth the size": (0.5, [0.123]),
+        "10,000 readers": (0.5, [0.143, 0.149]),
+        "a fault every 10 s": (2, [0.749]),
+        "150 ms delay": (2, [1.734, 1.752, 1.602]),
+        "3M updates/s": (2, [8.824]),
+        "hub (earlier commits)": (4, [1.74, 1.77, 0.84]),
+        "storms, with the delay": (4, [3.548, 3.475, 3.318]),
+        "all at once": (4, [3.512]),
+    }
+    figure, axes = plt.subplots(figsize=(8, 3.8), layout="constrained")
+    for row, (target_s, p99s_s) in enumerate(runs.values()):
+        colours = ["tab:blue" if p99_s <= target_s else "tab:red" for p99_s in p99s_s]
+        axes.scatter(p99s_s, [row] * len(p99s_s), color=colours, alpha=0.7)
+        axes.plot(target_s, row, "|", color="black", markersize=14)
+    axes.set(title="Freshness p99: a dot for each run, a bar for its target", xscale="log", xlabel="seconds")
+    ticks_s = [0.1, 0.2, 0.5, 1, 2, 4, 10]
+    axes.set_xticks(ticks_s, labels=ticks_s)
+    axes.set_yticks(range(len(runs)), labels=runs)
+    axes.minorticks_off()
+    axes.invert_yaxis()
+    save(figure, "freshness.svg")
 
 
 def scale():
@@ -30,4 +57,5 @@ def scale():
     save(figure, "scale.svg")
 
 
+each_run()
 scale()
