@@ -100,3 +100,10 @@ At ten times that size, at 2177b6c built with fat LTO, on a busy machine: 108M u
 
 That is 18 minutes, and not 30. An earlier try at 30 ran at the lowest priority on a machine with four times as much work as cores.
 It fell 30 s behind, and the benchmark dropped the rest of the stream after nine minutes. Its answers were correct.
+
+The same command with `--duration 30m --seed 8`, at 401cee6, on a busy machine: 180M updates, every answer correct, and a p99 of 0.65 s.
+
+| minutes | 0–10 | 10–20 | 20–30 |
+|---|--:|--:|--:|
+| all nodes' resident memory, mean, MiB | 1,482 | 1,457 | 1,438 |
+| disk, mean and most, MiB | 3,196, 5,401 | 3,242, 5,180 | 3,115, 5,144 |

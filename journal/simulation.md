@@ -74,6 +74,10 @@ We ran it again on the finished code, with new seeds (`roundhouse-sim --seed 100
 ledger. The 1,000 seeds of CI would not have found that. **On 122f0e5, with the fix, the same 20,000 pass**: 206 hours of cluster
 time, 1.9M batches and 18M requests.
 
+On 9158412, **9,999 of the 10,000 seeds from 300000 pass, and seed 304973 does not.** Its clients close 227 manual batches, with a delay of
+150 ms. Betweenness must publish each, at ten rounds a batch, and is at batch 223 and going steadily when the time to heal runs out. The
+simulation allows more time only for the matching's backlog. We have left both the limit and the ten rounds as they are.
+
 ## What it cannot see
 
 Resident memory, real sockets and the HTTP server under the routes, and whether `fsync` works. Its graphs have a few thousand
