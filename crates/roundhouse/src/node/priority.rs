@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::{BETWEENNESS, MATCHING, Plan};
-use rustix::process::{getpid, getsid};
 use tokio::time::sleep;
+
+use crate::system;
 
 /// As how many sessions all workers count together. They still get all the CPU that nobody else wants.
 const SESSIONS: f64 = 8.0;
@@ -32,7 +33,7 @@ pub(super) async fn lower_if_local_worker(plan: Arc<Plan>, id: NodeId) {
         let roles = plan.roles(id);
         !roles.log && !roles.gateway && plan.cluster().node(id).is_some_and(|node| node.address.starts_with("127."))
     };
-    if !is_local_worker(id) || getsid(None) != Ok(getpid()) {
+    if !is_local_worker(id) || !system::leads_its_session() {
         return;
     }
     let count = plan.cluster().present().filter(|node| is_local_worker(node.id)).count();

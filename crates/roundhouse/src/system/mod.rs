@@ -24,6 +24,13 @@ pub fn detach(command: &mut Command) -> &mut Command {
     unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) }
 }
 
+/// Whether this process was the first of its session, as it is after [`detach`].
+pub fn leads_its_session() -> bool {
+    // Not the `getsid` of rustix, which assumes that no session has the id 0. In a container, one often does.
+    // SAFETY: it takes a number and returns one.
+    u32::try_from(unsafe { libc::getsid(0) }) == Ok(std::process::id())
+}
+
 /// Makes resident memory follow the live heap. Call it before there is a second thread.
 ///
 /// By default glibc keeps a heap for each thread, and stops handing large blocks back once it has seen one freed.

@@ -75,17 +75,19 @@ impl Cluster {
         self.process_status(node, "VmHWM:").is_some() || self.process_status(node, "Threads:") > Some(1)
     }
 
-    /// Why a node that should be running is not. The cluster's folder may be out of the reader's reach.
-    fn last_words(&self, node: usize) -> String {
-        let output = fs::read_to_string(self.dir.path().join(format!("output/node-{node}.txt"))).unwrap_or_default();
-        let lines: Vec<&str> = output.lines().collect();
-        let status = fs::read_to_string(format!("/proc/{}/stat", self.nodes[node].pid));
-        let (count, last) = (self.nodes.len(), lines[lines.len().saturating_sub(60)..].join("\n"));
-        format!("node {node} of {count} has ended by itself, as {status:?}, after saying:\n{last}")
+    /// What each node said as it failed. The cluster's folder may be out of the reader's reach.
+    fn print_errors(&self) {
+        for node in 0..self.nodes.len() {
+            let output =
+                fs::read_to_string(self.dir.path().join(format!("output/node-{node}.txt"))).unwrap_or_default();
+            let error = output.rfind(" ERROR ").map_or("", |start| &output[start..]);
+            let state = if self.is_running(node) { "runs" } else { "has ended" };
+            eprintln!("node {node} {state}.{}", Vec::from_iter(error.lines().take(2)).join(" "));
+        }
     }
 
     pub fn signal(&self, node: usize, signal: Signal) {
-        assert!(self.is_running(node), "{}", self.last_words(node));
+        assert!(self.is_running(node), "node {node} has ended by itself");
         kill_process(Pid::from_raw(self.nodes[node].pid as i32).unwrap(), signal).unwrap();
     }
 
@@ -97,8 +99,13 @@ impl Cluster {
 
     /// Runs a node's `command`.
     pub fn restart(&mut self, node: usize) {
-        let command = &self.nodes[node].command;
-        let child = Command::new(&command[0]).args(&command[1..]).stdin(Stdio::null()).spawn().unwrap();
+        self.restart_under(&[], node);
+    }
+
+    /// Has the program `wrapper`, with its flags, run a node's `command`.
+    pub fn restart_under(&mut self, wrapper: &[&str], node: usize) {
+        let mut words = wrapper.iter().copied().chain(self.nodes[node].command.iter().map(String::as_str));
+        let child = Command::new(words.next().unwrap()).args(words).stdin(Stdio::null()).spawn().unwrap();
         self.nodes[node].pid = child.id();
         self.processes[node] = Process::new(child.id() as i32).ok();
         self.restarted.push(child);
@@ -114,8 +121,7 @@ impl Cluster {
 
     /// Checks that every node is running, and has never passed its cap. Returns the highest peak.
     pub fn check_memory(&self) -> u64 {
-        let peak_kib =
-            |node| self.process_status(node, "VmHWM:").unwrap_or_else(|| panic!("{}", self.last_words(node)));
+        let peak_kib = |node| self.process_status(node, "VmHWM:").expect("a node has ended by itself");
         let peaks_kib: Vec<u64> = (0..self.nodes.len()).map(peak_kib).collect();
         assert!(peaks_kib.iter().all(|&peak_kib| peak_kib <= MEMORY_KIB_MAX), "peaks in KiB: {peaks_kib:?}");
         peaks_kib.into_iter().max().unwrap()
@@ -152,11 +158,12 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        roundhouse("down", self.dir.path());
-        self.restarted.iter_mut().for_each(|child| drop(child.wait()));
         if std::thread::panicking() {
+            self.print_errors();
             self.dir.disable_cleanup(true);
             eprintln!("the cluster's folder is kept: {}", self.dir.path().display());
         }
+        roundhouse("down", self.dir.path());
+        self.restarted.iter_mut().for_each(|child| drop(child.wait()));
     }
 }

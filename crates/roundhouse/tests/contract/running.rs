@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::process::Command;
 
 use roundhouse_workload::Workload;
 
@@ -69,6 +70,22 @@ fn all_that_was_acknowledged_survives_a_stop_and_the_death_of_every_node() {
         }
         cluster.down();
     }
+}
+
+/// There its session has no id, and it is process 1. Nine nodes have some that are only workers.
+#[test]
+fn a_command_runs_in_a_container() {
+    let container = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child"];
+    if !Command::new(container[0]).args(&container[1..]).arg("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("not tested: this user cannot make a namespace of processes");
+    }
+    let (mut cluster, mut model) = (Cluster::new(9, ""), Model::default());
+    model.save(cluster.gateway(0), &Workload::dense(3_000, 7).load(usize::MAX));
+    cluster.kill(0..9);
+    (0..9).for_each(|node| cluster.restart_under(&container, node));
+    cluster.await_health();
+    model.check(cluster.gateway(1));
+    cluster.down();
 }
 
 #[test]
