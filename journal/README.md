@@ -71,7 +71,7 @@ written before any code, and P1 to P8 are [the contract's promises](../docs/cont
 | [simulation](simulation.md) | whole clusters from a seed, and the bugs that they showed |
 | [outside-checker](outside-checker.md) | judging a record in which some outcomes are unknown |
 | [real-machines](real-machines.md) | power loss on real machines |
-| [a-node-that-ended](a-node-that-ended.md) | one failure of a test that we could not repeat |
+| [a-node-that-ended](a-node-that-ended.md) | a failure that looked like a rare race, and was a session without an id |
 | [workloads](workloads.md) | graphs and streams that do not flatter the engine |
 | [measuring](measuring.md) | measuring without disturbing |
 | [peers](peers.md) | making the peers as strong as they can be |
