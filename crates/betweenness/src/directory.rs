@@ -1,8 +1,9 @@
 //! The vertices that a cell is the home of: their degrees, and their places in the order.
 
-use std::io::{self, Read, Write};
+use std::io;
 
 use bytemuck::{Pod, Zeroable};
+use roundhouse_rounds::{Loader, Saver};
 
 use crate::layout::Layout;
 use crate::link::{Link, Record, Rounds};
@@ -158,11 +159,11 @@ impl Directory {
         self.table.retain(|resident| resident.degree > 0);
     }
 
-    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        self.table.save(out)
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        self.table.save(saver)
     }
 
-    pub fn load(layout: Layout, saved: &mut dyn Read) -> io::Result<Self> {
-        Ok(Self { layout, table: Table::load(HASHED_SHELVES, saved)? })
+    pub fn load(layout: Layout, loader: &mut Loader) -> io::Result<Self> {
+        Ok(Self { layout, table: Table::load(HASHED_SHELVES, loader)? })
     }
 }

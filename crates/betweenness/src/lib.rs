@@ -50,7 +50,6 @@ mod queue;
 mod ranking;
 mod regions;
 mod room;
-mod saved;
 mod share;
 mod store;
 mod summary;

@@ -2,13 +2,17 @@
 
 use std::io::{self, Read, Write};
 
+use roundhouse_rounds::{Format, Loader, Saver};
+
+use crate::Summary;
 use crate::directory::Directory;
 use crate::layout::Layout;
 use crate::ranking::Ranked;
 use crate::regions::Regions;
 use crate::room::Shape;
 use crate::store::Store;
-use crate::{Summary, saved};
+
+const FORMAT: Format = *b"routes/1";
 
 pub(crate) struct Share {
     pub layout: Layout,
@@ -41,21 +45,25 @@ impl Share {
     }
 
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        saved::write(out, &self.summary)?;
-        saved::write(out, &self.shape)?;
-        saved::write(out, &[self.patience, u64::from(self.regions.is_some())])?;
-        saved::write_list(out, &self.ranking)?;
-        self.store.save(out)?;
-        self.directory.save(out)?;
-        self.regions.iter().try_for_each(|regions| regions.save(out))
+        let mut saver = Saver::new(out, FORMAT)?;
+        saver.record(self.summary)?;
+        saver.record(self.shape)?;
+        saver.record([self.patience, u64::from(self.regions.is_some())])?;
+        saver.list(&self.ranking)?;
+        self.store.save(&mut saver)?;
+        self.directory.save(&mut saver)?;
+        self.regions.iter().try_for_each(|regions| regions.save(&mut saver))?;
+        saver.finish()
     }
 
     pub fn load(layout: Layout, saved: &mut dyn Read) -> io::Result<Self> {
-        let (summary, shape) = (saved::read(saved)?, saved::read(saved)?);
-        let [patience, has_regions]: [u64; 2] = saved::read(saved)?;
-        let (ranking, store) = (saved::read_list(saved)?, Store::load(layout, saved)?);
-        let directory = Directory::load(layout, saved)?;
-        let regions = if has_regions == 1 { Some(Regions::load(layout, saved)?) } else { None };
+        let mut loader = Loader::new(saved, FORMAT)?;
+        let (summary, shape) = (loader.record()?, loader.record()?);
+        let [patience, has_regions]: [u64; 2] = loader.record()?;
+        let (ranking, store) = (loader.list()?, Store::load(layout, &mut loader)?);
+        let directory = Directory::load(layout, &mut loader)?;
+        let regions = if has_regions == 1 { Some(Regions::load(layout, &mut loader)?) } else { None };
+        loader.finish()?;
         Ok(Self { layout, store, directory, regions, summary, shape, ranking, patience })
     }
 }

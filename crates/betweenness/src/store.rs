@@ -3,10 +3,11 @@
 //! This is the only state that cannot be worked out again. Changes are marked in place, so that deletions, for which no
 //! room is reserved, take none.
 
-use std::io::{self, Read, Write};
+use std::io;
 
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::{Op, Update, mix};
+use roundhouse_rounds::{Loader, Saver};
 use rustc_hash::FxHashMap;
 
 use crate::layout::Layout;
@@ -168,12 +169,12 @@ impl Store {
         });
     }
 
-    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        self.table.save(out)
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        self.table.save(saver)
     }
 
-    pub fn load(layout: Layout, saved: &mut dyn Read) -> io::Result<Self> {
-        Ok(Self { table: Table::load(HASHED_SHELVES, saved)?, ..Self::new(layout) })
+    pub fn load(layout: Layout, loader: &mut Loader) -> io::Result<Self> {
+        Ok(Self { table: Table::load(HASHED_SHELVES, loader)?, ..Self::new(layout) })
     }
 }
 

@@ -3,11 +3,10 @@
 //! A hash map doubles when it grows, and a B-tree runs half empty. Here records lie sorted in many short lists, each of
 //! which grows by a sixteenth at a time. The caller says which list, or *shelf*, a key is on.
 
-use std::io::{self, Read, Write};
+use std::io;
 
 use bytemuck::Pod;
-
-use crate::saved;
+use roundhouse_rounds::{Loader, Saver};
 
 /// How many shelves a table has whose keys are spread by hash. An insert then moves a few kilobytes at most.
 pub(crate) const HASHED_SHELVES: usize = 256;
@@ -111,12 +110,12 @@ impl<T: Keyed> Table<T> {
         self.len = self.shelves.iter().map(Vec::len).sum();
     }
 
-    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        self.shelves.iter().try_for_each(|shelf| saved::write_list(out, shelf))
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        self.shelves.iter().try_for_each(|shelf| saver.list(shelf))
     }
 
-    pub fn load(shelf_count: usize, saved: &mut dyn Read) -> io::Result<Self> {
-        let mut shelves = (0..shelf_count).map(|_| saved::read_list(saved)).collect::<io::Result<Vec<_>>>()?;
+    pub fn load(shelf_count: usize, loader: &mut Loader) -> io::Result<Self> {
+        let mut shelves = (0..shelf_count).map(|_| loader.list()).collect::<io::Result<Vec<_>>>()?;
         shelves.shrink_to_fit();
         Ok(Self { len: shelves.iter().map(Vec::len).sum(), shelves })
     }

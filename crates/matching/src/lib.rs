@@ -77,7 +77,6 @@
 
 mod budget;
 mod cell;
-mod checkpoint;
 mod cover;
 mod forecast;
 mod gather;

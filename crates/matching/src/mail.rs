@@ -4,6 +4,7 @@
 //! line followed by those addressed to the peer, in runs of one kind: a tag, a length, and the records. A broadcast
 //! that is too large to copy for each peer takes the addressed runs along in *envelopes*, which only their peer opens.
 
+use bytemuck::{bytes_of, pod_read_unaligned};
 use bytes::Bytes;
 
 use crate::layout::{Layout, Position, Side};
@@ -45,11 +46,9 @@ impl Runs {
             self.bytes.push(tag::<T>(side));
             self.bytes.extend([0; RUN_HEAD_BYTES - 1]);
         }
-        let start = self.bytes.len();
-        self.bytes.resize(start + T::BYTES, 0);
-        record.write(&mut self.bytes[start..]);
+        self.bytes.extend_from_slice(bytes_of(&record));
         let run_bytes = (self.bytes.len() - self.head - RUN_HEAD_BYTES) as u32;
-        run_bytes.write(&mut self.bytes[self.head + 1..self.head + RUN_HEAD_BYTES]);
+        self.bytes[self.head + 1..self.head + RUN_HEAD_BYTES].copy_from_slice(bytes_of(&run_bytes));
     }
 }
 
@@ -211,7 +210,9 @@ impl Inbox {
     /// The records of one kind from one line, with their senders, in the senders' order.
     pub fn with_senders<T: Record>(&self, side: Side) -> impl Iterator<Item = (Position, T)> {
         let runs = self.runs::<T>(side);
-        runs.flat_map(|(sender, run)| run.chunks_exact(T::BYTES).map(move |record| (sender, T::read(record))))
+        runs.flat_map(|(sender, run)| {
+            run.chunks_exact(T::BYTES).map(move |record| (sender, pod_read_unaligned(record)))
+        })
     }
 
     /// The records of one kind from one line, in the senders' order.
@@ -236,7 +237,10 @@ impl Inbox {
             let runs = std::iter::from_fn(move || {
                 let head = rest.split_off(..RUN_HEAD_BYTES)?;
                 let is_opened = head[0] == (ENVELOPE << 1) | side as u8 && rest[0] == self.here[side];
-                Some((head[0], rest.split_off(..if is_opened { 1 } else { u32::read(&head[1..]) as usize })?))
+                Some((
+                    head[0],
+                    rest.split_off(..if is_opened { 1 } else { pod_read_unaligned::<u32>(&head[1..]) as usize })?,
+                ))
             });
             runs.filter(move |&(found, _)| found == tag::<T>(side)).map(move |(_, run)| (sender, run))
         })

@@ -26,8 +26,10 @@
 
 mod lockstep;
 mod measure;
+mod saved;
 mod view;
 
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Ramp, Setup, Slope, Step};
+pub use saved::{Format, Loader, Saver, ensure};
 pub use view::{Change, Key, View};

@@ -73,7 +73,7 @@ pub trait Cell: Send {
     /// empty, and all the job's updates have been applied.
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step;
 
-    /// Writes the cell out between two jobs, as a stream. Equal histories give equal bytes.
+    /// Writes the cell out between two jobs, as a [`Saver`](crate::Saver)'s stream. Equal histories give equal bytes.
     fn save(&self, out: &mut dyn Write) -> io::Result<()>;
 
     /// The inserts that would make its share of the graph again, between two jobs. Backups are made of them.

@@ -1,13 +1,13 @@
 //! What is kept of a contracted region: the edges that are left, and a tape that turns their flows into scores.
 
-use std::io::{self, Read, Write};
+use std::io;
 
 use bytemuck::{Pod, Zeroable};
+use roundhouse_rounds::{Loader, Saver};
 
 use super::eliminate::{Region, Standing};
 use crate::count::Count;
 use crate::flow::Flow;
-use crate::saved;
 
 const UNUSED: u32 = u32::MAX;
 
@@ -179,16 +179,16 @@ impl Contraction {
         self.feeds.iter().map(fed).collect()
     }
 
-    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        saved::write_list(out, &self.output)?;
-        saved::write_list(out, &self.splits)?;
-        saved::write_list(out, &self.feeds)?;
-        saved::write(out, &self.slot_count)
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        saver.list(&self.output)?;
+        saver.list(&self.splits)?;
+        saver.list(&self.feeds)?;
+        saver.record(self.slot_count)
     }
 
-    pub fn load(saved: &mut dyn Read) -> io::Result<Self> {
-        let output: Vec<Shortcut> = saved::read_list(saved)?;
-        let (splits, feeds) = (saved::read_list(saved)?, saved::read_list(saved)?);
-        Ok(Self { output_count: output.len(), output, splits, feeds, slot_count: saved::read(saved)? })
+    pub fn load(loader: &mut Loader) -> io::Result<Self> {
+        let output: Vec<Shortcut> = loader.list()?;
+        let (splits, feeds) = (loader.list()?, loader.list()?);
+        Ok(Self { output_count: output.len(), output, splits, feeds, slot_count: loader.record()? })
     }
 }

@@ -11,9 +11,10 @@ mod contraction;
 mod eliminate;
 mod tree;
 
-use std::io::{self, Read, Write};
+use std::io;
 
 use bytemuck::{Pod, Zeroable};
+use roundhouse_rounds::{Loader, Saver};
 
 pub(crate) use contraction::Shortcut;
 
@@ -24,7 +25,6 @@ use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 use crate::link::Link;
 use crate::order::Place;
-use crate::saved;
 use crate::store::Store;
 use crate::table::{HASHED_SHELVES, Keyed, Table, grow};
 
@@ -280,22 +280,22 @@ impl Regions {
         self.tree.expand(flows, credit);
     }
 
-    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        saved::write(out, &self.cut)?;
-        self.members.save(out)?;
-        self.roads.save(out)?;
-        self.tree.save(out)
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        saver.record(self.cut)?;
+        self.members.save(saver)?;
+        self.roads.save(saver)?;
+        self.tree.save(saver)
     }
 
-    pub fn load(layout: Layout, saved: &mut dyn Read) -> io::Result<Self> {
-        let cut: Cut = saved::read(saved)?;
-        let (members, roads) = (Table::load(HASHED_SHELVES, saved)?, Table::load(cut.leaves as usize, saved)?);
+    pub fn load(layout: Layout, loader: &mut Loader) -> io::Result<Self> {
+        let cut: Cut = loader.record()?;
+        let (members, roads) = (Table::load(HASHED_SHELVES, loader)?, Table::load(cut.leaves as usize, loader)?);
         Ok(Self {
             cut,
             layout,
             members,
             roads,
-            tree: Tree::load(cut.leaves as usize, saved)?,
+            tree: Tree::load(cut.leaves as usize, loader)?,
             is_new: false,
             has_overflowed: false,
         })

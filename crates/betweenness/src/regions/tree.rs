@@ -1,12 +1,13 @@
 //! The nested regions of one cell. Each is contracted from the outputs of its parts, and only when one has changed.
 
-use std::io::{self, Read, Write};
+use std::io;
 use std::ops::Range;
+
+use roundhouse_rounds::{Loader, Saver};
 
 use super::contraction::{Contraction, Shortcut};
 use super::eliminate::Standing;
 use crate::flow::Flow;
-use crate::saved;
 
 /// A region has up to two parts. With four, a small batch redoes a quarter more, as the top regions are larger.
 const FAN_BITS: usize = 1;
@@ -132,17 +133,17 @@ impl Tree {
         }
     }
 
-    pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         self.levels.iter().flatten().try_for_each(|node| {
-            saved::write(out, &u8::from(node.is_current))?;
-            node.contraction.save(out)
+            saver.record(u8::from(node.is_current))?;
+            node.contraction.save(saver)
         })
     }
 
-    pub fn load(leaf_count: usize, saved: &mut dyn Read) -> io::Result<Self> {
+    pub fn load(leaf_count: usize, loader: &mut Loader) -> io::Result<Self> {
         let mut tree = Self::new(leaf_count);
         for node in tree.levels.iter_mut().flatten() {
-            *node = Node { is_current: saved::read::<u8>(saved)? == 1, contraction: Contraction::load(saved)? };
+            *node = Node { is_current: loader.record::<u8>()? == 1, contraction: Contraction::load(loader)? };
         }
         Ok(tree)
     }

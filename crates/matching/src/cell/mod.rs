@@ -9,9 +9,8 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use roundhouse_model::{CellId, Coin, Round, Update};
-use roundhouse_rounds::{Cell, Moment, Step, View};
+use roundhouse_rounds::{Cell, Format, Loader, Moment, Saver, Step, View};
 
-use crate::checkpoint::{Loader, Saver};
 use crate::forecast::Weather;
 use crate::homes::{self, Lookups};
 use crate::mail::{Inbox, Outbox};
@@ -22,6 +21,8 @@ use crate::storm::{Grants, Notes};
 use crate::tally::{Heard, Tally};
 use crate::verdict::Agreed;
 use crate::{Matching, news};
+
+const FORMAT: Format = *b"match/14";
 
 /// What a cell keeps for the length of one job.
 #[derive(Default)]
@@ -57,7 +58,7 @@ impl MatchingCell {
     }
 
     pub fn load(measure: Matching, cell: CellId, saved: &mut dyn Read) -> io::Result<Self> {
-        let (mut cell, mut loader) = (Self::new(measure, cell), Loader::new(saved)?);
+        let (mut cell, mut loader) = (Self::new(measure, cell), Loader::new(saved, FORMAT)?);
         (cell.agreed, cell.forest) = loader.small()?;
         cell.store.load(&mut loader)?;
         loader.finish().map(|()| cell)
@@ -156,7 +157,7 @@ impl Cell for MatchingCell {
     }
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        let mut saver = Saver::new(out)?;
+        let mut saver = Saver::new(out, FORMAT)?;
         saver.small(&(&self.agreed, &self.forest))?;
         self.store.save(&mut saver)?;
         saver.finish()

@@ -44,7 +44,7 @@ pub fn relay(seating: &Seating, edges: u64, line_bytes: usize, inbox: &Inbox, ou
         if !trusted && edge.ends().contains(&End::Asked) {
             continue;
         }
-        if chooser == End::Asked && vetoed.binary_search(&edge.chooser).is_ok() {
+        if chooser == End::Asked && vetoed.binary_search(&{ edge.chooser }).is_ok() {
             edge.notes = Sampled::pack_notes(edge.role(), [End::Taken, chosen]);
         }
         if edge.seat == Sampled::UNSEATED {

@@ -4,8 +4,9 @@
 
 use std::io;
 
+use roundhouse_rounds::{Loader, Saver};
+
 use super::{Slot, refill};
-use crate::checkpoint::{Loader, Saver};
 
 #[derive(Default)]
 pub struct Marks {
@@ -140,13 +141,13 @@ impl Marks {
     }
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.words(&[self.count, self.cursor])?;
-        if self.count == 0 { Ok(()) } else { saver.words(&self.words) }
+        saver.records(&[self.count, self.cursor])?;
+        if self.count == 0 { Ok(()) } else { saver.records(&self.words) }
     }
 
     /// Reads saved marks into these, which must be empty and have been resized as those were.
     pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
-        (self.count, self.cursor) = (loader.word()?, loader.word()?);
+        (self.count, self.cursor) = (loader.record()?, loader.record()?);
         if self.count == 0 { Ok(()) } else { loader.fill(&mut self.words) }
     }
 }

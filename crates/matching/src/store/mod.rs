@@ -19,6 +19,7 @@ mod vertices;
 use std::io;
 
 use roundhouse_model::CellId;
+use roundhouse_rounds::{Loader, Saver};
 use serde::{Deserialize, Serialize};
 
 pub use adjacency::{Adjacency, Flag, Link};
@@ -32,7 +33,6 @@ pub use table::Table;
 pub use vertices::Vertices;
 
 use crate::budget::Contents;
-use crate::checkpoint::{Loader, Saver};
 use crate::layout::{Layout, Position, Side};
 use crate::summary::digest_term;
 

@@ -4,8 +4,8 @@ use std::io;
 use std::ops::{Index, IndexMut};
 
 use prefetch_index::prefetch_index;
+use roundhouse_rounds::{Loader, Saver};
 
-use crate::checkpoint::{Loader, Saver};
 use crate::word::Word;
 
 const PAGE_LEN: usize = 512;
@@ -68,12 +68,12 @@ impl<T: Word + Default> Paged<T> {
     }
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.word(self.len)?;
-        self.pages.iter().zip(page_lens(self.len)).try_for_each(|(page, len)| saver.words(&page[..len]))
+        saver.record(self.len)?;
+        self.pages.iter().zip(page_lens(self.len)).try_for_each(|(page, len)| saver.records(&page[..len]))
     }
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
-        let (len, mut pages) = (loader.word::<u32>()?, Vec::new());
+        let (len, mut pages) = (loader.record::<u32>()?, Vec::new());
         for page_len in page_lens(len) {
             let mut page = Box::new([T::default(); PAGE_LEN]);
             loader.fill(&mut page[..page_len])?;

@@ -2,9 +2,10 @@
 
 use std::io;
 
+use roundhouse_rounds::Saver;
+
 use super::Slot;
 use super::marks::Marks;
-use crate::checkpoint::Saver;
 
 /// The work that is waiting on one side's vertices.
 #[derive(Default)]

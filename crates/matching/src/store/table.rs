@@ -6,12 +6,12 @@
 use std::io;
 
 use roundhouse_model::Coin;
+use roundhouse_rounds::{Loader, Saver, ensure};
 
 use super::index::Index;
 use super::marks::{Gaps, Marks};
 use super::paged::Paged;
 use super::{BUNCH, Price, Prices, SLOTS_MAX, Slot, State, refill};
-use crate::checkpoint::{Loader, Saver, ensure};
 
 /// Counts over one side's records, from which the vertex covers are added up.
 #[derive(Clone, Copy, Default)]

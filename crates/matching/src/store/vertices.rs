@@ -3,11 +3,11 @@
 use std::io;
 
 use roundhouse_model::Coin;
+use roundhouse_rounds::{Loader, Saver, ensure};
 
 use super::marks::Marks;
 use super::queues::Queues;
 use super::{Adjacency, BUNCH, Link, Price, SLOTS_MAX, Slot, State, Table};
-use crate::checkpoint::{Loader, Saver, ensure};
 use crate::layout::Side;
 
 /// The marks grow by this many slots at a time.

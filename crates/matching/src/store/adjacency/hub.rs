@@ -4,8 +4,9 @@
 
 use std::io;
 
+use roundhouse_rounds::{Loader, Saver, ensure};
+
 use super::Link;
-use crate::checkpoint::{Loader, Saver, ensure};
 use crate::store::Slot;
 
 const LEAF_LEN_MAX: usize = 400;
@@ -103,18 +104,18 @@ impl Hub {
     }
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.words(&[self.slot, self.leaves.len() as u32])?;
+        saver.records(&[self.slot, self.leaves.len() as u32])?;
         for leaf in &self.leaves {
-            saver.words(&[leaf.floor, leaf.links.len() as u32])?;
-            saver.words(&leaf.links)?;
+            saver.records(&[leaf.floor, leaf.links.len() as u32])?;
+            saver.records(&leaf.links)?;
         }
         Ok(())
     }
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
-        let mut hub = Self { slot: loader.word()?, len: 0, leaves: Vec::new() };
-        for _ in 0..loader.word::<u32>()? {
-            let (floor, len) = (loader.word()?, loader.word::<u32>()?);
+        let mut hub = Self { slot: loader.record()?, len: 0, leaves: Vec::new() };
+        for _ in 0..loader.record::<u32>()? {
+            let (floor, len) = (loader.record()?, loader.record::<u32>()?);
             ensure((1..=LEAF_LEN_MAX).contains(&(len as usize)), "a leaf is empty or too long")?;
             let mut links = vec![Link::default(); len as usize];
             loader.fill(&mut links)?;

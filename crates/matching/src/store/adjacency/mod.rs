@@ -22,11 +22,11 @@ use hub::{Hub, Leaf};
 use link::position;
 pub use link::{Flag, Link};
 use prefetch_index::prefetch_index;
+use roundhouse_rounds::{Loader, Saver};
 use slab::{LIST_LEN_MAX, ROOMS, Slab, slab_for};
 
 use super::Slot;
 use super::paged::Paged;
-use crate::checkpoint::{Loader, Saver};
 
 /// A smaller hub becomes a list again. The gap up to the longest list keeps a vertex from changing at every update.
 const HUB_LEN_MIN: usize = 192;
@@ -330,14 +330,14 @@ impl Adjacency {
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         self.heads.save(saver)?;
         self.slabs.iter().try_for_each(|slab| slab.save(saver))?;
-        saver.word(self.hubs.len() as u32)?;
+        saver.record(self.hubs.len() as u32)?;
         self.hubs.iter().try_for_each(|hub| hub.save(saver))
     }
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
         let mut loaded = Self { heads: Paged::load(loader)?, ..Self::default() };
         loaded.slabs.iter_mut().try_for_each(|slab| slab.load(loader))?;
-        loaded.hubs = (0..loader.word::<u32>()?).map(|_| Hub::load(loader)).collect::<io::Result<_>>()?;
+        loaded.hubs = (0..loader.record::<u32>()?).map(|_| Hub::load(loader)).collect::<io::Result<_>>()?;
         loaded.lone_count = loaded.heads.pages_mut().flatten().filter(|head| head.is_link()).count() as u64;
         Ok(loaded)
     }

@@ -4,8 +4,9 @@
 
 use std::io;
 
+use roundhouse_rounds::{Loader, Saver, ensure};
+
 use super::Link;
-use crate::checkpoint::{Loader, Saver, ensure};
 use crate::store::{SLOTS_MAX, Slot};
 
 /// How many links the lists of each slab have room for.
@@ -115,13 +116,13 @@ impl Slab {
     }
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.word(self.count)?;
-        self.pages.iter().try_for_each(|page| saver.words(page))
+        saver.record(self.count)?;
+        self.pages.iter().try_for_each(|page| saver.records(page))
     }
 
     /// Reads what [`Slab::save`] wrote into this slab, which must be new.
     pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
-        self.count = loader.word()?;
+        self.count = loader.record()?;
         ensure(self.count <= SLOTS_MAX, "a slab has too many lists")?;
         let words = self.count as usize * self.list_words;
         for start in (0..words).step_by(self.page_words()) {
