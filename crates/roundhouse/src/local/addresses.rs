@@ -33,12 +33,12 @@ pub struct Block {
 impl Block {
     /// Claims a free block for the cluster in `dir`.
     pub fn claim(dir: &Path) -> Result<Self> {
-        let lock = lock_claims().ok();
+        let _lock = lock_claims();
         let count = SUBNETS.len() as u32 / SUBNETS_PER_BLOCK;
         let first = roundhouse_machine::random() as u32 % count;
         let blocks = (first..first + count).map(|block| SUBNETS.start + block % count * SUBNETS_PER_BLOCK);
         let mut free = blocks.map(|first_subnet| Self { first_subnet }).filter(|block| !block.is_in_use());
-        free.find(|block| lock.is_none() || block.link(dir)).context("no loopback addresses are free")
+        free.find(|block| block.link(dir)).context("no loopback addresses are free")
     }
 
     /// The block that `cluster` was given.
@@ -77,12 +77,13 @@ impl Block {
         Path::new(CLAIMS).join(self.address(0).ip().to_string())
     }
 
+    /// Says whether no other folder has the block. Where claims cannot be written, that is all that can be known.
     fn link(self, dir: &Path) -> bool {
         let claim = self.claim_path();
         if claim.try_exists().is_ok_and(|leads_somewhere| !leads_somewhere) {
             let _none_or_not_ours = fs::remove_file(&claim);
         }
-        symlink(dir, claim).is_ok()
+        !symlink(dir, claim).is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists)
     }
 }
 
