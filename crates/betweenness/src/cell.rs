@@ -13,6 +13,7 @@ use crate::job::{self, Ending};
 use crate::link::{Link, Mailbox, Rounds};
 use crate::ranking;
 use crate::share::Share;
+use crate::store::Road;
 
 /// A job owns the cell's share while it runs.
 type Job = Rounds<'static, (Share, Ending)>;
@@ -62,8 +63,7 @@ impl Cell for RoutesCell {
     }
 
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
-        let stored = self.resting.as_ref().expect("a cell is read between jobs").store.table().iter();
-        let present = stored.filter(|edge| edge.weight > 0);
-        Box::new(present.map(|edge| Update { weight: edge.weight, ..Update::insert(edge.a, edge.b) }))
+        let roads = self.resting.as_ref().expect("a cell is read between jobs").store.roads();
+        Box::new(roads.map(|Road { ends: [a, b], weight }| Update { weight, ..Update::insert(a, b) }))
     }
 }

@@ -83,6 +83,11 @@ impl Directory {
         &self.table
     }
 
+    /// Adds a vertex whose degree is known.
+    pub fn insert(&mut self, vertex: u64, degree: u32) {
+        self.table.entry(self.layout.shelf(vertex), Resident { id: vertex, degree, place: Place::NONE });
+    }
+
     pub fn set_place(&mut self, vertex: u64, place: Place) {
         self.table.get_mut(self.layout.shelf(vertex), vertex).expect("a vertex is known at its home").place = place;
     }

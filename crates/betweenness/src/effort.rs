@@ -18,6 +18,8 @@ pub struct Effort {
     pub visits_per_cell: u64,
     /// The most pairs that are drawn in a small world.
     pub pairs_max: u64,
+    /// A cell that has no more than an even share of this many edges sends them all in a job's first exchange.
+    pub small_edges_max: u64,
     /// A graph of more edges is not gathered even if there is room. It lets the slower ways be tried on graphs whose exact
     /// scores are known.
     pub gathered_edges_max: u64,
@@ -37,6 +39,7 @@ impl Effort {
         samples_max: 32_768,
         visits_per_cell: 100_000_000,
         pairs_max: 1_000_000,
+        small_edges_max: 2_048,
         gathered_edges_max: u64::MAX,
         rim_hops_max: 48,
         sent_bytes_per_cell: 128 << 20,

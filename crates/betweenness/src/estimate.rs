@@ -10,7 +10,6 @@ pub(crate) const EXACT_VERTICES_MAX: u64 = 4_096;
 const SOURCES_MIN: u64 = 16;
 
 /// The result of a search. All cells have the same figures, and one has the ranking.
-#[derive(Default)]
 pub(crate) struct Estimate {
     pub ranking: Vec<Ranked>,
     pub samples: u64,

@@ -86,7 +86,12 @@ impl Best {
         let (mut kept, sent) = if link.me == RANKING_CELL.index() { (self, nothing) } else { (nothing, self) };
         let records = sent.0.into_iter().map(|ranked| (RANKING_CELL.index(), ranked));
         link.shuffle(records, |_, ranked: Ranked| kept.offer(ranked.vertex, ranked.score)).await;
-        let mut ranking = kept.0.into_sorted_vec();
+        kept.into_ranking()
+    }
+
+    /// The best first.
+    pub fn into_ranking(self) -> Vec<Ranked> {
+        let mut ranking = self.0.into_sorted_vec();
         ranking.shrink_to_fit();
         ranking
     }

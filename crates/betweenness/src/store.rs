@@ -14,6 +14,22 @@ use crate::layout::Layout;
 use crate::table::{HASHED_SHELVES, Keyed, Table};
 
 /// An edge, with the lower id first.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(4))]
+pub(crate) struct Road {
+    pub ends: [u64; 2],
+    pub weight: u32,
+}
+
+impl Keyed for Road {
+    type Key = [u64; 2];
+
+    fn key(&self) -> [u64; 2] {
+        self.ends
+    }
+}
+
+/// The same in a store, with what has happened to it.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Stored {
@@ -36,6 +52,10 @@ impl Keyed for Stored {
 }
 
 impl Stored {
+    pub fn road(&self) -> Road {
+        Road { ends: [self.a, self.b], weight: self.weight }
+    }
+
     /// What the changes since the last job have added to the degree of each end.
     pub fn degree_change(&self) -> i32 {
         i32::from(self.weight > 0) - i32::from(self.was_present)
@@ -104,6 +124,11 @@ impl Store {
 
     pub fn table(&self) -> &Table<Stored> {
         &self.table
+    }
+
+    /// The edges that have not been deleted.
+    pub fn roads(&self) -> impl Iterator<Item = Road> {
+        self.table.iter().filter(|edge| edge.weight > 0).map(Stored::road)
     }
 
     pub fn apply(&mut self, update: Update) {

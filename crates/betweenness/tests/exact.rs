@@ -2,6 +2,7 @@
 
 mod support;
 
+use roundhouse_betweenness::Effort;
 use roundhouse_model::{Coin, Op, Update};
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Route};
@@ -31,8 +32,12 @@ fn check(routes: Vec<Route>, rows: u16, columns: u16) -> Published {
 
 #[test]
 fn random_batches_with_every_kind_of_update() {
-    for (seed, (rows, columns)) in (0..12).zip([(1, 1), (1, 3), (2, 3), (4, 5)].into_iter().cycle()) {
-        let (mut rig, mut network) = (Rig::new(measure(rows, columns, seed)), Network::default());
+    let grids = (0..12).zip([(1, 1), (1, 3), (2, 3), (4, 5)].into_iter().cycle());
+    // Always in one exchange, never, and by turns.
+    for ((seed, (rows, columns)), small_edges_max) in grids.flat_map(|grid| [2_048, 0, 100].map(|edges| (grid, edges)))
+    {
+        let measure = measure(rows, columns, seed).with_effort(Effort { small_edges_max, ..Effort::USUAL });
+        let (mut rig, mut network) = (Rig::new(measure), Network::default());
         let (vertices, weight_max) = (5 + seed * 10, [1, 3, u64::from(u32::MAX)][seed as usize % 3]);
         for batch in 0..20 {
             let coin = Coin::new(seed).with(batch);
@@ -70,10 +75,28 @@ fn the_largest_exact_graph_is_gathered_in_a_few_rounds() {
     assert!(check(routes::grid(4_096, 1, 1), 1, 3).rounds <= 12);
 }
 
+/// Lone edges have the most vertices, and so take the most room.
+#[test]
+fn a_small_graph_takes_one_exchange_in_the_least_room() {
+    let apart = |edges: u64| (0..edges).map(|at| (2 * at, 2 * at + 1, 1)).collect::<Vec<_>>();
+    for (rows, columns, routes) in [(1, 1, apart(2_048)), (1, 3, routes::grid(900, 2, 1)), (8, 8, apart(1_000))] {
+        let (mut rig, mut network) = (Rig::new(cramped(rows, columns, 1)), Network::default());
+        let all = inserts(routes);
+        for updates in [all.clone(), vec![Update::delete(all[0].src, all[0].dst)]] {
+            let result = rig.run(&updates);
+            network.extend(updates);
+            assert_exact(&result, &network);
+            assert_eq!(result.rounds, 2);
+        }
+    }
+}
+
 #[test]
 fn equal_scores_go_by_id() {
-    let top = check((0..101).map(|at| (at, (at + 1) % 101, 7)).collect(), 2, 2).top;
-    assert!(top.iter().map(|ranked| ranked.vertex).eq(0..101));
+    for length in [101, 2_101] {
+        let top = check((0..length).map(|at| (at, (at + 1) % length, 7)).collect(), 2, 2).top;
+        assert!(top.iter().map(|ranked| ranked.vertex).eq(0..length));
+    }
 }
 
 /// Deletions reserve nothing, so the room must have been enough to gather the dense part all along.
@@ -92,9 +115,9 @@ fn a_dense_graph_is_gathered_in_the_least_room_even_if_deletions_made_it_small()
 #[test]
 fn a_job_without_a_change_takes_one_exchange() {
     let mut rig = Rig::new(measure(2, 2, 1));
-    let first = rig.run(&inserts(routes::roads(500, 1)));
+    let first = rig.run(&inserts(routes::roads(2_000, 1)));
     for updates in
-        [vec![], inserts(routes::roads(500, 1)), vec![Update::insert(1 << 40, 1), Update::delete(1, 1 << 40)]]
+        [vec![], inserts(routes::roads(2_000, 1)), vec![Update::insert(1 << 40, 1), Update::delete(1, 1 << 40)]]
     {
         let again = rig.run(&updates);
         assert_eq!((again.rounds, again.summary, &again.top), (2, first.summary, &first.top));

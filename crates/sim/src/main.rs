@@ -24,19 +24,23 @@ struct Flags {
     /// Prints the scenario, the faults and the nodes' messages. `RUST_LOG=debug` adds every exchange with a client.
     #[arg(long, conflicts_with = "count")]
     verbose: bool,
+    /// Gives every scenario so many routes that a job of betweenness takes ten rounds.
+    #[arg(long)]
+    many_routes: bool,
 }
 
 fn main() -> ExitCode {
-    let Flags { seed, count, threads, verbose } = Flags::parse();
+    let Flags { seed, count, threads, verbose, many_routes } = Flags::parse();
+    let scenario = if many_routes { Scenario::with_many_routes } else { Scenario::new };
     if verbose {
         let chosen = std::env::var("RUST_LOG").ok().and_then(|chosen| chosen.parse().ok());
         let filter =
             chosen.unwrap_or(Targets::new().with_default(Level::INFO)).with_target("openraft", LevelFilter::OFF);
         tracing_subscriber::registry().with(filter).with(tracing_subscriber::fmt::layer().without_time()).init();
-        println!("{:?}", Scenario::new(seed));
+        println!("{:?}", scenario(seed));
     }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-    let outcomes = sweep(seed..seed + count, threads, |seed| Scenario::new(seed).run());
+    let outcomes = sweep(seed..seed + count, threads, |seed| scenario(seed).run());
 
     let reports: Vec<&Report> = outcomes.iter().flatten().collect();
     let sum = |part: fn(&Report) -> u64| reports.iter().copied().map(part).sum::<u64>();

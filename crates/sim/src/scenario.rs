@@ -42,6 +42,13 @@ impl Scenario {
         }
     }
 
+    /// One with too many routes for a single exchange, so that faults also strike between the rounds of betweenness.
+    pub fn with_many_routes(seed: u64) -> Self {
+        let mut roomy = Self::roomy(seed);
+        (roomy.load.depots, roomy.load.joined_depots) = (Some(60), 65);
+        roomy
+    }
+
     /// Enough nodes that the log and the gateways have their own, and four to a machine.
     fn large(mut self) -> Self {
         self.cluster.nodes = Cluster::of_size(52).nodes;
@@ -55,8 +62,14 @@ impl Scenario {
         let with_room = |bytes| Cluster { room_bytes_max: Some(bytes), ..self.cluster.clone() };
         let least_bytes = (1..).map(|steps| steps << 14).find(|&bytes| holds_empty_cells(&with_room(bytes)));
         self.cluster = with_room(least_bytes.expect("the cells fit some room") + SPARE_ROOM_BYTES);
-        self.load =
-            Load { vertices: 3000, depots: None, usual_updates_max: 120, rare_updates_max: 120, rest_ms_max: 100 };
+        self.load = Load {
+            vertices: 3000,
+            depots: None,
+            joined_depots: 0,
+            usual_updates_max: 120,
+            rare_updates_max: 120,
+            rest_ms_max: 100,
+        };
         self.mischief.has_operator = false;
         self.mischief.faults.retain(|&fault| fault != Fault::LoseForGood);
         self
@@ -68,6 +81,7 @@ impl Scenario {
         let load = Load {
             vertices: pick(rng, &[6, 40, 40, 300, 3000]),
             depots: pick(&mut Rng::with_seed(!seed), &[None, None, Some(8), Some(60)]),
+            joined_depots: 0,
             usual_updates_max: 8,
             rare_updates_max: pick(rng, &[10, 100, 100, 100, 1000]),
             rest_ms_max: pick(rng, &[100, 400, 400, 3000]),

@@ -3,7 +3,11 @@
 use roundhouse_sim::{Scenario, sweep};
 
 fn assert_pass(seeds: impl Iterator<Item = u64> + Send) {
-    let outcomes = sweep(seeds, 4, |seed| Scenario::new(seed).run());
+    assert_pass_as(Scenario::new, seeds);
+}
+
+fn assert_pass_as(scenario: fn(u64) -> Scenario, seeds: impl Iterator<Item = u64> + Send) {
+    let outcomes = sweep(seeds, 4, |seed| scenario(seed).run());
     let failures: Vec<_> = outcomes.into_iter().filter_map(|outcome| Some(outcome.err()?.to_string())).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
@@ -11,6 +15,17 @@ fn assert_pass(seeds: impl Iterator<Item = u64> + Send) {
 #[test]
 fn every_promise_is_kept() {
     assert_pass(0..60);
+}
+
+#[test]
+fn so_it_is_while_betweenness_takes_many_rounds() {
+    assert_pass_as(Scenario::with_many_routes, 0..20);
+}
+
+/// Betweenness once took ten rounds for each of its 227 manual batches, and so was too late.
+#[test]
+fn a_small_route_graph_keeps_up_with_manual_batches_under_a_delay() {
+    assert_pass([304_973].into_iter());
 }
 
 /// Its replay once went on asking, for ever, for letters that it had passed and that their sender had dropped.

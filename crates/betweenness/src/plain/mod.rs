@@ -8,6 +8,7 @@
 //! A pair costs about the root of what a source does in a small world, and nearly as much in a grid. No statistic of
 //! the degrees tells the two apart, so some pairs are simply tried.
 
+mod alone;
 mod atlas;
 mod bands;
 mod deadline;
@@ -25,6 +26,7 @@ mod whole;
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Coin;
 
+pub(crate) use self::alone::rank_alone;
 use self::bands::Patch;
 use self::lists::Lists;
 use self::numbering::Numbering;

@@ -34,6 +34,11 @@ impl Moments {
         *self = Self { sum: self.sum + other.sum, squares: self.squares + other.squares };
     }
 
+    /// The score, if there were `count` samples.
+    pub fn mean(self, count: f64) -> f64 {
+        self.sum / count
+    }
+
     /// Adds another part of the shares of the *same* samples. By Minkowski's inequality, the squares are then too large
     /// if anything.
     pub fn merge_part(&mut self, other: Self) {
@@ -86,9 +91,9 @@ pub(super) async fn conclude(
 ) -> Estimate {
     let (mut best, count) = (Best::new(plain.vertices as u64), drawn.count as f64);
     let (mut variance_max, mut variance_sum) = (0f64, 0.0);
-    for (resident, Moments { sum, squares }) in plain.numbering.residents().zip(moments) {
-        let score = sum / count;
-        let variance = (f64::from(squares) / count - score * score).max(0.0);
+    for (resident, moments) in plain.numbering.residents().zip(moments) {
+        let score = moments.mean(count);
+        let variance = (f64::from(moments.squares) / count - score * score).max(0.0);
         (variance_max, variance_sum) = (variance_max.max(variance), variance_sum + variance);
         // One sample's share may pass 1, which no score does.
         best.offer(resident.id, score.min(1.0));

@@ -25,7 +25,7 @@ use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 use crate::link::Link;
 use crate::order::Place;
-use crate::store::Store;
+use crate::store::{Road, Store};
 use crate::table::{HASHED_SHELVES, Keyed, Table, grow};
 
 /// About how many edges a leaf has.
@@ -50,21 +50,6 @@ impl Keyed for Member {
 
     fn key(&self) -> u64 {
         self.id
-    }
-}
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, packed(4))]
-struct Road {
-    ends: [u64; 2],
-    weight: u32,
-}
-
-impl Keyed for Road {
-    type Key = [u64; 2];
-
-    fn key(&self) -> [u64; 2] {
-        self.ends
     }
 }
 
@@ -160,7 +145,7 @@ impl Regions {
         let edges = || store.table().iter().filter(move |edge| is_new || edge.has_changed());
         let ends: Ends<Place> = directory.look_up(link, edges(), |id| directory.get(id).place).await;
         let of_edges = edges().flat_map(|edge| {
-            let news = News { road: Road { ends: [edge.a, edge.b], weight: edge.weight }, places: ends.of(edge) };
+            let news = News { road: edge.road(), places: ends.of(edge) };
             let holder = Place::of_edge(news.places, layout.edge_key(edge.a, edge.b)).cell(layout.cells);
             // An end in another cell has to be pinned there. A hub is already, and must not hear of all its edges.
             let far_ends = news.places.map(|place| Some(place.cell(layout.cells)).filter(|_| !place.is_hub()));

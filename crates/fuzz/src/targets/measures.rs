@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_betweenness::Betweenness;
+use roundhouse_betweenness::{Betweenness, Effort};
 use roundhouse_matching::Matching;
 use roundhouse_model::{Batch, CellId, Grid, MeasureId, Update};
 use roundhouse_plan::{BETWEENNESS, MATCHING};
@@ -38,7 +38,9 @@ fn record(id: MeasureId) -> (Arc<dyn Measure>, Vec<Job>) {
         (Arc::new(Matching::new(setup)), vec![graph.load(usize::MAX), graph.stream(200), graph.stream(10), Vec::new()])
     } else {
         let mut graph = Traffic::new(roads(100, 1), 1);
-        (Arc::new(Betweenness::new(setup)), vec![graph.load(usize::MAX), graph.stream(5)])
+        // The first job takes the short way of small graphs, and the others the long one.
+        let measure = Betweenness::new(setup).with_effort(Effort { small_edges_max: 80, ..Effort::USUAL });
+        (Arc::new(measure), vec![graph.load(20), graph.load(usize::MAX), graph.stream(5)])
     };
     let (mut grid, lanes) = (Lockstep::new(measure.clone()), measure.lanes_of(VICTIM));
     let run = |(batch, mut updates): (u64, Vec<Update>)| {

@@ -13,6 +13,8 @@ pub(crate) struct Load {
     pub(crate) vertices: u64,
     /// The number of vertices of the routes, if a third of the requests are to change those.
     pub(crate) depots: Option<u64>,
+    /// Each producer first joins every two of this many further depots.
+    pub(crate) joined_depots: u64,
     /// The most updates in seven requests of eight.
     pub(crate) usual_updates_max: usize,
     /// The most in the eighth.
@@ -98,8 +100,12 @@ impl Client for Producer {
             if let Some(saved) = self.last_saved.filter(|_| shared.rng.u8(..8) == 0) {
                 return Some(Ask::Write(saved));
             }
-            let depots = self.load.depots.filter(|_| shared.rng.u8(..3) == 0);
+            let is_joining = self.load.joined_depots > 0 && self.saved_count == 0;
+            let depots = self.load.depots.filter(|_| is_joining || shared.rng.u8(..3) == 0);
             let updates = match depots {
+                Some(_) if is_joining => {
+                    (0..self.load.joined_depots).flat_map(|a| (0..a).map(move |b| Update::insert(a, b))).collect()
+                }
                 Some(depots) => route_updates(depots, &mut shared.rng),
                 None if self.is_janitor => {
                     shared.refusal_count = 0;

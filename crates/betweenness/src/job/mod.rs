@@ -2,9 +2,12 @@
 //!
 //! It tries the ways of searching from the fastest to the most general:
 //!
-//! 1. the regions of the last job, brought up to date;
-//! 2. new regions, on a new order;
-//! 3. the graph as it is: see [`crate::plain`].
+//! 1. a [`small`] graph, which has come whole with the first exchange;
+//! 2. the regions of the last job, brought up to date;
+//! 3. new regions, on a new order;
+//! 4. the graph as it is: see [`crate::plain`].
+
+mod small;
 
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Batch;
@@ -67,7 +70,9 @@ struct Job<'a> {
 pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> Ending {
     let (applied_bytes, tally) = (share.held_bytes() as u64, share.store.close());
     let (vital_bytes, held_bytes) = (share.vital_bytes() as u64, share.held_bytes() as u64);
-    let openings = link.share(Opening { tally, vital_bytes, held_bytes, applied_bytes }).await;
+    link.post(Opening { tally, vital_bytes, held_bytes, applied_bytes });
+    let roads = small::exchange(share, link, tally.edges).await;
+    let openings: Vec<Opening> = link.notices();
     let total = openings.iter().fold(Tally::default(), |sum, cell| sum + cell.tally);
     // The room of the removed edges is not given back before the job ends.
     let granted_bytes = share.layout.room.bytes(share.shape.after(total.added));
@@ -82,10 +87,15 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> End
     let allowance = Allowance::new(share.layout.room.comfortable_bytes(total.edges));
     let mut job = Job { share, link, batch: batch.0, total, allowance, summary };
 
-    job.catch_up(&openings, Allowance::new(granted_bytes)).await;
-    let Estimate { ranking, samples, error_bound } = job.estimate().await;
+    let Estimate { ranking, samples, error_bound } = if roads.len() as u64 == total.edges {
+        small::solve(job.share, roads)
+    } else {
+        drop(roads);
+        job.catch_up(&openings, Allowance::new(granted_bytes)).await;
+        job.estimate().await
+    };
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
-    share.summary = Summary { samples, error_bound, confidence, ..job.summary };
+    share.summary = Summary { vertices: job.share.shape.vertices, samples, error_bound, confidence, ..job.summary };
     Ending { replaced: Some(std::mem::replace(&mut share.ranking, ranking)), peak_bytes }
 }
 
@@ -139,9 +149,6 @@ impl Job<'_> {
         }
         self.share.regions = None;
         let (bare, _) = self.contract().await;
-        if bare.vertices() == 0 {
-            return Estimate::default();
-        }
         if bare.vertices() > EXACT_VERTICES_MAX && self.share.patience == 0 {
             if let Some(estimate) = self.search_anew(&bare).await {
                 return estimate;
@@ -174,7 +181,7 @@ impl Job<'_> {
         }
         own.held_bytes = (share.held_bytes() + 2 * size_of_val(&listed[..])) as u64;
         let censuses = Censuses(self.link.share(own).await);
-        (share.shape, self.summary.vertices) = (censuses.shape(), censuses.vertices());
+        share.shape = censuses.shape();
         self.summary.contraction_work += censuses.sum(|cell| cell.work);
         (censuses, listed)
     }
