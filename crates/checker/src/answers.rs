@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 
-use crate::record::{Answer, Route};
+use crate::record::{Answer, Exchange, Request, Route};
 use crate::reference::Pair;
 
 /// Where a write was put. Writes apply in the order of their receipts.
@@ -163,6 +163,14 @@ impl Piece {
 fn field<'a>(event: &'a str, name: &str) -> impl Iterator<Item = &'a str> {
     let values = event.lines().filter_map(move |line| line.strip_prefix(name)?.strip_prefix(':'));
     values.map(|value| value.strip_prefix(' ').unwrap_or(value))
+}
+
+impl Exchange {
+    /// Whether the status was asked for, and was `healthy`.
+    pub(crate) fn says_healthy(&self) -> bool {
+        let status = self.success().filter(|_| matches!(self.request, Request::Status)).map(Answer::json);
+        matches!(status, Some(Ok(Status { healthy: true })))
+    }
 }
 
 impl Answer {

@@ -100,7 +100,7 @@ impl Follower<'_> {
         let (gateway, sent_us) = (self.session.any_gateway(&mut self.rng), self.session.now_us());
         let response = self.session.link.open(&gateway.address, &wire, ANSWER_TIMEOUT, None).ok()?;
         if response.status() != 200 {
-            let answer = read_answer(response).ok()?;
+            let answer = read_answer(response, &wire).ok()?;
             let may_resume = answer.status == 503;
             self.note(gateway.node, sent_us, true, answer);
             self.at = self.at.filter(|_| may_resume);

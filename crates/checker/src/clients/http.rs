@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use ureq::http::Response;
 use ureq::{Agent, Body, RequestBuilder};
 
+use super::arrow::{self, ARROW};
 use super::keys::{Keys, bearer};
 use crate::record::{Answer, At, Route, Spelling, Write};
 use crate::reference::Update;
@@ -26,6 +27,8 @@ pub struct Wire {
     /// The `Authorization` header or its absence, in place of the token that the request needs.
     pub authorization: Option<Option<String>>,
     pub last_event_id: Option<u64>,
+    /// Whether pairs are asked for as Arrow. They are recorded as CSV all the same.
+    pub wants_arrow: bool,
 }
 
 impl Wire {
@@ -70,12 +73,14 @@ impl Wire {
             Spelling::CsvCrLf => Wire::post(path, CSV, lines().as_slice().join("\r\n")),
             Spelling::Json => Wire::post(path, JSON, objects(Value::from)),
             Spelling::JsonStrings => Wire::post(path, JSON, objects(|id| id.to_string().into())),
+            Spelling::Arrow => Wire::post(path, ARROW, arrow::narrow(&write.updates)),
+            Spelling::ArrowWide => Wire::post(path, ARROW, arrow::wide(&write.updates)),
         }
     }
 }
 
 /// An update's op, src, dst and weight. The default weight is left out.
-fn fields(update: Update) -> (&'static str, u64, Option<u64>, Option<u32>) {
+pub fn fields(update: Update) -> (&'static str, u64, Option<u64>, Option<u32>) {
     match update {
         Update::Insert(src, dst, weight) => ("insert", src, Some(dst), (weight != 1).then_some(weight)),
         Update::Delete(src, dst) => ("delete", src, Some(dst), None),
@@ -112,7 +117,7 @@ impl Link {
 
     /// Sends a request. `None` means that the connection was refused, so that surely nothing was sent.
     pub fn round_trip(&self, address: &str, wire: &Wire, timeout: Duration) -> Option<Result<Answer, String>> {
-        match self.open(address, wire, timeout, Some(timeout)).and_then(read_answer) {
+        match self.open(address, wire, timeout, Some(timeout)).and_then(|it| read_answer(it, wire)) {
             Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => None,
             answer => Some(answer.map_err(|error| error.to_string())),
         }
@@ -146,6 +151,9 @@ impl Link {
         if let Some(id) = wire.last_event_id {
             request = request.header("last-event-id", id);
         }
+        if wire.wants_arrow {
+            request = request.header("accept", ARROW);
+        }
         request.config().timeout_connect(head).timeout_recv_response(head).timeout_global(whole).build()
     }
 
@@ -160,10 +168,16 @@ impl Link {
     }
 }
 
-/// Reads an answer to its end.
-pub fn read_answer(mut response: Response<Body>) -> Result<Answer, ureq::Error> {
+/// Reads the answer to a request to its end.
+pub fn read_answer(mut response: Response<Body>, wire: &Wire) -> Result<Answer, ureq::Error> {
     let header = |name| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
     let (batch, retry_after) = (header("roundhouse-batch").and_then(|it| it.parse().ok()), header("retry-after"));
-    let body = response.body_mut().with_config().limit(ANSWER_BYTES_MAX).lossy_utf8(true).read_to_string()?;
+    let bytes = response.body_mut().with_config().limit(ANSWER_BYTES_MAX).read_to_vec()?;
+    let body = if wire.wants_arrow && response.status() == 200 {
+        // The judge finds that such a line is no pair.
+        arrow::pairs_as_csv(&bytes).unwrap_or_else(|error| format!("bad Arrow: {error}"))
+    } else {
+        String::from_utf8_lossy(&bytes).into_owned()
+    };
     Ok(Answer { status: response.status().as_u16(), batch, retry_after, body })
 }

@@ -1,5 +1,6 @@
 //! The clients: threads that load a cluster through its public routes, and record everything that they see.
 
+mod arrow;
 mod crowd;
 mod followers;
 mod http;
@@ -22,7 +23,10 @@ use fastrand::Rng;
 pub use crowd::besiege;
 pub use producer::{Producer, Sent};
 pub use session::{Gateway, Session};
-pub use settle::{Witness, await_healthy, await_progress, await_published, await_whole_matching, settle};
+pub use settle::{
+    Witness, ask_around, await_healthy, await_lone_update, await_progress, await_published, await_whole_matching,
+    settle,
+};
 pub use workload::{Shape, vertex};
 pub use writers::is_anonymous;
 

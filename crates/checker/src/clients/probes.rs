@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use super::arrow::{self, ARROW};
 use super::http::{CSV, JSON, Wire};
 use super::session::ANSWER_TIMEOUT;
 use super::{Gateway, Producer, Session, Shape};
@@ -90,9 +91,28 @@ fn fixed_cases(graphs: &[Graph]) -> Vec<Case> {
     cases
 }
 
+/// Each begins with the forbidden insert.
+fn arrow_cases() -> Vec<Case> {
+    let (src, dst) = (("src", &[Some(3), Some(1)][..]), ("dst", &[Some(4), Some(2)][..]));
+    let whole = arrow::of_numbers(&[src, dst]);
+    let bodies = [
+        ("a negative id", arrow::of_numbers(&[("src", &[Some(3), Some(-1)]), dst])),
+        ("no src", arrow::of_numbers(&[("src", &[Some(3), None]), dst])),
+        ("an insert without dst", arrow::of_numbers(&[src, ("dst", &[Some(4), None])])),
+        ("a weight", arrow::of_numbers(&[src, dst, ("weight", &[None, Some(5)])])),
+        ("no rows", arrow::of_numbers(&[("src", &[]), ("dst", &[])])),
+        ("a cut stream", whole[..whole.len() - 20].to_vec()),
+        ("CSV", FORBIDDEN_INSERT.into()),
+    ];
+    bodies.map(|(name, body)| Case::new(&format!("{name} as Arrow"), 400, Wire::post(COMPAT, ARROW, body))).into()
+}
+
 /// Goes round the bad requests, and in between misuses the `seq` of a producer that otherwise behaves.
 pub fn misbehave(session: &Session, shape: Shape, mut rng: Rng) {
     let mut cases = fixed_cases(&session.graphs);
+    if session.speaks_arrow {
+        cases.extend(arrow_cases());
+    }
     rng.shuffle(&mut cases);
     let mut producer = Producer::new(session, &mut rng);
     for case in cases.iter().cycle().take_while(|_| session.rest(Duration::from_millis(200))) {

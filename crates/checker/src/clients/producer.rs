@@ -11,7 +11,7 @@ use crate::answers::Receipt;
 use crate::record::{Exchange, Graph, Spelling, Write};
 use crate::reference::Update;
 
-/// The most updates that fit a body of 1 MiB as JSON; longer writes are spelled as CSV.
+/// The most updates that fit a body of 1 MiB as JSON.
 const JSON_UPDATES_MAX: usize = 8000;
 
 /// What came of a write.
@@ -48,16 +48,32 @@ impl<'a> Producer<'a> {
 
     /// Sends updates until they are saved or refused for good.
     pub fn send(&mut self, graph: Graph, updates: Vec<Update>) -> Sent {
-        if let Some(sent @ (Sent::Full | Sent::Stuck)) = self.in_doubt.clone().map(|write| self.deliver(write)) {
+        if let Some(sent @ (Sent::Full | Sent::Stuck)) = self.resend() {
             return sent;
         }
         if let Some(latest) = self.latest.as_ref().filter(|_| self.rng.u8(..8) == 0) {
             self.session.write(&self.session.any_gateway(&mut self.rng), latest, ANSWER_TIMEOUT);
         }
-        let spellings = [Spelling::Csv, Spelling::CsvCrLf, Spelling::Json, Spelling::JsonStrings];
-        let spelling = spellings[self.rng.usize(..if updates.len() > JSON_UPDATES_MAX { 2 } else { 4 })];
+        let mut spellings = vec![Spelling::Csv, Spelling::CsvCrLf];
+        if updates.len() <= JSON_UPDATES_MAX {
+            spellings.extend([Spelling::Json, Spelling::JsonStrings]);
+        }
+        if self.session.speaks_arrow {
+            spellings.extend([Spelling::Arrow, Spelling::ArrowWide]);
+        }
+        let spelling = spellings[self.rng.usize(..spellings.len())];
         let sender = Some((self.name.clone(), self.seq + 1));
         self.deliver(Write { graph, sender, spelling, updates: updates.into() })
+    }
+
+    /// Whether a write may have been applied, and has not yet had its 200.
+    pub fn is_in_doubt(&self) -> bool {
+        self.in_doubt.is_some()
+    }
+
+    /// Sends the write that is in doubt, if there is one, until it is saved or refused for good.
+    pub fn resend(&mut self) -> Option<Sent> {
+        self.in_doubt.clone().map(|write| self.deliver(write))
     }
 
     /// Learns the outcome of a write that is still in doubt, unless the patience since the end of the load runs out.

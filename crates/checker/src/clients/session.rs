@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::Clients;
 use super::http::{CSV, Link, Wire};
 use super::keys::Keys;
-use crate::answers::{Closed, Content, Receipt, Status};
+use crate::answers::{Closed, Content, Receipt};
 use crate::record::{Answer, At, Event, Exchange, Goal, Graph, NodeId, Request, Route, Trespass, Waited, Write};
 
 /// How long a client waits for an answer. Pauses and cuts last longer, so that many outcomes are unknown.
@@ -40,6 +40,8 @@ pub struct Session {
     pub stream_timeout: Duration,
     /// The clients that subscribe while the load is on.
     pub followers: &'static [Clients],
+    /// Whether some writes are sent, and some pairs asked for, as Arrow.
+    pub speaks_arrow: bool,
     gateways: Mutex<Vec<Gateway>>,
     pub(super) link: Link,
     epoch: Instant,
@@ -51,6 +53,8 @@ pub struct Session {
     seen: [Mutex<Vec<(Instant, u64)>>; 2],
     /// For each graph, the highest batch on a receipt.
     saved: [AtomicU64; 2],
+    /// How often all pairs have been asked for.
+    streams: AtomicU64,
 }
 
 impl Session {
@@ -62,6 +66,7 @@ impl Session {
             graphs,
             stream_timeout: STREAM_TIMEOUT,
             followers: &[],
+            speaks_arrow: false,
             gateways: Mutex::new(gateways),
             link: Link::new(None),
             epoch,
@@ -70,6 +75,7 @@ impl Session {
             load_stopped: Mutex::new(None),
             seen: [(); 2].map(|()| Mutex::new(vec![(epoch, 0)])),
             saved: Default::default(),
+            streams: AtomicU64::new(0),
         })
     }
 
@@ -201,7 +207,9 @@ impl Session {
     pub fn ask(&self, gateway: &Gateway, route: Route, at: At) -> Option<Answer> {
         let timeout =
             if matches!(route, Route::Pairs | Route::Changes(_)) { self.stream_timeout } else { ANSWER_TIMEOUT };
-        let answer = self.exchange(gateway, Request::Read(route, at), &Wire::read(route, at), timeout)?.outcome.ok()?;
+        let is_arrows_turn = route == Route::Pairs && self.streams.fetch_add(1, Ordering::Relaxed).is_multiple_of(2);
+        let wire = Wire { wants_arrow: self.speaks_arrow && is_arrows_turn, ..Wire::read(route, at) };
+        let answer = self.exchange(gateway, Request::Read(route, at), &wire, timeout)?.outcome.ok()?;
         let mut seen = self.seen[route.graph() as usize].lock();
         let is_news = |batch: &u64| answer.status == 200 && seen.last().is_none_or(|(_, newest)| batch > newest);
         if let Some(batch) = answer.batch.filter(is_news) {
@@ -217,7 +225,7 @@ impl Session {
 
     pub fn is_healthy(&self, gateway: &Gateway) -> bool {
         let exchange = self.exchange(gateway, Request::Status, &Wire::get("/v1/status"), ANSWER_TIMEOUT);
-        exchange.is_some_and(|it| matches!(it.success().map(Answer::json), Some(Ok(Status { healthy: true }))))
+        exchange.is_some_and(|it| it.says_healthy())
     }
 
     pub fn has_caught_up(&self, gateway: &Gateway) -> bool {

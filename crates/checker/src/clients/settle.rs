@@ -49,6 +49,31 @@ pub fn await_progress(session: &Session) -> bool {
     session.insist(Goal::Progress, session.patience, || session.graphs.iter().all(is_past))
 }
 
+/// Sends one update, and waits until it is saved and some gateway shows it.
+pub fn await_lone_update(session: &Session, graph: Graph, seed: u64) -> bool {
+    let mut rng = Rng::with_seed(seed);
+    let update = Update::Insert(rng.u64(..), rng.u64(..), 1);
+    let Sent::Saved(receipt) = Producer::new(session, &mut rng).send(graph, vec![update]) else {
+        return session.insist(Goal::Acknowledged, Duration::ZERO, || false);
+    };
+    session.insist(Goal::Progress, session.patience, || {
+        session.read(&session.any_gateway(&mut rng), headline(graph), At::Plain).is_some_and(|it| it.0 >= receipt.batch)
+    })
+}
+
+/// Asks all gateways at once, so that one that is paused does not make the others' answers late.
+pub fn ask_around(session: &Session) {
+    let gateways = session.gateways();
+    thread::scope(|scope| {
+        for gateway in &gateways {
+            scope.spawn(|| session.is_healthy(gateway));
+            for &graph in &session.graphs {
+                scope.spawn(move || session.ask(gateway, headline(graph), At::Plain));
+            }
+        }
+    });
+}
+
 /// Waits until a plain read on every gateway includes every write that has been acknowledged.
 pub fn await_published(session: &Session) -> bool {
     session.graphs.iter().all(|&graph| {

@@ -5,13 +5,11 @@ use super::{History, Rule, Verdict};
 use crate::record::Event;
 use crate::reference::Update;
 
-const MEMORY_CAP_KIB: u64 = 64 * 1024;
-
 pub fn check(history: &History, verdict: &mut Verdict) {
     for event in history.events {
         let Event::Peak(peak) = event else { continue };
         verdict.raise("peak KiB", peak.peak_kib);
-        if peak.peak_kib > MEMORY_CAP_KIB {
+        if peak.peak_kib > history.settings.memory_kib {
             let what =
                 format!("node {} had peaked at {} KiB by {:.3} s", peak.node, peak.peak_kib, seconds(peak.at_us));
             verdict.breach(Rule::P7Bounded, what);

@@ -7,9 +7,6 @@ use super::{Rule, Verdict};
 use crate::answers::{Content, Summary};
 use crate::reference::{Compat, Pair, maximum_matching};
 
-/// 2+ε in tenths, with the contract's default ε.
-const RATIO_TENTHS: u64 = 21;
-
 /// Every pair that one batch's reads showed is an edge, and no answer uses a vertex twice.
 pub fn check_pairs(sightings: &[Sighting], is_edge: impl Fn(Pair) -> bool + Sync, verdict: &mut Verdict) {
     for sighting in sightings {
@@ -38,10 +35,10 @@ fn used_twice(pairs: &[Pair], side: fn(&Pair) -> u64) -> Option<u64> {
 }
 
 /// size ≤ maximum ≤ `upper_bound` ≤ (2+ε)·size. The maximum is left out if no graph is given.
-pub fn check_size(summary: &Summary, graph: Option<&Compat>, verdict: &mut Verdict) {
+pub fn check_size(summary: &Summary, graph: Option<&Compat>, epsilon_thousandths: u64, verdict: &mut Verdict) {
     verdict.raise("most rounds", summary.rounds);
-    if summary.upper_bound.saturating_mul(10) > summary.size.saturating_mul(RATIO_TENTHS) {
-        verdict.breach(Rule::P4Good, format!("{summary:?}: the bound is over 2.1 times the size"));
+    if summary.upper_bound.saturating_mul(1000) > summary.size.saturating_mul(2000 + epsilon_thousandths) {
+        verdict.breach(Rule::P4Good, format!("{summary:?}: the bound is over 2+ε times the size"));
     }
     let Some(maximum) = graph.map(|graph| maximum_matching(graph.edges())) else { return };
     verdict.count("exact maxima");

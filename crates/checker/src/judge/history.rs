@@ -6,11 +6,12 @@ use std::fmt;
 use rayon::prelude::*;
 
 use super::{Rule, Verdict};
-use crate::answers::{Content, Piece, Receipt};
-use crate::record::{At, Event, Exchange, Follow, Graph, Request, Route, SECOND_US, Write};
+use crate::answers::{Closed, Content, Piece, Receipt};
+use crate::record::{At, Event, Exchange, Follow, Graph, Request, Route, SECOND_US, Settings, Write};
 
 pub struct History<'a> {
     pub events: &'a [Event],
+    pub settings: Settings,
     /// In the order in which they were sent.
     pub exchanges: Vec<&'a Exchange>,
     /// In the order in which they were first sent.
@@ -54,12 +55,20 @@ impl<'a> History<'a> {
             let of_graph = sightings.range((graph, 0)..=(graph, u64::MAX)).flat_map(|(_, seen)| seen);
             RunningMax::new(of_graph.map(|sighting| (sighting.exchange.done_us, sighting.batch)))
         });
-        History { events, exchanges, submissions, sightings, pieces, shown }
+        let settings = events.iter().find_map(|event| if let Event::Settings(it) = event { Some(*it) } else { None });
+        History { events, settings: settings.unwrap_or_default(), exchanges, submissions, sightings, pieces, shown }
     }
 
     /// The newest batch that this graph's measure had shown anyone before a moment. Batch 0 is always published.
     pub fn shown_before(&self, graph: Graph, moment_us: u64) -> u64 {
         self.shown[graph as usize].before(moment_us).unwrap_or(0)
+    }
+
+    /// The manual batches that were closed, by when a client knew it. `None` if batches close by themselves.
+    pub fn closes(&self) -> Option<RunningMax<u64>> {
+        let mut asked = self.exchanges.iter().filter(|it| matches!(it.request, Request::CloseBatch)).peekable();
+        asked.peek()?;
+        Some(RunningMax::new(asked.filter_map(|it| Some((it.done_us, it.success()?.json::<Closed>().ok()?.batch)))))
     }
 
     /// The last batch whose graph can be known. A named write that stayed undecided (which already breaks P8) may touch

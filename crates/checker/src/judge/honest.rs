@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use super::history::seconds;
 use super::{History, Rule, Verdict};
-use crate::answers::Status;
 use crate::record::{Damage, Direction, Event, Exchange, Layout, NodeId, Request, SECOND_US, Step};
 
 /// The contract's limit on the age of `healthy`.
@@ -54,7 +53,7 @@ fn check_status(history: &History, node: NodeId, span: &Range<u64>, verdict: &mu
     let asked = history.exchanges.iter().filter(|it| matches!(it.request, Request::Status));
     for exchange in asked.filter(|exchange| is_within(exchange, node, &known)) {
         verdict.count("statuses while unwell");
-        if exchange.success().is_some_and(|answer| answer.json().is_ok_and(|status: Status| status.healthy)) {
+        if exchange.says_healthy() {
             let since = seconds(span.start);
             let what = format!("{exchange}: healthy, without a quorum or a replica of the log since {since:.3} s");
             verdict.breach(Rule::Status, what);
@@ -92,7 +91,7 @@ impl<'a> State<'a> {
     fn follow(&mut self, step: &'a Step) {
         match step {
             Step::Kill(nodes) | Step::Pause(nodes) => self.silent.extend(nodes),
-            Step::Start(nodes) | Step::Resume(nodes) => {
+            Step::Start(nodes) | Step::StartIn(nodes, _) | Step::Resume(nodes) => {
                 self.silent.retain(|node| !nodes.contains(node));
                 self.wiped.retain(|node| !nodes.contains(node));
             }

@@ -5,6 +5,7 @@
 
 mod access;
 mod backup;
+mod batches;
 mod bounded;
 mod central;
 mod followed;
@@ -20,6 +21,7 @@ mod repeatable;
 mod replay;
 mod retention;
 mod saved;
+mod stalled;
 #[cfg(test)]
 mod tests;
 mod undecided;
@@ -50,6 +52,8 @@ fn judge_unforked(record: &[Event]) -> Verdict {
     forward::check(&history, &mut verdict);
     replay::check(&history, &mut verdict);
     honest::check(&history, &mut verdict);
+    stalled::check(&history, &mut verdict);
+    batches::check(&history, &mut verdict);
     bounded::check(&history, &mut verdict);
     live::check(&history, &mut verdict);
     retention::check(&history, &mut verdict);

@@ -49,7 +49,8 @@ fn check_compat(history: &History, verdict: &mut Verdict) {
         good::check_pairs(sightings, |pair| graph.contains(pair) || undecided.inserts(pair), verdict);
         if let Some(summary) = summary {
             verdict.count("matching batches");
-            good::check_size(summary, (schedule.is_due() && is_right).then_some(&graph), verdict);
+            let to_solve = (schedule.is_due() && is_right).then_some(&graph);
+            good::check_size(summary, to_solve, history.settings.epsilon_thousandths, verdict);
         }
     }
     digests.blame(history, verdict);

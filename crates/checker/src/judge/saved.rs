@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use super::history::{RunningMax, Submission};
 use super::{History, Rule, Verdict};
+use crate::record::Spelling;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     check_receipts(history, verdict);
@@ -36,6 +37,9 @@ fn check_receipts(history: &History, verdict: &mut Verdict) {
         let shown = history.shown_before(submission.write.graph, submission.first_sent_us());
         if receipt.batch <= shown {
             breach(format!("though batch {shown} had been published before it was sent"));
+        }
+        if matches!(submission.write.spelling, Spelling::Arrow | Spelling::ArrowWide) {
+            verdict.count("saved as Arrow");
         }
         if submission.receipts.len() > 1 {
             verdict.count("acknowledged twice");

@@ -29,8 +29,10 @@ pub enum Rule {
     Betweenness,
     /// A batch stays readable for 60 s, and a published one is never denied.
     Retention,
-    /// `healthy` is never claimed more than 2 s after it has stopped being true.
+    /// `healthy` is never claimed more than 2 s after it has stopped being true, nor while nothing is published.
     Status,
+    /// An open manual batch takes 200,000 updates, and other batches keep the pause between them.
+    Batches,
     /// A subscriber gets every published batch, in order, and can resume on any gateway.
     Subscription,
     /// Without the right token or key, nothing is read or applied.

@@ -12,8 +12,9 @@ use serde::Deserialize;
 use super::command::{logged, run_to_end};
 use super::operator::Operator;
 use super::process::Process;
+use super::surroundings::shell;
 use crate::clients::{Gateway, Session};
-use crate::record::{Change, Event, Exited, Goal, Layout, NodeId, Peak};
+use crate::record::{Change, Event, Exited, Goal, Layout, NodeId, Peak, Surroundings};
 
 /// A node that ends by itself is a breach, and is started again so that the run can find more. This many end the run.
 const REVIVALS_MAX: usize = 5;
@@ -190,11 +191,23 @@ impl Cluster {
 
     pub(super) fn start(&mut self, node: NodeId) -> Result<()> {
         let (program, arguments) = self.nodes[node].command.split_first().context("a node has no command")?;
-        let log = self.folder.join(format!("restarts-of-node-{}.log", self.nodes[node].id));
-        let child = logged(Command::new(program).args(arguments), &log)?.spawn()?;
-        self.running[node] = Some(Process::find(child.id() as i32));
-        self.restarted.push(child);
+        self.running[node] = Some(self.spawn(node, Command::new(program).args(arguments))?);
         Ok(())
+    }
+
+    pub(super) fn start_in(&mut self, node: NodeId, surroundings: Surroundings) -> Result<()> {
+        let process = self.spawn(node, shell(surroundings).args(&self.nodes[node].command))?;
+        let is_parent = surroundings == Surroundings::OwnProcessIds;
+        self.running[node] = Some(if is_parent { process.await_child()? } else { process });
+        Ok(())
+    }
+
+    fn spawn(&mut self, node: NodeId, command: &mut Command) -> Result<Process> {
+        let log = self.folder.join(format!("restarts-of-node-{}.log", self.nodes[node].id));
+        let child = logged(command, &log)?.spawn()?;
+        let process = Process::find(child.id() as i32);
+        self.restarted.push(child);
+        Ok(process)
     }
 
     /// Records and restarts the nodes that have ended by themselves.

@@ -5,9 +5,12 @@ mod command;
 mod disk;
 mod firewall;
 pub mod frenzy;
+pub mod lasting;
 mod operator;
 pub mod plan;
 mod process;
+pub mod rest;
+mod surroundings;
 
 use std::thread;
 use std::time::Duration;
@@ -17,7 +20,7 @@ use anyhow::{Result, ensure};
 pub use cluster::Cluster;
 pub use operator::backed_up;
 
-use crate::clients::{Session, Witness, await_healthy, await_progress};
+use crate::clients::{Session, Witness, ask_around, await_healthy, await_lone_update, await_progress};
 use crate::record::{Event, Fault, Step};
 use firewall::Cut;
 
@@ -30,6 +33,7 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
         match step {
             Step::Kill(nodes) => cluster.kill(nodes, session)?,
             Step::Start(nodes) => nodes.iter().try_for_each(|&node| cluster.start(node))?,
+            Step::StartIn(nodes, odd) => nodes.iter().try_for_each(|&node| cluster.start_in(node, *odd))?,
             Step::DownAndUp => cluster.down_and_up(session)?,
             Step::Change(change) => cluster.change(*change, session)?,
             Step::Force { lost, .. } => cluster.force_recovery(lost)?,
@@ -49,6 +53,10 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
                 continue;
             }
             Step::AwaitProgress => ensure!(await_progress(session), "one node holds up the cluster"),
+            Step::LoneUpdate(graph, seed) => {
+                ensure!(await_lone_update(session, *graph, *seed), "a lone update was held up");
+            }
+            Step::AskAround => ask_around(session),
             Step::AwaitHealthy => heal(cluster, session, Witness::Every)?,
             Step::AwaitFirstHealthy => heal(cluster, session, Witness::Any)?,
         }

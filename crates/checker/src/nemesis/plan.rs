@@ -6,7 +6,7 @@
 use fastrand::Rng;
 
 use crate::record::Step::{AwaitHealthy, CopyDisk, Cut, Heal, Kill, Pause, Resume, Sleep, Start};
-use crate::record::{Damage, Direction, Layout, NodeId, Step};
+use crate::record::{Damage, Direction, Layout, NodeId, Step, Surroundings};
 
 /// What a wait for `healthy` is reckoned to take when a plan is fitted to a duration.
 const HEALING_MS: u64 = 4000;
@@ -76,13 +76,34 @@ pub fn one_node_out(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
     let others = rng.choose_multiple((0..layout.nodes).filter(|node| !layout.log.contains(node)), 2);
     let mut outages = Vec::new();
     for &node in layout.log.iter().chain(&others) {
-        let rest = || Vec::from_iter((0..layout.nodes).filter(|&other| other != node));
-        let direction = [Direction::Both, Direction::OneWay, Direction::Calls][rng.usize(..3)];
-        let cut = if rng.bool() { Cut(vec![node], rest(), direction) } else { Cut(rest(), vec![node], direction) };
-        outages.extend([(Kill(vec![node]), Start(vec![node])), (Pause(vec![node]), Resume(vec![node])), (cut, Heal)]);
+        outages.extend(ways_out(layout, &[node], rng));
     }
     rng.shuffle(&mut outages);
     outages.into_iter().flat_map(|(fault, end)| [AwaitHealthy, fault, Step::AwaitProgress, end]).collect()
+}
+
+/// Killing, pausing and cutting off some nodes, each with the step that ends it.
+pub(super) fn ways_out(layout: &Layout, nodes: &[NodeId], rng: &mut Rng) -> [(Step, Step); 3] {
+    let (out, rest) = (|| nodes.to_vec(), (0..layout.nodes).filter(|other| !nodes.contains(other)));
+    [(Kill(out()), Start(out())), (Pause(out()), Resume(out())), (cut_between(out(), rest.collect(), rng), Heal)]
+}
+
+/// A cut of any kind, in either direction.
+pub(super) fn cut_between(one: Vec<NodeId>, other: Vec<NodeId>, rng: &mut Rng) -> Step {
+    let direction = [Direction::Both, Direction::OneWay, Direction::Calls][rng.usize(..3)];
+    if rng.bool() { Cut(one, other, direction) } else { Cut(other, one, direction) }
+}
+
+/// All nodes are started in each of the odd surroundings in turn, one of them on an empty disk. They have to work
+/// there, and `down` has to find them.
+pub fn odd_starts(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
+    let all = || Vec::from_iter(0..layout.nodes);
+    let episode = |surroundings| {
+        let loss = Vec::from_iter((layout.nodes > 1).then(|| Step::Damage(any_node(layout, rng), Damage::Wipe)));
+        let trial = vec![Step::StartIn(all(), surroundings), Step::AwaitProgress, AwaitHealthy, Step::DownAndUp];
+        [vec![AwaitHealthy, Kill(all())], loss, trial].concat()
+    };
+    Surroundings::ALL.into_iter().filter(|it| it.are_possible()).flat_map(episode).collect()
 }
 
 /// Kills some nodes, and starts them again a little later.
@@ -184,24 +205,36 @@ fn some_nodes(layout: &Layout, rng: &mut Rng) -> Vec<NodeId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::nemesis::{frenzy, lasting, rest};
+
+    fn layout(nodes: usize) -> Layout {
+        Layout { nodes, log: (0..nodes.min(5)).collect(), workers: (0..nodes).collect() }
+    }
+
+    /// At most one disk is harmed between two healthy states, and every node is back in the end.
+    #[track_caller]
+    fn assert_within_the_contract(nodes: usize, steps: Vec<Step>) {
+        let (mut dead, mut may_lose_disk) = (Vec::new(), false);
+        for step in steps {
+            match step {
+                Kill(killed) => dead.extend(killed),
+                Start(started) | Step::StartIn(started, _) => dead.retain(|node| !started.contains(node)),
+                AwaitHealthy | Step::AwaitFirstHealthy => may_lose_disk = dead.is_empty() && nodes > 1,
+                Step::Damage(node, _) => assert!(dead.contains(&node) && std::mem::take(&mut may_lose_disk)),
+                Cut(one, other, _) => assert!(!one.is_empty() && !other.is_empty()),
+                _ => {}
+            }
+        }
+        assert!(dead.is_empty(), "{dead:?} are left down");
+    }
 
     #[test]
     fn plans_stay_within_the_contract() {
         for (seed, nodes) in (0..200).zip([1, 3, 5, 16].into_iter().cycle()) {
-            let layout = Layout { nodes, log: (0..nodes.min(5)).collect(), workers: (0..nodes).collect() };
-            let (mut dead, mut may_lose_disk) = (Vec::new(), false);
-            let plan = if seed < 100 { chaos } else { crate::nemesis::frenzy::frenzy };
-            for step in plan(&layout, 120_000, &mut Rng::with_seed(seed)) {
-                match step {
-                    Kill(killed) => dead.extend(killed),
-                    Start(started) => dead.retain(|node| !started.contains(node)),
-                    AwaitHealthy | Step::AwaitFirstHealthy => may_lose_disk = dead.is_empty() && nodes > 1,
-                    Step::Damage(node, _) => assert!(dead.contains(&node) && std::mem::take(&mut may_lose_disk)),
-                    Cut(one, other, _) => assert!(!one.is_empty() && !other.is_empty()),
-                    _ => {}
-                }
-            }
-            assert!(dead.is_empty(), "seed {seed} leaves {dead:?} down");
+            let (plan, rng) = (if seed < 100 { chaos } else { frenzy::frenzy }, &mut Rng::with_seed(seed));
+            assert_within_the_contract(nodes, plan(&layout(nodes), 120_000, rng));
+            assert_within_the_contract(16, rest::faults_at_rest(&layout(16), rng));
+            assert_within_the_contract(7, lasting::partial_cuts(&layout(7), 240_000, rng));
         }
     }
 }

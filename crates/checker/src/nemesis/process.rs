@@ -20,6 +20,7 @@ pub struct Process {
 /// The fields of a `stat` file that matter here.
 struct Stat {
     state: char,
+    parent: u64,
     threads: u64,
     started_ticks: u64,
 }
@@ -28,12 +29,28 @@ fn stat(path: String) -> Option<Stat> {
     let text = fs::read_to_string(path).ok()?;
     let fields = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
     let number = |at: usize| fields.get(at)?.parse().ok();
-    Some(Stat { state: fields.first()?.chars().next()?, threads: number(17)?, started_ticks: number(19)? })
+    Some(Stat {
+        state: fields.first()?.chars().next()?,
+        parent: number(1)?,
+        threads: number(17)?,
+        started_ticks: number(19)?,
+    })
 }
 
 impl Process {
     pub fn find(pid: i32) -> Process {
         Process { pid, started_ticks: stat(format!("/proc/{pid}/stat")).map_or(0, |stat| stat.started_ticks) }
+    }
+
+    /// Waits for it to have a child, and gives that. If it ends without one, it stands for the child.
+    pub fn await_child(self) -> Result<Process> {
+        let child = || {
+            let processes = fs::read_dir("/proc").ok()?.flatten();
+            let mut pids = processes.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+            pids.find(|pid| stat(format!("/proc/{pid}/stat")).is_some_and(|stat| stat.parent == self.pid as u64))
+        };
+        self.await_state(|| child().is_some() || !self.is_running())?;
+        Ok(child().map_or(self, Process::find))
     }
 
     /// A killed process keeps its sockets and file locks until its last thread is gone.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::NodeId;
+use super::{Graph, NodeId};
 
 /// A step of the nemesis, which took effect at some moment between its two times.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub enum Step {
     Kill(Vec<NodeId>),
     /// Runs killed nodes again through their `command`.
     Start(Vec<NodeId>),
+    /// The same, in odd surroundings.
+    StartIn(Vec<NodeId>, Surroundings),
     /// `roundhouse down`, and then `roundhouse up` on the same folder.
     DownAndUp,
     /// Runs an operator's command to its end.
@@ -53,6 +55,29 @@ pub enum Step {
     AwaitFirstHealthy,
     /// Waits until new writes are saved and published although a fault is still in force.
     AwaitProgress,
+    /// Sends one update, drawn from this seed, to a cluster without load, and waits until it is published.
+    LoneUpdate(Graph, u64),
+    /// Asks every gateway once for its status and its newest results.
+    AskAround,
+}
+
+/// What a program that runs a node's `command` may hand down to it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Surroundings {
+    /// A working folder that has been deleted.
+    NoFolder,
+    /// No environment variables.
+    NoEnvironment,
+    /// A limit of 256 open files, which cannot be raised.
+    FewFiles,
+    /// No standard input, output or error.
+    ClosedStreams,
+    /// Standard output and error on which every write fails.
+    BrokenStreams,
+    /// SIGHUP, SIGINT and SIGTERM ignored, and a session of its own.
+    Detached,
+    /// A new namespace of process ids, in which the node is process 1.
+    OwnProcessIds,
 }
 
 /// The commands that change a cluster's members.

@@ -3,6 +3,7 @@
 //! All times are microseconds on the recorder's one monotonic clock. `sent_us` is taken before a request leaves and
 //! `done_us` after its answer has arrived, so "A was done before B was sent" is certain whenever the record says so.
 
+mod cluster;
 mod faults;
 
 use std::fs::File;
@@ -15,7 +16,8 @@ use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use faults::{Change, Damage, Direction, Fault, Step};
+pub use cluster::{Layout, Settings};
+pub use faults::{Change, Damage, Direction, Fault, Step, Surroundings};
 
 use crate::reference::Update;
 
@@ -31,6 +33,8 @@ pub type NodeId = usize;
 pub enum Event {
     /// What the judge has to know of a local cluster, at the start and after each change of its members.
     Layout(Layout),
+    /// How a local cluster was started. Without this, the defaults are assumed.
+    Settings(Settings),
     /// A request and what came of it.
     Exchange(Exchange),
     /// A step of the nemesis.
@@ -47,16 +51,8 @@ pub enum Event {
     Trespass(Trespass),
 }
 
-/// The shape of a local cluster.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Layout {
-    /// How many nodes there are.
-    pub nodes: usize,
-    /// The nodes that hold the update log.
-    pub log: Vec<NodeId>,
-    /// The nodes that hold part of a graph.
-    pub workers: Vec<NodeId>,
-}
+/// The most updates that an open manual batch is promised to take.
+pub const GREAT_BATCH_UPDATES: u64 = 200_000;
 
 /// One of the two graphs, and with it the measure that is kept on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -160,6 +156,10 @@ pub enum Spelling {
     Json,
     /// JSON with ids as decimal strings.
     JsonStrings,
+    /// An Arrow stream of one record batch, in the narrowest types that hold it and with no column that it can spare.
+    Arrow,
+    /// An Arrow stream of several record batches, with every column in the widest type.
+    ArrowWide,
 }
 
 /// A route that answers with a labelled result.

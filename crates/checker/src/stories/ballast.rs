@@ -11,12 +11,10 @@ use fastrand::Rng;
 use super::bulk::{UPDATES_A_WRITE, delete, insert, random_edge};
 use crate::answers::Content;
 use crate::clients::{Producer, Sent, Session, await_published, is_anonymous, vertex};
-use crate::record::{At, Graph, Route};
+use crate::record::{At, GREAT_BATCH_UPDATES, Graph, Route};
 use crate::reference::{Pair, Update, mix};
 
-/// The most updates that one batch is promised to take.
-pub const GREAT_BATCH_UPDATES: u64 = 200_000;
-/// Enough to send that many at once, so that they land in few batches.
+/// Enough to send a great batch at once, so that its updates land in few batches.
 const PRODUCERS: usize = 5;
 const MEAN_DEGREE: u64 = 6;
 /// To which world each of seven edges in a row belongs, and its place among that world's edges of the seven.

@@ -63,12 +63,12 @@ const CAMPAIGN: &[&str] = &[
     "forced --nodes 9 --seconds 20",
 ];
 
-/// The runs of the whole campaign. Each has its own seed, made from this one, and subscribers among its clients.
+/// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.
 pub fn campaign(seed: u64) -> Result<Vec<Run>> {
     let seeded = |(arguments, place): (&&str, u64)| {
         let mut run = Run::from_arguments(arguments)?;
         run.load.seed = seed.wrapping_mul(100).wrapping_add(place);
-        run.load.followers = true;
+        (run.load.followers, run.load.arrow) = (true, true);
         Ok(run)
     };
     CAMPAIGN.iter().zip(0..).map(seeded).collect()

@@ -1,10 +1,11 @@
 //! The stories that are nothing but a plan for the nemesis.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::Stage;
-use crate::nemesis::{frenzy, plan};
-use crate::record::{Change, Damage, Step};
+use crate::clients::settle;
+use crate::nemesis::{frenzy, lasting, plan, rest};
+use crate::record::{Change, Damage, Graph, Step};
 
 pub fn calm(stage: &mut Stage) -> Result<()> {
     stage.perform(&[Step::Sleep(stage.load.seconds * 1000)])
@@ -23,6 +24,30 @@ pub fn frenzy(stage: &mut Stage) -> Result<()> {
 pub fn one_out(stage: &mut Stage) -> Result<()> {
     let steps = plan::one_node_out(&stage.cluster.layout(), &mut stage.rng);
     stage.perform(&steps)
+}
+
+pub fn lasting_cuts(stage: &mut Stage) -> Result<()> {
+    let layout = stage.cluster.layout();
+    ensure!(layout.plain_workers().len() >= 2, "this story needs two workers that hold no log");
+    let steps = lasting::partial_cuts(&layout, stage.load.seconds * 1000, &mut stage.rng);
+    stage.perform(&steps)
+}
+
+pub fn odd_starts(stage: &mut Stage) -> Result<()> {
+    let steps = plan::odd_starts(&stage.cluster.layout(), &mut stage.rng);
+    stage.perform(&steps)
+}
+
+/// The load builds the graphs, and has ended before the first fault.
+pub fn at_rest(stage: &mut Stage) -> Result<()> {
+    let (session, layout) = (stage.session, stage.cluster.layout());
+    ensure!(!layout.plain_workers().is_empty(), "this story needs a worker that holds no log");
+    ensure!(session.graphs.contains(&Graph::Routes), "this story needs --depots");
+    stage.tell_under_load(|stage| stage.perform(&[Step::Sleep(2000)]))?;
+    let steps = [rest::faults_at_rest(&layout, &mut stage.rng), vec![Step::AwaitHealthy]].concat();
+    stage.perform(&steps)?;
+    ensure!(settle(session, None, &mut stage.rng), "the cluster did not settle");
+    Ok(())
 }
 
 /// Told once for every 20 s, with the parts dealt anew.
@@ -59,17 +84,15 @@ pub fn members(stage: &mut Stage) -> Result<()> {
         stage.perform(&steps)?;
     }
     stage.perform(&[Step::AwaitHealthy, Step::Change(Change::Add)])?;
-    let layout = stage.cluster.layout();
-    let leaver = layout.workers.iter().find(|node| !layout.log.contains(node)).context("no worker was added")?;
-    stage.perform(&[Step::Change(Change::Drain(*leaver))])?;
+    let leaver = *stage.cluster.layout().plain_workers().first().context("no worker was added")?;
+    stage.perform(&[Step::Change(Change::Drain(leaver))])?;
     let steps = plan::chaos(&stage.cluster.layout(), stage.load.seconds * 250, &mut stage.rng);
     stage.perform(&steps)
 }
 
 /// Once the cluster says that it has healed without the lost worker, it has to survive the loss of another disk.
 pub fn lost_for_good(stage: &mut Stage) -> Result<()> {
-    let layout = stage.cluster.layout();
-    let mut workers = Vec::from_iter(layout.workers.iter().copied().filter(|node| !layout.log.contains(node)));
+    let mut workers = stage.cluster.layout().plain_workers();
     stage.rng.shuffle(&mut workers);
     let &[lost, wiped] = workers.first_chunk().context("this story needs two workers that hold no log")?;
     stage.perform(&[Step::Sleep(stage.load.seconds * 500), Step::AwaitHealthy, Step::Kill(vec![lost])])?;

@@ -5,8 +5,12 @@ mod ballast;
 mod beside;
 mod bulk;
 mod campaign;
+mod catalogue;
 mod faults;
 mod forced;
+mod great;
+mod manual;
+mod queue;
 mod remote;
 mod repeat;
 mod throng;
@@ -17,69 +21,28 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, ensure};
+use bytesize::ByteSize;
 use clap::{Args, Parser, ValueEnum};
 use fastrand::Rng;
+use humantime::parse_duration;
 
 pub use ballast::Ballast;
 pub use beside::{Beside, record_beside};
 pub use campaign::{campaign, run_all};
+pub use catalogue::Story;
 pub use remote::{Elsewhere, Remote, record_remote};
 
 use crate::clients::{FOLLOWERS_HERE, Session, Shape, closing_batches, settle, under_load};
 use crate::judge::{Verdict, compare, judge};
 use crate::nemesis::{Cluster, perform};
-use crate::record::{self, Event, Graph, Step};
+use crate::record::{self, Event, Graph, Settings, Step};
+use catalogue::{Script, Telling};
 
 /// How long a local cluster is given to heal, acknowledge or publish. P8 names no time; this tells slow from stuck.
 const PATIENCE: Duration = Duration::from_secs(90);
 const MANUAL: &str = "--manual-batches";
 const RECORD_FILE: &str = "record.jsonl";
-
-/// What is done to the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
-pub enum Story {
-    /// Load and no fault.
-    Calm,
-    /// Random kills, pauses, partitions and lost disks.
-    Chaos,
-    /// The same faults, overlapping and several to the second.
-    Frenzy,
-    /// One node at a time is killed, paused or cut off, and the others have to carry on.
-    OneOut,
-    /// A and B acknowledge, both die, and B returns with an old disk beside a stale C.
-    OldDisk,
-    /// Every node in turn loses its disk, as soon as the cluster says that it is healthy.
-    EveryDisk,
-    /// A log node is away for `--seconds`, and then another returns with a disk as old.
-    Absence,
-    /// A worker that holds no log dies and never returns.
-    LostForGood,
-    /// Every log node is replaced, and a worker added and one drained, among faults.
-    Members,
-    /// The same manual batches on a cluster with a fault in each and on a calm one.
-    Repeat,
-    /// Edges that share no vertex until 507, then faults, deletes and inserts again.
-    Full,
-    /// The same with edges that all share one vertex.
-    FullOfHub,
-    /// The same with a complete bipartite graph.
-    FullOfBlock,
-    /// The same with a random graph of mean degree about 6 in `routes`.
-    FullOfRoutes,
-    /// A vertex with 250,000 edges leaves and returns, on each side, among faults.
-    Hub,
-    /// Thousands of slow, half-sent and unread requests.
-    Crowd,
-    /// A full cluster loses a worker, meets the crowd, and then has every edge deleted.
-    Cornered,
-    /// Tens of thousands of producers write once each, and the first ones repeat after a restart.
-    Throng,
-    /// Backups one after another in chaos. The last is restored into a cluster of another size, among faults.
-    Backups,
-    /// A forced recovery gives up a majority of the log, and writes that were saved and published. Then chaos.
-    Forced,
-}
 
 /// How the graphs are loaded.
 #[derive(Clone, Debug, Args)]
@@ -99,6 +62,9 @@ pub struct Load {
     /// Adds clients that subscribe to the matching.
     #[arg(long)]
     pub followers: bool,
+    /// Has some writes sent, and some pairs read, as Arrow.
+    #[arg(long)]
+    pub arrow: bool,
 }
 
 impl Load {
@@ -156,46 +122,44 @@ impl Run {
     }
 
     fn tell(&self, binary: &Path, report: &mut Report) -> Result<()> {
-        let story = match self.story {
-            Story::Calm => faults::calm,
-            Story::Chaos => faults::chaos,
-            Story::Frenzy => faults::frenzy,
-            Story::Members => faults::members,
-            Story::OneOut => faults::one_out,
-            Story::Cornered => bulk::cornered,
-            Story::Throng => return self.record(binary, "run", report, throng::throng).map(drop),
-            Story::Forced => return self.record(binary, "run", report, forced::forced).map(drop),
-            Story::OldDisk => faults::old_disk,
-            Story::LostForGood => faults::lost_for_good,
-            Story::EveryDisk => faults::every_disk,
-            Story::Absence => faults::absence,
-            Story::Full => |stage: &mut Stage| bulk::full(stage, Graph::Compat, bulk::lone_edge),
-            Story::FullOfHub => |stage: &mut Stage| bulk::full(stage, Graph::Compat, bulk::hub_edge),
-            Story::FullOfBlock => |stage: &mut Stage| bulk::full(stage, Graph::Compat, bulk::block_edge),
-            Story::FullOfRoutes => |stage: &mut Stage| bulk::full(stage, Graph::Routes, bulk::random_edge),
-            Story::Hub => bulk::hub,
-            Story::Crowd => bulk::crowd,
-            Story::Backups => {
+        let manual = Run { flags: [self.flags.as_slice(), &[MANUAL.to_owned()]].concat(), ..self.clone() };
+        match self.story.telling() {
+            Telling::UnderLoad(script) if self.flags.iter().any(|flag| flag == MANUAL) => {
+                self.record(binary, "run", report, |stage| {
+                    closing_batches(stage.session, stage.rng.fork(), || stage.tell_under_load(script))
+                })
+            }
+            Telling::UnderLoad(script) => self.record(binary, "run", report, |stage| stage.tell_under_load(script)),
+            Telling::Alone(script) => self.record(binary, "run", report, script),
+            Telling::Manual(script) => manual.record(binary, "run", report, script),
+            Telling::Repeated(script) => {
+                let faulty = manual.record(binary, "faulty", report, script)?;
+                let calm = manual.record(binary, "calm", report, |stage| repeat::again(stage, &faulty))?;
+                report.verdicts.push(compare(&faulty, &calm));
+                Ok(calm)
+            }
+            Telling::Backups => {
                 self.record(binary, "run", report, |stage| stage.tell_under_load(backups::take))?;
                 let other = Run { nodes: if self.nodes == 3 { 5 } else { 3 }, ..self.clone() };
                 let from = report.folder.join("run/backup");
-                return other.record(binary, "restored", report, |stage| backups::restore(stage, &from)).map(drop);
+                other.record(binary, "restored", report, |stage| backups::restore(stage, &from))
             }
-            Story::Repeat => {
-                let mut manual = self.clone();
-                manual.flags.push(MANUAL.to_owned());
-                let faulty = manual.record(binary, "faulty", report, repeat::with_faults)?;
-                let calm = manual.record(binary, "calm", report, |stage| repeat::again(stage, &faulty))?;
-                report.verdicts.push(compare(&faulty, &calm));
-                return Ok(());
+        }
+        .map(drop)
+    }
+
+    /// What the judge has to know of the flags for `roundhouse up`.
+    fn settings(&self) -> Result<Settings> {
+        let mut settings = Settings::default();
+        for (flag, value) in self.flags.iter().zip(self.flags.iter().skip(1)) {
+            match flag.as_str() {
+                "--memory" => settings.memory_kib = value.parse::<ByteSize>().map_err(Error::msg)?.as_u64() / 1024,
+                "--epsilon" => settings.epsilon_thousandths = (value.parse::<f64>()? * 1000.0).round() as u64,
+                "--batch-pause" => settings.batch_pause_us = Some(parse_duration(value)?.as_micros() as u64),
+                _ => {}
             }
-        };
-        let is_manual = self.flags.iter().any(|flag| flag == MANUAL);
-        let tell = |stage: &mut Stage| match is_manual {
-            true => closing_batches(stage.session, stage.rng.fork(), || stage.tell_under_load(story)),
-            false => stage.tell_under_load(story),
-        };
-        self.record(binary, "run", report, tell).map(drop)
+        }
+        Ok(settings)
     }
 
     /// Starts a cluster, lets `story` use it, stops it, and judges the record even if the story broke off.
@@ -213,6 +177,8 @@ impl Run {
         let mut cluster = Cluster::new(binary, &folder, self.nodes, &flags)?;
         let mut session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
         session.followers = if self.load.followers { FOLLOWERS_HERE } else { &[] };
+        session.speaks_arrow = self.load.arrow;
+        session.note(&Event::Settings(self.settings()?));
         session.note(&Event::Layout(cluster.layout()));
         if self.keys {
             let keys = cluster.lock(&session)?;
@@ -239,14 +205,15 @@ impl Run {
 impl fmt::Display for Run {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let story = self.story.to_possible_value().ok_or(fmt::Error)?;
-        let Load { seed, seconds, side, depots, followers } = self.load;
+        let Load { seed, seconds, side, depots, followers, arrow } = self.load;
         write!(out, "run {} --nodes {} --seed {seed} --seconds {seconds}", story.get_name(), self.nodes)?;
         write!(out, " --side {side} --depots {depots}")?;
         let Ballast { storms, worlds } = self.ballast;
         if !self.ballast.is_empty() {
             write!(out, " --storms {storms} --worlds {worlds}")?;
         }
-        for (flag, _) in [("--followers", followers), ("--keys", self.keys)].iter().filter(|(_, is_on)| *is_on) {
+        let switches = [("--followers", followers), ("--arrow", arrow), ("--keys", self.keys)];
+        for (flag, _) in switches.iter().filter(|(_, is_on)| *is_on) {
             write!(out, " {flag}")?;
         }
         write!(out, " -- {}", self.flags.join(" "))
@@ -268,7 +235,7 @@ impl Stage<'_> {
     }
 
     /// The cluster has to heal while the load is still on.
-    fn tell_under_load(&mut self, story: fn(&mut Stage) -> Result<()>) -> Result<()> {
+    fn tell_under_load(&mut self, story: Script) -> Result<()> {
         let (session, shape, ballast) = (self.session, self.load.shape(), self.ballast);
         thread::scope(|scope| {
             ballast.lay(scope, session, &mut self.rng)?;

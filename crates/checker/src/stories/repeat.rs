@@ -5,22 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
 use super::Stage;
-use super::ballast::{GREAT_BATCH_UPDATES, storm};
-use crate::answers::{Content, Receipt};
-use crate::clients::{Producer, Sent};
+use super::ballast::storm;
+use super::manual::{Batch, UPDATES_A_WRITE, ballast_batches, close, cut_up, read_batch, save};
+use crate::answers::Receipt;
+use crate::clients::Producer;
 use crate::nemesis::plan;
-use crate::record::{At, Event, Goal, Graph, Request, Route, Step};
+use crate::record::{Event, GREAT_BATCH_UPDATES, Graph, Request, Step};
 use crate::reference::{Pair, Update};
 
-/// A great batch is sent in writes that fit a body.
-const UPDATES_A_WRITE: u64 = 10_000;
 /// About how long a batch with its fault takes.
 const BATCH_SECONDS: u64 = 2;
-
-type Batch = Vec<(Graph, Vec<Update>)>;
 
 /// The first batch is the largest that is promised, the third is left open while every node is killed, every fifth is
 /// empty, and now and then a disk is lost.
@@ -47,19 +44,6 @@ pub fn with_faults(stage: &mut Stage) -> Result<()> {
         read_up_to = closed;
     }
     stage.perform(&[Step::AwaitHealthy])
-}
-
-/// The large graphs, if there are any, which fill the batches after the first.
-fn ballast_batches(stage: &Stage) -> Vec<Batch> {
-    let batches = |&graph: &Graph| {
-        let inserts = stage.ballast.inserts(graph);
-        Vec::from_iter(inserts.chunks(GREAT_BATCH_UPDATES as usize).map(|updates| cut_up(graph, updates)))
-    };
-    stage.session.graphs.iter().flat_map(batches).collect()
-}
-
-fn cut_up(graph: Graph, updates: &[Update]) -> Batch {
-    updates.chunks(UPDATES_A_WRITE as usize).map(|write| (graph, write.to_vec())).collect()
 }
 
 /// One batch's writes. Apart from the first, they begin by deleting some of the pairs last published. With `--storms`,
@@ -105,33 +89,4 @@ pub fn again(stage: &mut Stage, record: &[Event]) -> Result<()> {
         read_batch(stage, batch)?;
     }
     Ok(())
-}
-
-fn save(producer: &mut Producer, graph: Graph, updates: Vec<Update>) -> Result<()> {
-    let sent = producer.send(graph, updates);
-    ensure!(matches!(sent, Sent::Saved(_)), "the open batch did not take a write: {sent:?}");
-    Ok(())
-}
-
-fn close(stage: &mut Stage) -> Result<u64> {
-    let (session, mut closed) = (stage.session, None);
-    session.insist(Goal::Closed, session.patience, || {
-        closed = session.close_batch(&session.any_gateway(&mut stage.rng));
-        closed.is_some()
-    });
-    closed.context("no batch was closed")
-}
-
-/// Reads all of one batch's results, which a manual cluster has to publish, and gives its pairs.
-fn read_batch(stage: &mut Stage, batch: u64) -> Result<Vec<Pair>> {
-    let (session, mut content) = (stage.session, None);
-    let routes = [Route::Top(10_000), Route::Summary, Route::Pairs];
-    for route in routes.into_iter().filter(|route| session.graphs.contains(&route.graph())) {
-        session.insist(Goal::Published(route.graph(), batch), session.patience, || {
-            content = session.read(&session.any_gateway(&mut stage.rng), route, At::Exact(batch));
-            content.is_some()
-        });
-        ensure!(content.is_some(), "batch {batch} was not published");
-    }
-    Ok(if let Some((_, Content::Pairs(pairs))) = content { pairs } else { Vec::new() })
 }

@@ -1,5 +1,6 @@
 //! A small honest record, and doctored copies of it that prove that every check can fail.
 
+mod batches;
 mod beyond;
 
 use serde_json::{Value, json};
@@ -187,6 +188,9 @@ fn p4_catches_invalid_and_poor_matchings() {
     assert_breaks(&[P4Good], &[bounded(&[(3, 3)], 3)]);
     assert_breaks(&[P4Good], &[bounded(&[], 0)]);
     assert_breaks(&[], &[bounded(&[(3, 3)], 2)]);
+    let within = |epsilon_thousandths| Event::Settings(Settings { epsilon_thousandths, ..Settings::default() });
+    assert_breaks(&[P4Good], &[within(999), bounded(&[(3, 3)], 3)]);
+    assert_breaks(&[], &[within(1000), bounded(&[(3, 3)], 3)]);
 }
 
 #[test]
@@ -220,6 +224,10 @@ fn p7_catches_memory_and_refused_deletes() {
     let peak = |peak_kib| Event::Peak(Peak { node: 0, at_us: 0, peak_kib });
     assert_breaks(&[], &[peak(65_536), at(10, write(Some(3), &[Insert(8, 8, 1)]), error(507))]);
     assert_breaks(&[P7Bounded], &[peak(65_537)]);
+    assert_breaks(
+        &[P7Bounded],
+        &[Event::Settings(Settings { memory_kib: 32_768, ..Settings::default() }), peak(32_769)],
+    );
     assert_breaks(&[P7Bounded], &[at(10, write(Some(3), &[Delete(8, 8)]), error(507))]);
     assert_breaks(&[P7Bounded], &[waited_in_vain(Goal::RoomAgain)]);
 }

@@ -1,0 +1,41 @@
+//! What the judge is told of a local cluster.
+
+use serde::{Deserialize, Serialize};
+
+use super::NodeId;
+
+/// The shape of a local cluster.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Layout {
+    /// How many nodes there are.
+    pub nodes: usize,
+    /// The nodes that hold the update log.
+    pub log: Vec<NodeId>,
+    /// The nodes that hold part of a graph.
+    pub workers: Vec<NodeId>,
+}
+
+impl Layout {
+    /// The workers that hold no log.
+    pub fn plain_workers(&self) -> Vec<NodeId> {
+        self.workers.iter().copied().filter(|node| !self.log.contains(node)).collect()
+    }
+}
+
+/// The flags of `roundhouse up` that change what is promised.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    /// `--memory`.
+    pub memory_kib: u64,
+    /// `--epsilon`.
+    pub epsilon_thousandths: u64,
+    /// `--batch-pause`, if it was given.
+    pub batch_pause_us: Option<u64>,
+}
+
+/// Those of the contract.
+impl Default for Settings {
+    fn default() -> Self {
+        Settings { memory_kib: 64 * 1024, epsilon_thousandths: 100, batch_pause_us: None }
+    }
+}

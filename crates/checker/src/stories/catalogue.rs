@@ -1,0 +1,111 @@
+//! Every story by name, and how each is told.
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use super::{Stage, bulk, faults, forced, great, queue, repeat, throng};
+use crate::record::Graph;
+
+/// What is done to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Story {
+    /// Load and no fault.
+    Calm,
+    /// Random kills, pauses, partitions and lost disks.
+    Chaos,
+    /// The same faults, overlapping and several to the second.
+    Frenzy,
+    /// One node at a time is killed, paused or cut off, and the others have to carry on.
+    OneOut,
+    /// A and B acknowledge, both die, and B returns with an old disk beside a stale C.
+    OldDisk,
+    /// Every node in turn loses its disk, as soon as the cluster says that it is healthy.
+    EveryDisk,
+    /// A log node is away for `--seconds`, and then another returns with a disk as old.
+    Absence,
+    /// A worker that holds no log dies and never returns.
+    LostForGood,
+    /// Every log node is replaced, and a worker added and one drained, among faults.
+    Members,
+    /// The same manual batches on a cluster with a fault in each and on a calm one.
+    Repeat,
+    /// Edges that share no vertex until 507, then faults, deletes and inserts again.
+    Full,
+    /// The same with edges that all share one vertex.
+    FullOfHub,
+    /// The same with a complete bipartite graph.
+    FullOfBlock,
+    /// The same with a random graph of mean degree about 6 in `routes`.
+    FullOfRoutes,
+    /// A vertex with 250,000 edges leaves and returns, on each side, among faults.
+    Hub,
+    /// Thousands of slow, half-sent and unread requests.
+    Crowd,
+    /// A full cluster loses a worker, meets the crowd, and then has every edge deleted.
+    Cornered,
+    /// Tens of thousands of producers write once each, and the first ones repeat after a restart.
+    Throng,
+    /// Backups one after another in chaos. The last is restored into a cluster of another size, among faults.
+    Backups,
+    /// A forced recovery gives up a majority of the log, and writes that were saved and published. Then chaos.
+    Forced,
+    /// Cuts of 40 s each, which leave every node in touch with some of the others.
+    LastingCuts,
+    /// Faults after seven seconds without any client, each followed by a lone update.
+    AtRest,
+    /// All nodes are run by their `command` in odd surroundings, and then stopped by `down`.
+    OddStarts,
+    /// Manual batches of 200,000 updates in many shapes, until the cluster is full and beyond.
+    GreatBatches,
+    /// Four manual batches for each of `--seconds`, closed at once; faults; and the same on a calm cluster.
+    Queue,
+}
+
+pub(super) type Script = fn(&mut Stage) -> Result<()>;
+
+/// What has to be set up around a story's script.
+pub(super) enum Telling {
+    /// The usual load, and the usual ending.
+    UnderLoad(Script),
+    /// Nothing: it brings its own clients.
+    Alone(Script),
+    /// Manual batches, and no other client.
+    Manual(Script),
+    /// The same, and then a calm cluster that is given the same batches.
+    Repeated(Script),
+    /// A second cluster to restore into.
+    Backups,
+}
+
+impl Story {
+    pub(super) fn telling(self) -> Telling {
+        use Telling::{Alone, Manual, Repeated, UnderLoad};
+        match self {
+            Story::Calm => UnderLoad(faults::calm),
+            Story::Chaos => UnderLoad(faults::chaos),
+            Story::Frenzy => UnderLoad(faults::frenzy),
+            Story::OneOut => UnderLoad(faults::one_out),
+            Story::OldDisk => UnderLoad(faults::old_disk),
+            Story::EveryDisk => UnderLoad(faults::every_disk),
+            Story::Absence => UnderLoad(faults::absence),
+            Story::LostForGood => UnderLoad(faults::lost_for_good),
+            Story::Members => UnderLoad(faults::members),
+            Story::LastingCuts => UnderLoad(faults::lasting_cuts),
+            Story::OddStarts => UnderLoad(faults::odd_starts),
+            Story::Full => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::lone_edge)),
+            Story::FullOfHub => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::hub_edge)),
+            Story::FullOfBlock => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::block_edge)),
+            Story::FullOfRoutes => UnderLoad(|stage| bulk::full(stage, Graph::Routes, bulk::random_edge)),
+            Story::Hub => UnderLoad(bulk::hub),
+            Story::Crowd => UnderLoad(bulk::crowd),
+            Story::Cornered => UnderLoad(bulk::cornered),
+            Story::Throng => Alone(throng::throng),
+            Story::Forced => Alone(forced::forced),
+            Story::AtRest => Alone(faults::at_rest),
+            Story::GreatBatches => Manual(great::great_batches),
+            Story::Repeat => Repeated(repeat::with_faults),
+            Story::Queue => Repeated(queue::queue),
+            Story::Backups => Telling::Backups,
+        }
+    }
+}
