@@ -15,13 +15,15 @@ use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{GetStatus, Heartbeats, LogClient, Newest};
 use roundhouse_rounds::Measure;
 use roundhouse_store::checkpoint;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::Parts;
 use crate::tail::Tail;
 use crate::{Archive, Contents, Manifest, Missed};
 
-const ATTEMPTS: usize = 5;
+/// A race that is lost is run again this often at least, and then for as long as the patience lasts.
+const ATTEMPTS_MIN: usize = 5;
+const ATTEMPT_PAUSE: Duration = Duration::from_millis(100);
 const WAIT_MS: u32 = 1_000;
 
 /// A running cluster, as one of its nodes would see it.
@@ -32,7 +34,7 @@ pub struct Source {
     pub log: LogClient,
     /// Its measures, in the order of their ids.
     pub measures: Vec<Arc<dyn Measure>>,
-    /// How long to wait for a leader, and for the batch.
+    /// How long to wait for a leader, for the batch, and for a checkpoint that lasts until it is copied.
     pub patience: Duration,
 }
 
@@ -40,13 +42,16 @@ impl Source {
     /// Copies both graphs as of `batch`, or else as of one at least as new as any that is published now.
     pub async fn back_up(&self, batch: Option<Batch>, archive: &Archive) -> Result<Manifest> {
         ensure!(archive.manifest().await?.is_none(), "there is a backup there already");
-        for _ in 1..ATTEMPTS {
-            match self.attempt(batch, archive).await {
-                Err(error) if error.is::<Missed>() => {}
+        let (began, mut attempt_count) = (Instant::now(), 0);
+        loop {
+            let outcome = self.attempt(batch, archive).await;
+            attempt_count += 1;
+            let may_go_on = attempt_count < ATTEMPTS_MIN || began.elapsed() < self.patience;
+            match outcome {
+                Err(error) if error.is::<Missed>() && may_go_on => sleep(ATTEMPT_PAUSE).await,
                 outcome => return outcome,
             }
         }
-        self.attempt(batch, archive).await
     }
 
     async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
