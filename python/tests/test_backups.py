@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 from conftest import PROGRAM, Cluster, Start
 
+from roundhouse import Client
+
 
 @pytest.fixture
 def bucket(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Path]:
@@ -31,24 +33,37 @@ def bucket(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Path]:
         server.terminate()
 
 
+def back_up_an_earlier_batch(source: Cluster, writer: Client, place: str) -> int:
+    """Backs up a batch that has another after it, and returns it.
+
+    A job that happens to be slow ends in a checkpoint, and the batches before that are rightly refused. So then, and
+    only then, this goes on to the next batch.
+    """
+    for _ in range(20):
+        writer.insert("routes", [(1, 2, 30), (2, 3, 40)])
+        batch = writer.close_batch()
+        writer.delete_vertices("routes", [1])
+        writer.matching(min_batch=writer.close_batch())
+        done = subprocess.run(source.words("backup", place, "--batch", batch), capture_output=True, timeout=120)
+        if done.returncode == 0:
+            return batch
+        assert f"before the newest checkpoint, which is at batch {batch + 1}" in done.stderr.decode(), done
+    pytest.fail("every job ended in a checkpoint")
+
+
 def test_a_backup_goes_to_s3_and_back(start: Start, bucket: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     source, target = start(1, "--manual-batches"), Cluster(bucket.parents[1] / "target")
     writer = source.client()
     writer.insert("compat", [(load, load // 3) for load in range(50_000)])
-    writer.insert("routes", [(1, 2, 30), (2, 3, 40)])
-    batch = writer.close_batch()
-    writer.delete_vertices("routes", [1])
-    writer.matching(min_batch=writer.close_batch())
-
-    source.run("backup", "s3://bucket/every day/monday", "--batch", batch)
+    batch = back_up_an_earlier_batch(source, writer, "s3://bucket/every day/monday")
+    expected = [writer.matching(batch=batch).graph_digest, writer.betweenness(batch=batch).graph_digest]
     assert json.loads((bucket / "every day/monday/backup.json").read_text())["batch"] == batch
     assert b"there already" in source.run("backup", "s3://bucket/every day/monday", fails=True).stderr
     try:
         target.run("up", "--nodes", 1)
         assert b"no whole backup" in target.run("restore", "s3://bucket/tuesday", fails=True).stderr
         target.run("restore", "s3://bucket/every day/monday")
-        assert target.client().matching().graph_digest == writer.matching(batch=batch).graph_digest
-        assert target.client().betweenness().graph_digest == writer.betweenness(batch=batch).graph_digest
+        assert [target.client().matching().graph_digest, target.client().betweenness().graph_digest] == expected
     finally:
         target.run("down")
 

@@ -93,27 +93,43 @@ async fn a_backup_under_load_with_a_node_down_restores_into_a_cluster_of_another
     assert!(failed(target.run(&format!("restore {place} --again"))).contains("is damaged"));
 }
 
+/// Backs up a batch that has another after it, and returns it.
+///
+/// A job that happens to be slow ends in a checkpoint, and the batches before that are rightly refused. So then, and
+/// only then, this goes on to the next batch.
+async fn back_up_an_earlier_batch(source: &Dir, writer: &Client, place: &str) -> Batch {
+    for closed in 1..=20 {
+        write(writer, closed).await;
+        assert_eq!(writer.close_batch().await.unwrap(), Batch(closed));
+        if closed >= 3 {
+            let output = source.run(&format!("backup {place} --batch {}", closed - 1));
+            if output.status.success() {
+                return Batch(closed - 1);
+            }
+            let said = failed(output);
+            assert!(said.contains(&format!("before the newest checkpoint, which is at batch {closed}")), "{said}");
+        }
+    }
+    panic!("every job ended in a checkpoint");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_named_batch_is_restored_and_another_format_is_refused() {
     let (source, target, folder) = (Dir::new(), Dir::new(), tempfile::tempdir().unwrap());
     let (writer, place) = (client(&source.up("--nodes 1 --manual-batches")), folder.path().display());
-    for turn in 0..3 {
-        write(&writer, turn).await;
-        writer.close_batch().await.unwrap();
-    }
-    succeeded(source.run(&format!("backup {place}/second --batch 2")));
-    assert!(
-        failed(source.run(&format!("backup {place}/ninth --batch 9 --patience 1s"))).contains("not been published")
-    );
+    let named = back_up_an_earlier_batch(&source, &writer, &format!("{place}/past")).await;
+    let expected = digests(&writer, At::Exactly(named)).await;
+    let said = failed(source.run(&format!("backup {place}/future --batch 99 --patience 10s")));
+    assert!(said.contains("not been published"), "{said}");
 
     let restored = client(&target.up("--nodes 3 --manual-batches"));
-    assert!(failed(target.run(&format!("restore {place}/ninth"))).contains("no whole backup"));
+    assert!(failed(target.run(&format!("restore {place}/future"))).contains("no whole backup"));
     for (manifest, complaint) in
         [(r#"{"format": 99}"#, "has format 99"), (r#"{"format": 1, "batch": 2, "graphs": []}"#, "is damaged")]
     {
-        fs::write(folder.path().join("ninth/backup.json"), manifest).unwrap();
-        assert!(failed(target.run(&format!("restore {place}/ninth"))).contains(complaint));
+        fs::write(folder.path().join("future/backup.json"), manifest).unwrap();
+        assert!(failed(target.run(&format!("restore {place}/future"))).contains(complaint));
     }
-    succeeded(target.run(&format!("restore {place}/second")));
-    assert_eq!(digests(&restored, At::Latest).await, digests(&writer, At::Exactly(Batch(2))).await);
+    succeeded(target.run(&format!("restore {place}/past")));
+    assert_eq!(digests(&restored, At::Latest).await, expected);
 }
