@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use roundhouse_client::{Op, Update};
 use roundhouse_workload::Workload;
@@ -66,18 +67,27 @@ fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
     cluster.down();
 }
 
-/// Results stay readable for a minute, and take about half of the bound under this load. Once they have expired, nothing
-/// may be left of the load, not even in files that have no name.
+/// Once the load's results have expired, nothing may be left of it, not even in files that have no name.
+///
+/// Results must stay readable for a minute, so what they take follows the rate. Here it is as fast as the cluster will
+/// go, up to so many turns in a minute that their results take about half of the bound.
 #[test]
 fn disks_stay_bounded_under_endless_load() {
     const DISK_BYTES_MAX: u64 = 96 << 20;
     const SETTLED_BYTES_MAX: u64 = 12 << 20;
+    const READABLE_TURNS_MAX: usize = 158;
+    const READABLE_FOR: Duration = Duration::from_secs(64);
     let mut cluster = Cluster::new(3, "");
     let (mut model, mut workload) = (Model::default(), Workload::dense(50_000, 7));
     model.save(cluster.gateway(0), &workload.load(usize::MAX));
-    // An update takes about 12 bytes in the log, so this is about twice what a disk may hold.
-    for turn in 0..158 {
-        model.save(cluster.gateway(turn as usize), &workload.stream(100_000));
+    let mut expiries: Vec<Instant> = Vec::new();
+    // An update takes about 12 bytes in the log, so this is three times what a disk may hold.
+    for turn in 0..(3 * DISK_BYTES_MAX).div_ceil(12 * 100_000) as usize {
+        if let Some(oldest) = turn.checked_sub(READABLE_TURNS_MAX) {
+            std::thread::sleep(expiries[oldest].saturating_duration_since(Instant::now()));
+        }
+        model.save(cluster.gateway(turn), &workload.stream(100_000));
+        expiries.push(Instant::now() + READABLE_FOR);
         let folder_bytes = cluster.folder_bytes();
         assert!(folder_bytes < DISK_BYTES_MAX, "{folder_bytes} bytes after {turn} turns");
     }
