@@ -2,10 +2,12 @@
 
 import json
 import os
+import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import pytest
 
@@ -13,6 +15,29 @@ from roundhouse import Client
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = Path(os.getenv("ROUNDHOUSE_BIN", ROOT / "target/debug/roundhouse")).resolve()
+
+PATIENCE_S = 120
+"""Every wait ends long before this, even on a small and busy machine."""
+
+T = TypeVar("T")
+
+
+def eventually(what: str, find: Callable[[], T | None]) -> T:
+    """Tries until something true is found."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := find()):
+        assert time.monotonic() < deadline, f"waited in vain for {what}"
+        time.sleep(0.05)
+    return found
+
+
+def is_still(pid: int) -> bool:
+    """Whether every thread of a process has stopped or ended."""
+    try:
+        stats = [(thread / "stat").read_text() for thread in Path(f"/proc/{pid}/task").iterdir()]
+    except OSError:
+        return not Path(f"/proc/{pid}").exists()
+    return all(stat.rpartition(")")[2].split()[0] in "TZX" for stat in stats)
 
 
 class Cluster:
@@ -22,8 +47,11 @@ class Cluster:
     def words(self, *words: object) -> list[str]:
         return [str(word) for word in (PROGRAM, *words, "--dir", self.folder)]
 
+    def attempt(self, *words: object, stdin: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+        return subprocess.run(self.words(*words), input=stdin, capture_output=True, timeout=PATIENCE_S)
+
     def run(self, *words: object, stdin: bytes = b"", fails: bool = False) -> subprocess.CompletedProcess[bytes]:
-        done = subprocess.run(self.words(*words), input=stdin, capture_output=True, timeout=120)
+        done = self.attempt(*words, stdin=stdin)
         assert done.returncode == int(fails), done
         return done
 
@@ -38,12 +66,21 @@ class Cluster:
         return Client.from_dir(self.folder, **options)
 
     def signal(self, number: int, *nodes: int) -> None:
-        for node in nodes:
-            os.kill(self.nodes[node]["pid"], number)
+        """Returns once it has taken effect. On busy cores, a node's threads may run on for a while."""
+        pids = [self.nodes[node]["pid"] for node in nodes]
+        for pid in pids:
+            os.kill(pid, number)
+        if number != signal.SIGCONT:
+            eventually("nodes to stop", lambda: all(map(is_still, pids)))
+
+    def status(self) -> dict[str, Any]:
+        """A status with the leader's figures. A gateway leaves those out unless it gets them within a second."""
+        client = self.client()
+        return eventually("a leader", lambda: said if (said := client.status().details)["leader"] is not None else None)
 
     def saved_updates(self) -> int:
         """Counts an update that was applied twice as two, which no result would show."""
-        return int(self.client().status().details["saved_updates"]["compat"])
+        return int(self.status()["saved_updates"]["compat"])
 
 
 Start = Callable[..., Cluster]

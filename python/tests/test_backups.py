@@ -44,7 +44,7 @@ def back_up_an_earlier_batch(source: Cluster, writer: Client, place: str) -> int
         batch = writer.close_batch()
         writer.delete_vertices("routes", [1])
         writer.matching(min_batch=writer.close_batch())
-        done = subprocess.run(source.words("backup", place, "--batch", batch), capture_output=True, timeout=120)
+        done = source.attempt("backup", place, "--batch", batch)
         if done.returncode == 0:
             return batch
         assert f"before the newest checkpoint, which is at batch {batch + 1}" in done.stderr.decode(), done

@@ -8,7 +8,6 @@ import signal
 import socket
 import subprocess
 import termios
-import time
 from decimal import Decimal
 from pathlib import Path
 
@@ -16,7 +15,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
-from conftest import ROOT, Cluster, Start
+from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
 
 from roundhouse import Client
 
@@ -95,21 +94,17 @@ def test_a_load_shows_its_progress_on_a_terminal(cluster: Cluster, tmp_path: Pat
     screen, terminal = pty.openpty()
     termios.tcsetwinsize(terminal, (24, 80))
     words = cluster.words("load", tmp_path / "edges.csv", *COLUMNS)
-    subprocess.run(words, stderr=terminal, env={**os.environ, "TERM": "xterm"}, check=True, timeout=120)
+    subprocess.run(words, stderr=terminal, env={**os.environ, "TERM": "xterm"}, check=True, timeout=PATIENCE_S)
     assert b"%" in os.read(screen, 1 << 16)
 
 
-def await_unread_request(address: str) -> None:
-    """Returns once bytes are waiting in a connection to the paused gateway at `address`."""
+def has_unread_request(address: str) -> bool:
+    """Whether bytes are waiting in a connection to the paused gateway at `address`."""
     host, port = address.split(":")
-    local, deadline = f"{socket.inet_aton(host)[::-1].hex()}:{int(port):04x}".upper(), time.monotonic() + 120
-    while time.monotonic() < deadline:
-        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
-        # Its own address, the state "established", and the bytes queued to send and to read.
-        if any(row[1] == local and row[3] == "01" and int(row[4].split(":")[1], 16) for row in rows):
-            return
-        time.sleep(0.05)
-    raise TimeoutError("no request reached the paused gateway")
+    local = f"{socket.inet_aton(host)[::-1].hex()}:{int(port):04x}".upper()
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
+    # Its own address, the state "established", and the bytes queued to send and to read.
+    return any(row[1] == local and row[3] == "01" and int(row[4].split(":")[1], 16) for row in rows)
 
 
 def test_a_load_outlives_a_node_and_settles_what_a_lost_quorum_left_in_doubt(start: Start) -> None:
@@ -118,18 +113,18 @@ def test_a_load_outlives_a_node_and_settles_what_a_lost_quorum_left_in_doubt(sta
     with subprocess.Popen(cluster.words("load", "-", "--json"), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as load:
         assert load.stdin and load.stdout
         load.stdin.write(b"".join(lines[:10_000]))
-        cluster.signal(signal.SIGKILL, client.status().details["leader"])
+        cluster.signal(signal.SIGKILL, cluster.status()["leader"])
         load.stdin.write(b"".join(lines[10_000:20_000]))
         load.stdin.flush()
         summary = client.matching()
         while summary.edges < 20_000:
             summary = client.matching(min_batch=summary.batch + 1)
-        leader = client.status().details["leader"]
+        leader = cluster.status()["leader"]
         cluster.signal(signal.SIGSTOP, leader)
         load.stdin.write(b"".join(lines[20_000:]))
         load.stdin.flush()
         # The load reads ahead of what it sends, and an interruption before a request would leave nothing in doubt.
-        await_unread_request(cluster.nodes[leader]["http"])
+        eventually("a request to the paused gateway", lambda: has_unread_request(cluster.nodes[leader]["http"]))
         load.send_signal(signal.SIGINT)
         report = json.load(load.stdout)
     cluster.signal(signal.SIGCONT, leader)
@@ -155,7 +150,8 @@ def test_results_print_for_people_and_for_programs(cluster: Cluster) -> None:
 
 def test_status_fails_without_a_quorum(start: Start) -> None:
     cluster = start(3)
-    assert cluster.run("status").stdout.startswith(b"Healthy.")
+    done = eventually("health", lambda: run if (run := cluster.attempt("status")).returncode == 0 else None)
+    assert done.stdout.startswith(b"Healthy.")
     cluster.signal(signal.SIGKILL, 1, 2)
     assert cluster.json("status", fails=True)["healthy"] is False
 

@@ -4,7 +4,7 @@ import signal
 import time
 
 import pytest
-from conftest import Cluster, Start
+from conftest import PATIENCE_S, Cluster, Start
 
 from roundhouse import Client, RoundhouseError, Unavailable
 
@@ -35,12 +35,11 @@ def test_a_write_without_a_quorum_is_resumed(start: Start) -> None:
     with pytest.raises(RoundhouseError, match="resume"):
         client.insert("compat", [(1, 2)])
     cluster.signal(signal.SIGCONT, 1, 2)
-    patient = cluster.client()
-    patient.insert("routes", [(1, 2)])
+    client._gateways.patience_s = PATIENCE_S
 
     receipt = client.resume()
     assert receipt is not None and client.resume() is None
-    assert patient.matching(after=receipt).edges == cluster.saved_updates() == 25_000
+    assert client.matching(after=receipt).edges == cluster.saved_updates() == 25_000
 
 
 def test_a_named_producer_may_repeat_its_last_request(cluster: Cluster) -> None:

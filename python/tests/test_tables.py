@@ -6,6 +6,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+from conftest import Cluster
 
 from roundhouse import Client, Refused
 
@@ -78,10 +79,10 @@ def test_text_is_never_taken_apart_into_ids(edges: Any) -> None:
         client.delete_vertices("left", "12")  # type: ignore[arg-type]
 
 
-def test_a_refusal_says_how_much_is_saved(client: Client) -> None:
+def test_a_refusal_says_how_much_is_saved(cluster: Cluster, client: Client) -> None:
     edges = [(vertex, vertex + 1) for vertex in range(20_004)] + [(5, 5)]
     with pytest.raises(Refused, match=r"row 5: .*self-loops") as caught:
         client.delete("routes", edges)
     assert (caught.value.status, caught.value.saved_rows) == (400, 20_000)
-    assert client.status().details["saved_updates"]["routes"] == 20_000
+    assert cluster.status()["saved_updates"]["routes"] == 20_000
     assert client.matching(after=client.insert("compat", [(1, 2)])).size == 1

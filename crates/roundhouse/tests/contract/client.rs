@@ -38,7 +38,7 @@ async fn it_carries_on_past_a_paused_gateway() {
     let cluster = Cluster::new(3, "");
     let client = client(&cluster);
     let mut producer = client.producer();
-    cluster.signal(0, Signal::STOP);
+    cluster.pause(0);
     for load in 1..=6 {
         let receipt = producer.send(Graph::Compat, &[Update::insert(load, load)]).await.unwrap();
         assert_eq!(client.matching(At::showing(receipt)).await.unwrap().size, load);

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
-use procfs::process::Process;
+use procfs::process::{Process, Task};
 use roundhouse_client::{ClusterFile, NodeEntry};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -89,6 +89,14 @@ impl Cluster {
     pub fn signal(&self, node: usize, signal: Signal) {
         assert!(self.is_running(node), "node {node} has ended by itself");
         kill_process(Pid::from_raw(self.nodes[node].pid as i32).unwrap(), signal).unwrap();
+    }
+
+    /// Pauses a node. A signal only asks for that, and on busy cores its other threads may run on for a while.
+    pub fn pause(&self, node: usize) {
+        self.signal(node, Signal::STOP);
+        let threads = || self.processes[node].iter().flat_map(|process| process.tasks().unwrap()).flatten();
+        let is_stopped = |thread: Task| thread.stat().ok().is_none_or(|stat| stat.state == 'T');
+        eventually("a node to stop", || threads().all(is_stopped).then_some(()));
     }
 
     /// Kills nodes all at once.

@@ -136,7 +136,7 @@ fn without_a_quorum_a_write_gets_503_and_its_retry_is_applied_once() {
     let gateway = cluster.gateway(0);
     let (batch, _) = gateway.csv("", "insert,1,1").receipt();
     let seen = gateway.await_batch(batch).number("batch");
-    (1..3).for_each(|node| cluster.signal(node, Signal::STOP));
+    (1..3).for_each(|node| cluster.pause(node));
     assert_eq!(gateway.csv("?producer=p&seq=1", "insert,2,2").status, 503);
     assert_eq!([gateway.matching("").status, gateway.matching("?batch=1000").status], [503, 503]);
     assert_eq!(gateway.matching(&format!("?min_batch={seen}")).number("edges"), 1);
