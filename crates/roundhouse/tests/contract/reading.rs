@@ -7,13 +7,12 @@ use roundhouse_workload::{Edge, Workload};
 use serde_json::json;
 
 use crate::cluster::Cluster;
-use crate::http::{Gateway, eventually};
+use crate::http::{Answer, Gateway, eventually};
 use crate::model::{Model, edge};
 
 const ROUTES: [&str; 5] = ["?", "/pairs?", "/changes?from=0&", "/left/1?", "/right/1?"];
 
-fn check_changes(gateway: &Gateway, (from, before): &(u64, Vec<Edge>), (to, after): &(u64, Vec<Edge>)) {
-    let answer = gateway.matching(&format!("/changes?from={from}&batch={to}"));
+fn check_changes(answer: &Answer, (from, before): &(u64, Vec<Edge>), (to, after): &(u64, Vec<Edge>)) {
     assert_eq!(answer.label, Some(*to));
     let (before, after) = (BTreeSet::from_iter(before), BTreeSet::from_iter(after));
     let mut expected = Vec::from_iter(before.difference(&after).map(|&&pair| ("-,", pair)));
@@ -68,7 +67,10 @@ fn every_route_agrees_with_the_model(node_count: usize) {
         history.push((batch, pairs));
     }
     for (turn, result) in history.iter().enumerate() {
-        history[..=turn].iter().for_each(|earlier| check_changes(cluster.gateway(turn), earlier, result));
+        for earlier in &history[..=turn] {
+            let tail = format!("/changes?from={}&batch={}", earlier.0, result.0);
+            check_changes(&cluster.gateway(turn).matching(&tail), earlier, result);
+        }
         let some_edges = model.graph.edges().take(20).chain(history[1].1.iter().copied().step_by(500));
         check_lookups(cluster.gateway(turn), result, some_edges.chain([(0, u64::MAX)]));
     }
@@ -132,14 +134,19 @@ fn a_batch_stays_readable_for_a_minute_across_checkpoints_and_a_restart_and_is_t
         model.batch = cluster.gateway(0).close_batch();
         model.check(cluster.gateway(0))
     };
+    let minute_over = Instant::now() + Duration::from_secs(60);
     let first = publish(&cluster, 500);
     let overtaken = Instant::now();
     let later = [500, 500, 500].map(|count| publish(&cluster, count));
     cluster.down();
     cluster.up();
     let gateway = cluster.gateway(1);
-    while overtaken.elapsed() < Duration::from_secs(55) {
-        check_changes(gateway, &(0, Vec::new()), &first);
+    while Instant::now() < minute_over {
+        let answer = gateway.matching("/changes?from=0&batch=1");
+        // A request that was held up may have been answered after the minute.
+        if answer.status != 410 || Instant::now() < minute_over {
+            check_changes(&answer, &(0, Vec::new()), &first);
+        }
         std::thread::sleep(Duration::from_secs(1));
     }
     eventually("batch 1 to expire", || (gateway.matching("/pairs?batch=1").status != 200).then_some(()));

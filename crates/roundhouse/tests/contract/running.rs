@@ -26,7 +26,7 @@ fn cluster_json_describes_the_nodes() {
         }
         for gateway in &cluster.gateways {
             assert_eq!(gateway.get("/healthz").status, 200);
-            assert_eq!(gateway.get("/v1/status").json()["healthy"], true);
+            eventually("health", || (gateway.get("/v1/status").json()["healthy"] == true).then_some(()));
             let (batch, _) = gateway.csv("", "insert,1,1").receipt();
             assert_eq!(gateway.await_batch(batch).number("size"), 1, "P8: a lone update is published");
         }

@@ -11,7 +11,7 @@ use roundhouse_workload::reference::Pairs;
 use serde_json::Value;
 
 use crate::cluster::Cluster;
-use crate::http::{Gateway, MATCHING, eventually};
+use crate::http::{Answer, Gateway, MATCHING, eventually};
 use crate::model::{Model, edge};
 
 /// Follows the events through the batch `last`, checking each batch's digest, and returns the batches that it saw.
@@ -87,7 +87,10 @@ fn small_cluster() -> Cluster {
 #[test]
 fn the_metrics_have_every_figure_that_an_alert_uses() {
     let cluster = small_cluster();
-    let answer = cluster.gateway(0).get("/metrics");
+    // The leader's figures are left out unless they come within a second.
+    let is_whole =
+        |page: &Answer| ["saved_updates", "node_resident_bytes"].iter().all(|name| page.text().contains(name));
+    let answer = eventually("the leader's figures", || Some(cluster.gateway(0).get("/metrics")).filter(is_whole));
     for line in [
         r#"roundhouse_http_requests_total{route="/v1/graphs/{graph}/updates",status="200"} 1"#,
         r#"roundhouse_saved_updates_total{graph="compat"} 2"#,
