@@ -47,10 +47,10 @@ mod node;
 mod observe;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
+mod proofs;
 mod raft;
 mod recovery;
 mod replace;
-mod rounds;
 mod serve;
 mod state_machine;
 mod status;

@@ -12,8 +12,8 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::node::Node;
+use crate::proofs::Proofs;
 use crate::replace::Replacer;
-use crate::rounds::Rounds;
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{Command, Payload, Raft, Term, Types, encode};
 use crate::{Failure, StateMachine, Status, Unreadable};
@@ -42,9 +42,9 @@ struct Shared<M> {
     node: Arc<Node>,
     state: Arc<RwLock<M>>,
     /// Each ends in the index that it confirmed.
-    confirmations: Rounds<Result<u64, Failure>>,
+    confirmations: Proofs<Result<u64, Failure>>,
     /// Each ends in the term in which this node led.
-    vouchers: Rounds<Result<Term, Failure>>,
+    vouchers: Proofs<Result<Term, Failure>>,
 }
 
 impl<M> Clone for Log<M> {
@@ -60,7 +60,7 @@ impl<M: StateMachine> Log<M> {
         let node = Arc::new(Node::new(host, settings, state.clone()));
         crate::serve::serve(&node);
         tokio::spawn(crate::life::run(node.clone()));
-        Self(Arc::new(Shared { node, state, confirmations: Rounds::new(), vouchers: Rounds::new() }))
+        Self(Arc::new(Shared { node, state, confirmations: Proofs::new(), vouchers: Proofs::new() }))
     }
 
     /// Appends `command`, and answers once a majority has synced it and this node has applied it.
@@ -88,7 +88,7 @@ impl<M: StateMachine> Log<M> {
 
     /// Returns once this node's state holds everything that was committed before the call. Only the leader can.
     ///
-    /// It takes a round of messages to a majority that begins after the call. Callers that wait together share one.
+    /// It takes an exchange with a majority that begins after the call. Callers that wait together share one.
     /// Read the state before awaiting anything else.
     pub async fn confirm(&self) -> Result<(), Failure> {
         let index = self.0.confirmations.join(self.confirm_alone()).await?;
@@ -96,13 +96,13 @@ impl<M: StateMachine> Log<M> {
         if index <= *self.0.node.applied.borrow() { Ok(()) } else { Err(Failure::Unsure) }
     }
 
-    /// Returns once this node's state holds all that any node's held on a return from this, before the call.
+    /// Returns once this node's state is at least as new as any that a node had vouched for before the call.
     ///
     /// That is enough for reads that must never go backward. Unlike [`Log::confirm`], it does not wait for entries that
     /// are committed and not yet applied, and so never for the disk. Read the state before awaiting anything else.
     pub async fn vouch(&self) -> Result<(), Failure> {
         let term = self.0.vouchers.join(self.vouch_alone()).await?;
-        // An entry of its own term comes after all that earlier leaders had, and the round shows that there is no later.
+        // An entry of its own term comes after all that earlier leaders had, and the proof shows that there is no later.
         if *self.0.node.applied_term.lock() == term { Ok(()) } else { Err(Failure::Unsure) }
     }
 
@@ -158,7 +158,7 @@ impl<M: StateMachine> Log<M> {
         let term = copy.vote().leader_id;
         let proof = self.while_leading(raft.get_read_linearizer(ReadPolicy::ReadIndex)).await?;
         let _not_waited_for = proof.map_err(unproved)?;
-        // Terms only rise, so if it is still the same, the round was made in it.
+        // Terms only rise, so if it is still the same, the proof was made in it.
         if copy.vote().leader_id == term { Ok(term) } else { Err(Failure::Unsure) }
     }
 

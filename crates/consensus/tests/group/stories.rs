@@ -7,8 +7,7 @@ use roundhouse_model::NodeId;
 use roundhouse_sim_machine::{DiskCopy, Weather};
 
 use crate::group::{Group, SECOND};
-use crate::tally::Command;
-use crate::tally::Tally;
+use crate::tally::{Command, Tally};
 
 const FAR: Weather = Weather { delay_ms: 70..=75, ..Weather::CALM };
 

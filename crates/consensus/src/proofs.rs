@@ -1,29 +1,29 @@
-//! Rounds of messages that prove who leads. Callers that wait together share one.
+//! Proofs that this node still leads, each an exchange with a majority. Callers that wait together share one.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::Mutex;
 
-/// Gives each caller the outcome of a round that began after its call.
-pub(crate) struct Rounds<T> {
+/// Gives each caller the outcome of a proof that began after its call.
+pub(crate) struct Proofs<T> {
     begun_count: AtomicU64,
     /// The number and the outcome of the last one that has ended. Whoever holds this may run the next.
     last: Mutex<Option<(u64, T)>>,
 }
 
-impl<T: Copy> Rounds<T> {
+impl<T: Copy> Proofs<T> {
     pub fn new() -> Self {
         Self { begun_count: AtomicU64::new(0), last: Mutex::new(None) }
     }
 
-    /// Runs `round`, unless another caller's begins first.
-    pub async fn join(&self, round: impl Future<Output = T>) -> T {
+    /// Runs `proof`, unless another caller's begins first.
+    pub async fn join(&self, proof: impl Future<Output = T>) -> T {
         let needed = self.begun_count.load(Ordering::Relaxed) + 1;
         let mut last = self.last.lock().await;
         if let Some((_, outcome)) = last.filter(|&(number, _)| number >= needed) {
             return outcome;
         }
         let number = self.begun_count.fetch_add(1, Ordering::Relaxed) + 1;
-        last.insert((number, round.await)).1
+        last.insert((number, proof.await)).1
     }
 }
