@@ -1,11 +1,11 @@
-//! Between workers: the messages of the rounds, and copies of checkpoints.
+//! Between workers: the messages of the rounds.
 
 use bytes::Bytes;
 use roundhouse_host::Notice;
 use roundhouse_model::{Batch, CellId, MeasureId, Records, Round};
 use serde::{Deserialize, Serialize};
 
-use crate::{Holding, Job};
+use crate::Job;
 
 /// When a letter is sent, in logical time. Stamps are ordered as a cell needs them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -125,28 +125,4 @@ pub struct Resent {
     pub letters: Vec<Letter>,
     /// How far this copy of the sender has got.
     pub newest: Option<Stamp>,
-}
-
-/// Asks a node for a piece of a checkpoint that it holds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchPiece {
-    /// Which checkpoint.
-    pub checkpoint: Holding,
-    /// Where the piece starts.
-    pub offset: u64,
-}
-call!(44, FetchPiece => Option<Piece>);
-
-/// Up to [`Piece::BYTES_MAX`] of a checkpoint.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Piece {
-    /// The piece.
-    pub bytes: Bytes,
-    /// The size of the whole.
-    pub file_bytes: u64,
-}
-
-impl Piece {
-    /// The size of every piece but the last.
-    pub const BYTES_MAX: u64 = 120 << 10;
 }

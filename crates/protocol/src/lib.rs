@@ -22,7 +22,9 @@ mod heartbeat;
 mod leader;
 mod letters;
 mod news;
+mod pieces;
 mod read;
+mod status;
 mod write;
 
 pub use abridged::{Abridged, Roster};
@@ -32,12 +34,12 @@ pub use changes::PackedChanges;
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
 pub use heartbeat::{Beacon, Bulletin, DatedPulse, Heartbeats, Holders, Pulse};
 pub use leader::{Leadership, LogClient, WhoLeads};
-pub use letters::{FetchPiece, Letter, Page, Piece, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
+pub use letters::{Letter, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use news::{Amendment, BoardNews};
-pub use read::{
-    GetStatus, GetVitals, Lookup, MeasureStatus, Newest, Published, Publishing, ReadError, Scan, ScanPage, Status,
-};
+pub use pieces::{FetchPiece, Piece};
+pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage};
 pub use roundhouse_host::Vitals;
+pub use status::{GetStatus, GetVitals, MeasureStatus, Status};
 pub use write::{CloseBatch, Producer, Receipt, Refusal, Request, Submit};
 
 use roundhouse_model::NodeId;

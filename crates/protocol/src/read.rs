@@ -1,13 +1,11 @@
 //! From a gateway: what is published, which the log knows, and what is in it, which the cells' views know.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, MeasureId};
 use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, Holding, PackedChanges, Vitals};
+use crate::{FromLeader, Holding, PackedChanges};
 
 /// Asks the leader for a measure's newest results.
 ///
@@ -41,50 +39,6 @@ pub struct Published {
     pub summary: Bytes,
     /// The exchanges that it waited for.
     pub rounds: u32,
-}
-
-/// Asks the leader how the cluster is doing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetStatus;
-call!(27, GetStatus => FromLeader<Status>);
-
-/// How the cluster is doing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Status {
-    /// Why the cluster is not healthy; empty if all saved data has its replicas and results are being published.
-    pub problems: Vec<String>,
-    /// The log's leader.
-    pub leader: NodeId,
-    /// The batch that takes updates now.
-    pub open_batch: Batch,
-    /// One for each measure.
-    pub measures: Vec<MeasureStatus>,
-    /// The members that have not been heard from lately.
-    pub silent: Vec<NodeId>,
-    /// The share of its room that the fullest node has given out.
-    pub fullness: f64,
-    /// The size of the log since it was last cut.
-    pub log_bytes: u64,
-}
-
-/// Asks the leader for the vitals of each member that has been heard from lately.
-///
-/// The answer grows with the cluster, which is why it is no part of the [`Status`] that clients and nodes poll.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetVitals;
-call!(130, GetVitals => FromLeader<BTreeMap<NodeId, Vitals>>);
-
-/// How one measure is keeping up. Times are by the log's clock, which stands still while there is no leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MeasureStatus {
-    /// Its newest result.
-    pub published: Batch,
-    /// How many updates its graph has ever been given.
-    pub saved_updates: u64,
-    /// How long the oldest saved update that is in no result yet has waited; 0 if there is none.
-    pub waiting_ms: u64,
-    /// How long the oldest update waited that went into the latest result to have any.
-    pub freshness_ms: u64,
 }
 
 /// Asks a node that runs a cell for one entry of its view. The node waits a little if it is about to have the batch.
