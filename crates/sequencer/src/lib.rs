@@ -13,6 +13,7 @@
 //! ```
 
 mod admin;
+mod bundler;
 mod entries;
 mod feed;
 mod leader;
