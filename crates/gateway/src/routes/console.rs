@@ -1,17 +1,8 @@
-//! The console: a page inside the binary that uses only the public routes, and the one route that it needed added.
+//! The console: a page inside the binary that uses only the public routes.
 
-use std::collections::BTreeMap;
-
-use axum::extract::State;
+use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
-use axum::{Json, Router};
-use roundhouse_protocol::NodeEntry;
-use serde::Serialize;
-use utoipa::ToSchema;
-
-use super::Shared;
-use crate::error::{Error, ErrorBody};
 
 const FILES: [(&str, &str, &str); 3] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
@@ -25,69 +16,4 @@ pub(super) fn files<S: Clone + Send + Sync + 'static>() -> Router<S> {
         let policy = (CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
         router.route(path, get(([(CONTENT_TYPE, media_type), policy], text)))
     })
-}
-
-/// The members, and which of them run which cells.
-#[derive(Serialize, ToSchema)]
-pub(super) struct Layout {
-    /// The cap on each node's resident memory.
-    memory_bytes_max: u64,
-    nodes: Vec<Member>,
-    /// For each graph, its rows of cells, each with the nodes that run a copy of it.
-    grids: BTreeMap<&'static str, Vec<Vec<Vec<u32>>>>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct Member {
-    id: u32,
-    /// Nodes that name the same machine fail together.
-    machine: String,
-    /// Any of `gateway`, `log` and `worker`.
-    roles: Vec<&'static str>,
-    /// Whether it has been heard from lately; `null` while the log's leader is out of reach.
-    live: Option<bool>,
-    /// Its memory. This and the counts below are `null` unless it is live.
-    resident_bytes: Option<u64>,
-    /// How many other nodes it has exchanged a message with in the last ten seconds. Reads are never counted.
-    peers: Option<u64>,
-    /// How many messages it has sent to other nodes or received from them, since it started.
-    messages: Option<u64>,
-    /// The size of those that it sent.
-    sent_bytes: Option<u64>,
-    /// The size of those that it received.
-    received_bytes: Option<u64>,
-}
-
-/// The nodes and the grids.
-#[utoipa::path(
-    get, path = "/v1/nodes", tag = "operate",
-    responses(
-        (status = 200, description = "As this node has last heard.", body = Layout),
-        (status = 503, description = "It has not heard yet.", body = ErrorBody),
-    ),
-)]
-pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error> {
-    let heard = gateway.vitals.ask().await;
-    let board = gateway.cells.board().ok_or_else(|| Error::unavailable("this node is catching up"))?;
-    let member = |NodeEntry { id, machine, roles, .. }: &NodeEntry| {
-        let vitals = heard.as_ref().and_then(|heard| heard.get(id));
-        Member {
-            id: id.0,
-            machine: machine.clone(),
-            roles: roles.names(),
-            live: heard.is_some().then_some(vitals.is_some()),
-            resident_bytes: vitals.map(|vitals| vitals.resident_bytes),
-            peers: vitals.map(|vitals| vitals.peers),
-            messages: vitals.map(|vitals| vitals.messages),
-            sent_bytes: vitals.map(|vitals| vitals.sent_bytes),
-            received_bytes: vitals.map(|vitals| vitals.received_bytes),
-        }
-    };
-    let grids = gateway.graphs.iter().zip(&board.measures).map(|(graph, measure)| {
-        let cells: Vec<Vec<u32>> =
-            measure.runners.iter().map(|nodes| nodes.iter().map(|node| node.0).collect()).collect();
-        (graph.name, cells.chunks(gateway.plan.policy(graph.id).grid.columns.into()).map(<[_]>::to_vec).collect())
-    });
-    let memory_bytes_max = gateway.plan.cluster().memory_bytes;
-    Ok(Json(Layout { memory_bytes_max, nodes: board.nodes.iter().map(member).collect(), grids: grids.collect() }))
 }

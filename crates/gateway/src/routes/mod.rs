@@ -6,6 +6,7 @@ mod diff;
 mod extract;
 mod matching;
 mod metrics;
+mod nodes;
 mod operate;
 mod streams;
 mod subscribe;
@@ -52,7 +53,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(subscribe::subscribe))
         .routes(routes!(betweenness::top))
         .routes(routes!(operate::healthz))
-        .routes(routes!(console::nodes))
+        .routes(routes!(nodes::nodes))
         .routes(routes!(metrics::metrics))
         .routes(routes!(operate::status))
         .split_for_parts();
