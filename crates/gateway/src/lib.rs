@@ -21,6 +21,7 @@
 mod arrow;
 mod coalesce;
 mod error;
+mod gateway;
 mod guard;
 mod limits;
 mod places;
@@ -29,21 +30,16 @@ mod routes;
 mod server;
 mod write;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_host::{Call, Host};
+use roundhouse_host::Host;
 use roundhouse_matching::Matching;
-use roundhouse_model::NodeId;
-use roundhouse_plan::{BETWEENNESS, MATCHING, Plan};
-use roundhouse_protocol::{Board, FromLeader, GetStatus, GetVitals, LogClient, Status, Vitals};
+use roundhouse_plan::Plan;
+use roundhouse_protocol::{Board, LogClient};
 use roundhouse_rounds::Measure;
 use tokio::sync::watch;
 
-use crate::coalesce::Coalesced;
-use crate::places::Places;
-use crate::read::{Cells, Pager, Results, Storage};
-use crate::write::{Graph, Writer};
+use crate::gateway::Gateway;
 
 pub use guard::guarded;
 pub use limits::{BODY_BYTES_MAX, Limits};
@@ -71,70 +67,4 @@ pub struct Parts {
 /// All the routes. It starts the tasks that follow the log, so it must be called on the node's runtime.
 pub fn router(parts: Parts) -> axum::Router {
     routes::all(Arc::new(Gateway::start(parts)))
-}
-
-/// What the routes share.
-struct Gateway {
-    plan: Arc<Plan>,
-    log: LogClient,
-    caught_up: Arc<dyn Fn() -> bool + Send + Sync>,
-    matching: Arc<Matching>,
-    /// One for each measure.
-    graphs: Vec<Graph>,
-    /// One for each measure.
-    results: Vec<Arc<Results>>,
-    cells: Arc<Cells>,
-    /// One for each measure.
-    pagers: Vec<Arc<Pager>>,
-    backlogs: Storage,
-    writer: Writer,
-    status: Coalesced<Option<Status>>,
-    vitals: Coalesced<Option<BTreeMap<NodeId, Vitals>>>,
-    traffic: routes::Traffic,
-}
-
-impl Gateway {
-    fn start(Parts { host, plan, log, board, caught_up, matching, betweenness }: Parts) -> Self {
-        let limits = Limits::of(&plan, host.id());
-        let compat = Graph::new("compat", Shape::Bipartite, MATCHING, matching.clone());
-        let routes = betweenness.map(|measure| Graph::new("routes", Shape::Undirected, BETWEENNESS, measure));
-        let graphs: Vec<Graph> = std::iter::once(compat).chain(routes).collect();
-        let long_polls = Places::new(limits.long_polls_max);
-        let results = graphs.iter().map(|graph| Results::follow(log.clone(), graph.id, long_polls.clone())).collect();
-        let (status, vitals) = (ask_leader(&log, GetStatus), ask_leader(&log, GetVitals));
-        let cells = Arc::new(Cells::new(host.clone(), board));
-        // The matching has the long streams.
-        let share = |graph: &Graph| limits.fetching_bytes / if graph.id == MATCHING { 1 } else { 4 };
-        let pagers = graphs.iter().map(|graph| Arc::new(Pager::new(cells.clone(), share(graph)))).collect();
-        let backlogs = Storage::new(host.disk().clone(), limits.backlog_bytes, limits.fetching_bytes);
-        let writer = Writer::new(host, log.clone(), limits.packing_bytes);
-        Self {
-            plan,
-            log,
-            caught_up,
-            matching,
-            graphs,
-            results,
-            cells,
-            pagers,
-            backlogs,
-            writer,
-            status,
-            vitals,
-            traffic: routes::Traffic::default(),
-        }
-    }
-}
-
-/// Puts one question to the leader for all who want its answer. `None` is for a leader that is out of reach.
-fn ask_leader<C, T>(log: &LogClient, question: C) -> Coalesced<Option<T>>
-where
-    C: Call<Reply = FromLeader<T>> + Clone,
-    T: Clone + Send + 'static,
-{
-    let log = log.clone();
-    Coalesced::start(move || {
-        let (log, question) = (log.clone(), question.clone());
-        async move { log.ask(&question, routes::STATUS_TIMEOUT).await.ok() }
-    })
 }

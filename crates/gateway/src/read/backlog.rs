@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What all backlogs share.
 #[derive(Clone)]
-pub(crate) struct Storage {
+pub(crate) struct Backlogs {
     disk: Arc<dyn Disk>,
     allowance: Arc<Semaphore>,
     /// A file is only appended to, so after this much the next is begun, and the old one goes with its last page.
@@ -22,7 +22,7 @@ pub(crate) struct Storage {
 
 /// One stream's pages, oldest first.
 pub(super) struct Backlog {
-    storage: Storage,
+    shared: Backlogs,
     pages: VecDeque<Kept>,
     len_bytes: usize,
 }
@@ -32,15 +32,15 @@ enum Kept {
     File { file: Arc<dyn File>, start: usize, end: usize },
 }
 
-impl Storage {
+impl Backlogs {
     pub fn new(disk: Arc<dyn Disk>, allowance_bytes: usize, file_bytes_max: usize) -> Self {
         Self { disk, allowance: Arc::new(Semaphore::new(allowance_bytes)), file_bytes_max }
     }
 }
 
 impl Backlog {
-    pub fn new(storage: Storage) -> Self {
-        Self { storage, pages: VecDeque::new(), len_bytes: 0 }
+    pub fn new(shared: Backlogs) -> Self {
+        Self { shared, pages: VecDeque::new(), len_bytes: 0 }
     }
 
     pub fn len_bytes(&self) -> usize {
@@ -57,7 +57,7 @@ impl Backlog {
         if len_bytes == 0 {
             return Ok(());
         }
-        let kept = match self.storage.allowance.clone().try_acquire_many_owned(len_bytes as u32) {
+        let kept = match self.shared.allowance.clone().try_acquire_many_owned(len_bytes as u32) {
             Ok(_allowance) => Kept::Memory { changes, _allowance },
             Err(_) => {
                 let (file, start) = self.file_with_room()?;
@@ -91,9 +91,9 @@ impl Backlog {
             Kept::File { file, end, .. } => Some((file.clone(), *end)),
             Kept::Memory { .. } => None,
         });
-        match newest.filter(|&(_, end)| end < self.storage.file_bytes_max) {
+        match newest.filter(|&(_, end)| end < self.shared.file_bytes_max) {
             Some(newest) => Ok(newest),
-            None => Ok((self.storage.disk.scratch()?, 0)),
+            None => Ok((self.shared.disk.scratch()?, 0)),
         }
     }
 }

@@ -7,7 +7,7 @@ mod pager;
 mod pages;
 mod results;
 
-pub(crate) use backlog::Storage;
+pub(crate) use backlog::Backlogs;
 pub(crate) use cells::{Cells, Patience};
 pub(crate) use pager::Pager;
 pub(crate) use pages::{Pages, Span};

@@ -16,7 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::backlog::Backlog;
-use super::{Pager, Patience, Storage};
+use super::{Backlogs, Pager, Patience};
 use crate::error::Error;
 
 /// Pages are handed on once they add up to this. So a small answer is whole, or a plain error, and never cut off.
@@ -59,11 +59,11 @@ struct Fetcher {
 
 impl Pages {
     /// Starts to fetch `span` from `sources`.
-    pub fn start(pager: Arc<Pager>, storage: Storage, span: Span, sources: impl Iterator<Item = CellId>) -> Self {
+    pub fn start(pager: Arc<Pager>, shared: Backlogs, span: Span, sources: impl Iterator<Item = CellId>) -> Self {
         let cursors: VecDeque<_> = sources.filter(|_| span.since < span.batch).map(|cell| (cell, 0)).collect();
         let changes_max =
             pager.changes_for_each(cursors.len(), span.since).clamp(PAGE_CHANGES_MIN, ScanPage::CHANGES_MAX);
-        let flow = watch::Sender::new(Flow { backlog: Backlog::new(storage), end: None });
+        let flow = watch::Sender::new(Flow { backlog: Backlog::new(shared), end: None });
         let mut fetcher = Fetcher { pager, span, changes_max: changes_max as u16, cursors, flow: flow.clone() };
         let fetching = async move {
             let end = fetcher.run().await;

@@ -53,7 +53,7 @@ struct Follower {
 
 impl Results {
     /// Starts following `measure`.
-    pub fn follow(log: LogClient, measure: MeasureId, long_polls: Places) -> Arc<Self> {
+    pub fn follow(log: LogClient, measure: MeasureId, long_polls: Places) -> Self {
         let catalog = watch::Sender::new(Catalog::default());
         let follower = Arc::new(Follower { log, measure, catalog, heard_at: Mutex::new(Instant::now()) });
         let (following, confirming) = (follower.clone(), follower.clone());
@@ -68,7 +68,7 @@ impl Results {
             let follower = confirming.clone();
             async move { follower.refresh(Duration::ZERO).await }
         });
-        Arc::new(Self { follower, confirmation, long_polls })
+        Self { follower, confirmation, long_polls }
     }
 
     /// The newest result that this gateway has heard of.

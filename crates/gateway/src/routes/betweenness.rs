@@ -17,9 +17,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Params, ReadErrors, Which};
 use super::{Shared, hex, labelled};
-use crate::Gateway;
 use crate::error::Error;
-use crate::read::{Patience, Wanted};
+use crate::gateway::Graph;
+use crate::read::{Pager, Patience, Wanted};
 
 const RANKS_USUAL: usize = 1_000;
 /// How an answer ends after its last vertex.
@@ -77,7 +77,8 @@ pub(super) async fn top(
 ) -> Result<Response, Error> {
     let ranks = Some(k.unwrap_or(RANKS_USUAL)).filter(|ranks| (1..=RANKS_MAX).contains(ranks));
     let ranks = ranks.ok_or_else(|| Error::bad_request(format!("k is from 1 to {RANKS_MAX}")))?;
-    let results = gateway.results.get(BETWEENNESS.index()).ok_or_else(|| Error::not_found("there are no routes"))?;
+    let Graph { results, pager, .. } =
+        gateway.routes.as_ref().ok_or_else(|| Error::not_found("there are no routes"))?;
     let result = results.choose(wanted).await?;
     let summary = Summary::decode(&result.summary);
     let Summary { vertices, edges, graph_digest, samples, error_bound, confidence, .. } =
@@ -93,13 +94,13 @@ pub(super) async fn top(
         start: Key { table: RANKING_TABLE, id: 0 },
         changes_max: ScanPage::CHANGES_MAX as u16,
     });
-    let ranking = Ranking { gateway: gateway.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
+    let ranking = Ranking { pager: pager.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
     ranking.respond(result.batch).await.map_err(|error| results.explain(result.batch, error))
 }
 
 /// The vertices of an answer that are still to come.
 struct Ranking {
-    gateway: Arc<Gateway>,
+    pager: Arc<Pager>,
     /// The next page, if there is one.
     scan: Option<Scan>,
     /// The answer up to its first vertex, until that is sent.
@@ -127,7 +128,7 @@ impl Ranking {
     async fn next(&mut self, patience: Patience) -> Result<Option<Vec<u8>>, Error> {
         let Some(ranks) = self.ranks else { return Ok(None) };
         if let Some(scan) = self.scan.take() {
-            let page = self.gateway.pagers[BETWEENNESS.index()].fetch(scan.clone(), patience).await?;
+            let page = self.pager.fetch(scan.clone(), patience).await?;
             self.values.extend(page.changes.iter().filter_map(|change| change.new));
             self.scan = page.next.map(|start| Scan { start, ..scan });
         }

@@ -34,7 +34,7 @@ impl Diff {
         let digest_owed = figures(newer)?.matching_digest.wrapping_sub(before.matching_digest);
         let since = older.map_or(Batch(0), |older| older.batch);
         let span = Span { measure: MATCHING, table: Side::Left.table(), since, batch: newer.batch };
-        let (pager, cells) = (gateway.pagers[MATCHING.index()].clone(), gateway.matching.setup().grid.cells());
+        let (pager, cells) = (gateway.compat.pager.clone(), gateway.matching.setup().grid.cells());
         Ok(Self { pages: Pages::start(pager, gateway.backlogs.clone(), span, cells), is_finished: false, digest_owed })
     }
 

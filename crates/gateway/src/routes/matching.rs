@@ -68,7 +68,7 @@ pub(super) fn figures(result: &Published) -> Result<Summary, Error> {
     responses((status = 200, description = "The result.", body = MatchingSummary), ReadErrors),
 )]
 pub(super) async fn summary(State(gateway): Shared, wanted: Wanted) -> Result<Response, Error> {
-    let result = gateway.results[MATCHING.index()].choose(wanted).await?;
+    let result = gateway.compat.results.choose(wanted).await?;
     Ok(labelled(result.batch, Json(MatchingSummary::of(&result)?)))
 }
 
@@ -103,7 +103,7 @@ pub(super) async fn right(State(gateway): Shared, Segment(id): Segment, wanted: 
 
 async fn pair(gateway: &Gateway, side: Side, id: &str, wanted: Wanted) -> Result<Response, Error> {
     let id = decimal(id.as_bytes()).ok_or_else(|| Error::bad_request("an id is a decimal number below 2^64"))?;
-    let results = &gateway.results[MATCHING.index()];
+    let results = &gateway.compat.results;
     match wanted {
         Wanted::Newest => newest_pair(gateway, side, id).await,
         Wanted::Exactly(batch) => {
@@ -127,7 +127,7 @@ async fn pair(gateway: &Gateway, side: Side, id: &str, wanted: Wanted) -> Result
 
 /// Asks the cell while the leader is asked: the result at hand nearly always turns out to be the newest.
 async fn newest_pair(gateway: &Gateway, side: Side, id: u64) -> Result<Response, Error> {
-    let results = &gateway.results[MATCHING.index()];
+    let results = &gateway.compat.results;
     let ask = async |result| pair_in(gateway, &result, side, id, Patience::USUAL).await;
     let Some(guess) = results.at_hand() else { return ask(results.choose(Wanted::Newest).await?).await };
     let guessed_batch = guess.batch;

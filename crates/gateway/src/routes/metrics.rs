@@ -14,7 +14,6 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use roundhouse_model::NodeId;
-use roundhouse_plan::MATCHING;
 use roundhouse_protocol::{Status, Vitals};
 use tokio::time::Instant;
 
@@ -97,13 +96,16 @@ impl Page {
     }
 
     fn results(&mut self, gateway: &Gateway) {
-        let newest =
-            || graph_labels(gateway).zip(&gateway.results).filter_map(|(graph, all)| Some((graph, all.at_hand()?)));
+        let newest = || {
+            graph_labels(gateway)
+                .zip(gateway.graphs())
+                .filter_map(|(labels, graph)| Some((labels, graph.results.at_hand()?)))
+        };
         let batches = newest().map(|(graph, result)| (graph, result.batch.0 as f64));
         self.gauges("published_batch", "The newest result that this gateway has heard of", batches);
         let rounds = newest().map(|(graph, result)| (graph, result.rounds.into()));
         self.gauges("rounds", "The exchanges between nodes that it waited for", rounds);
-        if let Some(Ok(summary)) = gateway.results[MATCHING.index()].at_hand().as_ref().map(figures) {
+        if let Some(Ok(summary)) = gateway.compat.results.at_hand().as_ref().map(figures) {
             self.gauge("matching_pairs", "The size of the matching", summary.size as f64);
             self.gauge("matching_upper_bound_pairs", "No matching is larger than this", summary.upper_bound as f64);
             self.gauge("matching_edges", "The edges of the graph under the matching", summary.edges as f64);
@@ -140,5 +142,5 @@ impl Page {
 }
 
 fn graph_labels(gateway: &Gateway) -> impl Iterator<Item = Labels<1>> {
-    gateway.graphs.iter().map(|graph| [("graph", graph.name.to_owned())])
+    gateway.graphs().map(|graph| [("graph", graph.name.to_owned())])
 }

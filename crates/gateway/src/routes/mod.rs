@@ -30,7 +30,6 @@ use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 
 pub(crate) use metrics::Traffic;
-pub(crate) use operate::STATUS_TIMEOUT;
 
 type Shared = axum::extract::State<Arc<Gateway>>;
 

@@ -67,10 +67,11 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
             received_bytes: vitals.map(|vitals| vitals.received_bytes),
         }
     };
-    let grids = gateway.graphs.iter().zip(&board.measures).map(|(graph, measure)| {
+    let grids = gateway.graphs().zip(&board.measures).map(|(graph, measure)| {
         let cells: Vec<Vec<u32>> =
             measure.runners.iter().map(|nodes| nodes.iter().map(|node| node.0).collect()).collect();
-        (graph.name, cells.chunks(gateway.plan.policy(graph.id).grid.columns.into()).map(<[_]>::to_vec).collect())
+        let columns = gateway.plan.policy(graph.packer.id).grid.columns;
+        (graph.name, cells.chunks(columns.into()).map(<[_]>::to_vec).collect())
     });
     let memory_bytes_max = gateway.plan.cluster().memory_bytes;
     Ok(Json(Layout { memory_bytes_max, nodes: board.nodes.iter().map(member).collect(), grids: grids.collect() }))

@@ -1,7 +1,6 @@
 //! The routes for operators and load balancers.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -10,17 +9,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::Shared;
-use crate::Gateway;
 use crate::error::{Error, ErrorBody};
-
-/// A request may wait for the call before its own too, and still gets its answer within the contract's 2 s.
-pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
-
-impl Gateway {
-    fn has_caught_up(&self) -> bool {
-        (self.caught_up)() && self.cells.board().is_some() && self.results.iter().all(|each| each.at_hand().is_some())
-    }
-}
 
 /// Whether this node has caught up.
 #[utoipa::path(
@@ -77,7 +66,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         problems.push("this node is catching up".to_owned());
     }
     let by_graph = |figure: fn(&MeasureStatus) -> u64| {
-        gateway.graphs.iter().zip(&measures).map(|(graph, measure)| (graph.name, figure(measure))).collect()
+        gateway.graphs().zip(&measures).map(|(graph, measure)| (graph.name, figure(measure))).collect()
     };
     Json(ClusterStatus {
         healthy: problems.is_empty(),

@@ -7,7 +7,6 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use futures::{StreamExt, stream};
 use roundhouse_model::Batch;
-use roundhouse_plan::MATCHING;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -50,7 +49,7 @@ impl<S: Sync> FromRequestParts<S> for Style {
     ),
 )]
 pub(super) async fn pairs(State(gateway): Shared, wanted: Wanted, style: Style) -> Result<Response, Error> {
-    let results = &gateway.results[MATCHING.index()];
+    let results = &gateway.compat.results;
     let result = results.choose(wanted).await?;
     let answer = style.respond(result.batch, Diff::between(&gateway, None, &result)?).await;
     answer.map_err(|error| results.explain(result.batch, error))
@@ -79,7 +78,7 @@ pub(super) async fn changes(
     Params(Origin { from }): Params<Origin>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
-    let results = &gateway.results[MATCHING.index()];
+    let results = &gateway.compat.results;
     // In this order, only `batch=` can give a result that is older than `from`.
     let from = results.choose(Wanted::Exactly(Batch(from))).await?;
     let to = results.choose(wanted).await?;

@@ -14,7 +14,6 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::Response;
 use futures::stream;
 use roundhouse_model::Batch;
-use roundhouse_plan::MATCHING;
 use roundhouse_protocol::Published;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -58,7 +57,7 @@ pub(super) async fn subscribe(
     let from = last_id.map(|id| id.ok_or_else(|| Error::bad_request("Last-Event-ID is a batch"))).transpose()?.or(from);
     drop(headers);
     let wanted = from.map_or(wanted, |from| Wanted::Exactly(Batch(from)));
-    let result = gateway.results[MATCHING.index()].choose(wanted).await?;
+    let result = gateway.compat.results.choose(wanted).await?;
     let (label, step) = (result.batch, if from.is_some() { Step::Conclude } else { Step::Snapshot });
     let events = stream::unfold(Some(Subscriber { gateway, result, step }), |subscriber| async move {
         let mut subscriber = subscriber?;
@@ -87,7 +86,7 @@ enum Step {
 impl Subscriber {
     /// The next text to send, which may be empty.
     async fn next(&mut self) -> Result<Vec<u8>, Error> {
-        let results = &self.gateway.results[MATCHING.index()];
+        let results = &self.gateway.compat.results;
         match &mut self.step {
             Step::Snapshot => {
                 self.step = Step::Send(Diff::between(&self.gateway, None, &self.result)?);

@@ -98,14 +98,14 @@ pub(super) async fn post_updates(
     Declared(format): Declared,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let graph = gateway.graphs.iter().find(|graph| graph.name == name);
+    let graph = gateway.graphs().find(|graph| graph.name == name);
     let graph = graph.ok_or_else(|| Error::not_found(format!("there is no graph {name}")))?;
     let sender = sender.checked()?;
     let format = format.ok_or_else(|| {
         let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";
         Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
     })?;
-    let receipt = gateway.writer.write(graph, format, sender, body).await?;
+    let receipt = gateway.writer.write(&graph.packer, format, sender, body).await?;
     Ok(Json(Receipt { batch: receipt.batch.0, position: receipt.position }))
 }
 

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 
-pub(crate) use pack::Graph;
+pub(crate) use pack::Packer;
 pub(crate) use parse::{Fault, decimal};
 pub use parse::{Format, Shape, op_named, parse_updates};
 
@@ -48,7 +48,7 @@ impl Writer {
     /// Has the log save `body`. `sender` is the producer's name and `seq`, if the client gave them.
     pub async fn write(
         &self,
-        graph: &Graph,
+        packer: &Packer,
         format: Format,
         sender: Option<(String, u64)>,
         body: Body,
@@ -57,15 +57,16 @@ impl Writer {
         if body_bytes > BODY_BYTES_MAX {
             return Err(Error::too_large());
         }
+        let overhead_bytes = packer.overhead_bytes();
         // The body, and records of up to 1.8 times its size. The server has all of the body, so this is never held
         // while a client dawdles.
-        let charge_bytes = (3 * body_bytes + graph.overhead_bytes()).min(self.memory_bytes);
+        let charge_bytes = (3 * body_bytes + overhead_bytes).min(self.memory_bytes);
         let Ok(Ok(mut memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await else {
             let busy = "this gateway has too many requests in hand";
             // Only the log knows whether this repeats an applied request, and a repeat is never refused.
             return Err(if sender.is_some() { Error::unavailable(busy) } else { Refusal::Behind(busy.into()).into() });
         };
-        let (body, packer) = (collect(body, body_bytes).await?, graph.clone());
+        let (body, packer) = (collect(body, body_bytes).await?, packer.clone());
         let pack = move || {
             let producer = sender.map(|(name, seq)| Producer { name, seq, fingerprint: packer.fingerprint(&body) });
             packer.pack(format, &body, producer)
@@ -73,7 +74,7 @@ impl Writer {
         let packed = if body_bytes <= INLINE_BYTES_MAX { pack() } else { self.host.blocking(pack).await };
         let request = packed.map_err(Error::bad_request)?;
         // What is left is the records, and their copy in a frame.
-        drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + graph.overhead_bytes())));
+        drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + overhead_bytes)));
         self.submit(&Submit(request)).await
     }
 

@@ -13,10 +13,9 @@ use super::parse::{Format, Shape, parse_updates};
 /// unpacked updates would be twice its size.
 const SLICE_UPDATES: usize = 4096;
 
-/// A graph that takes updates.
+/// Packs one graph's updates.
 #[derive(Clone)]
-pub(crate) struct Graph {
-    pub name: &'static str,
+pub(crate) struct Packer {
     pub id: MeasureId,
     shape: Shape,
     measure: Arc<dyn Measure>,
@@ -24,8 +23,8 @@ pub(crate) struct Graph {
     diagonals: Arc<[u32]>,
 }
 
-impl Graph {
-    pub fn new(name: &'static str, shape: Shape, id: MeasureId, measure: Arc<dyn Measure>) -> Self {
+impl Packer {
+    pub fn new(shape: Shape, id: MeasureId, measure: Arc<dyn Measure>) -> Self {
         let grid = measure.setup().grid;
         let mut diagonals = Vec::new();
         for cell in grid.cells() {
@@ -34,7 +33,7 @@ impl Graph {
                 diagonals[lane] |= 1 << grid.diagonal(cell);
             }
         }
-        Self { name, id, shape, measure, diagonals: diagonals.into() }
+        Self { id, shape, measure, diagonals: diagonals.into() }
     }
 
     /// The memory that a request needs whatever its size.
