@@ -78,3 +78,7 @@ The smaller records led us to lengthen `disks_stay_bounded_under_endless_load` f
 load, a node still had over 12 MiB. A view forgets expired changes when its runs are merged, and after a busy time the small runs
 that follow never outweigh the large one. Since c5e2379 expired runs are condensed at a checkpoint, if a third of their versions
 may go.
+
+The test then went back to its old length, twice its bound in log, because 251 turns inside one minute left too little to spare:
+their results, which must stay readable, took the folder to 72 of the 96 MiB. It now writes three times the bound again. The first
+158 turns go as fast as the cluster takes them, and each later one waits until the turn 158 before it has expired.
