@@ -28,7 +28,7 @@ enum Command {
         #[arg(long, default_value_t = 1)]
         seed: u64,
         /// How many clusters run at a time.
-        #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
+        #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..))]
         jobs: u8,
     },
     /// Loads and records a fresh cluster on other machines, with no faults of its own.

@@ -1,5 +1,6 @@
 //! Many runs, a few at a time.
 
+use std::cmp::Reverse;
 use std::path::Path;
 use std::thread;
 
@@ -61,6 +62,24 @@ const CAMPAIGN: &[&str] = &[
     "chaos --nodes 5 --seconds 40 --keys -- --manual-batches",
     "forced --nodes 3 --seconds 20",
     "forced --nodes 9 --seconds 20",
+    "at-rest --nodes 17",
+    "at-rest --nodes 24 -- --twins off",
+    "lasting-cuts --nodes 9 --seconds 240",
+    "lasting-cuts --nodes 20 --seconds 120 --storms 300000 -- --checkpoint-every 1MiB --twins off",
+    "odd-starts --nodes 3",
+    "great-batches --nodes 1 --seconds 40",
+    "great-batches --nodes 3 --seconds 48",
+    "great-batches --nodes 5 --seconds 40 --storms 400000",
+    "great-batches --nodes 9 --seconds 40 --storms 600000 --worlds 200000",
+    "great-batches --nodes 16 --seconds 40 --storms 1000000 --worlds 400000",
+    "queue --nodes 5 --seconds 60 -- --round-delay 20ms",
+    "queue --nodes 9 --seconds 10 -- --round-delay 150ms",
+    "chaos --nodes 5 --seconds 40 -- --batch-pause 700ms",
+    "frenzy --nodes 3 --seconds 24 -- --batch-pause 20ms",
+    "chaos --nodes 5 --seconds 30 --storms 120000 -- --epsilon 0.001 --log-max 8MiB",
+    "full --nodes 1 -- --memory 24MiB",
+    "cornered --nodes 3 --seconds 10 -- --memory 32MiB",
+    "full --nodes 3 -- --twins on",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.
@@ -71,7 +90,10 @@ pub fn campaign(seed: u64) -> Result<Vec<Run>> {
         (run.load.followers, run.load.arrow) = (true, true);
         Ok(run)
     };
-    CAMPAIGN.iter().zip(0..).map(seeded).collect()
+    let mut runs = CAMPAIGN.iter().zip(0..).map(seeded).collect::<Result<Vec<_>>>()?;
+    // A long run that started last would keep the campaign going by itself.
+    runs.sort_by_key(|run| Reverse(run.load.seconds));
+    Ok(runs)
 }
 
 /// Does `jobs` runs at a time, prints each report as it comes, and gives those that failed.
@@ -90,4 +112,24 @@ pub fn run_all(runs: &[Run], jobs: usize, binary: &Path, folder: &Path) -> Vec<R
         }
     });
     failed.into_inner()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+    use crate::stories::Story;
+
+    #[test]
+    fn it_tells_every_story_with_faults_and_each_run_prints_as_its_arguments() {
+        let runs = campaign(1).unwrap();
+        let untold = Story::value_variants().iter().filter(|&&story| runs.iter().all(|run| run.story != story));
+        assert_eq!(Vec::from_iter(untold), [&Story::Calm]);
+        for run in runs {
+            let again = Run::from_arguments(run.to_string().strip_prefix("run ").unwrap()).unwrap();
+            assert_eq!(format!("{again:?}"), format!("{run:?}"));
+            run.settings().unwrap();
+        }
+    }
 }

@@ -52,7 +52,7 @@ pub fn great_batches(stage: &mut Stage) -> Result<()> {
         }
         has_room = filler.insert(stage, shapes.next_batch(), if turn == CRASHING_TURN { &crash } else { &[] })?;
     }
-    while !filler.doubters.is_empty() && !filler.taken.is_empty() {
+    while !filler.doubters.is_empty() && !filler.offered.is_empty() {
         filler.delete(stage)?;
     }
     stage.perform(&[Step::AwaitHealthy])
@@ -98,8 +98,8 @@ fn deletes(batch: &Batch, rng: &mut Rng) -> Batch {
 
 #[derive(Default)]
 struct Filler<'a> {
-    /// The batches of inserts that were taken whole, and have not been deleted.
-    taken: Vec<Batch>,
+    /// The batches of inserts that have not been deleted again.
+    offered: Vec<Batch>,
     /// Producers whose write got 507 after an unknown outcome. They have to send it again once there is room.
     doubters: Vec<Producer<'a>>,
 }
@@ -114,18 +114,16 @@ impl<'a> Filler<'a> {
             refused = self.send(stage, second_half)?;
         }
         publish(stage)?;
-        let Some(write) = refused else {
-            self.taken.push(batch);
-            return Ok(true);
-        };
+        self.offered.push(batch);
+        let Some(write) = refused else { return Ok(true) };
         thread::sleep(SECOND_OFFER_AFTER);
         self.send(stage, &[write])?;
         publish(stage).map(|()| false)
     }
 
-    /// Takes back the last whole batch. Whether a delete was refused is for the judge to say.
+    /// Takes back the last batch. Whether a delete was refused is for the judge to say.
     fn delete(&mut self, stage: &mut Stage<'a>) -> Result<()> {
-        let batch = deletes(&self.taken.pop().unwrap_or_default(), &mut stage.rng);
+        let batch = deletes(&self.offered.pop().unwrap_or_default(), &mut stage.rng);
         self.send(stage, &batch)?;
         publish(stage)?;
         self.doubters.retain_mut(|doubter| !matches!(doubter.resend(), Some(Sent::Saved(_))));
