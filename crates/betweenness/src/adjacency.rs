@@ -20,6 +20,13 @@ impl<H: Copy + Default> Adjacency<H> {
         Self { hops: vec![H::default(); degrees[degrees.len() - 1] as usize], starts: degrees }
     }
 
+    /// The same for `count` vertices, each of which is to have a hop for every time that it is among `ends`.
+    pub fn with_ends(count: usize, ends: impl Iterator<Item = u32>) -> Self {
+        let mut degrees = vec![0; count + 1];
+        ends.for_each(|end| degrees[end as usize] += 1);
+        Self::with_degrees(degrees)
+    }
+
     /// Puts `hop` before those that `vertex` has so far.
     #[inline]
     pub fn push(&mut self, vertex: u32, hop: H) {

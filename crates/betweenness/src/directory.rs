@@ -5,6 +5,7 @@ use std::io;
 use bytemuck::{Pod, Zeroable};
 use roundhouse_rounds::{Loader, Saver};
 
+use crate::fold::fold_runs;
 use crate::layout::Layout;
 use crate::link::{Link, Record, Rounds};
 use crate::order::Place;
@@ -110,11 +111,7 @@ impl Directory {
         }
         // One record for each vertex, or a hub's home would hear of every one of its edges.
         changes.sort_unstable_by_key(|record| (record.vertex, record.neighbour));
-        changes.dedup_by(|next, kept| {
-            let is_same = next.vertex == kept.vertex;
-            kept.change += if is_same { next.change } else { 0 };
-            is_same
-        });
+        fold_runs(&mut changes, |record| record.vertex, |kept, next| kept.change += next.change);
         let (layout, table) = (self.layout, &mut self.table);
         let records = changes.into_iter().map(|record| (layout.home(record.vertex), record));
         link.shuffle(records, |_, DegreeChange { vertex, neighbour, change }| {

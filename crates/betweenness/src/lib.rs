@@ -40,6 +40,7 @@ mod directory;
 mod effort;
 mod estimate;
 mod flow;
+mod fold;
 mod gathered;
 mod job;
 mod layout;

@@ -1,10 +1,12 @@
 //! A result's headline figures.
 
+use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use roundhouse_model::mix;
 
 /// What `GET /v1/graphs/compat/matching` says of one batch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
 pub struct Summary {
     /// How many pairs the matching has.
     pub size: u64,
@@ -21,16 +23,12 @@ pub struct Summary {
 impl Summary {
     /// The form that an [`Outcome`](roundhouse_rounds::Outcome) carries.
     pub fn encode(&self) -> Bytes {
-        let words = [self.size, self.upper_bound, self.edges, self.graph_digest, self.matching_digest];
-        words.into_iter().flat_map(u64::to_le_bytes).collect()
+        Bytes::copy_from_slice(bytemuck::bytes_of(self))
     }
 
     /// The summary that [`Summary::encode`] wrote, or `None` if `bytes` are not one.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (&[size, upper_bound, edges, graph_digest, matching_digest], []) = bytes.as_chunks() else { return None };
-        let [size, upper_bound, edges, graph_digest, matching_digest] =
-            [size, upper_bound, edges, graph_digest, matching_digest].map(u64::from_le_bytes);
-        Some(Self { size, upper_bound, edges, graph_digest, matching_digest })
+        bytemuck::try_pod_read_unaligned(bytes).ok()
     }
 }
 

@@ -32,9 +32,7 @@ impl Graph {
     }
 
     pub fn new(spans: Vec<Span>, counts: Vec<Count>, masses: Vec<u32>) -> Self {
-        let mut degrees = vec![0; masses.len() + 1];
-        spans.iter().flat_map(|span| span.ends).for_each(|end| degrees[end as usize] += 1);
-        let mut hops = Adjacency::with_degrees(degrees);
+        let mut hops = Adjacency::with_ends(masses.len(), spans.iter().flat_map(|span| span.ends));
         for (Span { ends: [a, b], length }, edge) in spans.into_iter().zip(0..) {
             hops.push(a, Hop { to: b, edge, length });
             hops.push(b, Hop { to: a, edge, length });

@@ -23,6 +23,13 @@ use crate::regions::{Listed, Regions, Shortcut};
 /// What the table from ids to numbers takes for a vertex, just after it has doubled.
 const NUMBERING_BYTES: usize = 40;
 
+/// The window of each of the three rounds.
+pub(crate) struct Windows {
+    core_bytes: usize,
+    flows_bytes: usize,
+    best_bytes: usize,
+}
+
 /// One search of the core.
 pub(crate) struct Gathering {
     layout: Layout,
@@ -48,29 +55,31 @@ impl Gathering {
         self.starts[cell + 1].size() - self.starts[cell].size()
     }
 
-    /// The windows for the graph, the flows and the best vertices, if `allowance` is enough for all of it on any cell.
+    /// The windows, if `allowance` is enough for all of it on any cell.
     ///
     /// The search takes the most, but exchanges nothing, so the windows may be wider than it would leave room for.
-    pub fn windows(&self, allowance: Allowance) -> Option<[usize; 3]> {
+    pub fn windows(&self, allowance: Allowance) -> Option<Windows> {
         let (cells, vertices, edges) = (self.layout.cells, self.total().vertices as usize, self.total().edges as usize);
         let (graph_bytes, flows_bytes) = (Graph::bytes(vertices, edges), self.total().size() * size_of::<Flow>());
         let sums_bytes = (0..cells).map(|cell| self.flow_count(cell)).max().unwrap_or(0) * size_of::<Flow>();
         let arriving_bytes = vertices * (NUMBERING_BYTES + 4) + edges * (size_of::<Span>() + size_of::<Count>());
         let allowance = allowance.less(vertices * size_of::<u32>());
-        allowance
-            .fits(graph_bytes + vertices * (Search::VERTEX_BYTES + Strata::VERTEX_BYTES) + flows_bytes)
-            .then_some(())?;
-        let back = allowance.window_beside((flows_bytes + sums_bytes).max(self.expansion_bytes))?;
-        Some([allowance.inbox_beside(arriving_bytes, cells)?, back, allowance.inbox_beside(0, cells)?])
+        if !allowance.fits(graph_bytes + vertices * (Search::VERTEX_BYTES + Strata::VERTEX_BYTES) + flows_bytes) {
+            return None;
+        }
+        Some(Windows {
+            core_bytes: allowance.inbox_beside(arriving_bytes, cells)?,
+            flows_bytes: allowance.window_beside((flows_bytes + sums_bytes).max(self.expansion_bytes))?,
+            best_bytes: allowance.inbox_beside(0, cells)?,
+        })
     }
 
     /// Searches the core, of which this cell has the vertices `listed` and the edges of `regions`.
-    pub async fn run(&self, link: &mut Link, windows: [usize; 3], regions: &Regions, listed: &[Listed]) -> Estimate {
-        let [out_bytes, back_bytes, best_bytes] = windows;
-        link.set_window(out_bytes);
+    pub async fn run(&self, link: &mut Link, windows: Windows, regions: &Regions, listed: &[Listed]) -> Estimate {
+        link.set_window(windows.core_bytes);
         let (graph, numbers) = self.gather(link, listed, regions.core_edges()).await;
         let (flows, spread) = self.search(graph, &numbers, regions.cut.batch);
-        link.set_window(back_bytes);
+        link.set_window(windows.flows_bytes);
         let own_flows = self.return_flows(link, flows, numbers).await;
 
         let (mut best, mut peaks) = (Best::new(self.vertices), Peaks::default());
@@ -82,7 +91,7 @@ impl Gathering {
         listed.iter().zip(vertex_flows).for_each(|(vertex, flow)| credit(vertex.id, flow));
         regions.expand(edge_flows, &mut credit);
         drop(own_flows);
-        link.set_window(best_bytes);
+        link.set_window(windows.best_bytes);
         link.post(peaks);
         let ranking = best.merge(link).await;
         let error_bound = spread.error_bound(self.vertices, Peaks::ceiling(&link.notices()));

@@ -1,8 +1,8 @@
 //! One level of clustering: a graph whose nodes are vertices or clusters, each kept with its arcs at its home.
 
-use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Coin;
 
+use super::note::{Note, fold_arcs, group};
 use super::{DEGREE_MAX, Size, merge};
 use crate::directory::{Directory, Ends};
 use crate::layout::Layout;
@@ -11,30 +11,8 @@ use crate::store::Store;
 use crate::table::{grow, grown_bytes};
 
 /// The cell that merges the last level.
-const MERGER: usize = 0;
-/// Set in the weight of a [`Note`] that is about a node and not an arc.
-const OF_NODE: u32 = 1 << 31;
-
-/// An arc from `node` to `other` that stands for `weight` edges, or a node with its anchor and its load.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, packed(4))]
-pub(super) struct Note {
-    pub node: u64,
-    pub other: u64,
-    pub weight: u32,
-}
-
-impl Note {
-    pub fn of_node(node: u64, anchor: u64, load: u32) -> Self {
-        Self { node, other: anchor, weight: load | OF_NODE }
-    }
-
-    /// The load, if it is about a node.
-    pub fn load(self) -> Option<u32> {
-        (self.weight >= OF_NODE).then_some(self.weight & !OF_NODE)
-    }
-}
-
+const MERGING_CELL: usize = 0;
+/// One way along the `weight` edges between a node of this home, by its index, and any other, by its id.
 #[derive(Clone, Copy)]
 struct Arc {
     from: u32,
@@ -58,6 +36,7 @@ pub(super) struct Level {
     arcs: Vec<Arc>,
 }
 
+/// An id, a load and a label.
 const NODE_BYTES: usize = 20;
 /// What clustering takes besides: for each node its label, and its note as it leaves and as it arrives.
 const CLUSTERING_NODE_BYTES: usize = 8 + 2 * NODE_BYTES + 2;
@@ -86,7 +65,7 @@ impl Nodes {
         let cut = |start: &mut u32, load: u32| std::mem::replace(start, *start + load);
         let answer = |note: Note| {
             let label = above.binary_search(&{ note.node }).expect("a label is a node of the level above");
-            cut(&mut starts[label], note.weight & !OF_NODE)
+            cut(&mut starts[label], note.amount())
         };
         let mut cuts = link.ask(questions, answer).await;
         let own_cut = |(&label, &load): (&u64, &u32)| {
@@ -95,29 +74,6 @@ impl Nodes {
         let starts = self.labels.iter().zip(&self.loads).map(own_cut).collect();
         (self.ids, starts)
     }
-}
-
-/// One note for each node that `notes` are about, in order: with all their load, and with an anchor if any has one.
-fn group(notes: impl IntoIterator<Item = Note>) -> Vec<Note> {
-    let mut notes: Vec<Note> = notes.into_iter().collect();
-    notes.sort_unstable_by_key(|note| (note.node, note.other == note.node, note.other));
-    fold_runs(&mut notes, |note| (note.node, 0));
-    notes
-}
-
-/// Makes one note of each run with the same key, adding up the weights.
-fn fold_runs(notes: &mut Vec<Note>, key: impl Fn(&Note) -> (u64, u64)) {
-    notes.dedup_by(|next, kept| {
-        let is_same = key(next) == key(kept);
-        kept.weight += if is_same { next.weight & !OF_NODE } else { 0 };
-        is_same
-    });
-    notes.shrink_to_fit();
-}
-
-fn fold_arcs(arcs: &mut Vec<Note>) {
-    arcs.sort_unstable_by_key(|arc| (arc.node, arc.other));
-    fold_runs(arcs, |arc| (arc.node, arc.other));
 }
 
 impl Level {
@@ -178,6 +134,7 @@ impl Level {
         Self { layout, nodes, arcs }
     }
 
+    /// Whether each node has an arc.
     fn linked(&self) -> Vec<bool> {
         let mut linked = vec![false; self.nodes.ids.len()];
         self.arcs.iter().for_each(|arc| linked[arc.from as usize] = true);
@@ -189,6 +146,7 @@ impl Level {
         self.arcs.len() / 3 * 2 + 256
     }
 
+    /// What this cell tells the others. The levels below take `below_bytes`.
     pub fn size(&self, below_bytes: usize) -> Size {
         let Nodes { ids, loads, labels } = &self.nodes;
         let arc_bytes = self.arcs.capacity() * size_of::<Arc>() + grown_bytes::<Note>(self.crossings_max());
@@ -271,7 +229,7 @@ impl Level {
         fold_arcs(&mut arcs);
         let nodes = Nodes {
             ids: notes.iter().map(|note| note.node).collect(),
-            loads: notes.iter().map(|note| note.weight & !OF_NODE).collect(),
+            loads: notes.iter().map(|note| note.amount()).collect(),
             labels: notes.iter().map(|note| note.other).collect(),
         };
         drop(notes);
@@ -297,11 +255,12 @@ impl Level {
         }
         let nodes = (0..ids.len()).filter(|&node| merged[node]).map(|node| Note::of_node(ids[node], 0, loads[node]));
         let arcs = self.arcs.iter().map(|arc| Note { node: ids[arc.from as usize], other: arc.to, weight: arc.weight });
+        // Each edge goes one way only, and about half of each home's.
         let notes = nodes.chain(arcs.filter(|arc| (arc.node < arc.other) == ((arc.node ^ arc.other) & 1 == 0)));
         let records_max = sizes.iter().map(|size| size.linked_records as usize).sum();
-        let mut gathered = merge::Gathered::new(records_max);
-        link.shuffle(notes.map(|note| (MERGER, note)), |_, note| gathered.push(note)).await;
-        let line = gathered.line_up();
+        let mut merger = merge::Merger::new(records_max);
+        link.shuffle(notes.map(|note| (MERGING_CELL, note)), |_, note| merger.push(note)).await;
+        let line = merger.line_up();
         let records = line.into_iter().map(|note| (self.layout.home(note.node), note));
         link.shuffle(records, |_, note: Note| starts[self.nodes.index(note.node)] = note.weight).await;
         starts

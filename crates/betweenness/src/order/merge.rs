@@ -3,7 +3,8 @@
 //! Each group is a list, and merging joins two lists end to end. So every group that ever existed is one stretch of the
 //! final order, and a slice of the order is cut mostly along rivers and ridges, where few edges cross.
 
-use super::level::Note;
+use super::note::Note;
+use crate::fold::fold_runs;
 use crate::table::grow;
 
 const END: u32 = u32::MAX;
@@ -14,7 +15,7 @@ pub(super) fn bytes(records: usize) -> usize {
 }
 
 /// The last level, as it arrives.
-pub(super) struct Gathered {
+pub(super) struct Merger {
     nodes: Vec<Note>,
     arcs: Vec<Note>,
     records_max: usize,
@@ -38,7 +39,7 @@ struct Group {
     load: u32,
 }
 
-impl Gathered {
+impl Merger {
     pub fn new(records_max: usize) -> Self {
         Self { nodes: Vec::new(), arcs: Vec::new(), records_max: records_max + records_max / 32 + 64 }
     }
@@ -112,11 +113,7 @@ fn merge_up_to(load_max: u64, ties: &mut Vec<Tie>, groups: &mut [Group]) {
         a != b
     });
     ties.sort_unstable_by_key(|tie| (tie.a, tie.b));
-    ties.dedup_by(|next, kept| {
-        let is_same = (next.a, next.b) == (kept.a, kept.b);
-        kept.weight += if is_same { next.weight } else { 0 };
-        is_same
-    });
+    fold_runs(ties, |tie| (tie.a, tie.b), |kept, next| kept.weight += next.weight);
 }
 
 fn leader_of(mut node: u32, groups: &mut [Group]) -> u32 {

@@ -11,6 +11,7 @@
 
 mod level;
 mod merge;
+mod note;
 mod place;
 
 use bytemuck::{Pod, Zeroable};
@@ -18,7 +19,8 @@ use roundhouse_model::Coin;
 
 pub(crate) use place::Place;
 
-use self::level::{Level, Nodes, Note};
+use self::level::{Level, Nodes};
+use self::note::Note;
 use crate::allowance::Allowance;
 use crate::directory::Directory;
 use crate::layout::Layout;
@@ -59,12 +61,12 @@ pub(crate) fn lining_bytes(records: usize) -> usize {
 /// Orders a small graph on this cell alone. A record is two nodes and the edges between them, or one node twice and its
 /// load. Returns the nodes in order of number, each with the start of its stretch.
 pub(crate) fn line_up(records: impl ExactSizeIterator<Item = ([u32; 2], u32)>) -> impl Iterator<Item = [u32; 2]> {
-    let mut gathered = merge::Gathered::new(records.len());
+    let mut merger = merge::Merger::new(records.len());
     for (ends, weight) in records {
         let [node, other] = ends.map(u64::from);
-        gathered.push(if node == other { Note::of_node(node, 0, weight) } else { Note { node, other, weight } });
+        merger.push(if node == other { Note::of_node(node, 0, weight) } else { Note { node, other, weight } });
     }
-    gathered.line_up().into_iter().map(|note| [note.node as u32, note.weight])
+    merger.line_up().into_iter().map(|note| [note.node as u32, note.weight])
 }
 
 /// Gives every vertex of the directory a new place. The window must leave [`bytes`] for `edges_max` edges.

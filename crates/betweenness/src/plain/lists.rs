@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use bytemuck::{Pod, Zeroable};
+
 use super::numbering::End;
 use super::{Hop, Plain};
 use crate::adjacency::{Adjacency, degree_list};
@@ -19,6 +21,15 @@ const SHORT_LIST_HOPS: usize = 16;
 
 /// A giant, with one of its hops.
 pub(super) type Piece = [u32; 3];
+
+/// What one cell's lists come to.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Size {
+    bytes: u64,
+    pieces: u64,
+    hops: u64,
+}
 
 pub(super) struct Lists {
     /// The number of this cell's first vertex.
@@ -59,16 +70,16 @@ impl Lists {
             pieces.sort_unstable();
         }
         let bytes = Adjacency::<Hop>::bytes(degrees.len(), hop_count) + size_of_val(&pieces[..]);
-        let sizes = link.share([bytes as u64, pieces.len() as u64, hop_count as u64]).await;
-        let [bytes_max, hops_max] = [0, 2].map(|figure| sizes.iter().map(|it| it[figure] as usize).max().unwrap_or(0));
-        let allowance = allowance.less(bytes_max);
+        let sizes = link.share(Size { bytes: bytes as u64, pieces: pieces.len() as u64, hops: hop_count as u64 }).await;
+        let most = |figure: fn(&Size) -> u64| sizes.iter().map(figure).max().unwrap_or(0) as usize;
+        let (allowance, hops_max) = (allowance.less(most(|size| size.bytes)), most(|size| size.hops));
 
         let mut hops = Adjacency::with_degrees(degrees);
         let records = ways.filter(|&(is_giant, _)| !is_giant).map(|(_, way)| (plain.numbering.home(way[0]), way));
         link.set_window(allowance.window_beside_vital(ends_bytes));
         link.shuffle(records, |_, [from, weight, to]| hops.push(from - first, Hop { weight, to })).await;
         hops.sort_lists();
-        let giant_hops = sizes.iter().map(|size| size[1] as usize).sum();
+        let giant_hops = sizes.iter().map(|size| size.pieces as usize).sum();
         (Self { first, degree_max, giant_hops, pieces, hops_max, hops }, allowance)
     }
 

@@ -42,7 +42,7 @@ pub(super) trait Map {
 
 /// How a search ended.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Ending {
+pub(super) enum Finding {
     /// It has all the shortest paths, or knows that there are none.
     Met,
     /// It needs lists that the map lacks.
@@ -126,11 +126,12 @@ pub(super) struct Meeting {
 impl Meeting {
     /// What it takes for a step of each side, [`Meeting::credit`] included.
     const STEP_BYTES: usize = 2 * 136;
-    const STEPS: (usize, usize) = (64, 1 << 15);
+    const STEPS_MIN: usize = 64;
+    const STEPS_MAX: usize = 1 << 15;
 
     /// What one takes when it may have up to `bytes_max`.
     pub fn bytes(bytes_max: usize) -> usize {
-        (bytes_max / Self::STEP_BYTES).clamp(Self::STEPS.0, Self::STEPS.1) * Self::STEP_BYTES
+        (bytes_max / Self::STEP_BYTES).clamp(Self::STEPS_MIN, Self::STEPS_MAX) * Self::STEP_BYTES
     }
 
     pub fn new(bytes: usize, lightest: u32) -> Self {
@@ -159,12 +160,12 @@ impl Meeting {
 
     /// Searches between `ends`. Past a missing list it goes on as if that were empty, so as to find more that are
     /// missing, until each side has had `guessed_steps` more than it had then.
-    pub fn run(&mut self, map: &mut impl Map, ends: [u32; 2], guessed_steps: usize) -> Ending {
+    pub fn run(&mut self, map: &mut impl Map, ends: [u32; 2], guessed_steps: usize) -> Finding {
         self.begin(ends);
         let mut steps_max = None;
         loop {
             if self.sides[0].sure_key() + self.sides[1].sure_key() > 2 * self.best {
-                return Ending::Met;
+                return Finding::Met;
             }
             let [near, far] = self.sides.each_ref().map(|side| side.next_key().unwrap_or(side.last_key));
             let can_step = |&side: &usize| {
@@ -172,7 +173,7 @@ impl Meeting {
             };
             let side = (0..2).filter(can_step).min_by_key(|&side| self.sides[side].steps);
             let Some(side) = side.filter(|_| near + far <= 2 * self.best) else {
-                return if steps_max.is_some() { Ending::Missing } else { Ending::TooLong };
+                return if steps_max.is_some() { Finding::Missing } else { Finding::TooLong };
             };
             if !self.step(map, side) {
                 steps_max.get_or_insert((self.sides[side].steps + guessed_steps).min(self.steps_max));
@@ -356,7 +357,7 @@ mod tests {
             let (mut meeting, mut sums) = (Meeting::new(1 << 20, 2), BTreeMap::new());
             for ends in (0..VERTICES).flat_map(|first| (0..first).map(move |second| [first, second])) {
                 map.known.clear();
-                while meeting.run(&mut map, ends, ends[0] as usize) != Ending::Met {
+                while meeting.run(&mut map, ends, ends[0] as usize) != Finding::Met {
                     map.known.append(&mut map.asked);
                 }
                 map.asked.clear();

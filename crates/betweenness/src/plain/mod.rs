@@ -9,16 +9,13 @@
 //! the degrees tells the two apart, so some pairs are simply tried.
 
 mod alone;
-mod atlas;
 mod bands;
 mod deadline;
-mod leads;
 mod lists;
 mod meet;
 mod moments;
 mod numbering;
 mod pairs;
-mod reached;
 mod sources;
 mod waves;
 mod whole;
@@ -30,6 +27,7 @@ pub(crate) use self::alone::rank_alone;
 use self::bands::Patch;
 use self::lists::Lists;
 use self::numbering::Numbering;
+use crate::adjacency::Adjacency;
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::directory::Directory;
@@ -44,6 +42,17 @@ use crate::store::Store;
 struct Hop {
     weight: u32,
     to: u32,
+}
+
+/// A graph that one cell has all of.
+type Whole = Adjacency<Hop>;
+
+impl Whole {
+    #[inline]
+    fn join(&mut self, [a, b]: [u32; 2], weight: u32) {
+        self.push(a, Hop { weight, to: b });
+        self.push(b, Hop { weight, to: a });
+    }
 }
 
 /// The least weight among the `hops` of a vertex, but for the one back to `from`.

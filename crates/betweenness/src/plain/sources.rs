@@ -4,8 +4,8 @@
 //! Hence *linear scaling* (Geisberger, Sanders, Schultes 2008): a path counts twice for a vertex at its far end, and
 //! not at all at its near end. The path back makes up the difference, so the mean is unchanged.
 
+use super::Whole;
 use super::moments::Moments;
-use super::whole::Whole;
 use crate::count::Count;
 use crate::queue::Queue;
 

@@ -2,12 +2,11 @@
 
 use std::ops::Range;
 
-use super::meet::{Ending, Map, Meeting};
+use super::meet::{Finding, Map, Meeting};
 use super::moments::{self, Drawn, Moments};
 use super::numbering::End;
 use super::sources::{Scaling, Search};
-use super::{Hop, Plain, lightest_onward};
-use crate::adjacency::Adjacency;
+use super::{Hop, Plain, Whole, lightest_onward};
 use crate::allowance::Allowance;
 use crate::directory::Ends;
 use crate::effort::VISITS_PER_STEP;
@@ -22,8 +21,7 @@ const CELLS_COUNTED_MAX: u64 = 6;
 /// A source tells about as much as this many pairs.
 const PAIRS_PER_SOURCE: u64 = 24;
 
-pub(super) type Whole = Adjacency<Hop>;
-
+/// Two broadcasts: the degrees, and then the edges, by the numbers of their `ends`.
 async fn gather(plain: &Plain<'_>, link: &mut Link, ends: Ends<End>) -> Whole {
     let mut degrees = vec![0; plain.vertices + 1];
     let mut next: Vec<usize> = (0..link.cells).map(|home| plain.numbering.of(home).start).collect();
@@ -41,11 +39,7 @@ async fn gather(plain: &Plain<'_>, link: &mut Link, ends: Ends<End>) -> Whole {
         let [a, b] = ends.of(edge).map(End::number);
         [a, b, edge.weight]
     });
-    link.broadcast(edges, |_, [a, b, weight]| {
-        graph.push(a, Hop { weight, to: b });
-        graph.push(b, Hop { weight, to: a });
-    })
-    .await;
+    link.broadcast(edges, |_, [a, b, weight]| graph.join([a, b], weight)).await;
     graph.sort_lists();
     graph
 }
@@ -79,8 +73,8 @@ enum Samples {
 
 /// Gathers and searches the graph, unless that needs more than `allowance`. It never does if the scores must be exact.
 pub(super) async fn search(plain: &Plain<'_>, link: &mut Link, allowance: Allowance) -> Option<Estimate> {
-    let (graph_bytes, moments_bytes) =
-        (Whole::bytes(plain.vertices, 2 * plain.edges), plain.vertices * size_of::<Moments>());
+    let graph_bytes = Whole::bytes(plain.vertices, 2 * plain.edges);
+    let moments_bytes = plain.vertices * size_of::<Moments>();
     let ends_bytes = Ends::<End>::bytes(plain.vertices.min(2 * plain.stored_max()));
     let asking_bytes = allowance.window_beside(plain.stored_max() * Ends::<End>::EDGE_BYTES)?;
     let out_bytes = allowance.inbox_beside(graph_bytes + ends_bytes, link.cells)?;
@@ -88,7 +82,9 @@ pub(super) async fn search(plain: &Plain<'_>, link: &mut Link, allowance: Allowa
     let searching = allowance.less(graph_bytes + moments_bytes);
     let meeting_bytes = Meeting::bytes(searching.free_bytes());
     let has_room_for_sources = searching.fits(plain.vertices * Search::VERTEX_BYTES);
-    searching.fits(meeting_bytes).then_some(())?;
+    if !searching.fits(meeting_bytes) {
+        return None;
+    }
 
     link.set_window(asking_bytes);
     let ends = plain.numbering.look_up(link, plain.store, u32::MAX).await;
@@ -98,7 +94,7 @@ pub(super) async fn search(plain: &Plain<'_>, link: &mut Link, allowance: Allowa
     let (mut all, mut abandoned) = (vec![Moments::default(); plain.vertices], 0);
     match samples {
         Samples::Sources(count) => search_sources(plain, &graph, count, &mut all),
-        Samples::Pairs(count, bytes) => abandoned = search_pairs(plain, &graph, (count, bytes), &mut all),
+        Samples::Pairs(count, bytes) => abandoned = search_pairs(plain, &graph, count, bytes, &mut all),
     }
     drop(graph);
 
@@ -129,9 +125,9 @@ fn choose(plain: &Plain, mut graph: &Whole, meeting_bytes: usize, has_room_for_s
     let visits_max = sources.map_or(u64::MAX, |_| TRIAL_PAIRS * source_visits / PAIRS_PER_SOURCE);
     let (mut meeting, mut visits) = (Meeting::new(meeting_bytes, plain.lightest), 0);
     for at in 0..TRIAL_PAIRS {
-        let ending = meeting.run(&mut graph, plain.pair(cells, at), 0);
+        let finding = meeting.run(&mut graph, plain.pair(cells, at), 0);
         visits += meeting.steps() * VISITS_PER_STEP;
-        if ending != Ending::Met || visits > visits_max {
+        if finding != Finding::Met || visits > visits_max {
             return sources;
         }
     }
@@ -150,12 +146,12 @@ fn search_sources(plain: &Plain, graph: &Whole, count: u64, moments: &mut [Momen
 }
 
 /// Returns how many pairs it had to abandon.
-fn search_pairs(plain: &Plain, mut graph: &Whole, (count, bytes): (u64, usize), moments: &mut [Moments]) -> u64 {
+fn search_pairs(plain: &Plain, mut graph: &Whole, count: u64, bytes: usize, moments: &mut [Moments]) -> u64 {
     let (mut meeting, mut abandoned) = (Meeting::new(bytes, plain.lightest), 0);
     for at in 0..count {
         match meeting.run(&mut graph, plain.pair(plain.layout.me, at), 0) {
-            Ending::Met => meeting.credit(|vertex, share| moments[vertex as usize].note(share)),
-            Ending::Missing | Ending::TooLong => abandoned += 1,
+            Finding::Met => meeting.credit(|vertex, share| moments[vertex as usize].note(share)),
+            Finding::Missing | Finding::TooLong => abandoned += 1,
         }
     }
     abandoned

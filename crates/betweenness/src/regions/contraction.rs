@@ -73,17 +73,7 @@ impl Contraction {
         ids.shrink_to_fit();
         let fed_count = if is_leaf { 0 } else { input.len() };
         if Region::bytes(input.len(), ids.len()) > bytes_max {
-            let feeds = (0..fed_count as u32).map(|slot| Feed { slot, share: 1.0 }).collect();
-            return (
-                Self {
-                    slot_count: input.len() as u32,
-                    output_count: input.len(),
-                    output: input,
-                    splits: Vec::new(),
-                    feeds,
-                },
-                0,
-            );
+            return (Self::as_it_is(input, fed_count), 0);
         }
 
         let mut region = Region::new(ids.len(), input.len());
@@ -100,6 +90,12 @@ impl Contraction {
         };
         contraction.feeds = input[..fed_count].iter().zip(&joined).map(feed).collect();
         (contraction, region.work)
+    }
+
+    /// One that eliminates nothing, and passes flow on to the first `fed_count` inputs.
+    fn as_it_is(input: Vec<Shortcut>, fed_count: usize) -> Self {
+        let feeds = (0..fed_count as u32).map(|slot| Feed { slot, share: 1.0 }).collect();
+        Self { slot_count: input.len() as u32, output_count: input.len(), output: input, splits: Vec::new(), feeds }
     }
 
     /// Keeps only the eliminations that flow on `survivors` can reach. Also returns the slot of each edge.

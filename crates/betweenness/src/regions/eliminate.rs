@@ -16,6 +16,11 @@ const DEGREE_MAX: usize = 10;
 const SETTLED_MAX: usize = 20;
 const SEARCHED_DEGREE_MAX: usize = 48;
 
+/// What an input takes at most, with the shortcuts, origins, hops and splits that are allowed for it.
+const EDGE_BYTES: usize = 330;
+/// What a vertex takes in the lists of a region, of its searches and of the order of elimination.
+const VERTEX_BYTES: usize = 96;
+
 /// Whether a region may eliminate a vertex.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Standing {
@@ -70,7 +75,7 @@ pub(super) struct Region {
 impl Region {
     /// The most that contracting takes, its input and its result included.
     pub fn bytes(edges: usize, vertices: usize) -> usize {
-        edges * 330 + vertices * 96
+        edges * EDGE_BYTES + vertices * VERTEX_BYTES
     }
 
     pub fn new(vertex_count: usize, input_count: usize) -> Self {

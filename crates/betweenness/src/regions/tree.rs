@@ -10,8 +10,6 @@ use super::eliminate::Standing;
 use crate::flow::Flow;
 
 /// A region has up to two parts. With four, a small batch redoes a quarter more, as the top regions are larger.
-const FAN_BITS: usize = 1;
-
 pub(super) struct Tree {
     /// The leaves come first, and the last level is the whole cell.
     levels: Vec<Vec<Node>>,
@@ -20,18 +18,18 @@ pub(super) struct Tree {
 #[derive(Clone, Default)]
 struct Node {
     contraction: Contraction,
+    /// Whether nothing that it was made from has changed since.
     is_current: bool,
 }
 
 /// The lowest level on which two leaves are in one region.
 pub(super) fn common_level(leaf: usize, other: usize) -> u8 {
-    ((usize::BITS - (leaf ^ other).leading_zeros()) as usize).div_ceil(FAN_BITS) as u8
+    (usize::BITS - (leaf ^ other).leading_zeros()) as u8
 }
 
 impl Tree {
     pub fn new(leaf_count: usize) -> Self {
-        let counts =
-            std::iter::successors(Some(leaf_count), |&count| (count > 1).then(|| count.div_ceil(1 << FAN_BITS)));
+        let counts = std::iter::successors(Some(leaf_count), |&count| (count > 1).then(|| count.div_ceil(2)));
         Self { levels: counts.map(|count| vec![Node::default(); count]).collect() }
     }
 
@@ -42,7 +40,7 @@ impl Tree {
 
     /// Notes that a vertex of `leaf` may have become free, or ceased to be, on any level.
     pub fn touch_vertex(&mut self, leaf: usize) {
-        self.levels.iter_mut().zip(0..).for_each(|(nodes, level)| nodes[leaf >> (FAN_BITS * level)].is_current = false);
+        self.levels.iter_mut().zip(0..).for_each(|(nodes, level)| nodes[leaf >> level].is_current = false);
     }
 
     pub fn bytes(&self) -> usize {
@@ -73,7 +71,7 @@ impl Tree {
     }
 
     fn parts(&self, level: usize, index: usize) -> Range<usize> {
-        index << FAN_BITS..self.levels[level - 1].len().min((index + 1) << FAN_BITS)
+        2 * index..self.levels[level - 1].len().min(2 * index + 2)
     }
 
     /// What is left of the whole cell.
@@ -111,7 +109,7 @@ impl Tree {
                 free_bytes = free_bytes.checked_sub(contraction.bytes())? + size_of_val(&old_output[..]);
                 work += done;
                 if let Some(above) = self.levels.get_mut(level + 1).filter(|_| contraction.output != old_output) {
-                    above[index >> FAN_BITS].is_current = false;
+                    above[index / 2].is_current = false;
                 }
                 self.levels[level][index] = Node { contraction, is_current: true };
             }

@@ -7,6 +7,7 @@ use roundhouse_model::mix;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::allowance::Allowance;
+use crate::fold::fold_runs;
 use crate::link::Link;
 use crate::order::{self, Place};
 use crate::plain::Plain;
@@ -104,10 +105,6 @@ async fn grow_clusters(
 /// One tally for each two clusters.
 fn fold(mut tallies: Vec<Tally>) -> Vec<Tally> {
     tallies.sort_unstable();
-    tallies.dedup_by(|next, kept| {
-        let is_same = next[..2] == kept[..2];
-        kept[2] += if is_same { next[2] } else { 0 };
-        is_same
-    });
+    fold_runs(&mut tallies, |&[a, b, _]| [a, b], |kept, next| kept[2] += next[2]);
     tallies
 }

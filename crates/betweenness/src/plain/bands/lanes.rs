@@ -48,7 +48,8 @@ struct Inflow {
 #[repr(C)]
 pub(super) struct Credit {
     pub moments: Moments,
-    /// The sum over the sources of how large a share of unseen vertices could be beyond it: see [`Drawn::of_sources`].
+    /// The sum over the sources of how large a share of unseen vertices could be beyond it: see
+    /// [`Drawn::of_sources`](crate::plain::moments::Drawn::of_sources).
     pub exposure: f32,
 }
 

@@ -94,7 +94,9 @@ pub(super) async fn search(plain: &Plain<'_>, patch: Patch, link: &mut Link, all
             break;
         }
     }
-    (count > 0).then_some(())?;
+    if count == 0 {
+        return None;
+    }
 
     let credits = lanes.into_credits();
     let (moments, exposure) = send_home(plain, link, { patch }.names, credits).await;

@@ -74,7 +74,9 @@ impl Patch {
         allowance: Allowance,
     ) -> Option<Self> {
         let may_have_rims = plain.layout.effort.rim_hops_max >= RIM_HOPS_MIN && link.cells <= Holders::CELLS_MAX;
-        (may_have_rims && lists.giant_hops == 0).then_some(())?;
+        if !may_have_rims || lists.giant_hops > 0 {
+            return None;
+        }
         let places = districts::draw(plain, lists, link, beside_lists).await?;
         // A layer may be copied as it grows.
         link.set_window(beside_lists.window_beside(2 * Rims::bytes(plain))?);

@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::Hop;
 use super::leads::{Lead, PartId};
-use super::lists::Piece;
-use super::meet::Map;
+use crate::plain::Hop;
+use crate::plain::lists::Piece;
+use crate::plain::meet::Map;
 
 /// What the index takes for a part when it is fullest. It gets between a fifth and two fifths of the room.
 const ENTRY_BYTES: usize = 15;

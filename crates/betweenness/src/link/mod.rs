@@ -7,6 +7,8 @@
 //! What does not fit waits for a further round, and is produced only then. What a cell sends itself skips the
 //! network.
 
+mod boxes;
+
 use std::future::poll_fn;
 use std::iter::Peekable;
 use std::pin::Pin;
@@ -17,8 +19,12 @@ use bytemuck::{Pod, bytes_of, pod_read_unaligned};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-/// A message holds a few records even in the narrowest window, and stays well under what the transport carries.
-const MESSAGE_BYTES: (usize, usize) = (256, 3 << 20);
+use self::boxes::{Inbox, Outbox};
+
+/// A message holds a few records even in the narrowest window.
+const MESSAGE_BYTES_MIN: usize = 256;
+/// It stays well under what the transport carries.
+const MESSAGE_BYTES_MAX: usize = 3 << 20;
 /// A message ends with its notice, the notice's length, and whether the sender has more to send.
 const TRAILER_BYTES: usize = 2;
 
@@ -43,96 +49,22 @@ pub(crate) struct Link {
     pub cells: usize,
     mailbox: Arc<Mutex<Mailbox>>,
     message_bytes_max: usize,
+    /// The notice that waits for the next exchange, and those of all cells that came with the last that had any.
     posted: Vec<u8>,
     notices: Vec<u8>,
     exchanges: u32,
     sent_bytes: u64,
 }
 
-/// The messages of one exchange, in the making.
-pub(crate) struct Outbox {
-    messages: Vec<Vec<u8>>,
-    message_bytes_max: usize,
-    /// Whether this cell has more to send than the outbox took.
-    more: bool,
-}
-
-/// What one exchange brought.
-pub(crate) struct Inbox {
-    messages: Vec<Bytes>,
-    /// Whether any cell has more to send.
-    more: bool,
-}
-
-impl Outbox {
-    /// Whether the message for cell `to` can take `count` more records. If not, there is more to send.
-    #[inline]
-    pub fn has_room<T>(&mut self, to: usize, count: usize) -> bool {
-        let has_room = self.messages[to].len() + count * size_of::<T>() <= self.message_bytes_max;
-        self.more |= !has_room;
-        has_room
-    }
-
-    /// Adds a record to the message for cell `to` if that has room, and returns whether it had.
-    #[inline]
-    pub fn offer<T: Pod>(&mut self, to: usize, record: &T) -> bool {
-        self.has_room::<T>(to, 1).then(|| self.push(to, record)).is_some()
-    }
-
-    /// Adds a record to a message that has room for it.
-    #[inline]
-    pub fn push<T: Pod>(&mut self, to: usize, record: &T) {
-        let message = &mut self.messages[to];
-        if message.capacity() - message.len() < size_of::<T>() {
-            message.reserve_exact((message.len() + 64).min(self.message_bytes_max - message.len()));
-        }
-        message.extend_from_slice(bytes_of(record));
-    }
-
-    /// Moves records in until one does not fit. That one stays in `records`. Those for cell `me` go to `keep` instead.
-    fn fill<T: Pod>(
-        &mut self,
-        records: &mut Peekable<impl Iterator<Item = (usize, T)>>,
-        me: Option<usize>,
-        mut keep: impl FnMut(usize, T),
-    ) {
-        while let Some((to, record)) = records.next_if(|&(to, _)| Some(to) == me || self.has_room::<T>(to, 1)) {
-            if Some(to) == me { keep(to, record) } else { self.push(to, &record) }
-        }
-    }
-}
-
-impl Inbox {
-    /// The records that one cell sent.
-    fn from<T: Pod>(&self, sender: usize) -> impl Iterator<Item = T> {
-        self.messages[sender].chunks_exact(size_of::<T>()).map(pod_read_unaligned)
-    }
-
-    /// Every record with its sender, in the order of the senders.
-    pub fn records<T: Pod>(&self) -> impl Iterator<Item = (usize, T)> {
-        (0..self.messages.len()).flat_map(move |sender| self.from(sender).map(move |record| (sender, record)))
-    }
-
-    pub fn count<T>(&self) -> usize {
-        self.messages.iter().map(Bytes::len).sum::<usize>() / size_of::<T>()
-    }
-
-    /// Hands over every record, and returns whether more are coming.
-    fn deliver<T: Pod>(self, mut receive: impl FnMut(usize, T)) -> bool {
-        self.records().for_each(|(sender, record)| receive(sender, record));
-        self.more
-    }
-}
-
 impl Link {
     pub fn new(me: usize, cells: usize, mailbox: Arc<Mutex<Mailbox>>) -> Self {
         let (posted, notices) = Default::default();
-        Self { me, cells, mailbox, message_bytes_max: MESSAGE_BYTES.0, posted, notices, exchanges: 0, sent_bytes: 0 }
+        Self { me, cells, mailbox, message_bytes_max: MESSAGE_BYTES_MIN, posted, notices, exchanges: 0, sent_bytes: 0 }
     }
 
     /// Caps every outbox, and so every inbox if all cells do the same.
     pub fn set_window(&mut self, window_bytes: usize) {
-        self.message_bytes_max = (window_bytes / self.cells).clamp(MESSAGE_BYTES.0, MESSAGE_BYTES.1);
+        self.message_bytes_max = (window_bytes / self.cells).clamp(MESSAGE_BYTES_MIN, MESSAGE_BYTES_MAX);
     }
 
     /// How many exchanges the job has had.
@@ -238,7 +170,7 @@ impl Link {
                 let more = inbox.deliver(|asker, question| replies.push(asker, &answer(question)));
 
                 let inbox = self.exchange(replies).await;
-                let mut replies: Vec<_> = (0..self.cells).map(|sender| inbox.from::<A>(sender)).collect();
+                let mut replies: Vec<_> = (0..self.cells).map(|sender| inbox.records_from::<A>(sender)).collect();
                 let waiting = asked.len() - unasked.len();
                 for (to, question) in asked.by_ref().take(waiting) {
                     answers.push(if to == self.me {
@@ -254,6 +186,7 @@ impl Link {
         })
     }
 
+    /// Exchanges until no cell has anything left in its `streams`.
     fn pump<'a, T: Record>(
         &'a mut self,
         mut streams: Vec<Peekable<impl Iterator<Item = (usize, T)> + Send + 'a>>,
@@ -272,6 +205,7 @@ impl Link {
         })
     }
 
+    /// Adds the trailer. A message that says nothing stays empty.
     fn seal(&mut self, mut message: Vec<u8>, more: bool) -> Bytes {
         self.sent_bytes += message.len() as u64;
         if !message.is_empty() || !self.posted.is_empty() || more {
@@ -282,6 +216,7 @@ impl Link {
         message.into_boxed_slice().into()
     }
 
+    /// Ends the round, and takes the trailers off what the next one brings.
     async fn swap(&mut self, outbox: Vec<Bytes>) -> Inbox {
         if !std::mem::take(&mut self.posted).is_empty() {
             self.notices.clear();

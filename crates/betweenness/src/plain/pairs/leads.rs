@@ -6,9 +6,9 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::lists::Lists;
-use super::{Hop, Plain, lightest_onward};
 use crate::link::Link;
+use crate::plain::lists::Lists;
+use crate::plain::{Hop, Plain, lightest_onward};
 
 /// The first part has this many hops, and each later one makes what has been fetched this many times longer.
 const FIRST_PART_HOPS: usize = 12;

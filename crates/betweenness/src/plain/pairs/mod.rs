@@ -7,13 +7,16 @@
 //! Long searches are the ones that get abandoned, and leaving them out would bias the scores. So they count as drawn, and
 //! their share widens the bound.
 
+mod atlas;
+mod leads;
+
 use bytemuck::{Pod, Zeroable};
 
+use self::atlas::Atlas;
+use self::leads::{Lead, Leads, PartId};
 use super::Plain;
-use super::atlas::Atlas;
-use super::leads::{Lead, Leads, PartId};
 use super::lists::{Lists, Piece};
-use super::meet::{Ending, Meeting};
+use super::meet::{Finding, Meeting};
 use super::moments::{self, Drawn, Moments};
 use crate::allowance::Allowance;
 use crate::effort::{Effort, VISITS_PER_STEP};
@@ -23,9 +26,12 @@ use crate::link::Link;
 
 /// Pairs join for this part of the most rounds, but within these numbers of turns.
 const ROUNDS_PER_DRAWING_TURN: u32 = 16;
-const DRAWING_TURNS: (u32, u32) = (32, 80);
-/// This many turns later the stragglers are abandoned, and after the second figure all that are left.
-const CLOSING_TURNS: (u32, u32) = (20, 96);
+const DRAWING_TURNS_MIN: u32 = 32;
+const DRAWING_TURNS_MAX: u32 = 80;
+/// This many turns later the stragglers are abandoned.
+const STRAGGLING_TURNS: u32 = 20;
+/// And after this many, all that are left.
+const CLOSING_TURNS_MAX: u32 = 96;
 /// Stragglers are at most one pair in this many.
 const PAIRS_PER_STRAGGLER: u64 = 4_000;
 /// If hardly any search has met after this many turns, the graph is too deep for them.
@@ -59,6 +65,7 @@ struct Progress {
     drawing: u64,
 }
 
+/// A pair that needs more lists, and how far its next search goes on past a missing one.
 struct Waiting {
     ends: [u32; 2],
     guessed_steps: usize,
@@ -90,21 +97,24 @@ pub(super) async fn search(
     let mut own = vec![Moments::default(); plain.numbering.of(link.me).len()];
     let mut credit = |errand: Errand| own[(errand.part.vertex() - lists.first) as usize].note(errand.share.into());
     let Effort { rounds_max, sent_bytes_per_cell, .. } = plain.layout.effort;
-    let drawing_turns = (rounds_max / ROUNDS_PER_DRAWING_TURN).clamp(DRAWING_TURNS.0, DRAWING_TURNS.1);
-    let (sent_bytes_max, mut total, mut closing_turns) =
-        (link.sent_bytes() + sent_bytes_per_cell, Progress::default(), 0);
+    let drawing_turns = (rounds_max / ROUNDS_PER_DRAWING_TURN).clamp(DRAWING_TURNS_MIN, DRAWING_TURNS_MAX);
+    let sent_bytes_max = link.sent_bytes() + sent_bytes_per_cell;
+    let (mut total, mut closing_turns) = (Progress::default(), 0);
     for turn in 0.. {
         searches.advance(turn < drawing_turns && link.sent_bytes() < sent_bytes_max);
         total = searches.fetch(link, &mut credit).await;
         closing_turns += u32::from(total.drawing == 0);
-        let stragglers_max = if closing_turns > CLOSING_TURNS.0 { total.drawn / PAIRS_PER_STRAGGLER } else { 0 };
+        let stragglers_max = if closing_turns > STRAGGLING_TURNS { total.drawn / PAIRS_PER_STRAGGLER } else { 0 };
         let is_done = total.drawing == 0 && total.waiting <= stragglers_max;
-        if is_done || closing_turns > CLOSING_TURNS.1 || (turn == TRIAL_TURNS && total.met < total.drawn / 4) {
+        if is_done || closing_turns > CLOSING_TURNS_MAX || (turn == TRIAL_TURNS && total.met < total.drawn / 4) {
             break;
         }
     }
     let abandoned = total.drawn - total.met;
-    (abandoned * PAIRS_PER_FAILURE < total.drawn).then_some(())?;
+    if abandoned * PAIRS_PER_FAILURE >= total.drawn {
+        return None;
+    }
+    // The braces free the atlas first.
     let credits = { searches }.credits.into_iter().map(|errand| (plain.numbering.home(errand.part.vertex()), errand));
     link.shuffle(credits, |_, errand| credit(errand)).await;
     Some(moments::conclude(plain, link, allowance, own, Drawn::of_pairs(total.drawn, abandoned)).await)
@@ -120,8 +130,10 @@ impl<'a> Searches<'a> {
         let waiting_max = (free_bytes / 512).min(WAITING_MAX);
         let others_bytes = 2 * window_bytes + meeting_bytes + meeting_bytes / 8 + waiting_max * size_of::<Waiting>();
         let atlas_bytes = free_bytes.checked_sub(others_bytes).filter(|&bytes| bytes >= ATLAS_BYTES_MIN)?;
-        (lists.giant_hops * size_of::<Piece>() <= window_bytes.min(atlas_bytes / 4)).then_some(())?;
-        (plain.vertices <= PartId::VERTICES_MAX).then_some(())?;
+        let giants_bytes = lists.giant_hops * size_of::<Piece>();
+        if giants_bytes > window_bytes.min(atlas_bytes / 4) || plain.vertices > PartId::VERTICES_MAX {
+            return None;
+        }
 
         // A search asks for the neighbours of others, which have more hops than the average vertex.
         let list_bytes = (1 + 3 * plain.edges / plain.vertices).min(lists.degree_max) * size_of::<Lead>();
@@ -156,8 +168,9 @@ impl<'a> Searches<'a> {
         let mut waiting = std::mem::take(&mut self.waiting);
         let visits_max = effort.visits_per_cell + CLOSING_VISITS;
         waiting.retain_mut(|pair| self.visits < visits_max && (!self.has_room() || self.run(pair)));
-        let joining = if is_drawing { self.pace.min(waiting.capacity() - waiting.len()) } else { 0 };
-        for _ in 0..if self.atlas.pressure() < JOINING_PRESSURE_MAX { joining } else { 0 } {
+        let may_join = is_drawing && self.atlas.pressure() < JOINING_PRESSURE_MAX;
+        let joining = if may_join { self.pace.min(waiting.capacity() - waiting.len()) } else { 0 };
+        for _ in 0..joining {
             let mut pair =
                 Waiting { ends: self.plain.pair(me, self.progress.drawn), guessed_steps: FIRST_GUESSED_STEPS };
             self.progress.drawn += 1;
@@ -173,18 +186,18 @@ impl<'a> Searches<'a> {
 
     /// Returns whether the pair must wait for more lists.
     fn run(&mut self, pair: &mut Waiting) -> bool {
-        let ending = self.meeting.run(&mut self.atlas, pair.ends, pair.guessed_steps);
+        let finding = self.meeting.run(&mut self.atlas, pair.ends, pair.guessed_steps);
         self.visits += self.meeting.steps() * VISITS_PER_STEP;
         // A guess beyond the usual size of a search would fetch mostly what is not needed.
         pair.guessed_steps = (2 * pair.guessed_steps).min(self.plain.edges.isqrt() / 4);
-        if ending == Ending::Met {
+        if finding == Finding::Met {
             self.progress.met += 1;
             let errand = |vertex, share: f64| {
                 Some(Errand { part: PartId::new(vertex, 0), share: share as f32 }).filter(|it| it.share > 0.0)
             };
             self.meeting.credit(|vertex, share| self.credits.extend(errand(vertex, share)));
         }
-        ending == Ending::Missing
+        finding == Finding::Missing
     }
 
     /// Two rounds: errands out, and lists back. What does not fit is left for the next turn. Returns all cells' progress.
