@@ -180,6 +180,11 @@ impl Ledger {
         }
     }
 
+    /// The batch of the stable checkpoint of `measure`.
+    pub(crate) fn stable(&self, measure: MeasureId) -> Batch {
+        self.board().measures[measure.index()].stable.batch
+    }
+
     pub(crate) fn track(&self, measure: MeasureId) -> &Track {
         &self.tracks[measure.index()]
     }

@@ -13,7 +13,7 @@ use crate::Ledger;
 use crate::limits::NODES_MAX;
 
 /// A kind of work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Task {
     /// Running a copy of a cell. A runner always keeps the cell's checkpoints too.
     Run,
@@ -24,7 +24,7 @@ pub enum Task {
 }
 
 /// One piece of work, which several nodes may do at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Duty {
     /// Whose work.
     pub measure: MeasureId,

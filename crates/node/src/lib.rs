@@ -104,6 +104,7 @@ impl Node {
             Sequencer::start(roundhouse_sequencer::Parts { host, plan, measures })
         });
 
+        roundhouse_worker::serve_as_go_between(&host);
         let worker = roles.worker.then(|| {
             Worker::start(roundhouse_worker::Parts {
                 host: host.clone(),

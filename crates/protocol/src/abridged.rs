@@ -129,9 +129,8 @@ fn has(places: Places, place: usize) -> bool {
 
 fn can_abridge(old: &Pulse, new: &Pulse) -> bool {
     // No `..`, so that a new field cannot be forgotten.
-    let Pulse { node: _, incarnation, board_version: _, running, keeping, disk_failing, vitals: _ } = new;
-    (old.incarnation, old.disk_failing) == (*incarnation, *disk_failing)
-        && running.len().max(keeping.len()) <= HOLDINGS_MAX
+    let Pulse { node: _, incarnation, board_version: _, running, keeping, is_ailing, vitals: _ } = new;
+    (old.incarnation, old.is_ailing) == (*incarnation, *is_ailing) && running.len().max(keeping.len()) <= HOLDINGS_MAX
 }
 
 fn change(old: &[Holding], new: &[Holding]) -> Change {

@@ -18,8 +18,8 @@ pub struct Pulse {
     pub running: Vec<Holding>,
     /// The checkpoints that it has checked and synced.
     pub keeping: Vec<Holding>,
-    /// Its disk has just refused a write, so its work is better done elsewhere.
-    pub disk_failing: bool,
+    /// Its disk has just refused a write, or it cannot reach the log's leader. So its work is better done elsewhere.
+    pub is_ailing: bool,
     /// Its memory and traffic, for operators to see.
     pub vitals: Vitals,
 }

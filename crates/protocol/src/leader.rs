@@ -66,6 +66,20 @@ impl LogClient {
         let _it_is_never_closed = self.0.leader.subscribe().changed().await;
     }
 
+    /// Waits until a node itself answers that it leads.
+    pub async fn reach_leader(&self) {
+        loop {
+            if let Some(node) = self.leader()
+                && let Ok(Some(heard)) = self.0.host.call(node, &WhoLeads, SEARCH_TIMEOUT).await
+                && heard.node == node
+            {
+                return;
+            }
+            self.0.doubt.notify_one();
+            sleep(DOUBT_AFTER).await;
+        }
+    }
+
     /// Follows the replacement of a log node.
     pub fn set_log_nodes(&self, log_nodes: Vec<NodeId>) {
         self.0.log_nodes.send_replace(log_nodes);

@@ -94,7 +94,7 @@ mod tests {
             board_version: roll(1, 3),
             running: holdings(2),
             keeping: holdings(3),
-            disk_failing: roll(4, 20) == 0,
+            is_ailing: roll(4, 20) == 0,
             vitals: Vitals::default(),
         };
         DatedPulse { pulse, after: Some(Beacon { term: 1, at_ms: roll(5, 4) }).filter(|beacon| beacon.at_ms > 0) }

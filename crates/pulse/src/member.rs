@@ -96,7 +96,7 @@ impl Member {
             board_version,
             running: Vec::new(),
             keeping: Vec::new(),
-            disk_failing: false,
+            is_ailing: false,
             vitals: self.host.vitals(),
         }
     }

@@ -45,8 +45,7 @@ async fn close_batches(log_node: Arc<LogNode>) {
         let turn = log_node.lead(|ledger, tenure| {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
-            let (pause_ms, wants_slack) =
-                (log_node.plan.cluster().batch_pause_ms, tenure.stragglers.want_slack(now_ms));
+            let (pause_ms, wants_slack) = (log_node.plan.cluster().batch_pause_ms, tenure.roll.wants_slack());
             (Pace { wants_room, pause_ms, wants_slack }.turn(ledger, now_ms), now_ms)
         });
         let pause = match turn {
@@ -109,9 +108,12 @@ fn next_chore(ledger: &Ledger, tenure: &mut Tenure, limits: Limits, upkept_ms: &
     let now_ms = tenure.now_ms();
     let survey = Survey::new(ledger, &tenure.roll, now_ms);
     let place = |moves: Vec<_>| (!moves.is_empty()).then_some(Command::Place(moves));
-    place(survey.rescues()).or_else(|| survey.chore(limits)).or_else(|| {
-        (upkept_ms.abs_diff(now_ms) >= UPKEEP_PAUSE_MS).then(|| *upkept_ms = now_ms)?;
-        tenure.stragglers.note(survey.behind(), now_ms);
-        place(survey.upkeep())
-    })
+    let urgent = place(survey.rescues()).or_else(|| survey.chore(limits));
+    if urgent.is_some() || upkept_ms.abs_diff(now_ms) < UPKEEP_PAUSE_MS {
+        return urgent;
+    }
+    *upkept_ms = now_ms;
+    let moves = survey.upkeep();
+    tenure.roll.review_stragglers(ledger, now_ms);
+    place(moves)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
-use roundhouse_ledger::leader::{Roll, Stragglers, Waiters};
+use roundhouse_ledger::leader::{Roll, Waiters};
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Timestamp};
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::Plan;
@@ -62,7 +62,6 @@ pub(crate) struct Tenure {
     looked_at: Instant,
     pub roll: Roll,
     pub waiters: Waiters,
-    pub stragglers: Stragglers,
     /// When an insert last found room that only a checkpoint can free.
     pub wanted_room_ms: Option<u64>,
     /// A report that contradicted a published result, in words.
@@ -80,7 +79,6 @@ impl Tenure {
             looked_at,
             roll,
             waiters: Waiters::default(),
-            stragglers: Stragglers::default(),
             wanted_room_ms: None,
             contradiction: None,
         }

@@ -170,7 +170,7 @@ impl RunningCell<'_> {
         });
         match written.await {
             Ok((claim, draft)) => drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), claim, draft))),
-            Err(error) => self.shared.note_disk_error("writing a checkpoint", &error),
+            Err(error) => self.shared.ailments.note_disk_error("writing a checkpoint", &error),
         }
     }
 }

@@ -27,8 +27,10 @@
 //! assert!(!worker.is_ready() && worker.pulse().running.is_empty(), "it runs nothing until it has a board");
 //! ```
 
+mod ailments;
 mod cell;
 mod checkpoints;
+mod detour;
 mod handle;
 mod mail;
 mod pins;
@@ -46,6 +48,7 @@ use roundhouse_protocol::{Board, LogClient, Pulse};
 use roundhouse_rounds::Measure;
 use tokio::sync::watch;
 
+pub use detour::serve_as_go_between;
 use shared::Shared;
 
 /// What a worker is made from.
@@ -77,7 +80,13 @@ impl Worker {
             let shared = shared.clone();
             async move {
                 checkpoints::take_stock(&shared).await;
-                tokio::join!(supervisor::run(&shared), checkpoints::keep(&shared), checkpoints::scrub(&shared))
+                let watching = shared.ailments.watch_log(&shared.log);
+                tokio::join!(
+                    supervisor::run(&shared),
+                    checkpoints::keep(&shared),
+                    checkpoints::scrub(&shared),
+                    watching
+                )
             }
         });
         Self(shared)

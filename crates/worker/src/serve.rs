@@ -76,7 +76,7 @@ impl Server {
         let read = move || {
             let resent = handle.outbox.read(receiver, start, bytes_max.min(RESENT_BYTES_MAX) as usize);
             resent.unwrap_or_else(|error| {
-                shared.note_disk_error("reading sent letters", &error);
+                shared.ailments.note_disk_error("reading sent letters", &error);
                 handle.ask_for_restart();
                 Resent::default()
             })
@@ -138,7 +138,7 @@ impl Server {
     }
 
     fn ask_for_restart(&self, handle: &CopyHandle, error: &io::Error) -> ReadError {
-        self.shared.note_disk_error("reading a result", error);
+        self.shared.ailments.note_disk_error("reading a result", error);
         handle.ask_for_restart();
         ReadError::Unable
     }

@@ -1,25 +1,24 @@
 //! What all of a worker's tasks share.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_host::{Call, Host, NoAnswer};
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_host::Host;
+use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Board, GetStatus, Holding, LogClient, MeasureBoard, Pulse, Sender};
 use roundhouse_rounds::Measure;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Parts;
+use crate::ailments::Ailments;
 use crate::checkpoints::CheckpointFiles;
+use crate::detour::Detours;
 use crate::handle::CopyHandle;
 
-/// How long the heartbeat warns of a disk after its last error.
-const DISK_DOUBT: Duration = Duration::from_secs(3);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) struct Shared {
@@ -36,7 +35,8 @@ pub(crate) struct Shared {
     pub(crate) board_version: AtomicU64,
     /// Tells the supervisor that a copy must start afresh.
     pub(crate) restart_wanted: Arc<Notify>,
-    disk_failed_at: Mutex<Option<Instant>>,
+    pub(crate) detours: Detours,
+    pub(crate) ailments: Ailments,
 }
 
 impl Shared {
@@ -46,7 +46,8 @@ impl Shared {
             handles: Mutex::default(),
             board_version: AtomicU64::new(0),
             restart_wanted: Arc::default(),
-            disk_failed_at: Mutex::default(),
+            detours: Detours::default(),
+            ailments: Ailments::default(),
             host,
             log,
             board,
@@ -86,21 +87,10 @@ impl Shared {
         }
     }
 
-    /// Calls another worker, holding the call for the round delay. The caller holds the answer.
-    pub(crate) async fn call<C: Call>(&self, to: NodeId, call: &C, timeout: Duration) -> Result<C::Reply, NoAnswer> {
-        self.hold().await;
-        self.host.call(to, call, timeout).await
-    }
-
     /// A batch that `measure` has surely published: the newest, if the log answers promptly.
     pub(crate) async fn published(&self, measure: MeasureId) -> Batch {
         let status = self.log.ask_once(&GetStatus, STATUS_TIMEOUT).await;
         status.ok().and_then(|status| Some(status.measures.get(measure.index())?.published)).unwrap_or_default()
-    }
-
-    pub(crate) fn note_disk_error(&self, doing: &str, error: &io::Error) {
-        tracing::error!(%error, "the disk failed while {doing}");
-        *self.disk_failed_at.lock() = Some(Instant::now());
     }
 
     pub(crate) fn pulse(&self) -> Pulse {
@@ -114,7 +104,7 @@ impl Shared {
             board_version: self.board_version.load(Ordering::Relaxed),
             running: self.handles.lock().values().filter_map(running).collect(),
             keeping: self.checkpoint_files.held(),
-            disk_failing: self.disk_failed_at.lock().is_some_and(|at| at.elapsed() < DISK_DOUBT),
+            is_ailing: self.ailments.any(),
             vitals: self.host.vitals(),
         }
     }

@@ -91,7 +91,7 @@ fn start(shared: &Arc<Shared>, measure: MeasureId, sender: Sender, from: Checkpo
                 Sender::Cell(id) => cell::run(&shared, &handle, id, from.batch, lease).await,
             };
             let Err(error) = error;
-            shared.note_disk_error("running a copy", &error);
+            shared.ailments.note_disk_error("running a copy", &error);
             handle.ask_for_restart();
         }
     });

@@ -43,11 +43,8 @@ impl Survey<'_> {
         live.filter_map(|&node| Some((node, self.roll.heard(node)?.pulse.vitals))).collect()
     }
 
-    /// Boards come only from the log, so a node that has a later one than the leader's had it from another log.
     fn strangers(&self) -> Option<String> {
-        let version = self.ledger.board().version;
-        let is_ahead = |&node: &NodeId| self.roll.heard(node).is_some_and(|heard| heard.pulse.board_version > version);
-        let mut strangers = self.ledger.seats.members.keys().copied().filter(is_ahead);
+        let mut strangers = self.ledger.seats.members.keys().filter(|&&node| self.is_stranger(node));
         let (first, more) = (strangers.next()?, strangers.count());
         Some(format!(
             "node {first} and {more} more follow an earlier log with this cluster's id, whose disks were emptied or \
@@ -56,7 +53,7 @@ impl Survey<'_> {
     }
 
     fn shortfall(&self, duty: Duty) -> Option<String> {
-        let doing = self.holders_where(duty, |node| self.is_doing(node, duty));
+        let (doing, missing) = self.muster(duty);
         // A twin holds no saved data, so one that is lost for good, with no room to rebuild it, is no lasting problem.
         let expected = self.holders_where(duty, |node| self.is_trusted(node, duty.task)).len();
         let is_done = match duty.task {
@@ -69,8 +66,7 @@ impl Survey<'_> {
             Task::Relay => ("relay", "is not running"),
             Task::Keep => ("the checkpoint of cell", "is not confirmed"),
         };
-        let missing: Vec<u32> =
-            self.holders_where(duty, |node| !doing.contains(&node)).iter().map(|node| node.0).collect();
+        let missing: Vec<u32> = missing.iter().map(|node| node.0).collect();
         let place = if missing.is_empty() { "enough machines".to_owned() } else { format!("nodes {missing:?}") };
         Some(format!("{what} {} of {} {state} on {place}", duty.number, measure_name(duty.measure)))
     }

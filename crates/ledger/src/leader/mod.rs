@@ -11,6 +11,5 @@ mod waiters;
 
 pub use pace::{Pace, Turn};
 pub use roll::Roll;
-pub use stragglers::Stragglers;
 pub use survey::Survey;
 pub use waiters::Waiters;

@@ -42,7 +42,9 @@ const BEST_RANK: Rank = Rank { shares_machine: false, siblings: 1, squats: false
 /// Why a copy is added.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Need {
-    /// Work has stopped, or an operator wants a node back. Any room will do.
+    /// Work has stopped. Any room will do, even on a node that is benched.
+    Rescue,
+    /// A checkpoint is short of copies, or an operator wants a node back. Any room will do.
     Pressing,
     /// A twin is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
     Twin,
@@ -68,7 +70,7 @@ impl Survey<'_> {
         if orphans.peek().is_none() {
             return Vec::new();
         }
-        Planner::new(self).plan(orphans, |planner, duty| planner.add_copy(duty, Need::Pressing))
+        Planner::new(self).plan(orphans, |planner, duty| planner.add_copy(duty, Need::Rescue))
     }
 
     /// All other moves: those that restore copies, drop spare ones, even out the load and finish drains.
@@ -102,6 +104,11 @@ impl Survey<'_> {
         let mut left = drained.duties.iter().copied().filter(|duty| duty.task != Task::Keep).peekable();
         planner.unsettled.is_empty() && left.peek().is_some() && !left.any(has_place)
     }
+
+    /// The holders of `duty` on whose strength another may be dropped.
+    fn dependable(&self, duty: Duty) -> Vec<NodeId> {
+        self.holders_where(duty, |node| self.is_reliable(node, duty.task) && self.is_doing(node, duty))
+    }
 }
 
 impl<'a> Planner<'a> {
@@ -128,7 +135,7 @@ impl<'a> Planner<'a> {
         let survey = self.survey;
         let holders = survey.ledger.seats.holders(duty);
         let copies = survey.ledger.track(duty.measure).policy.copies;
-        let doing = survey.holders_where(duty, |node| survey.is_reliable(node) && survey.is_doing(node, duty));
+        let doing = survey.dependable(duty);
         let worst = self.worst(duty, holders).expect("a duty always has a holder");
         if survey.holders_where(duty, |node| survey.is_trusted(node, duty.task)).len() < copies {
             let is_drain = holders.iter().any(|node| self.members[node].is_draining);
@@ -161,7 +168,7 @@ impl<'a> Planner<'a> {
     fn add_copy(&mut self, duty: Duty, need: Need) {
         let survey = self.survey;
         let holders = survey.ledger.seats.holders(duty);
-        let staying = survey.holders_where(duty, |node| survey.is_reliable(node));
+        let staying = survey.holders_where(duty, |node| survey.is_reliable(node, duty.task));
         let Some(node) = self.best(duty, &staying, need) else { return };
         self.give(node, duty);
         if holders.len() >= survey.ledger.track(duty.measure).policy.copies + SPARE_COPIES_MAX {
@@ -184,7 +191,7 @@ impl<'a> Planner<'a> {
             }
             return;
         }
-        let doing = survey.holders_where(duty, |node| survey.is_reliable(node) && survey.is_doing(node, duty));
+        let doing = survey.dependable(duty);
         let pending = survey.ledger.pending(duty.measure);
         let has_pending =
             survey.holders_where(duty, |node| pending.is_some_and(|batch| survey.keeps(node, duty, batch)));
@@ -204,7 +211,7 @@ impl<'a> Planner<'a> {
         let holders = survey.ledger.seats.holders(duty);
         nodes.iter().copied().max_by_key(|&node| {
             let rank = self.rank(node, duty, &without(holders, node));
-            (!survey.is_live(node), !survey.is_reliable(node), rank, !survey.is_doing(node, duty))
+            (!survey.is_live(node), !survey.is_reliable(node, duty.task), rank, !survey.is_doing(node, duty))
         })
     }
 
@@ -214,15 +221,21 @@ impl<'a> Planner<'a> {
         let is_steady =
             |node| survey.roll.heard(node).is_some_and(|heard| heard.steady_since_ms + STEADY_MS <= survey.now_ms);
         let candidates = self.members.iter().filter(|&(&node, member)| {
-            !member.duties.contains(&duty)
-                && survey.is_reliable(node)
-                && (need != Need::Balance || (is_steady(node) && !self.unsettled.contains(&node)))
+            let is_suited = match need {
+                Need::Rescue => survey.is_at_hand(node),
+                Need::Pressing | Need::Twin => survey.is_reliable(node, duty.task),
+                Need::Balance => {
+                    survey.is_reliable(node, duty.task) && is_steady(node) && !self.unsettled.contains(&node)
+                }
+            };
+            is_suited && !member.duties.contains(&duty)
         });
         // Among equals, a node that has the checkpoint starts sooner.
         let mut ranked: Vec<_> = candidates
             .map(|(&node, member)| {
                 let lacks_checkpoint = !member.duties.contains(&duty.with(Task::Keep));
-                (self.rank(node, duty, others), duty.task == Task::Run && lacks_checkpoint, member.duties.len(), node)
+                let (is_benched, rank) = (survey.is_benched(node, duty.task), self.rank(node, duty, others));
+                (is_benched, rank, duty.task == Task::Run && lacks_checkpoint, member.duties.len(), node)
             })
             .collect();
         ranked.sort_unstable();

@@ -5,13 +5,20 @@ use std::collections::BTreeMap;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, Heartbeats, Holding, Pulse};
 
+use super::Survey;
 use super::rosters::Rosters;
+use super::stragglers::Stragglers;
 use crate::Ledger;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
 const SILENT_MS: u64 = 1_200;
 /// A pulse proves nothing once the beacon that it quotes is this old. It allows for the beacon's way down as well.
 const PROOF_AGE_MS_MAX: u64 = 1_800;
+/// A node whose pulses quote no newer beacon for this long is heard and hears nothing.
+const DEAF_MS: u64 = 10_000;
+/// A node's word that it is ailing counts once it has been heard for this long. One that was cut off from all the others,
+/// or had no leader to reach, needs a moment to find that this is over.
+const AILING_AFTER_MS: u64 = 2_000;
 /// No follower campaigns until its leader has been silent for this long.
 const ELECTION_MS_MIN: u64 = 550;
 /// The cluster is at rest once no job, no board and no pulse has brought anything new for this long.
@@ -29,6 +36,7 @@ pub struct Roll {
     predecessor: Option<NodeId>,
     heard: BTreeMap<NodeId, Heard>,
     rosters: Rosters,
+    pub(super) stragglers: Stragglers,
 }
 
 #[derive(Clone, Debug)]
@@ -53,14 +61,21 @@ impl Heard {
         now_ms < self.at_ms + SILENT_MS
     }
 
+    /// Whether its work is better done elsewhere, by its own word or because nothing reaches it.
+    pub fn is_ailing(&self) -> bool {
+        let last_proof_ms = self.made_after_ms.unwrap_or(0).max(self.steady_since_ms);
+        (self.pulse.is_ailing && self.steady_since_ms + AILING_AFTER_MS <= self.at_ms)
+            || last_proof_ms + DEAF_MS <= self.at_ms
+    }
+
     fn silence_ms(&self, now_ms: u64) -> u64 {
         now_ms.saturating_sub(self.at_ms + self.leave_ms)
     }
 
     fn says_the_same(&self, pulse: &Pulse) -> bool {
         // No `..`, so that a new field cannot be forgotten.
-        let Pulse { node: _, incarnation, board_version, running, keeping, disk_failing, vitals: _ } = &self.pulse;
-        (*incarnation, *board_version, *disk_failing) == (pulse.incarnation, pulse.board_version, pulse.disk_failing)
+        let Pulse { node: _, incarnation, board_version, running, keeping, is_ailing, vitals: _ } = &self.pulse;
+        (*incarnation, *board_version, *is_ailing) == (pulse.incarnation, pulse.board_version, pulse.is_ailing)
             && (running, keeping) == (&pulse.running, &pulse.keeping)
     }
 }
@@ -68,8 +83,8 @@ impl Heard {
 impl Roll {
     /// The roll of the leader of `term`, which took over from `predecessor` at `now_ms`.
     pub fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
-        let (heard, rosters) = Default::default();
-        Self { term, since_ms: now_ms, stirred_ms: now_ms, predecessor, heard, rosters }
+        let (heard, rosters, stragglers) = Default::default();
+        Self { term, since_ms: now_ms, stirred_ms: now_ms, predecessor, heard, rosters, stragglers }
     }
 
     /// What a pulse must quote to prove that it was made after `now_ms`.
@@ -105,6 +120,9 @@ impl Roll {
             return;
         }
         let same_life = last.filter(|last| last.pulse.incarnation == pulse.incarnation);
+        if same_life.is_none() {
+            self.stragglers.forget(pulse.node);
+        }
         let steady = same_life.filter(|last| last.is_live(now_ms));
         let steady_since_ms = steady.map_or(now_ms, |last| last.steady_since_ms);
         // An abridged pulse has the vitals that its deputy last sent, and counts must not seem to go back.
@@ -119,6 +137,17 @@ impl Roll {
         }
         let leave_ms = if self.is_at_rest(ledger, now_ms) { Pulse::RESTING_PAUSE_MS - Pulse::PAUSE_MS } else { 0 };
         self.heard.insert(pulse.node, Heard { pulse, at_ms: now_ms, leave_ms, made_after_ms, steady_since_ms });
+    }
+
+    /// Looks at who is behind, and whether they gain. It is meant to be called about twice a second.
+    pub fn review_stragglers(&mut self, ledger: &Ledger, now_ms: u64) {
+        let lags = Survey::new(ledger, self, now_ms).lags();
+        self.stragglers.review(&lags, ledger.seats.members.len(), now_ms);
+    }
+
+    /// Whether batches should be spaced out, for a copy that stays behind.
+    pub fn wants_slack(&self) -> bool {
+        self.stragglers.want_slack()
     }
 
     /// The nodes that last said that they have `checkpoint`, those heard most lately first.

@@ -1,43 +1,210 @@
-//! Copies that are alive and do not catch up.
+//! Nodes that are alive and do not catch up: first they are helped, and then they are replaced.
 //!
-//! A replay gains only by the time that the others spend idle, and busy cells are given their next batch at once. So on
-//! busy machines a cell could stay without its twin for as long as the load lasts, unless batches are spaced out for it.
+//! A replay gains only by the time that the others spend idle, and busy cells are given their next batch at once. So
+//! batches are spaced out for a copy that stays behind. If it gains nothing even then, its node is *benched*: for a
+//! while it counts as lost, and its work is moved like a lost node's. Whether it has recovered shows only when it is
+//! tried again, so each time that it fails it is benched for longer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use roundhouse_model::NodeId;
 
-/// How long a node must have been behind for batches to wait. Most replays end sooner by themselves, and one that does
-/// not end even so is on a machine too slow for its cell, which must not slow all the others for good.
-const HELPED_MS: Range<u64> = 20_000..140_000;
+use super::Survey;
+use crate::{Duty, Task};
 
-/// Since when each node has been behind. It is not replicated.
+/// How long a copy must have been behind for batches to wait. Most replays end sooner by themselves, and one that gains
+/// very slowly must not hold all the others back for good. Nobody is judged before the help has begun.
+const HELPED_MS: Range<u64> = 20_000..140_000;
+/// A new copy falls further behind while it loads, so its first standings are not held against it.
+const LOADING_MS: u64 = 10_000;
+/// A copy must gain something within this many times the longest that a job may take.
+const PATIENCE_JOBS: u64 = 3;
+/// The time that a keeper has to fetch and sync one checkpoint.
+const KEEPER_PATIENCE_MS: u64 = 30_000;
+/// A node is no straggler once it has kept up for this long. A slow one seems to for a moment after each checkpoint.
+const FORGIVEN_MS: u64 = 10_000;
+/// How long a node is benched the first time, the second, and from then on.
+const BENCHED_MS: [u64; 3] = [60_000, 240_000, 960_000];
+
+/// A live node that is behind in a duty, although another shows that it can be done.
+pub(super) struct Lag {
+    node: NodeId,
+    duty: Duty,
+    /// Grows if it gains: minus the batches that a copy is behind, or the batch of the checkpoint that a keeper lacks.
+    standing: i128,
+    patience_ms: u64,
+    /// Whether it would gain by a slower pace, and its cell is short of a twin until it has.
+    wants_slack: bool,
+}
+
+/// Who is behind, and who is benched. It is not replicated, so a new leader gives everyone a new chance.
 #[derive(Clone, Debug, Default)]
-pub struct Stragglers(BTreeMap<NodeId, u64>);
+pub(super) struct Stragglers {
+    spells: BTreeMap<(NodeId, Duty), Spell>,
+    benches: BTreeMap<(NodeId, Task), Bench>,
+    wants_slack: bool,
+}
+
+/// A time of being behind in one duty.
+#[derive(Clone, Debug)]
+struct Spell {
+    since_ms: u64,
+    seen_ms: u64,
+    /// Its best standing so far.
+    best: Option<i128>,
+    /// When it is judged next, and the standing that it must beat then: its best as of the last time. A slow copy leaps
+    /// ahead at each checkpoint and then falls back, so to beat a single earlier standing would prove nothing.
+    due_ms: u64,
+    bar: Option<i128>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Bench {
+    until_ms: u64,
+    count: usize,
+}
 
 impl Stragglers {
-    /// Notes that exactly `nodes` are behind at `now_ms`.
-    pub fn note(&mut self, nodes: impl IntoIterator<Item = NodeId>, now_ms: u64) {
-        self.0 = nodes.into_iter().map(|node| (node, self.0.get(&node).copied().unwrap_or(now_ms))).collect();
+    /// Notes that exactly `lags` are behind at `now_ms`, and benches those that have gained nothing.
+    pub fn review(&mut self, lags: &[Lag], member_count: usize, now_ms: u64) {
+        self.spells.retain(|_, spell| now_ms < spell.seen_ms + FORGIVEN_MS);
+        // When many are behind, the cluster is overloaded, and rebuilding their work would only add to that.
+        let suspects_max = (member_count / 4).max(2);
+        self.wants_slack = false;
+        for lag in lags {
+            let spell = self.spells.entry((lag.node, lag.duty)).or_insert_with(|| Spell::new(now_ms));
+            self.wants_slack |= lag.wants_slack && HELPED_MS.contains(&(now_ms - spell.since_ms));
+            if spell.has_stalled(lag, now_ms)
+                && !self.is_benched(lag.node, lag.duty.task, now_ms)
+                && self.suspect_count(lags, lag.duty.task, now_ms) <= suspects_max
+            {
+                let bench = self.benches.entry((lag.node, lag.duty.task)).or_default();
+                bench.until_ms = now_ms + BENCHED_MS[bench.count.min(BENCHED_MS.len() - 1)];
+                bench.count += 1;
+            }
+        }
     }
 
-    /// Whether batches should be spaced out for one of them.
-    pub fn want_slack(&self, now_ms: u64) -> bool {
-        self.0.values().any(|&since_ms| HELPED_MS.contains(&now_ms.saturating_sub(since_ms)))
+    /// How many nodes are behind in `task`, or benched.
+    fn suspect_count(&self, lags: &[Lag], task: Task, now_ms: u64) -> usize {
+        let benched = self.benches.iter().filter(|(_, bench)| now_ms < bench.until_ms).map(|(&(node, _), _)| node);
+        let behind = lags.iter().filter(|lag| lag.duty.task == task).map(|lag| lag.node);
+        benched.chain(behind).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Gives a node that has restarted a clean slate, as that is what an operator does who has mended one.
+    pub fn forget(&mut self, node: NodeId) {
+        self.spells.retain(|&(other, _), _| other != node);
+        self.benches.retain(|&(other, _), _| other != node);
+    }
+
+    /// Whether `node` is to do no `task`. One that cannot run a cell does nothing, but a slow keeper may still run one.
+    pub fn is_benched(&self, node: NodeId, task: Task, now_ms: u64) -> bool {
+        [Task::Run, task].iter().any(|&task| self.benches.get(&(node, task)).is_some_and(|it| now_ms < it.until_ms))
+    }
+
+    pub fn want_slack(&self) -> bool {
+        self.wants_slack
+    }
+}
+
+impl Spell {
+    fn new(now_ms: u64) -> Self {
+        Self { since_ms: now_ms, seen_ms: now_ms, best: None, due_ms: now_ms + HELPED_MS.start, bar: None }
+    }
+
+    /// Notes that it goes on. Says whether it was due to be judged, and has gained nothing since the last time.
+    fn has_stalled(&mut self, lag: &Lag, now_ms: u64) -> bool {
+        self.seen_ms = now_ms;
+        self.best = self.best.max(Some(lag.standing).filter(|_| now_ms >= self.since_ms + LOADING_MS));
+        if now_ms < self.due_ms {
+            return false;
+        }
+        self.due_ms = now_ms + lag.patience_ms;
+        std::mem::replace(&mut self.bar, self.best) >= Some(lag.standing)
+    }
+}
+
+impl Survey<'_> {
+    /// Who is behind in what.
+    pub(super) fn lags(&self) -> Vec<Lag> {
+        let lags = |duty: Duty| match duty.task {
+            Task::Run => self.runner_lags(duty),
+            Task::Keep => self.keeper_lags(duty),
+            Task::Relay => Vec::new(),
+        };
+        let is_counted = |lag: &Lag| self.is_reliable(lag.node, lag.duty.task);
+        self.ledger.seats.duties().flat_map(lags).filter(is_counted).collect()
+    }
+
+    fn runner_lags(&self, duty: Duty) -> Vec<Lag> {
+        let (doing, behind) = self.muster(duty);
+        let (policy, newest) = (self.ledger.track(duty.measure).policy, self.ledger.newest(duty.measure));
+        let lag = |node| {
+            // One that is still loading will start from the stable checkpoint.
+            let reached = self.reached(node, duty).unwrap_or(self.ledger.stable(duty.measure));
+            let (standing, patience_ms) =
+                (i128::from(reached.0) - i128::from(newest.0), PATIENCE_JOBS * policy.overdue_ms);
+            Lag { node, duty, standing, patience_ms, wants_slack: policy.every_batch && doing.len() < policy.copies }
+        };
+        behind.into_iter().map(lag).filter(|lag| !doing.is_empty() && lag.standing < 0).collect()
+    }
+
+    fn keeper_lags(&self, duty: Duty) -> Vec<Lag> {
+        let wanted = [Some(self.ledger.stable(duty.measure)), self.ledger.pending(duty.measure)];
+        let keepers = self.ledger.seats.holders(duty);
+        let is_made = |&batch: &_| keepers.iter().any(|&node| self.is_live(node) && self.keeps(node, duty, batch));
+        let lag = |&node: &NodeId| {
+            let lacked = wanted.into_iter().flatten().filter(|&batch| !self.keeps(node, duty, batch)).find(is_made)?;
+            Some(Lag { node, duty, standing: lacked.0.into(), patience_ms: KEEPER_PATIENCE_MS, wants_slack: false })
+        };
+        keepers.iter().filter_map(lag).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use roundhouse_model::MeasureId;
+
     use super::*;
 
+    const CELL: Duty = Duty { measure: MeasureId(0), task: Task::Run, number: 0 };
+
+    /// The seconds at which node 0 of sixteen is benched, and those with slack, if `nodes` have this `standing`.
+    fn follow(nodes: Range<u32>, standing: impl Fn(u64) -> i128) -> (Vec<u64>, Vec<u64>) {
+        let (mut stragglers, mut benched, mut slack) = (Stragglers::default(), Vec::new(), Vec::new());
+        for (second, now_ms) in (0..2_000).map(|second| (second, second * 1_000)) {
+            let is_benched = |stragglers: &Stragglers, node| stragglers.is_benched(node, Task::Run, now_ms);
+            let lag =
+                |node| Lag { node, duty: CELL, standing: standing(second), patience_ms: 15_000, wants_slack: true };
+            let working = nodes.clone().map(NodeId).filter(|&node| !is_benched(&stragglers, node));
+            let lags: Vec<_> = working.map(lag).filter(|lag| lag.standing < 0).collect();
+            stragglers.review(&lags, 16, now_ms);
+            benched.extend(Some(second).filter(|_| !lags.is_empty() && is_benched(&stragglers, NodeId(0))));
+            slack.extend(Some(second).filter(|_| stragglers.want_slack()));
+        }
+        (benched, slack)
+    }
+
     #[test]
-    fn only_one_node_that_stays_behind_gets_slack_and_not_for_ever() {
-        let mut stragglers = Stragglers::default();
-        stragglers.note([NodeId(1)], 0);
-        stragglers.note([NodeId(1), NodeId(2)], 10_000);
-        stragglers.note([NodeId(2)], 15_000);
-        assert_eq!([25_000, 30_000, 150_000].map(|now_ms| stragglers.want_slack(now_ms)), [false, true, false]);
+    fn a_copy_that_gains_nothing_is_helped_and_then_benched_for_ever_longer() {
+        let (benched, slack) = follow(0..1, |_| -7);
+        assert_eq!((benched, slack[0]), (vec![35, 130, 405, 1_400], 20));
+    }
+
+    #[test]
+    fn a_copy_that_gains_is_never_benched_and_not_helped_for_ever() {
+        assert_eq!(follow(0..1, |second| i128::from(second / 10) - 1_000), (vec![], (20..140).collect()));
+    }
+
+    #[test]
+    fn a_copy_that_keeps_up_only_for_a_moment_after_each_checkpoint_is_benched() {
+        assert!(follow(0..1, |second| -i128::from(second % 13)).0[0] <= 55);
+    }
+
+    #[test]
+    fn nobody_is_benched_while_many_are_behind() {
+        assert_eq!(follow(0..5, |_| -7).0, [0; 0]);
     }
 }

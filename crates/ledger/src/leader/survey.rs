@@ -69,13 +69,6 @@ impl<'a> Survey<'a> {
         self.ledger.seats.members.keys().copied().filter(|&node| !self.is_live(node)).collect()
     }
 
-    /// The live nodes with a copy that has not caught up, of a measure that takes every batch.
-    pub fn behind(&self) -> impl Iterator<Item = NodeId> {
-        let is_paced = |duty: &Duty| duty.task == Task::Run && self.ledger.track(duty.measure).policy.every_batch;
-        let behind = |duty| self.holders_where(duty, |node| self.is_live(node) && !self.is_doing(node, duty));
-        self.ledger.seats.duties().filter(is_paced).flat_map(behind)
-    }
-
     /// The pending checkpoint of `measure`, if it is published and every cell of it has been synced often enough.
     ///
     /// A keeper counts even if it has fallen silent since it said so, which is no worse than its doing so a moment
@@ -96,32 +89,46 @@ impl<'a> Survey<'a> {
         self.roll.heard(node).is_some() && self.roll.silence_ms(node, self.now_ms) < silence_ms
     }
 
-    /// Whether `node` is a worker that is meant to stay, and whose disk works.
+    /// Whether `node` is a worker that is meant to stay, and is not known to be ailing.
     fn is_fit(&self, node: NodeId) -> bool {
-        self.ledger.seats.is_worker(node) && !self.is_disk_failing(node)
+        self.ledger.seats.is_worker(node) && !self.is_ailing(node)
     }
 
-    /// Whether work can be left to `node`. It must not be near being taken for lost, or its stand-in would be dropped.
-    pub(super) fn is_reliable(&self, node: NodeId) -> bool {
+    /// A stranger's work is not moved, as each move makes a later board, and it would soon pass for a member.
+    fn is_ailing(&self, node: NodeId) -> bool {
+        self.roll.heard(node).is_some_and(Heard::is_ailing) && !self.is_stranger(node)
+    }
+
+    /// Boards come only from the log, so a node that has a later one than the leader's had it from another log.
+    pub(super) fn is_stranger(&self, node: NodeId) -> bool {
+        self.roll.heard(node).is_some_and(|heard| heard.pulse.board_version > self.ledger.board().version)
+    }
+
+    pub(super) fn is_benched(&self, node: NodeId, task: Task) -> bool {
+        self.roll.stragglers.is_benched(node, task, self.now_ms)
+    }
+
+    /// Whether `node` could take up work now. It must not be near being taken for lost, or its stand-in would be dropped.
+    pub(super) fn is_at_hand(&self, node: NodeId) -> bool {
         self.is_fit(node) && self.is_live_within(node, WAITING_PATIENCE_MS)
     }
 
-    fn is_disk_failing(&self, node: NodeId) -> bool {
-        self.roll.heard(node).is_some_and(|heard| heard.pulse.disk_failing)
+    /// Whether a `task` can be left to `node`.
+    pub(super) fn is_reliable(&self, node: NodeId, task: Task) -> bool {
+        self.is_at_hand(node) && !self.is_benched(node, task)
     }
 
     /// Whether `node` is still expected to do its part of a `task` that others also do.
     pub(super) fn is_trusted(&self, node: NodeId, task: Task) -> bool {
-        let patience_ms = if task == Task::Keep { KEEPER_PATIENCE_MS } else { TWIN_PATIENCE_MS };
-        self.is_fit(node) && self.roll.silence_ms(node, self.now_ms) < patience_ms + self.slack_ms
+        let patience_ms = if task == Task::Keep { KEEPER_PATIENCE_MS } else { TWIN_PATIENCE_MS } + self.slack_ms;
+        self.is_fit(node) && !self.is_benched(node, task) && self.roll.silence_ms(node, self.now_ms) < patience_ms
     }
 
     /// Whether no node seems to be doing `duty` at all.
     pub(super) fn is_orphan(&self, duty: Duty) -> bool {
         let is_idle = self.ledger.track(duty.measure).in_flight.is_empty();
         let patience_ms = if is_idle { IDLE_PATIENCE_MS } else { WAITING_PATIENCE_MS } + self.slack_ms;
-        let is_gone =
-            |&node: &NodeId| self.is_disk_failing(node) || self.roll.silence_ms(node, self.now_ms) >= patience_ms;
+        let is_gone = |&node: &NodeId| self.is_ailing(node) || self.roll.silence_ms(node, self.now_ms) >= patience_ms;
         self.ledger.seats.holders(duty).iter().all(is_gone)
     }
 
@@ -129,16 +136,26 @@ impl<'a> Survey<'a> {
     pub(super) fn is_doing(&self, node: NodeId, duty: Duty) -> bool {
         let is_fresh = |heard: &&Heard| self.is_live(node) && heard.is_recent(self.now_ms);
         let Some(heard) = self.current(node, duty).filter(is_fresh) else { return false };
-        let stable = self.ledger.board().measures[duty.measure.index()].stable.batch;
+        let stable = self.ledger.stable(duty.measure);
         match duty.task {
             Task::Relay => true,
             Task::Keep => stable == Batch(0) || self.keeps(node, duty, stable),
             Task::Run => {
                 let due_ms = heard.at_ms.saturating_sub(LAG_MS_MAX).max(heard.steady_since_ms);
-                let due = self.ledger.track(duty.measure).results.newest_at(due_ms);
-                heard.pulse.running.iter().any(|&cell| cell == holding(duty, cell.batch) && cell.batch >= due)
+                self.reached(node, duty) >= Some(self.ledger.track(duty.measure).results.newest_at(due_ms))
             }
         }
+    }
+
+    /// The holders of `duty` that are doing it in full, and the others.
+    pub(super) fn muster(&self, duty: Duty) -> (Vec<NodeId>, Vec<NodeId>) {
+        self.ledger.seats.holders(duty).iter().partition(|&&node| self.is_doing(node, duty))
+    }
+
+    /// The last job that the copy on `node` said it had finished, once it was loaded.
+    pub(super) fn reached(&self, node: NodeId, duty: Duty) -> Option<Batch> {
+        let mut running = self.current(node, duty)?.pulse.running.iter();
+        running.find(|&&cell| cell == holding(duty, cell.batch)).map(|cell| cell.batch)
     }
 
     /// Whether `node` last said that it has the checkpoint at `batch` of the cell of `duty`.

@@ -110,7 +110,7 @@ impl Crew {
             board_version: ledger.board().version,
             running,
             keeping,
-            disk_failing: false,
+            is_ailing: false,
             vitals: Default::default(),
         };
         DatedPulse { pulse, after: Some(self.roll.beacon(now_ms)) }

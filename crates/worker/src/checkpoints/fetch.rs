@@ -57,7 +57,7 @@ pub(super) async fn fetch(shared: &Arc<Shared>, which: Holding, search: Search) 
         Ok(Some((claim, file))) => shared.host.blocking(move || claim.commit(&*file)).await,
         Err(error) => Err(error),
     };
-    committed.inspect_err(|error| shared.note_disk_error("copying a checkpoint", error)).is_ok()
+    committed.inspect_err(|error| shared.ailments.note_disk_error("copying a checkpoint", error)).is_ok()
 }
 
 /// A sound copy from the first of `sources` that has one. Only this node's own disk gives an error.

@@ -32,7 +32,7 @@ const SYNC_SPREAD_MS_MAX: u64 = 6_000;
 pub(crate) async fn take_stock(shared: &Shared) {
     let checkpoint_files = shared.checkpoint_files.clone();
     if let Err(error) = shared.host.blocking(move || checkpoint_files.take_stock()).await {
-        shared.note_disk_error("looking for checkpoints", &error);
+        shared.ailments.note_disk_error("looking for checkpoints", &error);
     }
 }
 
@@ -66,7 +66,7 @@ pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Dra
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
     match shared.host.blocking(move || draft.finish()).await {
         Ok(file) => commit_gently(shared, claim, file).await,
-        Err(error) => shared.note_disk_error("finishing a checkpoint", &error),
+        Err(error) => shared.ailments.note_disk_error("finishing a checkpoint", &error),
     }
 }
 
@@ -81,7 +81,7 @@ async fn commit_gently(shared: Arc<Shared>, claim: Claim, file: Arc<dyn File>) {
         shared.host.blocking(move || claim.commit(&*file)).await
     };
     if let Err(error) = commit.await {
-        shared.note_disk_error("syncing a checkpoint", &error);
+        shared.ailments.note_disk_error("syncing a checkpoint", &error);
     }
 }
 

@@ -44,6 +44,8 @@ pub(super) struct Chase {
     /// For the present wait: how often each sender was asked, and when last.
     asked: BTreeMap<Sender, (u32, Instant)>,
     turns: BTreeMap<Sender, usize>,
+    /// The senders whose posts cannot arrive. They are asked without patience.
+    pub(super) cut_off: Vec<Sender>,
 }
 
 impl Chase {
@@ -77,12 +79,13 @@ impl Chase {
         let is_lost = mailbox.has_lost(from);
         let is_idle = !is_lost && matches!(mailbox.wanted().stage, Stage::Page(_));
         match self.asked.get(&from) {
+            Some(&(_, at)) if self.cut_off.contains(&from) => at + delays.held + delays.network + RETRY_FIRST,
             Some(&(count, at)) => {
                 let pause = RETRY_FIRST * (1 << (count - 1).min(8));
                 at + delays.held + delays.network + pause.min(if is_idle { PAGE_RETRY_MAX } else { RETRY_MAX })
             }
             // A new copy has heard nothing, and most likely has letters to catch up on.
-            None if is_lost || mailbox.heard(from).is_none() => since,
+            None if is_lost || mailbox.heard(from).is_none() || self.cut_off.contains(&from) => since,
             None => since + delays.network + if is_idle { PAGE_PATIENCE } else { PATIENCE },
         }
     }

@@ -105,6 +105,7 @@ impl<'a> Collector<'a> {
             if let Some(taken) = inbox.mailbox.lock().take() {
                 break taken;
             }
+            self.chase.cut_off = self.shared.cut_off(self.handle.measure, senders);
             let look_again_at = self.chase_missing();
             // A page is a single letter, and an answer may come from any copy.
             let is_calm_round = matches!(stamp.stage, Stage::Round(_)) && !self.chase.has_asked();

@@ -48,7 +48,7 @@ impl Stocks {
         let stock = letters.clone();
         let filling = tokio::spawn(async move {
             if let Err(error) = fill(&stock, &shared, &handle, to, ask).await {
-                shared.note_disk_error("stocking up for a replay", &error);
+                shared.ailments.note_disk_error("stocking up for a replay", &error);
             }
         });
         self.0.insert(ask.from, Stock { letters, filling });

@@ -42,6 +42,9 @@ impl<'a> Follower<'a> {
             let unasked = self.preferences().find(|&node| lines.iter().all(|line| line.node != node));
             lines.extend(unasked.filter(|_| wants_another).map(|node| self.open_line(node)));
             wants_another = true;
+            if lines.iter().all(|line| line.has_failed) {
+                self.shared.ailments.doubt_log();
+            }
             if lines.is_empty() {
                 sleep(HEDGE_AFTER).await;
                 continue;

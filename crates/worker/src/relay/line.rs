@@ -29,12 +29,14 @@ pub(super) struct Line<'a> {
     calls: FuturesUnordered<BoxFuture<'a, Option<(Feed, Duration)>>>,
     /// It falls at once and rises slowly, as a node that is busy for a moment is no reason for more calls.
     round_trip: Duration,
+    /// Whether its last call brought no feed, not even an empty one.
+    pub(super) has_failed: bool,
 }
 
 impl<'a> Line<'a> {
     /// A line to `node`. `call` must name a pipe that has not been used.
     pub(super) fn new(host: &'a Host, node: NodeId, call: Follow) -> Self {
-        Self { host, node, call, calls: FuturesUnordered::new(), round_trip: Duration::ZERO }
+        Self { host, node, call, calls: FuturesUnordered::new(), round_trip: Duration::ZERO, has_failed: false }
     }
 
     /// The next feed, or `None` if an answer came that brings the relay no further. It is safe to cancel.
@@ -43,7 +45,9 @@ impl<'a> Line<'a> {
         while self.calls.len() < wanted_count.min(CALLS_MAX) {
             self.ask(Duration::ZERO);
         }
-        match self.calls.next().await.flatten() {
+        let answer = self.calls.next().await.flatten();
+        self.has_failed = answer.is_none();
+        match answer {
             Some((feed, took)) if feed.after == self.call.after => {
                 let round_trip = took.saturating_sub(Duration::from_millis(feed.held_ms.into()));
                 self.round_trip = round_trip.min(self.round_trip + ROUND_TRIP_PER_CALL);

@@ -1,0 +1,167 @@
+//! Nodes that are alive and yet cannot do their work: they reach only some of their peers, or are very slow.
+//!
+//! The fault lasts to the end of each story, and the cluster must publish and be healthy in spite of it.
+
+use std::time::Duration;
+
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::Cluster;
+use roundhouse_sim::{Answer, Ask, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+const LOG_BYTES_PER_CHECKPOINT: u64 = 4_000;
+
+/// A healthy cluster with a stable checkpoint.
+fn start(node_count: u32, twins: bool) -> Simulation {
+    let cluster = Cluster { checkpoint_every_bytes: Some(LOG_BYTES_PER_CHECKPOINT), ..Cluster::of_size(node_count) };
+    let mut sim = Simulation::start(&Cluster { twins: Some(twins), ..cluster }, 1);
+    sim.await_health();
+    work(&mut sim, 5 * SECOND);
+    sim
+}
+
+/// Has some updates published four times a second. Returns the longest that any waited.
+fn work(sim: &mut Simulation, duration: Duration) -> Duration {
+    let (end, mut longest) = (sim.machines.world.now() + duration, Duration::ZERO);
+    while sim.machines.world.now() < end {
+        let began = sim.machines.world.now();
+        let load = began.as_millis() as u64 % 500;
+        let receipt = sim.save((0..10).map(|step| Update::insert(load + step, load * step % 500)).collect());
+        sim.summary_through(receipt.batch);
+        longest = longest.max(sim.machines.world.now() - began);
+        sim.run_for(SECOND / 4);
+    }
+    longest
+}
+
+/// For a while the cluster is healthy, keeps its deadline and cuts its log. Then every promise is checked.
+fn assert_is_well(mut sim: Simulation) {
+    for _ in 0..10 {
+        let longest = work(&mut sim, SECOND);
+        assert!(longest < 2 * SECOND, "an update waited for {longest:?}");
+        let Answer::Health(health) = sim.ask(NodeId(0), Ask::Status) else { panic!("there is no status") };
+        assert!(health.healthy && health.log_bytes < Some(10 * LOG_BYTES_PER_CHECKPOINT), "{health:?}");
+    }
+    sim.finish().unwrap();
+}
+
+/// The nodes that first run each cell of the matching.
+fn runners(sim: &Simulation) -> Vec<Vec<NodeId>> {
+    sim.machines.plan.first_board(1).measures.remove(0).runners
+}
+
+fn workers(sim: &Simulation) -> Vec<NodeId> {
+    sim.machines.nodes().into_iter().filter(|&node| sim.machines.plan.roles(node).is_only_worker()).collect()
+}
+
+#[test]
+fn a_copy_that_reaches_neither_twin_of_a_peer_keeps_up() {
+    for is_one_way in [false, true] {
+        let mut sim = start(9, true);
+        let cells = runners(&sim);
+        sim.machines.world.cut(&cells[0], &cells[1][..1]);
+        if !is_one_way {
+            sim.machines.world.cut(&cells[1][..1], &cells[0]);
+        }
+        work(&mut sim, 10 * SECOND);
+        assert_is_well(sim);
+    }
+}
+
+#[test]
+fn without_twins_one_cut_link_does_not_stop_the_results() {
+    for node_count in [3, 5] {
+        let mut sim = start(node_count, false);
+        let leader = sim.await_health().leader.unwrap();
+        let others: Vec<_> = runners(&sim).concat().into_iter().filter(|&node| node != leader).collect();
+        sim.machines.world.partition(&others[..1], &others[1..2]);
+        assert!(work(&mut sim, 10 * SECOND) < 10 * SECOND);
+        assert_is_well(sim);
+    }
+}
+
+#[test]
+fn a_worker_that_reaches_only_the_log_does_not_stop_the_results() {
+    for twins in [false, true] {
+        let mut sim = start(16, twins);
+        let (victim, workers) = (runners(&sim)[1][0], workers(&sim));
+        sim.machines.world.partition(&[victim], &workers);
+        work(&mut sim, 60 * SECOND);
+        assert_is_well(sim);
+    }
+}
+
+#[test]
+fn a_worker_that_is_heard_and_hears_nothing_is_replaced() {
+    for twins in [false, true] {
+        let mut sim = start(36, twins);
+        let (victim, all) = (runners(&sim)[1][0], sim.machines.nodes());
+        sim.machines.world.cut(&all, &[victim]);
+        work(&mut sim, 30 * SECOND);
+        assert_is_well(sim);
+    }
+}
+
+#[test]
+fn a_worker_that_reaches_all_but_the_log_does_not_stop_the_results() {
+    for twins in [false, true] {
+        let mut sim = start(16, twins);
+        let (victim, log_nodes) = (runners(&sim)[0][0], sim.machines.log_nodes());
+        sim.machines.world.partition(&[victim], &log_nodes);
+        work(&mut sim, 60 * SECOND);
+        assert_is_well(sim);
+    }
+}
+
+#[test]
+fn the_cell_of_a_very_slow_node_is_moved() {
+    for slowness_ms in [300, 5_000] {
+        let mut sim = start(9, true);
+        let victim = runners(&sim)[1][0];
+        sim.machines.world.set_slowness(victim, slowness_ms);
+        work(&mut sim, 70 * SECOND);
+        assert_is_well(sim);
+    }
+}
+
+#[test]
+fn a_keeper_whose_disk_hangs_does_not_keep_the_log_from_being_cut() {
+    let mut sim = start(16, true);
+    let board = sim.machines.plan.first_board(1).measures.remove(0);
+    let victim = board.keepers.concat().into_iter().find(|node| !board.runners.concat().contains(node)).unwrap();
+    sim.machines.world.set_slowness(victim, 100_000);
+    work(&mut sim, 70 * SECOND);
+    assert!(sim.await_health().log_bytes < Some(10 * LOG_BYTES_PER_CHECKPOINT));
+}
+
+#[test]
+fn a_resting_cluster_whose_links_are_cut_publishes_a_lone_update_and_heals() {
+    for twins in [false, true] {
+        let mut sim = start(36, twins);
+        sim.run_for(15 * SECOND);
+        let cells = runners(&sim);
+        sim.machines.world.partition(&cells[0], &cells[1][..1]);
+        sim.run_for(5 * SECOND);
+        work(&mut sim, Duration::from_millis(1));
+        sim.run_for(15 * SECOND);
+        assert!(matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if health.healthy));
+        sim.finish().unwrap();
+    }
+}
+
+/// Some cells then have no checkpoint within reach, and their stand-ins must not keep the returning copies out.
+#[test]
+fn all_plain_workers_die_just_after_a_restart_and_return_with_their_disks() {
+    for (alive_ms, away_s) in [(0, 5), (300, 20), (900, 40), (2_000, 40)] {
+        let mut sim = start(9, true);
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.kill(node));
+        sim.machines.start_all();
+        sim.run_for(Duration::from_millis(alive_ms));
+        workers(&sim).into_iter().for_each(|node| sim.machines.world.kill(node));
+        sim.save(vec![Update::insert(1_000, 1_000)]);
+        sim.run_for(away_s * SECOND);
+        sim.machines.start_all();
+        assert!(work(&mut sim, 10 * SECOND) < 5 * SECOND);
+        assert_is_well(sim);
+    }
+}
