@@ -83,6 +83,7 @@ impl<'a> Tail<'a> {
     fn keep(&mut self, item: FeedItem) -> Result<()> {
         match item {
             FeedItem::Close(job) => self.jobs.push((job.batch, self.runs.len())),
+            FeedItem::Weigh(_) => {}
             FeedItem::Updates(records) => {
                 let start = self.file.len_bytes()?;
                 self.file.append(&postcard::to_stdvec(&records)?)?;

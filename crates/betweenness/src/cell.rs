@@ -11,9 +11,9 @@ use roundhouse_rounds::{Cell, Moment, Outcome, Step, View};
 
 use crate::job::{self, Ending};
 use crate::link::{Link, Mailbox, Rounds};
-use crate::ranking;
 use crate::share::Share;
 use crate::store::Road;
+use crate::{ranking, weight};
 
 /// A job owns the cell's share while it runs.
 type Job = Rounds<'static, (Share, Ending)>;
@@ -36,6 +36,10 @@ impl Cell for RoutesCell {
         updates.iter().for_each(|&update| store.apply(update));
     }
 
+    fn weigh(&self) -> Bytes {
+        weight::of(self.resting.as_ref().expect("a cell is weighed between jobs"))
+    }
+
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         if let Some(mut share) = self.resting.take() {
             let mut link = Link::new(share.layout.me, share.layout.cells, self.mailbox.clone());
@@ -55,7 +59,7 @@ impl Cell for RoutesCell {
         }
         let outcome = share.layout.room.outcome(&share.summary, share.shape);
         (self.resting, self.running) = (Some(share), None);
-        Step::Done(Outcome { peak_bytes: Some(ending.peak_bytes), ..outcome })
+        Step::Done(Outcome { peak_bytes: ending.peak_bytes, ..outcome })
     }
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {

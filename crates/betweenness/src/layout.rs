@@ -15,6 +15,7 @@ pub(crate) enum Purpose {
     Sample,
     Source,
     Noise,
+    Weight,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -56,6 +56,7 @@ mod share;
 mod store;
 mod summary;
 mod table;
+mod weight;
 
 pub use effort::Effort;
 pub use measure::Betweenness;

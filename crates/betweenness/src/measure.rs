@@ -2,14 +2,15 @@
 
 use std::io::{self, Read};
 
+use bytes::Bytes;
 use roundhouse_model::{CellId, Lane, Op, Update};
-use roundhouse_rounds::{Cell, Measure, Outcome, Setup};
+use roundhouse_rounds::{Cell, Measure, Need, Outcome, Setup};
 
 use crate::cell::RoutesCell;
 use crate::layout::Layout;
 use crate::room::{Room, Shape};
 use crate::share::Share;
-use crate::{Effort, Summary};
+use crate::{Effort, Summary, weight};
 
 /// The measure of the `routes` graph.
 #[derive(Clone, Debug)]
@@ -83,6 +84,10 @@ impl Measure for Betweenness {
         let inserts = request.iter().filter(|update| update.op == Op::Insert).count();
         let growth_bytes = self.layout.room.growth_bytes(inserts as u64);
         cell_bytes.iter_mut().for_each(|bytes| *bytes += growth_bytes);
+    }
+
+    fn weighed(&self, weights: &[Bytes]) -> Option<Need> {
+        weight::need(&self.layout.room, weights)
     }
 
     fn empty(&self) -> Outcome {

@@ -22,7 +22,7 @@
 //! replay decides alike. Edges and vertices are spread by a keyed hash, and the promise relies on its being even.
 
 use bytemuck::{Pod, Zeroable};
-use roundhouse_rounds::{Outcome, Ramp, Setup, Slope};
+use roundhouse_rounds::{Need, Outcome, Ramp, Setup, Slope};
 
 use crate::Summary;
 use crate::estimate::EXACT_VERTICES_MAX;
@@ -186,6 +186,16 @@ impl Room {
         let left_bytes = self.node_bytes.saturating_sub(EMPTY_BYTES + self.exact_bytes(shape.exact_edges_max()));
         let inserts_left = left_bytes * self.cells / self.exact_bytes(self.cells);
         if self.is_alone { self.node_bytes.saturating_sub(self.growth_bytes(inserts_left)) } else { 0 }
+    }
+
+    /// What a cell needs that stores the inserts which make `after` of `before`, and has yet to run their job.
+    pub fn before_job(&self, before: Shape, after: Shape) -> Need {
+        // Until the job begins, they come on top of all that is optional.
+        let stored_bytes = ((after.edges - before.edges) * STORED_BYTES).div_ceil(self.cells);
+        let mut need = self.outcome(&Summary::default(), after).need();
+        need.cell_bytes = need.cell_bytes.max(self.bytes(before) as u64 + stored_bytes);
+        need.ramp.ceiling.iter_mut().for_each(|[_, comfort]| comfort.start_bytes += stored_bytes);
+        need
     }
 
     pub fn outcome(&self, summary: &Summary, shape: Shape) -> Outcome {

@@ -61,6 +61,11 @@ impl Stored {
         i32::from(self.weight > 0) - i32::from(self.was_present)
     }
 
+    /// Whether the last job did not have it.
+    pub fn is_new(&self) -> bool {
+        self.was_present == 0
+    }
+
     pub fn has_changed(&self) -> bool {
         self.changed == 1
     }

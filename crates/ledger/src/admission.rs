@@ -4,7 +4,7 @@
 
 use roundhouse_protocol::{Receipt, Refusal, Request};
 
-use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, RUNS_MAX};
+use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, MANUAL_BATCH_UPDATES, RUNS_MAX};
 use crate::precedence::key;
 use crate::{DIAGONAL_UPDATES_MAX, Ledger, REQUESTS_PER_ENTRY_MAX};
 
@@ -43,8 +43,6 @@ pub enum Obstacle {
     Producers,
     #[error("this cluster does not run that graph's measure")]
     NoMeasure,
-    #[error("the remaining room is held for a replay until another batch is closed")]
-    FullUntilCheckpoint,
     #[error("there is no room")]
     Full,
     #[error("the producer's latest seq is {latest}")]
@@ -55,7 +53,7 @@ impl From<Obstacle> for Refusal {
     fn from(obstacle: Obstacle) -> Self {
         match obstacle {
             Obstacle::Conflict { latest } => Self::Conflict { latest },
-            Obstacle::Full | Obstacle::FullUntilCheckpoint => Self::Full,
+            Obstacle::Full => Self::Full,
             passing => Self::Behind(passing.to_string()),
         }
     }
@@ -129,7 +127,8 @@ impl Ledger {
         let Some(track) = self.tracks.get(request.measure.index()) else { return Some(Obstacle::NoMeasure) };
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
-        let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);
+        let promised_updates = if self.is_manual { MANUAL_BATCH_UPDATES } else { 0 };
+        let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates).max(promised_updates);
         let mut diagonals = track.open_updates.iter().zip(&request.diagonal_updates);
         let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > updates_max);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.

@@ -46,9 +46,8 @@ impl Ledger {
                 continue;
             }
             let expected_ms = if track.has_updates { track.typical(|timing| timing.ran_ms) } else { 0 };
-            let checkpoint = self.is_checkpoint_due(measure, expected_ms)
-                || (closing.frees_room && self.can_free_room(measure))
-                || (self.pending(measure).is_none() && self.must_free_its_room(measure));
+            let checkpoint =
+                self.is_checkpoint_due(measure, expected_ms) || (closing.frees_room && self.can_free_room(measure));
             self.tracks[measure.index()].close(batch, checkpoint, self.end.index, self.now_ms);
             if checkpoint {
                 self.seats.edit(measure).pending = Some(batch);
@@ -69,7 +68,7 @@ impl Ledger {
                 || self.log_bytes() >= self.limits.log_bytes_max(state_bytes) / 2
                 || self.log_entries() >= ENTRIES_MAX / 2
         });
-        let work_ms_max = checkpoint_every_work_ms(track.needs.settled_bytes, track.policy);
+        let work_ms_max = checkpoint_every_work_ms(track.needs.settled_bytes(), track.policy);
         let is_worn = track.wear.jobs >= CHECKPOINT_EVERY_JOBS || track.wear.work_ms + expected_ms >= work_ms_max;
         self.pending(measure).is_none() && (pins_log || is_worn)
     }
@@ -77,19 +76,6 @@ impl Ledger {
     /// Whether a checkpoint of `measure` could start now, and would free some room.
     pub(crate) fn can_free_room(&self, measure: MeasureId) -> bool {
         self.pending(measure).is_none() && self.track(measure).needs.has_larger_past()
-    }
-
-    /// Whether the next job of `measure` has to end in a checkpoint although no insert is waiting for one yet.
-    ///
-    /// What a job reserved stays held for a replay until a checkpoint. Under manual batches the next chance of one comes
-    /// only with the client's next close, and until then the open batch would be refused room that nothing is using.
-    fn must_free_its_room(&self, measure: MeasureId) -> bool {
-        self.is_manual && self.has_reserved_more_than_is_left(measure)
-    }
-
-    /// Whether a job that has to end in a checkpoint could not, if the batch closed now: the one before is still pending.
-    pub fn is_too_soon_to_close(&self) -> bool {
-        self.measures().any(|measure| self.pending(measure).is_some() && self.must_free_its_room(measure))
     }
 
     /// Makes the pending checkpoint stable, if it is the one at `batch`.
@@ -136,6 +122,6 @@ impl Ledger {
 
     /// About what one copy of every cell takes.
     pub(crate) fn state_bytes(&self) -> u64 {
-        self.tracks.iter().map(|track| track.needs.settled_bytes * track.policy.grid.cell_count() as u64).sum()
+        self.tracks.iter().map(|track| track.needs.settled_bytes() * track.policy.grid.cell_count() as u64).sum()
     }
 }

@@ -1,7 +1,8 @@
 //! What the log holds.
 
 use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{AdminError, Finished, Receipt, Refusal, Request};
+use roundhouse_protocol::{AdminError, Finished, LogIndex, Receipt, Refusal, Request};
+use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
 use crate::{Limits, Membership, Move, Precedence};
@@ -47,6 +48,12 @@ pub enum Command {
     Begin(u16),
     /// Has others leave room for a request that keeps being refused, unless one has waited longer.
     Precede(Precedence),
+    /// Has a measure's cells weigh the open batch so far.
+    Weigh(MeasureId),
+    /// Notes what they found for the [`Command::Weigh`] in the given entry.
+    Weighed(MeasureId, LogIndex, Need),
+    /// Orders a checkpoint of a measure's newest published job, which has already run without one.
+    Checkpoint(MeasureId),
 }
 
 /// What goes with the end of a batch.

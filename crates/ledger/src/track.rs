@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cuts::Point;
 use crate::limits::USUAL_JOB_MS_MAX;
+use crate::needs::Needs;
 use crate::results::Results;
-use crate::room::Needs;
 use crate::trail::Trail;
 
 /// How many of the latest jobs predict the next.
@@ -145,7 +145,7 @@ impl Track {
         self.was_deleting = request.reserve_bytes.is_empty();
         self.opened_ms.get_or_insert(now_ms);
         self.saved_updates += u64::from(request.update_count);
-        self.needs.reserve(&request.reserve_bytes);
+        self.needs.reserve(request);
         self.wear.first_update.get_or_insert(start);
     }
 

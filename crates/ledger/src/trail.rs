@@ -23,6 +23,8 @@ pub enum Mark {
         /// Except these, with a bit for each of the entry's requests, counted from the lowest.
         skipped: u64,
     },
+    /// It asked for the updates so far to be weighed.
+    Weighed,
     /// It ended a job's updates.
     Closed(Job),
 }
@@ -51,6 +53,8 @@ pub(crate) struct Trail {
     /// Whether the last run may grow.
     is_running: bool,
     closes: VecDeque<(u64, Job)>,
+    /// Each of these ends a run, so the cap on runs bounds them too.
+    weighings: VecDeque<u64>,
 }
 
 /// Consecutive entries with the same [`Mark::Saved`]. Most entries have no request to skip, so most runs are long.
@@ -87,6 +91,11 @@ impl Trail {
         self.closes.push_back((index, job));
     }
 
+    pub fn weigh(&mut self, index: u64) {
+        self.end_run();
+        self.weighings.push_back(index);
+    }
+
     pub fn jobs_mut(&mut self) -> impl Iterator<Item = &mut Job> {
         self.closes.iter_mut().map(|(_, job)| job)
     }
@@ -105,6 +114,7 @@ impl Trail {
         let count = self.closes.partition_point(|(_, job)| job.batch <= batch);
         self.start = self.closes.drain(..count).next_back().expect("a pending checkpoint has a job").0;
         self.runs.drain(..self.runs.partition_point(|run| run.last <= self.start));
+        self.weighings.retain(|&index| index > self.start);
         self.runs.shrink_to_fit();
         self.closes.shrink_to_fit();
         LogIndex(self.start)
@@ -122,6 +132,8 @@ impl Trail {
         let closes = self.closes.range(self.closes.partition_point(|&(index, _)| index <= after)..);
         let closes = closes.map(|&(index, job)| (LogIndex(index), Mark::Closed(job)));
         let mut marks: Vec<_> = saves.take(STRETCH_MARKS_MAX).chain(closes.take(STRETCH_MARKS_MAX)).collect();
+        let weighings = self.weighings.range(self.weighings.partition_point(|&index| index <= after)..);
+        marks.extend(weighings.take(STRETCH_MARKS_MAX).map(|&index| (LogIndex(index), Mark::Weighed)));
         marks.sort_by_key(|&(index, _)| index);
         marks.truncate(STRETCH_MARKS_MAX);
         let through = marks.get(STRETCH_MARKS_MAX - 1).map_or(LogIndex(applied.max(after)), |&(index, _)| index);

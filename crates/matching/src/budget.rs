@@ -27,6 +27,8 @@ pub const EDGE_BYTES: u64 = 2 * LINK_BYTES;
 const RECORD_BYTES: u64 = 26;
 /// What a list needs beyond its links: 2 for the word that names its vertex, and 3 to make a link into a broken pair.
 const LIST_BYTES: u64 = 5;
+/// The most that a cell needs less for losing an edge: at both ends, a list of two links becomes a lone one.
+pub const FREED_BYTES_MAX: u64 = 2 * (2 * LINK_BYTES + LIST_BYTES);
 
 const WORKING_LINES: u64 = 8;
 /// The working memory of an empty graph. It is small, as a node may have to take on all the cells of a small grid.
@@ -80,9 +82,14 @@ impl Budget {
         self.record_bytes + LIST_BYTES
     }
 
+    /// What so many records of vertices take.
+    pub fn records_bytes(&self, records: u64) -> u64 {
+        records * self.record_bytes
+    }
+
     /// What a cell needs for storing `contents`, and for `owed` records that are still to come.
     pub fn stored_bytes(&self, Contents { records, lists, listed_links }: Contents, owed: u64) -> u64 {
-        FIXED_BYTES + (records + owed) * self.record_bytes + lists * LIST_BYTES + listed_links * LINK_BYTES
+        FIXED_BYTES + self.records_bytes(records + owed) + lists * LIST_BYTES + listed_links * LINK_BYTES
     }
 
     /// The working memory of a job that starts from `edges` in all, and adds up to `inserted` to some one cell.

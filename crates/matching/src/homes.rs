@@ -126,14 +126,19 @@ fn hear_gone(vertices: &mut Vertices, slot: Option<Slot>, _: Gone) {
 /// homes must claim that room themselves.
 pub fn declare_asks(store: &Store, outbox: &mut Outbox) {
     for side in Side::BOTH {
-        let (vertices, mut asks) = (&store.sides[side], vec![0; store.layout.line_len(side)]);
-        for slot in vertices.queues.unasked.iter() {
-            asks[usize::from(store.layout.home_position(side, vertices.table.id(slot)))] += 1;
-        }
-        for (home, asks) in (0 as Position..).zip(asks).filter(|&(_, asks)| asks > 0) {
+        for (home, asks) in (0 as Position..).zip(waiting_asks(store, side)).filter(|&(_, asks)| asks > 0) {
             outbox.send(side, home, Owed { asks });
         }
     }
+}
+
+/// How many asks each home in the line of `side` is still to be sent.
+pub fn waiting_asks(store: &Store, side: Side) -> Vec<u32> {
+    let (vertices, mut asks) = (&store.sides[side], vec![0; store.layout.line_len(side)]);
+    for slot in vertices.queues.unasked.iter() {
+        asks[usize::from(store.layout.home_position(side, vertices.table.id(slot)))] += 1;
+    }
+    asks
 }
 
 /// Drops the records that nothing needs any more, as far as there is room to tell their homes.

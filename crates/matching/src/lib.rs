@@ -94,6 +94,7 @@ mod storm;
 mod summary;
 mod tally;
 mod verdict;
+mod weight;
 mod word;
 
 pub use layout::Side;

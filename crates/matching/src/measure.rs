@@ -2,14 +2,15 @@
 
 use std::io::{self, Read};
 
+use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Coin, Lane, Op, Update};
-use roundhouse_rounds::{Cell, Measure, Outcome, Setup};
+use roundhouse_rounds::{Cell, Measure, Need, Outcome, Setup};
 use rustc_hash::FxHashMap;
 
 use crate::budget::{Budget, Contents, EDGE_BYTES};
 use crate::cell::MatchingCell;
 use crate::layout::Layout;
-use crate::{Side, Summary};
+use crate::{Side, Summary, weight};
 
 /// Keys of the seed's coin. The layout has 0 and 1.
 const JOBS: u64 = 2;
@@ -99,12 +100,16 @@ impl Measure for Matching {
         cell_bytes.iter_mut().zip(inserted).for_each(|(bytes, edges)| *bytes += edges * EDGE_BYTES);
     }
 
+    fn weighed(&self, weights: &[Bytes]) -> Option<Need> {
+        weight::need(self, weights)
+    }
+
     fn empty(&self) -> Outcome {
         let cell_bytes = self.budget.stored_bytes(Contents::default(), 0) + self.budget.working_bytes(0, 0);
         Outcome {
             summary: Summary::default().encode(),
             cell_bytes,
-            peak_bytes: None,
+            peak_bytes: cell_bytes,
             ramp: self.budget.ramp(0),
             unfinished: false,
         }

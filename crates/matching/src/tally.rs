@@ -74,6 +74,8 @@ tally! {
     chores by wrapping_add,
     /// The most that a cell needs for its records and edges.
     stored_bytes by max,
+    /// The most that one has needed for them in this job.
+    peak_bytes by max,
 
     /// Vertices that the search has yet to deal with.
     frontier by wrapping_add,

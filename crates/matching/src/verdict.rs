@@ -89,6 +89,7 @@ impl Agreed {
         }
         let is_loading = edges > self.edges + (edges / LOADING_JOBS_MAX).max(grid.inserted * 7 / 8);
         self.flowing = self.forecast(measure, 0).flowing_after(self.flowing, grid);
+        let peak_bytes = grid.peak_bytes + measure.budget.working_bytes(self.edges, grid.inserted_max);
         (self.edges, self.pairs, self.upper_bound) = (edges, size, upper_bound);
         let (gap, line_bytes) = (upper_bound - size, measure.budget.line_bytes(edges, 0) as u64);
         let standing =
@@ -98,7 +99,7 @@ impl Agreed {
             summary: Summary { size, upper_bound, edges, graph_digest, matching_digest }.encode(),
             cell_bytes: grid.stored_bytes + measure.budget.working_bytes(edges, 0),
             ramp: measure.budget.ramp(edges),
-            peak_bytes: None,
+            peak_bytes,
             unfinished: grid.chores > 0 || (gap > 0 && (grid.dirty > 0 || is_searching)),
         })
     }

@@ -21,6 +21,8 @@ impl View for NoView {
 struct Account {
     held_bytes: i64,
     room_bytes: u64,
+    /// The most that it has held in this job.
+    peak_bytes: i64,
 }
 
 impl Account {
@@ -28,6 +30,7 @@ impl Account {
         let counted = measure(work);
         let peak_bytes = self.held_bytes + counted.bytes_max as i64;
         self.held_bytes += counted.bytes_current + BLOCK_OVERHEAD_BYTES * counted.count_current;
+        self.peak_bytes = self.peak_bytes.max(peak_bytes).max(self.held_bytes);
         assert!(
             peak_bytes.max(self.held_bytes) <= self.room_bytes as i64,
             "{doing}: {peak_bytes} of {}",
@@ -41,6 +44,8 @@ struct Weighed {
     cells: Vec<(Option<Box<dyn Cell>>, Account)>,
     batch: Batch,
     outcome: Outcome,
+    /// What a weighing found just before the last job.
+    weighed_bytes: u64,
 }
 
 impl Weighed {
@@ -48,11 +53,18 @@ impl Weighed {
         let grid = Grid::new(rows, columns);
         let measure = Matching::new(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 });
         let cell = |id| {
-            let (mut cell, mut account) = (None, Account { held_bytes: 0, room_bytes: measure.empty().cell_bytes });
+            let (mut cell, mut account) =
+                (None, Account { room_bytes: measure.empty().cell_bytes, ..Account::default() });
             account.watch("starting", || cell = Some(measure.new_cell(id)));
             (cell, account)
         };
-        Self { cells: grid.cells().map(cell).collect(), outcome: measure.empty(), measure, batch: Batch(0) }
+        Self {
+            cells: grid.cells().map(cell).collect(),
+            outcome: measure.empty(),
+            measure,
+            batch: Batch(0),
+            weighed_bytes: 0,
+        }
     }
 
     /// Runs one job, and returns the most room that a cell was given for it.
@@ -66,14 +78,19 @@ impl Weighed {
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
             let lanes = self.measure.lanes_of(id);
             let own: Vec<_> = updates.iter().copied().filter(|u| lanes.contains(&self.measure.lane(u))).collect();
-            account.room_bytes = rooms[id.index()];
+            (account.room_bytes, account.peak_bytes) = (rooms[id.index()], 0);
             account.watch("applying", || cell.as_mut().unwrap().apply(&own));
         }
+        let weights: Vec<Bytes> = self.cells.iter().map(|(cell, _)| cell.as_ref().unwrap().weigh()).collect();
+        self.weighed_bytes = self.measure.weighed(&weights).unwrap().cell_bytes;
         self.batch = self.batch.next();
         let (mut inboxes, mut round) = (vec![Vec::new(); self.cells.len()], Round(0));
         while let Some(next) = self.step(Moment { batch: self.batch, round }, &inboxes) {
             (inboxes, round) = (next, round.next());
         }
+        let peak_bytes = self.cells.iter().map(|(_, account)| account.peak_bytes as u64).max().unwrap();
+        assert!(peak_bytes <= self.outcome.peak_bytes, "a cell took {peak_bytes} bytes in {:?}", self.outcome);
+        assert!(peak_bytes.max(self.outcome.cell_bytes) <= self.weighed_bytes, "the weighing found too little");
         let room_bytes = rooms.into_iter().max().unwrap();
         assert!(self.outcome.cell_bytes <= room_bytes, "{:?} asks for room that was not reserved", self.outcome);
         room_bytes
@@ -176,6 +193,16 @@ fn nor_do_ids_that_were_aimed_at_one_row_or_one_cell() {
         };
         let edges: Vec<_> = aimed(Side::Left, one_row).zip(aimed(Side::Right, one_column)).take(80_000).collect();
         fill_and_drain(grid, &edges);
+    }
+}
+
+#[test]
+fn a_weighing_charges_little_more_than_their_links_for_edges_among_known_vertices() {
+    for (rows, columns) in [(1, 1), (1, 3), (2, 2)] {
+        let (mut grid, edge) = (Weighed::new(rows, columns, 6 << 20), |i: u64| (mix(i) % 3000, mix(!i) % 3000));
+        grid.run(&each(Update::insert, (0..50_000).map(edge)));
+        grid.run(&each(Update::insert, (25_000..75_000).map(edge)));
+        assert!(grid.weighed_bytes <= grid.outcome.cell_bytes + 8192, "{} for {:?}", grid.weighed_bytes, grid.outcome);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Between the log and the cells: updates go down, and outcomes come up.
 
-use roundhouse_model::{Batch, LaneSet, MeasureId, Records};
+use bytes::Bytes;
+use roundhouse_model::{Batch, CellId, LaneSet, MeasureId, Records};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,8 @@ pub struct Feed {
 pub enum FeedItem {
     /// Updates for the next job.
     Updates(Records),
+    /// The cells are to [`Weigh`] the next job's updates so far. This entry asks for that.
+    Weigh(LogIndex),
     /// The end of a job's updates.
     Close(Job),
 }
@@ -82,3 +85,15 @@ pub struct Finished {
     pub busy_ms: u32,
 }
 call!(23, Finished => FromLeader<bool>);
+
+/// Asks a copy of a cell what the open batch has added to it. `None` if it does not soon come to that point of the log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Weigh {
+    /// Whose cell.
+    pub measure: MeasureId,
+    /// Which cell.
+    pub cell: CellId,
+    /// The entry of a [`FeedItem::Weigh`].
+    pub at: LogIndex,
+}
+call!(49, Weigh => Option<Bytes>);

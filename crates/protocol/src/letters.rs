@@ -5,7 +5,7 @@ use roundhouse_host::Notice;
 use roundhouse_model::{Batch, CellId, MeasureId, Records, Round};
 use serde::{Deserialize, Serialize};
 
-use crate::Job;
+use crate::{Job, LogIndex};
 
 /// When a letter is sent, in logical time. Stamps are ordered as a cell needs them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,6 +77,8 @@ pub struct Letter {
 pub struct Page {
     /// The updates.
     pub records: Records,
+    /// Set if the cell is to be weighed after them, to the entry that asks for it.
+    pub weigh: Option<LogIndex>,
     /// Set on a job's last page.
     pub close: Option<Job>,
 }

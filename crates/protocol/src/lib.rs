@@ -32,7 +32,7 @@ pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use board::{Board, Checkpoint, Holding, MeasureBoard, NodeEntry, Roles};
 pub use changes::PackedChanges;
-pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex};
+pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;
 pub use heartbeat::{Beacon, Bulletin, DatedPulse, Heartbeats, Holders, Pulse};
 pub use leader::{Leadership, LogClient, WhoLeads};

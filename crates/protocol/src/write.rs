@@ -21,6 +21,8 @@ pub struct Request {
     pub records: Records,
     /// How many they are.
     pub update_count: u32,
+    /// Whether any of them deletes.
+    pub has_deletes: bool,
     /// The most that it can make each cell grow, in bytes, leaving out zeros. Empty if it only deletes.
     pub reserve_bytes: Vec<(CellId, u64)>,
     /// How many of the updates each diagonal of the grid is handed.

@@ -26,10 +26,12 @@
 
 mod lockstep;
 mod measure;
+mod need;
 mod saved;
 mod view;
 
 pub use lockstep::{JobReport, Lockstep};
-pub use measure::{Cell, Measure, Moment, Outcome, Ramp, Setup, Slope, Step};
+pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};
+pub use need::{Need, Ramp, Slope};
 pub use saved::{Format, Loader, Saver, ensure};
 pub use view::{Change, Key, View};

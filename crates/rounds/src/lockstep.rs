@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 
-use crate::{Cell, Change, Key, Measure, Moment, Outcome, Step, View};
+use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, View};
 
 /// What one job came to, and what it cost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +57,13 @@ impl Lockstep {
             view: CheckedView::default(),
         };
         Self { seats: measure.setup().grid.cells().map(seat).collect(), measure }
+    }
+
+    /// Applies the first `updates` of the coming job, and says what the cells need for all that they have of it.
+    pub fn weigh(&mut self, updates: &[Update]) -> Need {
+        self.apply(updates);
+        let weights: Vec<Bytes> = self.seats.iter().map(|seat| seat.cell.weigh()).collect();
+        self.measure.weighed(&weights).expect("a measure reads its cells' weights")
     }
 
     /// Applies `updates` and runs the job that publishes `batch`.

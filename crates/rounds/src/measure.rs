@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::View;
+use crate::{Need, Ramp, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,10 @@ pub struct Setup {
 /// its inbox and its outbox, is at most the last [`Outcome::cell_bytes`] (at first [`Measure::empty`]'s) plus what
 /// [`Measure::reserve`] has charged that cell since, plus the [`Ramp`] on the busiest cell's charges. Deletions are
 /// charged nothing, so that a full cluster takes them. The next outcome asks for no more than that either.
-/// [`Ramp::claim_bytes`] adds it up, and holds it under the ramp's ceiling if there is one.
+/// [`Need::claim_bytes`] adds it up, and holds it under the ramp's ceiling if there is one.
+///
+/// Charges are for the worst case, and most are handed back when the job ends. If the log cannot wait for that, it has
+/// the cells [weigh](Cell::weigh) what they have applied so far. The promise then holds from the [`Need`] that they find.
 pub trait Measure: Send + Sync {
     /// What it was built from.
     fn setup(&self) -> Setup;
@@ -54,6 +57,11 @@ pub trait Measure: Send + Sync {
     /// Adds to `cell_bytes[c]` the most that one request can make cell `c` grow, whatever the graph holds already.
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]);
 
+    /// What the cells need for the coming job, by their `weights` in order, which all took after the same updates.
+    ///
+    /// It covers every moment since the last job too. `None` if the weights are not this measure's.
+    fn weighed(&self, weights: &[Bytes]) -> Option<Need>;
+
     /// The outcome of batch 0, the empty graph.
     fn empty(&self) -> Outcome;
 
@@ -68,6 +76,9 @@ pub trait Measure: Send + Sync {
 pub trait Cell: Send {
     /// Takes the next piece of the coming job's updates, in order. Where the pieces end must not matter.
     fn apply(&mut self, updates: &[Update]);
+
+    /// Tells [`Measure::weighed`] what the updates since the last job have really added. It takes under 512 KiB.
+    fn weigh(&self) -> Bytes;
 
     /// Does one round's work. `inbox` has a message from each of [`Measure::peers`], in that order; in round 0 it is
     /// empty, and all the job's updates have been applied.
@@ -105,49 +116,17 @@ pub struct Outcome {
     pub summary: Bytes,
     /// The most room that any one cell can need from now on if nothing more is inserted, working memory included.
     pub cell_bytes: u64,
-    /// The most that any one cell can have taken during this job, if that is known. It is held for a replay until the next
-    /// checkpoint. Otherwise all that was reserved is.
-    pub peak_bytes: Option<u64>,
+    /// The most that any one cell can have taken during this job. It is held for a replay until the next checkpoint.
+    pub peak_bytes: u64,
     /// How much more than was reserved a later job may take, and its outcome ask for.
     pub ramp: Ramp,
     /// Whether a further job would do useful work even with no updates. It must turn false in the end.
     pub unfinished: bool,
 }
 
-/// Room that grows steeply while a graph is small, and then stops.
-///
-/// [`Measure::reserve`] cannot charge for it: knowing nothing of the graph, it would go on charging after the growth has
-/// stopped. So the log adds it to the reservations itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ramp {
-    /// The growth for each byte that is reserved in the busiest cell.
-    pub steepness: u64,
-    /// All the growth that is still to come.
-    pub bytes_max: u64,
-    /// For a measure whose charges include optional memory, which ends somewhere: no cell passes the higher of these.
-    pub ceiling: Option<[Slope; 2]>,
-}
-
-impl Ramp {
-    /// The most that a cell can take whose outcome asked for `cell_bytes`, and in which `reserved_bytes` are reserved.
-    pub fn claim_bytes(self, cell_bytes: u64, reserved_bytes: u64) -> u64 {
-        let steep_bytes = reserved_bytes.saturating_mul(self.steepness).min(self.bytes_max);
-        let highest_bytes = |[a, b]: [Slope; 2]| a.bytes(reserved_bytes).max(b.bytes(reserved_bytes));
-        (cell_bytes + steep_bytes).saturating_add(reserved_bytes).min(self.ceiling.map_or(u64::MAX, highest_bytes))
-    }
-}
-
-/// A size that grows by a share of what is reserved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slope {
-    /// What it is with nothing reserved.
-    pub start_bytes: u64,
-    /// Its growth for every thousand bytes that are.
-    pub thousandths: u64,
-}
-
-impl Slope {
-    fn bytes(self, reserved_bytes: u64) -> u64 {
-        self.start_bytes.saturating_add(reserved_bytes.saturating_mul(self.thousandths) / 1000)
+impl Outcome {
+    /// What the cells need from now on.
+    pub fn need(&self) -> Need {
+        Need { cell_bytes: self.cell_bytes, ramp: self.ramp }
     }
 }

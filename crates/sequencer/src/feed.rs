@@ -62,9 +62,9 @@ impl Feeder {
         loop {
             let is_caught_up = self.log_node.status.borrow().is_caught_up;
             let stretch = self.log_node.read(|ledger| ledger.stretch(call.measure, call.after))?;
-            let has_close = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_)));
+            let is_awaited = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_) | Mark::Weighed));
             let wait = match stretch.marks.len() {
-                1.. if has_close || is_behind || stretch.is_full() => return Ok(stretch),
+                1.. if is_awaited || is_behind || stretch.is_full() => return Ok(stretch),
                 1.. => GATHER,
                 0 if stretch.through > call.after => MOVING_WAIT,
                 0 if is_caught_up => STILL_WAIT,
@@ -84,19 +84,20 @@ impl Feeder {
         }
         let _turn = self.reads.acquire().await;
         let (began, mut picked) = (Instant::now(), RecordsBuilder::default());
-        let (mut through, mut job) = (stretch.through, None);
+        let (mut through, mut end) = (stretch.through, None);
         for &(index, mark) in &stretch.marks {
             match mark {
-                Mark::Closed(closed) => job = Some(closed),
+                Mark::Closed(job) => end = Some(FeedItem::Close(job)),
+                Mark::Weighed => end = Some(FeedItem::Weigh(index)),
                 Mark::Saved { skipped } => self.pick(call, index, skipped, &mut picked).await?,
             }
-            if job.is_some() || picked.len_bytes() >= FEED_BYTES || began.elapsed() >= READ_TIME {
+            if end.is_some() || picked.len_bytes() >= FEED_BYTES || began.elapsed() >= READ_TIME {
                 through = index;
                 break;
             }
         }
         let updates = (picked.len_bytes() > 0).then(|| FeedItem::Updates(picked.finish()));
-        Ok((updates.into_iter().chain(job.map(FeedItem::Close)).collect(), through))
+        Ok((updates.into_iter().chain(end).collect(), through))
     }
 
     /// Adds to `picked` the records that `call` wants from the applied requests of one entry.

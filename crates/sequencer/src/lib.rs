@@ -21,6 +21,7 @@ mod log_node;
 mod pipes;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
+mod reclaim;
 mod results;
 mod writes;
 
@@ -66,6 +67,7 @@ impl Sequencer {
         results::serve(&log_node);
         admin::serve(&log_node);
         leader::start(&log_node);
+        reclaim::start(&log_node, measures);
         Self(log_node)
     }
 

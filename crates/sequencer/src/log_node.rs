@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::{Roll, Waiters};
-use roundhouse_ledger::{Answer, Command, Entry, Ledger, Timestamp};
+use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, NotServed};
@@ -48,6 +48,8 @@ pub(crate) struct LogNode {
     pub plan: Arc<Plan>,
     pub log: Log<Replicated>,
     pub status: watch::Receiver<Status>,
+    /// The latest obstacle that a request has met, and that the ledger has [remedies](Ledger::remedies) for.
+    pub unmet: watch::Sender<Option<Obstacle>>,
     /// The last other node that this one saw leading, until it leads itself.
     followed: Mutex<Option<NodeId>>,
     tenure: Mutex<Option<Tenure>>,
@@ -95,7 +97,8 @@ impl Tenure {
 
 impl LogNode {
     pub fn new(host: Host, plan: Arc<Plan>, log: Log<Replicated>) -> Self {
-        Self { host, plan, status: log.status(), log, followed: Mutex::new(None), tenure: Mutex::new(None) }
+        let (status, unmet) = (log.status(), watch::Sender::new(None));
+        Self { host, plan, status, log, unmet, followed: Mutex::new(None), tenure: Mutex::new(None) }
     }
 
     /// Looks at this node's ledger, which holds only what was committed and may be stale.

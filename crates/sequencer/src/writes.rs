@@ -14,7 +14,7 @@ use crate::log_node::{LogNode, Tenure, ask_again};
 
 /// How long a request may wait for a job to end. A refusal would cost its writer a whole second.
 const HOLD: Duration = Duration::from_millis(700);
-/// How long a client's close may wait for the jobs before it, or for their checkpoint.
+/// How long a client's close may wait for the jobs before it.
 const CLOSE_HOLD: Duration = Duration::from_secs(8);
 /// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
 const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
@@ -50,14 +50,14 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 impl Writes {
     async fn submit(self: Arc<Self>, mut request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
         let log_node = &self.log_node;
-        let mut verdict = log_node.lead(|ledger, tenure| judge(ledger, tenure, &request))?;
+        let mut verdict = log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, &request))?;
         if memory.is_some() {
             if is_passing(log_node, &request, verdict) {
                 let has_passed = |ledger: &Ledger, tenure: &mut Tenure| {
-                    !is_passing(log_node, &request, judge(ledger, tenure, &request))
+                    !is_passing(log_node, &request, judge(log_node, ledger, tenure, &request))
                 };
                 log_node.lead_until(Instant::now() + HOLD, has_passed).await?;
-                verdict = log_node.lead(|ledger, tenure| judge(ledger, tenure, &request))?;
+                verdict = log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, &request))?;
             }
             if verdict == Verdict::Accept
                 || log_node.lead(|ledger, tenure| ledger.needs_refresh(&request, tenure.now_ms()))?
@@ -69,7 +69,7 @@ impl Writes {
         drop(memory);
         // A deposed leader does not know what its successor applied, and might refuse a repeat that is owed a receipt.
         log_node.confirm().await?;
-        Ok(match log_node.lead(|ledger, tenure| judge(ledger, tenure, &request))? {
+        Ok(match log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, &request))? {
             Verdict::Repeat(receipt) => Ok(receipt),
             Verdict::Refuse(obstacle) => {
                 keep_place(log_node, &request, obstacle).await;
@@ -80,10 +80,16 @@ impl Writes {
     }
 }
 
-fn judge(ledger: &Ledger, tenure: &mut Tenure, request: &Request) -> Verdict {
+/// The ledger's verdict. If the request wants room that can be got back, this also sets about that.
+fn judge(log_node: &LogNode, ledger: &Ledger, tenure: &mut Tenure, request: &Request) -> Verdict {
     let verdict = ledger.judge(request, tenure.now_ms());
-    if matches!(verdict, Verdict::Refuse(Obstacle::Past | Obstacle::FullUntilCheckpoint)) {
-        tenure.wanted_room_ms = Some(tenure.now_ms());
+    if let Verdict::Refuse(obstacle) = verdict {
+        if obstacle == Obstacle::Past {
+            tenure.wanted_room_ms = Some(tenure.now_ms());
+        }
+        if !ledger.remedies(obstacle).is_empty() {
+            log_node.unmet.send_replace(Some(obstacle));
+        }
     }
     verdict
 }
@@ -106,18 +112,12 @@ fn is_passing(log_node: &LogNode, request: &Request, verdict: Verdict) -> bool {
 }
 
 async fn close(log_node: Arc<LogNode>) -> FromLeader<Result<Batch, Refusal>> {
-    let is_ready =
-        |ledger: &Ledger, _: &mut Tenure| ledger.closing_obstacle().is_none() && !ledger.is_too_soon_to_close();
-    log_node.lead_until(Instant::now() + CLOSE_HOLD, is_ready).await?;
-    let closing = log_node.lead(|ledger, tenure| match ledger.closing_obstacle() {
-        Some(obstacle) => Err(obstacle),
-        None => Ok(Closing { joining: Vec::new(), frees_room: tenure.wanted_room_ms.take().is_some() }),
-    })?;
-    match closing {
-        Err(obstacle) => Ok(Err(obstacle.into())),
-        Ok(closing) => match log_node.propose(Command::Close(closing)).await? {
-            Answer::Closed(closed) => Ok(closed),
-            answer => unreachable!("a close was answered with {answer:?}"),
-        },
+    log_node.lead_until(Instant::now() + CLOSE_HOLD, |ledger, _| ledger.closing_obstacle().is_none()).await?;
+    if let Some(obstacle) = log_node.lead(|ledger, _| ledger.closing_obstacle())? {
+        return Ok(Err(obstacle.into()));
+    }
+    match log_node.propose(Command::Close(Closing::default())).await? {
+        Answer::Closed(closed) => Ok(closed),
+        answer => unreachable!("a close was answered with {answer:?}"),
     }
 }

@@ -73,7 +73,8 @@ pub(crate) async fn run(
                 .report(Finished { measure: handle.measure, batch: job.batch, outcome, rounds, idle_ms, busy_ms })
                 .await;
         }
-        if job.checkpoint_keeping.is_some() {
+        // A checkpoint may also be ordered after its job has run. This is then the replay that makes it.
+        if job.checkpoint_keeping.is_some() || shared.with_board(handle.measure, |it| it.pending) == Some(job.batch) {
             copy.write_checkpoint(job.batch).await;
         }
         handle.reach(job.batch);
@@ -116,9 +117,16 @@ impl RunningCell<'_> {
             let body = self.collector.receive(stamp, &relay).await.remove(0);
             idle += began.elapsed();
             let page: Page = postcard::from_bytes(&body).expect("a relay sends pages");
-            match page.close {
-                Some(job) => return (job, page, idle),
-                None => self.compute(move |state| state.apply(&page)).await,
+            if let Some(job) = page.close {
+                self.handle.weight.send_replace(None);
+                return (job, page, idle);
+            }
+            let weight = self.compute(move |state| {
+                state.apply(&page);
+                page.weigh.map(|at| (at, state.cell.weigh()))
+            });
+            if let Some(weight) = weight.await {
+                self.handle.weight.send_replace(Some(weight));
             }
             number += 1;
         }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{Sender, Stamp};
+use roundhouse_protocol::{LogIndex, Sender, Stamp};
 use roundhouse_store::{Outbox, Results};
 use tokio::sync::{Notify, watch};
 
@@ -25,6 +26,8 @@ pub(crate) struct CopyHandle {
     /// A cell's view, once it is loaded.
     pub(crate) results: watch::Sender<Option<Results>>,
     pub(crate) pins: Mutex<Pins<Results>>,
+    /// A cell's latest weight in the open batch, and the entry that asked for it.
+    pub(crate) weight: watch::Sender<Option<(LogIndex, Bytes)>>,
     reached: AtomicU64,
     needs_restart: AtomicBool,
     restart_wanted: Arc<Notify>,
@@ -46,6 +49,7 @@ impl CopyHandle {
             twin: Twin::default(),
             results: watch::Sender::new(None),
             pins: Mutex::new(Pins::new()),
+            weight: watch::Sender::new(None),
             reached: AtomicU64::new(start.0),
             needs_restart: AtomicBool::new(false),
             restart_wanted: shared.restart_wanted.clone(),

@@ -1,12 +1,13 @@
-//! What a worker answers: letters, requests for letters and checkpoints, and reads.
+//! What a worker answers: letters, requests for letters, weights and checkpoints, and reads.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    FetchPiece, Holding, Lookup, Piece, Post, Posted, ReadError, Resend, Resent, Scan, ScanPage,
+    FetchPiece, Holding, Lookup, Piece, Post, Posted, ReadError, Resend, Resent, Scan, ScanPage, Weigh,
 };
 use roundhouse_store::Results;
 use tokio::sync::Semaphore;
@@ -42,6 +43,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.listen(with(&server, Server::hear_twin));
     shared.host.serve(with(&server, Server::resend));
     shared.host.serve(with(&server, Server::piece));
+    shared.host.serve(with(&server, Server::weigh));
     shared.host.serve(with(&server, Server::lookup));
     shared.host.serve(with(&server, Server::scan));
 }
@@ -87,6 +89,13 @@ impl Server {
     async fn piece(self: Arc<Self>, FetchPiece { checkpoint, offset }: FetchPiece) -> Option<Piece> {
         let checkpoint_files = self.shared.checkpoint_files.clone();
         self.bulk(move || checkpoint_files.piece(checkpoint, offset)).await?.ok()
+    }
+
+    async fn weigh(self: Arc<Self>, Weigh { measure, cell, at }: Weigh) -> Option<Bytes> {
+        let _waiting = self.bulk_waiting.try_acquire().ok()?;
+        let mut news = self.shared.cell_handle(measure, cell)?.weight.subscribe();
+        let reached = news.wait_for(|weight| weight.as_ref().is_some_and(|&(index, _)| index == at));
+        tokio::time::timeout(READ_WAIT, reached).await.ok()?.ok()?.clone().map(|(_, weight)| weight)
     }
 
     async fn lookup(self: Arc<Self>, Lookup { view, key }: Lookup) -> Result<Option<u64>, ReadError> {

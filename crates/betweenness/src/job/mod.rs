@@ -74,13 +74,17 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> End
     let roads = small::exchange(share, link, tally.edges).await;
     let openings: Vec<Opening> = link.notices();
     let total = openings.iter().fold(Tally::default(), |sum, cell| sum + cell.tally);
-    // The room of the removed edges is not given back before the job ends.
-    let granted_bytes = share.layout.room.bytes(share.shape.after(total.added));
+    let (room, before) = (share.layout.room, share.shape);
+    // The room of the removed edges is not given back before the job ends. That of new vertices cannot be counted on, as a
+    // weighing may have found that there are none.
+    let granted_bytes = room.bytes(Shape { edges: before.edges + total.added, ..before });
     let applied_bytes = openings.iter().map(|cell| cell.applied_bytes).max().unwrap_or(0);
-    let peak_bytes = (applied_bytes + Allowance::BOOKKEEPING_BYTES as u64).max(granted_bytes as u64);
+    // The old graph and the new together are no larger than either with the other's edges added.
+    let both_bytes = |after: Shape| room.bytes(before.after(total.added)).min(room.bytes(after.after(total.removed)));
+    let peak_bytes = |after| (applied_bytes + Allowance::BOOKKEEPING_BYTES as u64).max(both_bytes(after) as u64);
     if total.changed == 0 {
         share.summary.contraction_work = 0;
-        return Ending { replaced: None, peak_bytes };
+        return Ending { replaced: None, peak_bytes: peak_bytes(before) };
     }
     share.patience = share.patience.saturating_sub(total.changed);
     let summary = Summary { edges: total.edges, graph_digest: total.digest, ..Summary::default() };
@@ -96,7 +100,7 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> End
     };
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
     share.summary = Summary { vertices: job.share.shape.vertices, samples, error_bound, confidence, ..job.summary };
-    Ending { replaced: Some(std::mem::replace(&mut share.ranking, ranking)), peak_bytes }
+    Ending { replaced: Some(std::mem::replace(&mut share.ranking, ranking)), peak_bytes: peak_bytes(share.shape) }
 }
 
 /// What `allowance` leaves free on the cell with the most `kept_bytes`, but for picking the best.

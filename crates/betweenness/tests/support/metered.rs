@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use roundhouse_betweenness::{ENTRIES_PER_RANK, RANKS_MAX};
 use roundhouse_model::{CellId, Lane, Update};
-use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Setup, Step, View};
+use roundhouse_rounds::{Cell, Change, Measure, Moment, Need, Outcome, Setup, Step, View};
 
 const MESSAGE_BYTES_MAX: usize = 4 << 20;
 
@@ -69,6 +69,10 @@ impl Cell for MeteredCell {
         self.run("applying", |cell| cell.as_mut().unwrap().apply(updates));
     }
 
+    fn weigh(&self) -> Bytes {
+        self.inner.as_ref().unwrap().weigh()
+    }
+
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         let (what, inbox_bytes) = (format!("{at:?}"), inbox.iter().map(Bytes::len).sum::<usize>() as i64);
         self.check(&format!("the exchange before {what}"), self.held_bytes + self.outbox_bytes + inbox_bytes);
@@ -116,6 +120,10 @@ impl Measure for Metered {
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
         self.inner.reserve(request, cell_bytes);
+    }
+
+    fn weighed(&self, weights: &[Bytes]) -> Option<Need> {
+        self.inner.weighed(weights)
     }
 
     fn empty(&self) -> Outcome {

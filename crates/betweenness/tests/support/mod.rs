@@ -29,6 +29,8 @@ pub struct Published {
 }
 
 pub struct Rig {
+    /// What a weighing found just before the last job.
+    pub weighed_bytes: u64,
     measure: Arc<dyn Measure>,
     cells: Lockstep,
     meter: Arc<Meter>,
@@ -96,7 +98,14 @@ impl Rig {
         let meter = Arc::new(Meter::default());
         meter.room_bytes.store(measure.empty().cell_bytes, Ordering::Relaxed);
         let measure = Arc::new(Metered { inner: Arc::new(measure), meter: meter.clone() });
-        Self { cells: Lockstep::new(measure.clone()), ramp: measure.empty().ramp, measure, meter, batch: Batch(0) }
+        Self {
+            cells: Lockstep::new(measure.clone()),
+            ramp: measure.empty().ramp,
+            measure,
+            meter,
+            batch: Batch(0),
+            weighed_bytes: 0,
+        }
     }
 
     /// Reserves room as the log does, and runs one job.
@@ -108,9 +117,11 @@ impl Rig {
         self.meter.room_bytes.store(granted, Ordering::Relaxed);
         self.batch = self.batch.next();
         self.meter.peak_bytes.store(0, Ordering::Relaxed);
-        let report = self.cells.run(self.batch, updates);
-        let peak_bytes = Some(self.meter.peak_bytes.load(Ordering::Relaxed));
-        assert!(peak_bytes <= report.outcome.peak_bytes, "a cell took {peak_bytes:?} bytes, and reported fewer");
+        self.weighed_bytes = self.cells.weigh(updates).claim_bytes(0);
+        let report = self.cells.run(self.batch, &[]);
+        let peak_bytes = self.meter.peak_bytes.load(Ordering::Relaxed);
+        assert!(peak_bytes.max(report.outcome.cell_bytes) <= self.weighed_bytes, "the weighing found too little");
+        assert!(peak_bytes <= report.outcome.peak_bytes, "a cell took {peak_bytes} bytes, and reported fewer");
         assert!(report.outcome.cell_bytes <= granted + 1, "the room grew by more than was reserved");
         self.meter.room_bytes.store(report.outcome.cell_bytes, Ordering::Relaxed);
         self.ramp = report.outcome.ramp;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::{CellId, MeasureId, RecordsBuilder, Update};
+use roundhouse_model::{CellId, MeasureId, Op, RecordsBuilder, Update};
 use roundhouse_protocol::{Producer, Request};
 use roundhouse_rounds::Measure;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -53,10 +53,12 @@ impl Packer {
         let mut lane_updates = vec![0u32; self.diagonals.len()];
         let mut cell_bytes = vec![0u64; grid.cell_count()];
         let mut slice: Vec<Update> = Vec::new();
+        let mut has_deletes = false;
         parse_updates(format, self.shape, body, |update| {
             let lane = self.measure.lane(&update);
             records.push(lane, update);
             lane_updates[usize::from(lane.0)] += 1;
+            has_deletes |= update.op != Op::Insert;
             slice.push(update);
             if slice.len() == SLICE_UPDATES {
                 self.measure.reserve(&slice, &mut cell_bytes);
@@ -74,6 +76,7 @@ impl Packer {
             producer,
             records: records.finish(),
             update_count: lane_updates.iter().sum(),
+            has_deletes,
             reserve_bytes: grid.cells().zip(cell_bytes).filter(|&(_, bytes)| bytes > 0).collect(),
             diagonal_updates: (0..grid.diagonal_count()).map(handed_to).collect(),
         })

@@ -130,8 +130,10 @@ impl Roll {
             pulse.vitals = last.pulse.vitals;
         }
         // A resting cell does not ask for pages, so there can be no rest while one may have missed any.
-        let is_behind =
-            |cell: &Holding| ledger.measures().any(|it| it == cell.measure && cell.batch < ledger.newest(it));
+        let is_behind = |cell: &Holding| {
+            let mut measures = ledger.measures().filter(|&measure| measure == cell.measure);
+            measures.any(|measure| cell.batch < ledger.newest(measure) || ledger.weighing(measure).is_some())
+        };
         if steady.is_none_or(|last| !last.says_the_same(&pulse)) || pulse.running.iter().any(is_behind) {
             self.stirred_ms = now_ms;
         }

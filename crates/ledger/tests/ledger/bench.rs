@@ -62,7 +62,13 @@ impl Bench {
 }
 
 pub fn outcome(cell_bytes: u64) -> Outcome {
-    Outcome { summary: cell_bytes.to_le_bytes().to_vec().into(), cell_bytes, ..Outcome::default() }
+    // The job is taken to have used all that it reserved.
+    Outcome {
+        summary: cell_bytes.to_le_bytes().to_vec().into(),
+        cell_bytes,
+        peak_bytes: u64::MAX,
+        ..Outcome::default()
+    }
 }
 
 pub fn report(measure: MeasureId, batch: Batch, cell_bytes: u64) -> Finished {
@@ -76,6 +82,7 @@ pub fn delete(measure: MeasureId) -> Request {
         producer: None,
         records: Records::default(),
         update_count: 1,
+        has_deletes: true,
         reserve_bytes: vec![],
         diagonal_updates: vec![1],
     }
@@ -83,7 +90,7 @@ pub fn delete(measure: MeasureId) -> Request {
 
 /// One update that reserves room in the first cell.
 pub fn insert(measure: MeasureId, bytes: u64) -> Request {
-    Request { reserve_bytes: vec![(CellId(0), bytes)], ..delete(measure) }
+    Request { reserve_bytes: vec![(CellId(0), bytes)], has_deletes: false, ..delete(measure) }
 }
 
 pub fn from(name: &str, seq: u64, fingerprint: u128, request: Request) -> Request {

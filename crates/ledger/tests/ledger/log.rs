@@ -130,6 +130,7 @@ fn check_feed(
                 assert!(fed_batch <= job.batch && owed.peek().is_none_or(|next| next.3 > job.batch));
                 assert_eq!(gap, 0);
             }
+            Mark::Weighed => unreachable!("these batches are not manual"),
             Mark::Saved { skipped } => {
                 assert!(index > bench.ledger.cut() && gap <= 8);
                 gap += 1;

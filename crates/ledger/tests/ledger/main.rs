@@ -7,5 +7,6 @@ mod pace;
 mod placement;
 mod precedence;
 mod producers;
+mod reclaim;
 mod results;
 mod room;

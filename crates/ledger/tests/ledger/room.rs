@@ -51,19 +51,10 @@ fn one_cells_job_and_anothers_reservations_must_fit_together() {
     assert_eq!(bench.status(only(1)), 429);
 }
 
-#[test]
-fn an_open_manual_batch_never_settles_by_itself_so_it_means_full() {
-    let mut bench = bench(1, true);
-    assert_eq!(bench.status(insert(MATCHING, 900)), 200);
-    assert_eq!(bench.status(insert(MATCHING, 200)), 507);
-    bench.try_close(false).unwrap();
-    assert_eq!(bench.status(insert(MATCHING, 200)), 429);
-}
-
 /// Others would have to wait for its checkpoint.
 #[test]
 fn what_a_job_reserved_and_did_not_take_is_not_held_for_its_replay() {
-    for (peak_bytes, status) in [(None, 429), (Some(700), 429), (Some(600), 200)] {
+    for (peak_bytes, status) in [(u64::MAX, 429), (700, 429), (600, 200)] {
         let mut bench = bench(1, true);
         bench.save(insert(BETWEENNESS, 900)).unwrap();
         let batch = bench.try_close(false).unwrap();
@@ -73,28 +64,6 @@ fn what_a_job_reserved_and_did_not_take_is_not_held_for_its_replay() {
         bench.commit(Command::Publish(finished));
         assert_eq!(bench.status(insert(MATCHING, 400)), status);
     }
-}
-
-/// Otherwise the matching would be told that the cluster is full, until the client happened to close another batch.
-#[test]
-fn a_manual_job_that_reserved_most_of_what_was_left_hands_it_back_by_itself() {
-    let mut bench = bench(1, true);
-    bench.save(insert(BETWEENNESS, 100)).unwrap();
-    bench.run(false, [0, 100]);
-    assert_eq!(bench.ledger.board().measures[BETWEENNESS.index()].pending, None);
-
-    bench.save(insert(BETWEENNESS, 800)).unwrap();
-    assert!(!bench.ledger.is_too_soon_to_close());
-    let batch = bench.run(false, [0, 200]);
-    assert_eq!(bench.status(insert(MATCHING, 500)), 429);
-    bench.save(insert(BETWEENNESS, 600)).unwrap();
-    assert!(bench.ledger.is_too_soon_to_close());
-    bench.commit(Command::Stabilize(BETWEENNESS, batch));
-    assert!(!bench.ledger.is_too_soon_to_close());
-
-    let batch = bench.run(false, [0, 300]);
-    bench.commit(Command::Stabilize(BETWEENNESS, batch));
-    assert_eq!(bench.status(insert(MATCHING, 700)), 200);
 }
 
 /// A replay from before the deletion would have the large matching cell beside the grown betweenness cell.

@@ -1,6 +1,7 @@
 //! What a cell puts in its [tally](crate::tally).
 
 use super::MatchingCell;
+use crate::budget::FREED_BYTES_MAX;
 use crate::gather::Sent;
 use crate::layout::Side;
 use crate::search::{forest, surplus};
@@ -9,6 +10,16 @@ use crate::store::Vertices;
 use crate::tally::Tally;
 
 impl MatchingCell {
+    /// What the records and edges take, with the records that asks are still to bring.
+    fn stored_bytes(&self) -> u64 {
+        self.measure.budget.stored_bytes(self.store.contents(), self.job.lookups.owed())
+    }
+
+    /// The most that they can have taken in this job, in whatever order its updates came.
+    pub(super) fn peak_bytes(&self) -> u64 {
+        (self.stored_bytes() + self.job.deleted * FREED_BYTES_MAX).max(self.job.applied_bytes)
+    }
+
     /// This cell's figures. The covers are right only while no ask, claim or colour is on its way.
     pub(super) fn tally(&self, sent: Sent, solved: Solved) -> Tally {
         let (store, job) = (&self.store, &self.job);
@@ -37,7 +48,8 @@ impl MatchingCell {
             sampled: sent.edges,
             tables: sent.tables,
             chores: lefts.unsure + rights.unsure + sum(|side| side.queues.idle.count()) + u64::from(store.is_sparse()),
-            stored_bytes: self.measure.budget.stored_bytes(store.contents(), job.lookups.owed()),
+            stored_bytes: self.stored_bytes(),
+            peak_bytes: self.peak_bytes(),
             frontier: sum(|side| side.queues.frontier.count()),
             reached: self.forest.reached,
             hits: self.forest.hits,

@@ -20,7 +20,8 @@ use crate::store::Store;
 use crate::storm::{Grants, Notes};
 use crate::tally::{Heard, Tally};
 use crate::verdict::Agreed;
-use crate::{Matching, news};
+use crate::weight::Weight;
+use crate::{Matching, Side, news};
 
 const FORMAT: Format = *b"match/14";
 
@@ -29,6 +30,9 @@ const FORMAT: Format = *b"match/14";
 struct Job {
     schedule: Schedule,
     inserted: u64,
+    deleted: u64,
+    /// The most that the records and edges took before the first step tidied them.
+    applied_bytes: u64,
     /// The most edges that any cell is known to have added. From the third step on, all cells know the same.
     inserted_max: u64,
     broken: u64,
@@ -141,7 +145,15 @@ impl MatchingCell {
 
 impl Cell for MatchingCell {
     fn apply(&mut self, updates: &[Update]) {
-        self.job.inserted += self.store.apply(updates);
+        let (edges, inserted) = (self.store.edges.count, self.store.apply(updates));
+        self.job.inserted += inserted;
+        self.job.deleted += edges + inserted - self.store.edges.count;
+    }
+
+    fn weigh(&self) -> Bytes {
+        let asks = Side::BOTH.map(|side| homes::waiting_asks(&self.store, side));
+        let (edges, inserted) = (self.agreed.edges, self.job.inserted);
+        Weight { edges, inserted, stored_bytes: self.peak_bytes(), asks }.encode()
     }
 
     fn step(&mut self, mut at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {

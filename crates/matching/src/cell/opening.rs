@@ -11,6 +11,7 @@ use crate::{budget, news};
 impl MatchingCell {
     /// What comes between the job's updates and its first step.
     pub(super) fn open(&mut self, coin: Coin) {
+        self.job.applied_bytes = self.peak_bytes();
         self.store.heal();
         self.job.broken = self.store.broken_count();
         if self.store.is_sparse() {

@@ -119,7 +119,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
             }
             // Every keeper waits for each new checkpoint, so they must not ask the leader. Its runners will make it.
             let search = if is_stable { Search::Wide } else { Search::Near };
-            // This copy went past the checkpoint and lost the file. If it was the only one, a replay must make it.
+            // This copy lost the file, or had gone past before it was ordered. If no other has it, a replay must make it.
             if !fetch(shared, which, search).await
                 && let Some(handle) = runner.filter(|handle| handle.reached() >= which.batch)
             {

@@ -29,7 +29,7 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
     loop {
         for item in follower.next().await {
             let close = match item {
-                FeedItem::Updates(_) => None,
+                FeedItem::Updates(_) | FeedItem::Weigh(_) => None,
                 FeedItem::Close(job) => Some(job),
             };
             for Pages { stamp, bodies } in pager.take(item) {

@@ -1,11 +1,11 @@
 //! Cuts a diagonal's updates into pages for its cells. No I/O.
 //!
-//! A page ends at a count of bytes or at a job's end, and never where a reply from the log happened to end, so every
-//! copy of a relay cuts the same pages.
+//! A page ends at a count of bytes, at a weighing or at a job's end, and never where a reply from the log happened to
+//! end, so every copy of a relay cuts the same pages.
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, Lane, LaneSet, RecordsBuilder};
-use roundhouse_protocol::{FeedItem, Job, Page, Stage, Stamp};
+use roundhouse_protocol::{FeedItem, Job, LogIndex, Page, Stage, Stamp};
 
 /// The pages of one stamp hold about this much together.
 const PAGES_BYTES: usize = 240 << 10;
@@ -34,7 +34,8 @@ impl Pager {
     /// The pages that `item` completes.
     pub(super) fn take(&mut self, item: FeedItem) -> Vec<Pages> {
         let records = match item {
-            FeedItem::Close(job) => return vec![self.cut(Some(job))],
+            FeedItem::Close(job) => return vec![self.cut(None, Some(job))],
+            FeedItem::Weigh(at) => return vec![self.cut(Some(at), None)],
             FeedItem::Updates(records) => records,
         };
         let mut complete = Vec::new();
@@ -45,18 +46,18 @@ impl Pager {
                 self.pending_bytes += page.len_bytes();
             }
             if self.pending_bytes >= PAGES_BYTES {
-                complete.push(self.cut(None));
+                complete.push(self.cut(None, None));
             }
         }
         complete
     }
 
-    fn cut(&mut self, close: Option<Job>) -> Pages {
+    fn cut(&mut self, weigh: Option<LogIndex>, close: Option<Job>) -> Pages {
         let stamp = Stamp { after: self.after, stage: Stage::Page(self.number) };
         (self.after, self.number) = close.map_or((self.after, self.number + 1), |job| (job.batch, 0));
         self.pending_bytes = 0;
         let body = |(_, records): &mut (_, RecordsBuilder)| {
-            let page = Page { records: std::mem::take(records).finish(), close };
+            let page = Page { records: std::mem::take(records).finish(), weigh, close };
             postcard::to_stdvec(&page).expect("a page is plain data").into_boxed_slice().into()
         };
         Pages { stamp, bodies: self.cells.iter_mut().map(body).collect() }

@@ -1,0 +1,170 @@
+//! The memory that one measure's cells have needed, need now, and may come to need.
+//!
+//! A result reports only the largest cell's need, which then counts for all. So a job is charged to every cell at its
+//! largest cell's price: were each charged its own, one cell's report and another's reservations could add up to more
+//! than either was allowed.
+
+use std::collections::VecDeque;
+
+use roundhouse_model::CellId;
+use roundhouse_protocol::Request;
+use roundhouse_rounds::{Need, Outcome};
+use serde::{Deserialize, Serialize};
+
+/// Which parts of a cell's claim are counted. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Depth {
+    /// What the cells have said that they need.
+    Settled,
+    /// What is reserved on top of that.
+    Reserved,
+    /// What a replay from the stable checkpoint would take again.
+    Past,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Needs {
+    /// As of the newest result, or of a weighing since.
+    settled: Need,
+    /// What the last weighing found, unless something may have been deleted since its batch was opened.
+    ///
+    /// A weighing errs a little on the safe side. Were that handed back with the result, an insert that got 507 in an
+    /// open batch might be taken after the close. So full stays full until something is deleted.
+    floor: Option<Need>,
+    /// The most that any cell needed in a published job since the stable checkpoint.
+    peak_bytes: u64,
+    /// The same since the newest published job that has a checkpoint.
+    recent_peak_bytes: u64,
+    /// The largest cell's reservations in each job in flight.
+    jobs_bytes: VecDeque<u64>,
+    /// The same for the part of the open batch that is being weighed.
+    weighing: Option<Weighing>,
+    /// Each cell's reservations in the rest of the open batch.
+    open_bytes: Vec<u64>,
+    has_open_deletes: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Weighing {
+    /// The entry that asked for it.
+    index: u64,
+    reserved_bytes: u64,
+}
+
+impl Needs {
+    pub fn new(cell_count: usize, empty: &Outcome) -> Self {
+        Self {
+            settled: empty.need(),
+            floor: None,
+            peak_bytes: empty.cell_bytes,
+            recent_peak_bytes: empty.cell_bytes,
+            jobs_bytes: VecDeque::new(),
+            weighing: None,
+            open_bytes: vec![0; cell_count],
+            has_open_deletes: false,
+        }
+    }
+
+    /// What any cell needs, if no reservation is used.
+    pub fn settled_bytes(&self) -> u64 {
+        self.claim_bytes(0, Depth::Settled)
+    }
+
+    pub fn reserve(&mut self, request: &Request) {
+        add_sparse(&mut self.open_bytes, &request.reserve_bytes);
+        if request.has_deletes {
+            (self.has_open_deletes, self.floor) = (true, None);
+        }
+    }
+
+    /// Makes the open batch's reservations a job's. A weighing is then of no more use.
+    pub fn close(&mut self) {
+        let job_bytes = self.take_open_bytes() + self.weighing.take().map_or(0, |weighing| weighing.reserved_bytes);
+        self.jobs_bytes.push_back(job_bytes);
+        self.has_open_deletes = false;
+    }
+
+    /// Hands back the oldest job's reservations, now that the cells have said what they really need.
+    pub fn settle(&mut self, outcome: &Outcome, is_checkpoint: bool) {
+        let granted_bytes = self.settled.claim_bytes(self.jobs_bytes.pop_front().expect("a published job was closed"));
+        let during_bytes = outcome.peak_bytes.min(granted_bytes).max(outcome.cell_bytes);
+        self.peak_bytes = self.peak_bytes.max(during_bytes);
+        self.recent_peak_bytes =
+            if is_checkpoint { outcome.cell_bytes } else { self.recent_peak_bytes.max(during_bytes) };
+        self.settled = outcome.need();
+    }
+
+    /// Whether a weighing could start now, and might hand something back. The cells must be through with earlier jobs.
+    pub fn can_weigh(&self) -> bool {
+        self.jobs_bytes.is_empty() && self.weighing.is_none() && self.open_bytes_max(&[]) > 0
+    }
+
+    /// The entry that asked for the weighing that is under way.
+    pub fn weighing(&self) -> Option<u64> {
+        self.weighing.map(|weighing| weighing.index)
+    }
+
+    pub fn begin_weighing(&mut self, index: u64) {
+        self.weighing = Some(Weighing { index, reserved_bytes: self.take_open_bytes() });
+    }
+
+    /// Hands back the reservations before the entry `index`, if that is the weighing under way.
+    pub fn end_weighing(&mut self, index: u64, mut found: Need) {
+        let Some(Weighing { reserved_bytes, .. }) = self.weighing.take_if(|it| it.index == index) else { return };
+        // A replay of the open batch starts from the last result's need, and no checkpoint can come between the two.
+        found.cell_bytes = found.cell_bytes.max(self.settled.claim_bytes(0));
+        // Both are true bounds. A weighing's margin may be more than a small reservation was, and no claim may grow.
+        let (granted, open_bytes) = (self.settled.after(reserved_bytes), self.open_bytes_max(&[]));
+        self.settled = if found.claim_bytes(open_bytes) <= granted.claim_bytes(open_bytes) { found } else { granted };
+        self.floor = (!self.has_open_deletes).then_some(self.settled);
+    }
+
+    /// Notes that the newest published job gets a checkpoint after all.
+    pub fn checkpoint_newest(&mut self) {
+        self.recent_peak_bytes = self.recent_peak_bytes.min(self.settled.claim_bytes(0));
+    }
+
+    pub fn forget_before_checkpoint(&mut self) {
+        self.peak_bytes = self.recent_peak_bytes;
+    }
+
+    /// Whether a checkpoint would free some room.
+    pub fn has_larger_past(&self) -> bool {
+        self.peak_bytes > self.settled_bytes()
+    }
+
+    /// What is reserved in each cell, with `more_bytes` as well.
+    pub fn reserved_bytes(&self, more_bytes: &[(CellId, u64)], depth: Depth) -> u64 {
+        if depth == Depth::Settled {
+            return more_bytes.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
+        }
+        let earlier_bytes = self.jobs_bytes.iter().copied().chain(self.weighing.map(|it| it.reserved_bytes));
+        earlier_bytes.fold(self.open_bytes_max(more_bytes), u64::saturating_add)
+    }
+
+    /// The claim of a cell in which `reserved_bytes` are reserved.
+    pub fn claim_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
+        let past_bytes = if depth == Depth::Past { self.peak_bytes } else { 0 };
+        let needs = self.floor.into_iter().chain([self.settled]);
+        needs.map(|need| need.claim_bytes(reserved_bytes)).fold(past_bytes, u64::max)
+    }
+
+    /// The most that any cell has reserved in the open batch, with `more_bytes` added.
+    fn open_bytes_max(&self, more_bytes: &[(CellId, u64)]) -> u64 {
+        let mut open_bytes = self.open_bytes.clone();
+        add_sparse(&mut open_bytes, more_bytes);
+        open_bytes.into_iter().max().unwrap_or(0)
+    }
+
+    fn take_open_bytes(&mut self) -> u64 {
+        self.open_bytes.iter_mut().map(std::mem::take).max().unwrap_or(0)
+    }
+}
+
+fn add_sparse(cell_bytes: &mut [u64], more_bytes: &[(CellId, u64)]) {
+    for &(cell, more) in more_bytes {
+        if let Some(bytes) = cell_bytes.get_mut(cell.index()) {
+            *bytes = bytes.saturating_add(more);
+        }
+    }
+}

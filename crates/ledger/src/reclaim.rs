@@ -1,0 +1,53 @@
+//! Getting room back while the open batch stays open.
+//!
+//! Usually the leader closes a batch for that: its job settles the reservations, and may end in a checkpoint. Under
+//! manual batches only a client can, and it is promised a whole batch first. So there is another way to each.
+//!
+//! - A *weighing* has the cells say what the open batch has really added to them so far. It changes no cell, and so no
+//!   result. It is an entry, so that all cells weigh the same updates.
+//! - A *late checkpoint* is one of a job that has already run. The cells have gone on into the open batch, so they make
+//!   it by a replay, as they would if its files were lost.
+
+use roundhouse_model::MeasureId;
+use roundhouse_protocol::LogIndex;
+
+use crate::{Command, Ledger, Obstacle};
+
+impl Ledger {
+    /// What the leader should commit for a request that has met `obstacle`, if no close will clear it.
+    pub fn remedies(&self, obstacle: Obstacle) -> Vec<Command> {
+        let remedy = |measure| match obstacle {
+            _ if !self.is_manual => None,
+            Obstacle::Reservations => self.track(measure).needs.can_weigh().then_some(Command::Weigh(measure)),
+            Obstacle::Past => self.can_checkpoint_late(measure).then_some(Command::Checkpoint(measure)),
+            _ => None,
+        };
+        self.measures().filter_map(remedy).collect()
+    }
+
+    /// The entry that asked the cells of `measure` for weights which the ledger is still waiting for.
+    pub fn weighing(&self, measure: MeasureId) -> Option<LogIndex> {
+        self.track(measure).needs.weighing().map(LogIndex)
+    }
+
+    /// Begins a weighing in the entry that has just been counted, if there is still a use for one.
+    pub(crate) fn weigh(&mut self, measure: MeasureId) {
+        let track = &mut self.tracks[measure.index()];
+        if track.needs.can_weigh() {
+            track.needs.begin_weighing(self.end.index);
+            track.trail.weigh(self.end.index);
+        }
+    }
+
+    /// Orders a checkpoint of the newest published job, if there is still a use for one.
+    pub(crate) fn checkpoint_late(&mut self, measure: MeasureId) {
+        if self.can_checkpoint_late(measure) {
+            self.tracks[measure.index()].needs.checkpoint_newest();
+            self.seats.edit(measure).pending = Some(self.newest(measure));
+        }
+    }
+
+    fn can_checkpoint_late(&self, measure: MeasureId) -> bool {
+        self.can_free_room(measure) && self.newest(measure) > self.board().measures[measure.index()].stable.batch
+    }
+}

@@ -1,0 +1,121 @@
+//! An open manual batch gets 507 only if the graphs do not fit. All other room comes back without a close.
+
+use roundhouse_ledger::{Command, Mark, Obstacle, Verdict};
+use roundhouse_model::MeasureId;
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_protocol::{LogIndex, Request};
+use roundhouse_rounds::Need;
+
+use crate::bench::{Bench, delete, insert, report};
+
+fn bench() -> Bench {
+    Bench::new(Cluster { room_bytes_max: Some(1000), manual_batches: true, ..Cluster::of_size(1) })
+}
+
+/// Sees that `request` is told to wait for `obstacle`, and does what the leader would.
+fn wait(bench: &mut Bench, request: Request, obstacle: Obstacle) {
+    assert_eq!(bench.ledger.judge(&request, bench.now_ms), Verdict::Refuse(obstacle));
+    assert_eq!(bench.status(request), 429);
+    bench.ledger.remedies(obstacle).into_iter().for_each(|remedy| drop(bench.commit(remedy)));
+    assert!(bench.ledger.remedies(obstacle).is_empty());
+}
+
+fn weighed(bench: &Bench, measure: MeasureId, cell_bytes: u64) -> Command {
+    Command::Weighed(measure, bench.ledger.weighing(measure).unwrap(), Need { cell_bytes, ..Need::default() })
+}
+
+/// A batch that reserved 900 in the matching, of which it has turned out to need `cell_bytes`.
+fn weighed_bench(cell_bytes: u64) -> Bench {
+    let mut bench = bench();
+    bench.save(insert(MATCHING, 900)).unwrap();
+    wait(&mut bench, insert(BETWEENNESS, 200), Obstacle::Reservations);
+    bench.commit(weighed(&bench, MATCHING, cell_bytes));
+    bench
+}
+
+#[test]
+fn a_weighing_hands_back_what_the_open_batch_does_not_need() {
+    for measure in [MATCHING, BETWEENNESS] {
+        let mut bench = weighed_bench(300);
+        assert_eq!(bench.status(insert(measure, 701)), 507);
+        assert_eq!(bench.status(delete(measure)), 200);
+        assert_eq!(bench.status(insert(measure, 700)), 200);
+    }
+}
+
+#[test]
+fn it_never_takes_more_than_was_reserved() {
+    assert_eq!(weighed_bench(950).status(insert(MATCHING, 100)), 200);
+}
+
+#[test]
+fn the_cells_are_fed_it_in_its_place_and_what_comes_later_stays_reserved() {
+    let mut bench = bench();
+    bench.save(insert(MATCHING, 800)).unwrap();
+    wait(&mut bench, insert(MATCHING, 300), Obstacle::Reservations);
+    bench.save(insert(MATCHING, 200)).unwrap();
+    let marks = bench.ledger.stretch(MATCHING, LogIndex(0)).unwrap().marks;
+    let saved = Mark::Saved { skipped: 0 };
+    assert!(marks.iter().map(|&(_, mark)| mark).eq([saved, Mark::Weighed, saved]));
+    assert_eq!(bench.ledger.weighing(MATCHING), Some(marks[1].0));
+
+    let first = weighed(&bench, MATCHING, 100);
+    bench.commit(first.clone());
+    wait(&mut bench, insert(MATCHING, 701), Obstacle::Reservations);
+    // It comes again, from a leader that was slow.
+    bench.commit(first);
+    assert_eq!(bench.status(insert(MATCHING, 701)), 429);
+    assert_eq!(bench.status(insert(MATCHING, 700)), 200);
+}
+
+#[test]
+fn a_close_overtakes_a_weighing_and_the_next_waits_for_its_job() {
+    let mut bench = bench();
+    bench.save(insert(MATCHING, 800)).unwrap();
+    wait(&mut bench, insert(MATCHING, 300), Obstacle::Reservations);
+    let late = weighed(&bench, MATCHING, 100);
+    let batch = bench.try_close(false).unwrap();
+    bench.commit(late);
+    bench.save(insert(MATCHING, 200)).unwrap();
+    wait(&mut bench, insert(MATCHING, 1), Obstacle::Reservations);
+    assert_eq!(bench.ledger.weighing(MATCHING), None);
+    bench.commit(Command::Publish(report(MATCHING, batch, 100)));
+    assert_eq!(bench.status(insert(MATCHING, 700)), 200);
+}
+
+#[test]
+fn what_an_open_batch_was_refused_as_full_needs_a_delete_and_not_just_a_close() {
+    let mut bench = weighed_bench(850);
+    assert_eq!(bench.status(insert(MATCHING, 200)), 507);
+    bench.run(false, [800, 0]);
+    assert_eq!(bench.status(insert(MATCHING, 200)), 507);
+    bench.save(delete(MATCHING)).unwrap();
+    assert_eq!(bench.status(insert(MATCHING, 200)), 200);
+}
+
+#[test]
+fn the_room_of_the_past_comes_back_by_a_late_checkpoint_however_long_that_takes() {
+    let mut bench = bench();
+    bench.save(insert(MATCHING, 900)).unwrap();
+    bench.run(false, [900, 0]);
+    bench.save(delete(MATCHING)).unwrap();
+    let batch = bench.run(false, [100, 0]);
+    wait(&mut bench, insert(BETWEENNESS, 500), Obstacle::Past);
+    assert_eq!(bench.ledger.board().measures[MATCHING.index()].pending, Some(batch));
+
+    bench.pass_ms(600_000);
+    bench.save(insert(MATCHING, 200)).unwrap();
+    bench.run(false, [200, 0]);
+    assert_eq!(bench.status(insert(BETWEENNESS, 500)), 429);
+    bench.commit(Command::Stabilize(MATCHING, batch));
+    // The job after the checkpoint may still be replayed, and took 300.
+    assert_eq!(bench.status(insert(BETWEENNESS, 701)), 429);
+    assert_eq!(bench.status(insert(BETWEENNESS, 700)), 200);
+}
+
+#[test]
+fn a_cluster_that_closes_its_own_batches_needs_neither() {
+    let mut bench = Bench::new(Cluster { room_bytes_max: Some(1000), ..Cluster::of_size(1) });
+    bench.save(insert(MATCHING, 900)).unwrap();
+    assert!(bench.ledger.remedies(Obstacle::Reservations).is_empty());
+}
