@@ -46,6 +46,18 @@ fn separate_edges() {
     survive((0..EDGES).map(|at| (2 * at, 2 * at + 1, 1)).collect());
 }
 
+#[test]
+fn a_weighing_charges_little_for_vertices_that_are_known_and_nothing_for_new_weights() {
+    let ring = |stride: u64, weight| inserts((0..60_000).map(|at| (at, (at + stride) % 60_000, weight)).collect());
+    let mut rig = Rig::new(cramped(1, 3, 1).with_effort(HASTY));
+    for updates in [ring(1, 1), ring(2, 1), ring(2, 5)] {
+        rig.run(&updates);
+        let (_, room_bytes) = rig.peak_and_room_bytes();
+        assert!(rig.weighed_bytes <= room_bytes + room_bytes / 4, "{} for {room_bytes}", rig.weighed_bytes);
+    }
+    assert_eq!(rig.weighed_bytes, rig.peak_and_room_bytes().1);
+}
+
 /// A lone cell is tightest with somewhat more vertices than edges, where it changes from a whole lane to a short one.
 #[test]
 fn one_hub_beside_separate_edges_on_a_lone_cell() {

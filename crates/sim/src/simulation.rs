@@ -109,13 +109,27 @@ impl Simulation {
 
     /// Makes `updates` the next request of the producer that is led by hand, without sending it.
     pub fn draft(&mut self, updates: Vec<Update>) -> Ask {
+        self.draft_for(false, updates)
+    }
+
+    /// The same for the `routes` graph.
+    pub fn draft_routes(&mut self, updates: Vec<Update>) -> Ask {
+        self.draft_for(true, updates)
+    }
+
+    /// Has no manual batch closed from now until [`Simulation::finish`], but by a request made by hand.
+    pub fn hold_batch_open(&mut self) {
+        self.clients.shared.is_batch_held = true;
+    }
+
+    fn draft_for(&mut self, is_routes: bool, updates: Vec<Update>) -> Ask {
         let record = &mut self.clients.shared.record;
         if record.receipts().any(|(_, request, _)| {
             (record.requests[request].producer, record.requests[request].seq) == (self.producer, self.saved_count + 1)
         }) {
             self.saved_count += 1;
         }
-        record.requests.push(Request { producer: self.producer, seq: self.saved_count + 1, is_routes: false, updates });
+        record.requests.push(Request { producer: self.producer, seq: self.saved_count + 1, is_routes, updates });
         Ask::Write(record.requests.len() - 1)
     }
 
@@ -143,7 +157,7 @@ impl Simulation {
     /// Ends all faults, waits for the cluster to heal, and checks every promise.
     pub fn finish(mut self) -> Result<Report, Broken> {
         tracing::info!(ms = self.machines.world.now().as_millis(), "the faults are over");
-        self.clients.shared.is_loading = false;
+        (self.clients.shared.is_loading, self.clients.shared.is_batch_held) = (false, false);
         self.machines.mend();
         checkers::check_all(&mut self)?;
         let world = &self.machines.world;

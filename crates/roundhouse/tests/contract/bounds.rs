@@ -67,6 +67,19 @@ fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
     cluster.down();
 }
 
+/// Its worst case is 14 MB, which the last batches have no room for.
+#[test]
+fn a_manual_batch_beside_a_large_graph_takes_200_000_edges_among_known_vertices() {
+    let (mut cluster, mut model) = (Cluster::new(1, "--manual-batches"), Model::default());
+    let known = |turn: u64| (0..200_000).map(move |at| Update::insert(at, (at + turn) % 200_000));
+    for turn in 0..4 {
+        model.save(cluster.gateway(0), &Vec::from_iter(known(turn)));
+        assert_eq!(cluster.gateway(0).close_batch(), model.batch);
+    }
+    model.check(cluster.gateway(0));
+    cluster.down();
+}
+
 /// Once the load's results have expired, nothing may be left of it, not even in files that have no name.
 ///
 /// Results must stay readable for a minute, so what they take follows the rate. Here it is as fast as the cluster will
@@ -103,8 +116,28 @@ fn disks_stay_bounded_under_endless_load() {
 
 #[test]
 fn a_full_node_under_siege_stays_within_its_cap_and_serves_honest_clients() {
-    let (mut cluster, mut model) = (Cluster::new(1, ""), Model::default());
+    let (cluster, mut model) = (Cluster::new(1, ""), Model::default());
     fill(&cluster, &mut model);
+    besiege(cluster, &model, false);
+}
+
+/// Its writers fill one open batch after another, so batches are closed all the while.
+#[test]
+fn so_does_one_with_manual_batches() {
+    let (cluster, mut model) = (Cluster::new(1, "--manual-batches"), Model::default());
+    for request in 0.. {
+        if model.offer(cluster.gateway(0), &lone_edges(request)).status == 507 {
+            break;
+        }
+        if request % 20 == 19 {
+            cluster.gateway(0).close_batch();
+        }
+    }
+    cluster.gateway(0).await_batch(cluster.gateway(0).close_batch());
+    besiege(cluster, &model, true);
+}
+
+fn besiege(mut cluster: Cluster, model: &Model, closes_batches: bool) {
     let gateway = cluster.gateway(0).clone();
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
@@ -129,7 +162,13 @@ fn a_full_node_under_siege_stays_within_its_cap_and_serves_honest_clients() {
     std::thread::scope(|scope| {
         for writer in 0..48 {
             let (gateway, largest) = (&gateway, &largest);
-            scope.spawn(move || assert_eq!(gateway.insist(&format!("w{writer}"), 1, largest).status, 200));
+            scope.spawn(move || {
+                assert_eq!(gateway.insist(&format!("w{writer}"), 1, largest).status, 200);
+                if closes_batches {
+                    let close = || gateway.post("/v1/batches", "text/plain", "");
+                    eventually("a close", || (close().status == 200).then_some(()));
+                }
+            });
         }
         for update in lone_edges(0).into_iter().take(100) {
             assert_eq!(gateway.matching(&format!("/left/{}", update.src)).number("right"), update.dst);

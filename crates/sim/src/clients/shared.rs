@@ -17,6 +17,8 @@ pub(crate) struct Shared {
     pub(crate) unsettled_count: usize,
     /// How often the cluster has said that it is full, since it was last emptied.
     pub(crate) refusal_count: usize,
+    /// Whether manual batches are closed by hand alone.
+    pub(crate) is_batch_held: bool,
     /// The newest batch that a receipt has named.
     pub(crate) saved_batch: u64,
     /// The last batch that a client has closed.
@@ -39,6 +41,7 @@ impl Shared {
             record: Record::default(),
             rng,
             is_loading: true,
+            is_batch_held: false,
             unsettled_count: 0,
             refusal_count: 0,
             saved_batch: 0,

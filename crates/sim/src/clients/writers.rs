@@ -139,8 +139,8 @@ pub(crate) struct Closer;
 
 impl Client for Closer {
     fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
-        (shared.is_loading || shared.unsettled_count > 0 || shared.closed_batch < shared.saved_batch)
-            .then_some(Ask::CloseBatch)
+        let is_wanted = shared.is_loading || shared.unsettled_count > 0 || shared.closed_batch < shared.saved_batch;
+        (is_wanted && !shared.is_batch_held).then_some(Ask::CloseBatch)
     }
 
     fn hear(&mut self, answer: &Answer, shared: &mut Shared) -> u64 {
