@@ -5,6 +5,7 @@
 //! It loads a graph, lets the grid come to rest, streams updates, and lets it rest again. After each part the matching
 //! is checked edge by edge, and compared with an exact matcher's.
 
+mod graphs;
 mod grid;
 
 use std::collections::HashMap;
@@ -14,14 +15,14 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use grid::{Job, TimedGrid};
 use roundhouse_matching::{Matching, Summary};
-use roundhouse_model::{Grid, Update};
+use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::Setup;
+use roundhouse_workload::Workload;
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
-use roundhouse_workload::{Workload, adversarial, parse_edges};
 
 #[derive(Parser)]
 struct Flags {
-    /// dense, wide, nested, half, paths, layers, stars, scattered, or a CSV file of edges.
+    /// dense, wide, nested, half, paths, layers, stars, scattered, couples, squares, popular, coast, or a CSV file of edges.
     graph: String,
     #[arg(long, default_value_t = 5_000_000)]
     edges: usize,
@@ -52,6 +53,9 @@ struct Flags {
     /// Start the stream as soon as the graph is loaded, with no rest.
     #[arg(long)]
     cold: bool,
+    /// In place of a stream, run great batches of up to this many updates, which take pairs away and bring them back.
+    #[arg(long)]
+    gauntlet: Option<usize>,
     /// Print a line for every job.
     #[arg(long)]
     trace: bool,
@@ -119,6 +123,46 @@ impl Study {
         self.report("rest")
     }
 
+    /// Deletes published pairs twice over, then their left vertices, then their right ones, and restores them each time.
+    fn gauntlet(&mut self, updates_max: usize) -> Result<()> {
+        type Deletion = fn(u64, u64) -> Update;
+        let deletions: [(&str, &[Deletion]); 3] = [
+            ("edges", &[Update::delete, Update::delete]),
+            ("lefts", &[|left, _| Update::on_vertex(Op::DeleteLeft, left)]),
+            ("rights", &[|_, right| Update::on_vertex(Op::DeleteRight, right)]),
+        ];
+        let mut edges: Vec<_> = self.graph.edges().collect();
+        edges.sort_unstable();
+        for (part, storms) in deletions {
+            for deletion in storms {
+                let pairs = edges.iter().filter(|&&(left, right)| self.pairs.right_of(left) == Some(right));
+                self.job(pairs.take(updates_max).map(|&(left, right)| deletion(left, right)).collect())?;
+            }
+            self.report(part)?;
+            let gone = edges.iter().filter(|&&(left, right)| !self.graph.contains(left, right));
+            let inserts: Vec<_> = gone.map(|&(left, right)| Update::insert(left, right)).collect();
+            inserts.chunks(updates_max).try_for_each(|batch| self.job(batch.to_vec()))?;
+            self.report("return")?;
+        }
+        Ok(())
+    }
+
+    fn stream(&mut self) -> Result<()> {
+        let Flags { edges, edges_per_update, jobs, checks, storm, storm_every, .. } = self.flags;
+        let storm_every = storm_every.or(storm.map(|_| 1));
+        for _ in 0..checks {
+            for job in 0..jobs {
+                let mut updates = self.workload.stream(edges / edges_per_update);
+                if storm_every.is_some_and(|every| job.is_multiple_of(every)) {
+                    updates.extend(self.workload.storm(storm));
+                }
+                self.job(updates)?;
+            }
+            self.report("stream")?;
+        }
+        Ok(())
+    }
+
     /// Prints one line on the jobs since the last one.
     fn report(&mut self, part: &str) -> Result<()> {
         let rows = std::mem::take(&mut self.rows);
@@ -149,27 +193,13 @@ impl Study {
     }
 }
 
-fn workload(Flags { graph, edges, seed, .. }: &Flags) -> Result<Workload> {
-    let edges = match graph.as_str() {
-        "dense" => return Ok(Workload::dense(*edges, *seed)),
-        "wide" => return Ok(Workload::wide(*edges, *seed)),
-        "nested" => adversarial::nested(*edges, *seed),
-        "half" => adversarial::half(*edges, *seed),
-        "paths" => adversarial::paths(*edges, *seed),
-        "layers" => adversarial::layers(*edges, *seed),
-        "stars" => adversarial::stars(*edges, *seed),
-        "scattered" => adversarial::scattered(*edges, *seed),
-        path => parse_edges(&std::fs::read_to_string(path)?)?,
-    };
-    Ok(Workload::fixed(edges, *seed))
-}
-
 fn main() -> Result<()> {
     let flags = Flags::parse();
     let (rows, columns) = flags.grid.split_once('x').context("a grid is written like 7x7")?;
     let grid = Grid::new(rows.parse()?, columns.parse()?);
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
-    let (grid, workload) = (TimedGrid::new(Matching::new(setup)), workload(&flags)?);
+    let (grid, workload) =
+        (TimedGrid::new(Matching::new(setup)), graphs::workload(&flags.graph, flags.edges, flags.seed)?);
     let (graph, pairs, rows, unfinished) = Default::default();
     let mut study = Study { flags, workload, grid, graph, pairs, rows, unfinished };
 
@@ -182,16 +212,8 @@ fn main() -> Result<()> {
     if !study.flags.cold {
         study.rest()?;
     }
-    let storm_every = study.flags.storm_every.or(study.flags.storm.map(|_| 1));
-    for _ in 0..study.flags.checks {
-        for job in 0..study.flags.jobs {
-            let mut updates = study.workload.stream(study.flags.edges / study.flags.edges_per_update);
-            if storm_every.is_some_and(|every| job.is_multiple_of(every)) {
-                updates.extend(study.workload.storm(study.flags.storm));
-            }
-            study.job(updates)?;
-        }
-        study.report("stream")?;
+    match study.flags.gauntlet {
+        Some(updates_max) => study.gauntlet(updates_max),
+        None => study.stream().and_then(|()| study.rest()),
     }
-    study.rest()
 }

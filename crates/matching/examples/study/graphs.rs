@@ -1,0 +1,52 @@
+//! The graphs that the study knows by name.
+//!
+//! Those that are made here are in no benchmark. They show whether a design only fits the graphs that it was tuned on.
+
+use anyhow::Result;
+use roundhouse_model::Coin;
+use roundhouse_workload::{Edge, Workload, adversarial, parse_edges};
+
+/// The graph of this `name` with about so many `edges`, or else the one in the CSV file of that name.
+pub fn workload(name: &str, edges: usize, seed: u64) -> Result<Workload> {
+    let (count, coin) = (edges as u64, Coin::new(seed).with(u64::MAX));
+    let mut list = match name {
+        "dense" => return Ok(Workload::dense(edges, seed)),
+        "wide" => return Ok(Workload::wide(edges, seed)),
+        "nested" => return Ok(Workload::fixed(adversarial::nested(edges, seed), seed)),
+        "half" => return Ok(Workload::fixed(adversarial::half(edges, seed), seed)),
+        "paths" => return Ok(Workload::fixed(adversarial::paths(edges, seed), seed)),
+        "layers" => return Ok(Workload::fixed(adversarial::layers(edges, seed), seed)),
+        "stars" => adversarial::stars(edges, seed),
+        "scattered" => adversarial::scattered(edges, seed),
+        "couples" => (0..count).map(|i| (i, i)).collect(),
+        "squares" => (0..count).map(|i| (i / 2, i / 4 * 2 + i % 2)).collect(),
+        "popular" => popular(count, coin),
+        "coast" => coast(count, coin),
+        path => parse_edges(&std::fs::read_to_string(path)?)?,
+    };
+    list.sort_unstable();
+    list.dedup();
+    Ok(Workload::fixed(list, seed))
+}
+
+/// Thirty edges to a vertex, with degrees that follow a power law on both sides.
+fn popular(edges: u64, coin: Coin) -> Vec<Edge> {
+    let end = |item| (fraction(coin, item).powi(3) * (edges / 30) as f64) as u64;
+    (0..edges).map(|i| (end(2 * i), end(2 * i + 1))).collect()
+}
+
+/// Loads and carriers along a line, forty edges to a load. Loads crowd into twenty ports, and have very uneven reaches.
+fn coast(edges: u64, coin: Coin) -> Vec<Edge> {
+    let count = (edges / 40) as f64;
+    let edge = |i| {
+        let load = (fraction(coin, 2 * i).powf(1.5) * count) as u64;
+        let (along, reach) = (fraction(coin.with(0), load), fraction(coin.with(1), load).powi(2) * count / 40.0 + 30.0);
+        let place = (along + (along * 20.0 * std::f64::consts::TAU).sin() / 250.0) * count;
+        (load, (place + (fraction(coin, 2 * i + 1) - 0.5) * reach).rem_euclid(count) as u64)
+    };
+    (0..edges).map(edge).collect()
+}
+
+fn fraction(coin: Coin, item: u64) -> f64 {
+    coin.toss(item) as f64 / 2f64.powi(64)
+}
