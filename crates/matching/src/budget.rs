@@ -13,10 +13,12 @@
 //!
 //! A storm's steps and its backlog of news instead size their work from what the inbox has left ([`spare_bytes`]).
 
-use roundhouse_model::Grid;
 use roundhouse_rounds::{Ramp, Setup};
 
+use crate::layout::Layout;
+use crate::records::Paired;
 use crate::store::SLOTS_MAX;
+use crate::word::Word;
 
 /// Partly filled pages, the peers' tallies and the buffers of a checkpoint.
 const FIXED_BYTES: u64 = 160 << 10;
@@ -130,11 +132,40 @@ pub fn news_bytes(line_bytes: usize) -> usize {
     line_bytes * 3 / 2
 }
 
-/// The news that each cell may send in a step that does nothing else, however much the last one brought.
-///
-/// A cell then holds one such quota from each cell of its two lines and [four of its own](news_bytes_within), beside a
-/// line of news that is still waiting. And the next step may be a sample, which has room for an inbox of four lines.
-pub fn news_quota_bytes(grid: Grid, line_bytes: usize) -> usize {
-    let senders = usize::from(grid.rows + grid.columns);
-    (spare_bytes(line_bytes, line_bytes) / (senders + 4)).min(4 * line_bytes / senders)
+/// The news that each cell may send in a step that has little else, however much the last one brought.
+#[derive(Clone, Copy)]
+pub struct Quota {
+    bytes: usize,
+    /// The cell holds it once for each of its lines that has other cells.
+    copies: usize,
+}
+
+impl Quota {
+    /// The quota when all cells have news.
+    pub fn of_all(layout: &Layout, line_bytes: usize) -> Self {
+        Self::new(layout, layout.long_line_len() + layout.short_line_len() - 2, line_bytes)
+    }
+
+    /// The quota in a storm's turn, when one cell of each line has news, or all the cells of the only line.
+    pub fn of_turn(layout: &Layout, line_bytes: usize) -> Self {
+        Self::new(layout, if layout.short_line_len() > 1 { 2 } else { layout.long_line_len() - 1 }, line_bytes)
+    }
+
+    /// A cell holds a quota from each of so many other `senders` and its own, beside a line of news that is still waiting.
+    /// And the next step may be a sample, which has room for an inbox of four lines.
+    fn new(layout: &Layout, senders: usize, line_bytes: usize) -> Self {
+        let copies = layout.short_line_len().min(2);
+        let bytes = (spare_bytes(line_bytes, line_bytes) / (senders + copies)).min(4 * line_bytes / senders.max(1));
+        Self { bytes, copies }
+    }
+
+    /// What is left of it after an exchange of another kind, which may have left only `spare_bytes`.
+    pub fn within(self, spare_bytes: usize) -> Self {
+        Self { bytes: self.bytes.min(spare_bytes / self.copies), ..self }
+    }
+
+    /// How many pairs it can tell of.
+    pub fn pairs(self) -> usize {
+        self.bytes / Paired::BYTES
+    }
 }

@@ -1,9 +1,10 @@
 //! How much a job has to repair, judged from the tally of its first step.
 
-use crate::budget::{news_bytes, news_quota_bytes};
+use crate::budget::{Quota, news_bytes};
 use crate::layout::Layout;
-use crate::records::{Paired, Sampled};
-use crate::storm::whole;
+use crate::records::{Note, Paired, Sampled};
+use crate::schedule::{Schedule, Stage};
+use crate::storm::{guests_max, whole};
 use crate::tally::Tally;
 use crate::verdict::SMALL_EDGES_MAX;
 use crate::word::Word;
@@ -31,18 +32,17 @@ pub enum Weather {
     /// A gather can repair it.
     Rough,
     /// It is too much for a gather.
-    Storm(Outlook),
+    Storm(Course),
     /// It has changed much of a graph that one solver can hold.
     Whole,
 }
 
-/// What a storm must do next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outlook {
-    /// Wait so many steps, until its broken pairs and its new vertices are known.
-    Drain(u64),
-    Weigh,
-    Bid,
+/// What a storm does next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Course {
+    /// How many steps it must first give to its news, and to the asks about its new vertices.
+    pub waits: u32,
+    pub then: Stage,
 }
 
 /// The graph as all cells knew it before the job, and what one pass of this job can carry.
@@ -51,6 +51,7 @@ pub struct Forecast {
     pub layout: Layout,
     pub edges: u64,
     pub pairs: u64,
+    pub upper_bound: u64,
     pub line_bytes: usize,
     /// A line's size without the job's inserts, which not all cells know of when they guess.
     pub line_bytes_before: usize,
@@ -69,7 +70,7 @@ impl Forecast {
             return Weather::Whole;
         }
         if is_storm {
-            return Weather::Storm(self.outlook(opening));
+            return Weather::Storm(self.course(opening));
         }
         if self.is_calm(opening) { Weather::Calm } else { Weather::Rough }
     }
@@ -82,14 +83,19 @@ impl Forecast {
         let rows = u64::from(self.layout.grid.rows);
         let [broken, inserted, dirty] = [row.broken, row.inserted, row.dirty].map(|figure| figure * rows);
         if row.unannounced > 0 || self.is_swamped_by(broken) {
-            return Weather::Storm(if row.unannounced > 0 { Outlook::Drain(1) } else { Outlook::Weigh });
+            return Weather::Storm(Course { waits: (row.unannounced > 0).into(), then: Stage::Weigh });
         }
         if self.is_calm(&Tally { broken, inserted, dirty, ..*row }) { Weather::Calm } else { Weather::Rough }
     }
 
-    /// Whether a storm's `hosts` have turned away more choosers than a gather could take.
-    pub fn is_overrun(&self, hosts: &Tally) -> bool {
-        hosts.turned_away * EDGES_PER_FREED > self.table_edges(self.line_bytes)
+    /// What follows a storm's first announcement, going by the `hosts`' tally.
+    pub fn after_hosting(&self, hosts: &Tally) -> Course {
+        // Hosts that have turned away more choosers than a gather could take are needed again.
+        let is_overrun = hosts.turned_away * EDGES_PER_FREED > self.table_edges(self.line_bytes);
+        Course {
+            waits: hosts.announcements.saturating_sub(1) as u32,
+            then: if is_overrun { Stage::Bid } else { Stage::Sample },
+        }
     }
 
     /// How many more of a stream's last few jobs were calm than not, after the one that ends with this tally.
@@ -103,7 +109,7 @@ impl Forecast {
 
     fn is_calm(&self, &Tally { broken, inserted, dirty, .. }: &Tally) -> bool {
         // A new vertex may be dirty in every cell of its line.
-        let newcomers = inserted.min(dirty / u64::from(self.layout.grid.rows.max(self.layout.grid.columns)));
+        let newcomers = inserted.min(dirty / self.layout.long_line_len() as u64);
         broken.max(newcomers) * CALM_SHARE <= self.pairs && inserted * CALM_SHARE <= self.edges
     }
 
@@ -112,8 +118,7 @@ impl Forecast {
         let share = broken as f64 / self.pairs.max(1) as f64;
         let residual_edges = (self.edges as f64 * share * share) as u64;
         // A relay keeps only the edges that lead to one seat, so the more seats there are, the more it must hear.
-        let edges_per_freed =
-            EDGES_PER_FREED.max(u64::from(self.layout.grid.rows.max(self.layout.grid.columns)) * 3 / 2);
+        let edges_per_freed = EDGES_PER_FREED.max(self.layout.long_line_len() as u64 * 3 / 2);
         (broken * edges_per_freed).min(residual_edges) > self.table_edges(self.line_bytes_before)
             || broken > self.news_pairs()
     }
@@ -121,32 +126,42 @@ impl Forecast {
     /// Whether a batch has inserted so much that a table would see less of it than the hosts do.
     fn is_great(&self, &Tally { inserted, dirty, .. }: &Tally) -> bool {
         let matters = inserted > self.edges / EDGES_PER_INSERT && dirty > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
-        let seen_in_place = inserted / u64::from(self.layout.grid.rows.min(self.layout.grid.columns));
+        let seen_in_place = inserted / self.layout.short_line_len() as u64;
         matters && seen_in_place.max(inserted.min(dirty * EDGES_PER_FREED)) > self.table_edges(self.line_bytes)
     }
 
-    /// What a storm with this `opening` tally does in its third step.
-    fn outlook(&self, opening: &Tally) -> Outlook {
-        let quota = news_quota_bytes(self.layout.grid, self.line_bytes) / Paired::BYTES;
+    /// What a storm with this `opening` tally does from its third step on.
+    fn course(&self, opening: &Tally) -> Course {
+        let quota = Quota::of_all(&self.layout, self.line_bytes).pairs();
         let is_great = self.is_great(opening);
         let awaits_answers = is_great && opening.unasked > DIRTY_MIN + self.pairs / PAIRS_PER_DIRTY;
         // The second step has taken its part of the news and the asks.
-        match opening.unannounced.div_ceil(quota as u64).saturating_sub(1).max(awaits_answers.into()) {
-            // New pairs that take long to announce leave no time to weigh.
-            0 if is_great && opening.inserted.min(opening.dirty) > self.news_pairs() => Outlook::Bid,
-            0 if opening.stormy_rows == self.layout.grid.rows.into() && opening.unannounced == 0 => Outlook::Bid,
-            0 => Outlook::Weigh,
-            steps => Outlook::Drain(steps),
+        let waits = opening.unannounced.div_ceil(quota as u64).saturating_sub(1).max(awaits_answers.into()) as u32;
+        if self.needs_turns(opening) && Schedule::has_time_for_turns(self.layout.grid, 2 + waits) {
+            return Course { waits, then: Stage::Turn };
         }
+        let is_weighed = opening.stormy_rows == self.layout.grid.rows.into() && opening.unannounced == 0;
+        // News that takes long, of broken pairs or of new ones, leaves no time to weigh.
+        let is_late = waits > 0 || (is_great && opening.inserted.min(opening.dirty) > self.news_pairs());
+        Course { waits, then: if is_weighed || is_late { Stage::Bid } else { Stage::Weigh } }
+    }
+
+    /// Whether the bound depends on the storm's new pairs, and more choosers are free than one pass of the hosts can take.
+    fn needs_turns(&self, opening: &Tally) -> bool {
+        let choosers = [opening.cover_by_lefts, opening.cover_by_rights][self.layout.short_side()];
+        let guests = self.layout.grid.cell_count() * guests_max(self.line_bytes);
+        let bids = self.layout.long_line_len() * news_bytes(self.line_bytes) / Note::BYTES;
+        self.layout.grid.cell_count() > 1
+            && self.upper_bound + opening.inserted > 2 * opening.pairs
+            && choosers.saturating_sub(opening.pairs) > guests.min(bids) as u64
     }
 
     /// How many pairs one exchange can tell of, in the whole grid.
     fn news_pairs(&self) -> u64 {
-        let lines = self.layout.grid.rows.min(self.layout.grid.columns);
-        u64::from(lines) * (news_bytes(self.line_bytes_before) / Paired::BYTES) as u64
+        (self.layout.short_line_len() * (news_bytes(self.line_bytes_before) / Paired::BYTES)) as u64
     }
 
     fn table_edges(&self, line_bytes: usize) -> u64 {
-        u64::from(self.layout.grid.rows.max(self.layout.grid.columns)) * (line_bytes / Sampled::BYTES) as u64
+        self.layout.long_line_len() as u64 * (line_bytes / Sampled::BYTES) as u64
     }
 }

@@ -87,6 +87,21 @@ impl Layout {
         usize::from([self.grid.columns, self.grid.rows][side])
     }
 
+    /// How many cells the grid's longer lines have, and so how many lines the other side has.
+    pub fn long_line_len(&self) -> usize {
+        self.grid.rows.max(self.grid.columns).into()
+    }
+
+    /// How many cells its shorter lines have.
+    pub fn short_line_len(&self) -> usize {
+        self.grid.rows.min(self.grid.columns).into()
+    }
+
+    /// The side that has the shorter lines, or the left if they are alike.
+    pub fn short_side(&self) -> Side {
+        if self.grid.rows < self.grid.columns { Side::Right } else { Side::Left }
+    }
+
     /// Which line has the edges of `vertex`. That is also its position in every line of the other side.
     #[inline]
     pub fn line(&self, side: Side, vertex: u64) -> Position {

@@ -54,17 +54,23 @@ impl Runs {
 
 struct LineOutbox {
     broadcast: Runs,
+    /// How much of the start of the broadcast is for the other cells only.
+    told_bytes: usize,
     addressed: Vec<Runs>,
     addressed_bytes_max: usize,
     channel_bytes: usize,
 }
 
 impl LineOutbox {
+    fn envelope_bytes(&self) -> usize {
+        self.addressed.iter().map(|runs| RUN_HEAD_BYTES + 1 + runs.bytes.len()).sum()
+    }
+
     /// One message for each cell of the line. Peers that get the same share their bytes.
-    fn finish(mut self, side: Side) -> Vec<Bytes> {
+    fn finish(mut self, side: Side, here: Position) -> Vec<Bytes> {
         if self.broadcast.bytes.len() > self.channel_bytes {
+            self.broadcast.bytes.reserve_exact(self.envelope_bytes());
             let bytes = &mut self.broadcast.bytes;
-            bytes.reserve_exact(self.addressed.iter().map(|runs| RUN_HEAD_BYTES + 1 + runs.bytes.len()).sum());
             for (to, runs) in (0..).zip(&mut self.addressed).filter(|(_, runs)| !runs.bytes.is_empty()) {
                 bytes.push((ENVELOPE << 1) | side as u8);
                 bytes.extend((1 + runs.bytes.len() as u32).to_le_bytes());
@@ -72,10 +78,16 @@ impl LineOutbox {
                 bytes.extend(std::mem::take(&mut runs.bytes));
             }
         }
-        let broadcast = Bytes::from(self.broadcast.bytes.into_boxed_slice());
-        let message =
-            |runs: Runs| if runs.bytes.is_empty() { broadcast.clone() } else { join(&broadcast, &runs.bytes) };
-        self.addressed.into_iter().map(message).collect()
+        // Shrinking may copy, and a whole quota of news has no room for that.
+        if self.told_bytes <= self.broadcast.bytes.capacity() / 2 {
+            self.broadcast.bytes.shrink_to_fit();
+        }
+        let broadcast = Bytes::from(self.broadcast.bytes);
+        let message = |(to, runs): (Position, Runs)| {
+            let shared = broadcast.slice(if to == here { self.told_bytes } else { 0 }..);
+            if runs.bytes.is_empty() { shared } else { join(&shared, &runs.bytes) }
+        };
+        (0..).zip(self.addressed).map(message).collect()
     }
 }
 
@@ -87,16 +99,12 @@ pub struct Outbox {
 impl Outbox {
     /// An outbox with which no peer hears more than `line_bytes` from either of its lines.
     pub fn new(layout: &Layout, line_bytes: usize) -> Self {
-        Self::with_channels(layout, Side::BOTH.map(|side| line_bytes / layout.line_len(side)))
-    }
-
-    /// An outbox whose channels take so much in the row, and so much in the column.
-    pub fn with_channels(layout: &Layout, channel_bytes: [usize; 2]) -> Self {
         let line = |side| LineOutbox {
             broadcast: Runs::default(),
+            told_bytes: 0,
             addressed: (0..layout.line_len(side)).map(|_| Runs::default()).collect(),
             addressed_bytes_max: 0,
-            channel_bytes: channel_bytes[side],
+            channel_bytes: line_bytes / layout.line_len(side),
         };
         Self { lines: Side::BOTH.map(line) }
     }
@@ -149,12 +157,35 @@ impl Outbox {
     /// Sends `record` to every cell of a line. The caller answers for the room.
     #[inline]
     pub fn broadcast<T: Record>(&mut self, side: Side, record: T) {
-        self.lines[side].broadcast.push(side, record);
+        let line = &mut self.lines[side];
+        if line.broadcast.head < line.told_bytes {
+            // The sender does not get that run, so this record must begin another.
+            line.broadcast.head = line.told_bytes;
+        }
+        line.broadcast.push(side, record);
+    }
+
+    /// Sends `record` to every other cell of a line, before any broadcast. The caller answers for the room.
+    #[inline]
+    pub fn tell_others<T: Record>(&mut self, side: Side, record: T) {
+        let line = &mut self.lines[side];
+        assert_eq!(line.told_bytes, line.broadcast.bytes.len(), "a broadcast has gone first");
+        if line.addressed.len() > 1 {
+            line.broadcast.push(side, record);
+            line.told_bytes = line.broadcast.bytes.len();
+        }
     }
 
     /// Makes room for a great broadcast at once, as growing bit by bit would need the room twice.
     pub fn reserve_broadcast(&mut self, side: Side, bytes: usize) {
         self.lines[side].broadcast.bytes.reserve_exact(bytes + TAIL_BYTES);
+    }
+
+    /// The same for [`Outbox::tell_others`] in both lines, and for the envelopes of what has been sent so far.
+    pub fn reserve_for_others(&mut self, bytes: usize) {
+        for line in self.lines.iter_mut().filter(|line| line.addressed.len() > 1) {
+            line.broadcast.bytes.reserve_exact(bytes + line.envelope_bytes() + TAIL_BYTES);
+        }
     }
 
     /// The same for a great message to one cell.
@@ -171,7 +202,7 @@ impl Outbox {
     /// One message for each cell of the cross, in order.
     pub fn finish(self, here: [Position; 2]) -> Vec<Bytes> {
         let [row, column] = self.lines;
-        let [mut row, mut column] = [row.finish(Side::Left), column.finish(Side::Right)];
+        let [mut row, mut column] = [row.finish(Side::Left, here[0]), column.finish(Side::Right, here[1])];
         let [in_row, in_column] = here.map(usize::from);
         row[in_row] = join(&row[in_row], &column[in_column]);
         column.splice(in_column..=in_column, row);

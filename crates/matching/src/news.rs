@@ -11,6 +11,53 @@ use crate::records::{Paired, ToPair, ToUnpair, Unpaired};
 use crate::store::{Price, Slot, Status, Store, Vertices};
 use crate::word::Word;
 
+/// Announces the changes to a cell's own pairs in a step that has little but news, and makes them in that cell at once.
+///
+/// A cell that heard its own news like the others' would hold it three times over. On a small grid that is most of its
+/// working memory. Being a step ahead is safe only where it sends nothing else that depends on who is free.
+pub struct Herald<'a> {
+    outbox: &'a mut Outbox,
+    view: &'a mut dyn View,
+    /// How many more changes it may announce.
+    room: usize,
+}
+
+impl<'a> Herald<'a> {
+    /// A herald with `room` for so many changes. Nothing may have been broadcast yet.
+    pub fn new(room: usize, outbox: &'a mut Outbox, view: &'a mut dyn View) -> Self {
+        outbox.reserve_for_others(room * Paired::BYTES);
+        Self { outbox, view, room }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.room > 0
+    }
+
+    /// Pairs two free vertices, or frees the ends of a broken pair.
+    pub fn tell(&mut self, store: &mut Store, slots: [Slot; 2], paired: bool) {
+        self.room -= 1;
+        let ids = store.ids(slots);
+        for side in Side::BOTH {
+            let (vertex, mate, owner) = (ids[side], ids[side.other()], paired.then_some(store.here[side]));
+            match paired {
+                true => self.outbox.tell_others(side, Paired { vertex, mate }),
+                false => self.outbox.tell_others(side, Unpaired { vertex, mate }),
+            }
+            learn(&mut store.sides[side], slots[side], Key { table: side.table(), id: vertex }, mate, owner, self.view);
+        }
+        assert!(!paired || store.set_paired(slots, true), "{ids:?} were paired, and are no edge");
+    }
+
+    /// Spends the room that is left on broken pairs.
+    pub fn tell_broken(mut self, store: &mut Store) {
+        while self.has_room()
+            && let Some(slots) = store.pop_broken()
+        {
+            self.tell(store, slots, false);
+        }
+    }
+}
+
 /// Announces as many broken pairs as the channels have room for.
 pub fn announce_broken(store: &mut Store, outbox: &mut Outbox) {
     let [in_row, in_column] = Side::BOTH.map(|side| outbox.broadcast_room::<Unpaired>(side));
@@ -25,7 +72,8 @@ pub fn announce_broken_within(store: &mut Store, bytes: usize, outbox: &mut Outb
     }
     Side::BOTH.into_iter().for_each(|side| outbox.reserve_broadcast(side, count * Unpaired::BYTES));
     for _ in 0..count {
-        let ids = store.pop_broken().expect("they were counted");
+        let slots = store.pop_broken().expect("they were counted");
+        let ids = store.ids(slots);
         for side in Side::BOTH {
             outbox.broadcast(side, Unpaired { vertex: ids[side], mate: ids[side.other()] });
         }
@@ -52,23 +100,28 @@ pub fn hear(store: &mut Store, inbox: &Inbox, view: &mut dyn View) {
             news(inbox, side),
             |&(vertex, ..)| vertex,
             |vertices, slot, (vertex, mate, paired)| {
-                let state = vertices.table.state(slot);
-                assert_ne!(state.is_matched(), paired, "the news about {side:?} {vertex} contradicts what is known");
-                if paired {
-                    pair(vertices, slot, layout.line(side.other(), mate));
-                } else {
-                    free(vertices, slot);
-                }
-                if state.is_home() {
-                    let (old, new) = ((!paired).then_some(mate), paired.then_some(mate));
-                    view.record(Change { key: Key { table: side.table(), id: vertex }, old, new });
-                }
+                let owner = paired.then(|| layout.line(side.other(), mate));
+                learn(vertices, slot, Key { table: side.table(), id: vertex }, mate, owner, view);
             },
         );
         if side == Side::Left {
             let owned = news(inbox, side).filter(|&(_, right, _)| layout.line(Side::Right, right) == here[side]);
             owned.for_each(|(left, right, paired)| flag_edge(store, [left, right], paired));
         }
+    }
+}
+
+/// Notes that the vertex in `slot` has been paired with `mate` in the cell at `owner`, or else that it has lost that mate.
+#[inline]
+fn learn(vertices: &mut Vertices, slot: Slot, key: Key, mate: u64, owner: Option<Position>, view: &mut dyn View) {
+    let state = vertices.table.state(slot);
+    assert_ne!(state.is_matched(), owner.is_some(), "the news about {key:?} contradicts what is known");
+    match owner {
+        Some(owner) => pair(vertices, slot, owner),
+        None => free(vertices, slot),
+    }
+    if state.is_home() {
+        view.record(Change { key, old: owner.is_none().then_some(mate), new: owner.map(|_| mate) });
     }
 }
 

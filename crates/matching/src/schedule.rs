@@ -6,11 +6,11 @@
 //! usual    Open     Sample   Relay    Solve    Scatter  end
 //! storm    Open     Weigh    Bid      Visit    Host     Announce  end
 //! whole    Open     Sample   Ship     Convey   Crack    Scatter   end
+//! turns    Open     Drain    Turn     Turn     Turn     ...
 //! ```
 //!
 //! A job that cannot prove its bound at the end goes on with another pass, from `Sample` or `Bid`. A storm with more
-//! news than an exchange carries has steps of `Drain` before it weighs, and more of `Announce`. If it drains for long,
-//! it does without weighing.
+//! news than an exchange carries has steps of `Drain` in place of `Weigh`, and more of `Announce`.
 //!
 //! In a steady stream a job *flows*: it gathers what earlier jobs freed while its own news is still on the way, and
 //! leaves what it frees itself to the next. The grid's tally is two steps old, so only step 2 shows whether the job is
@@ -21,7 +21,7 @@
 use roundhouse_model::Grid;
 
 use crate::budget::news_bytes;
-use crate::forecast::{Forecast, Outlook, Weather};
+use crate::forecast::{Course, Forecast, Weather};
 use crate::tally::Tally;
 
 /// With the report to the log, these make the ten rounds that a result should never need more than.
@@ -29,8 +29,8 @@ const EXCHANGES_MAX: u32 = 9;
 /// What a lone cell says to itself is no round, and costs only its time.
 const LONE_EXCHANGES_MAX: u32 = 64;
 const EXCHANGES_PER_PASS: u32 = 4;
-/// A storm that weighs any later leaves no time to prove its bound, should its pass not do that.
-const WEIGHING_STEP_MAX: u32 = 2;
+/// How many exchanges after a step all cells know its tally.
+const TALLY_EXCHANGES: u32 = 2;
 /// A pass that has sampled fewer edges than one for so many pairs can leave them to the next job.
 const PAIRS_PER_SAMPLED: u64 = 100;
 
@@ -62,6 +62,11 @@ pub enum Stage {
     /// Broadcast those pairs.
     Announce,
 
+    /// Match in place the vertices that are at this cell's disposal, and broadcast the pairs.
+    Turn,
+    /// Wait for the tally of the last turn that there was time for.
+    Pause,
+
     /// Send all edges towards one solver.
     Ship,
     /// Send them the rest of the way.
@@ -84,45 +89,49 @@ pub struct Schedule {
     /// How many times its solvers' news has gone out in full.
     pub pass: u32,
     pub exchanges: u32,
-    /// After how many of them a job that has proved its bound should have ended.
+    /// How many steps in a row have had this stage before the present one.
+    pub repeats: u32,
+    /// After how many exchanges a job that has proved its bound should have ended.
     exchanges_max: u32,
     is_flowing: bool,
-    /// How many more steps of [`Stage::Drain`] or [`Stage::Announce`] are to come.
-    repeats: u64,
-    /// Whether the hosts had far too little room, once they have been heard.
-    is_overrun: Option<bool>,
+    /// What is left to do of a storm's drains or announcements, and what follows them.
+    course: Course,
 }
 
 impl Schedule {
     /// The schedule at a job's first step.
     pub fn start(grid: Grid, is_flowing: bool) -> Self {
-        let exchanges_max = if grid.cell_count() > 1 { EXCHANGES_MAX } else { LONE_EXCHANGES_MAX };
         let stage = if is_flowing { Stage::Sample } else { Stage::Open };
-        Self { stage, exchanges_max, is_flowing, ..Self::default() }
+        Self { stage, exchanges_max: exchanges_max(grid), is_flowing, ..Self::default() }
+    }
+
+    /// Whether a job whose first turn is at `step` can give every edge its turn and still end in time.
+    pub fn has_time_for_turns(grid: Grid, step: u32) -> bool {
+        step + u32::from(grid.rows.max(grid.columns)) - 1 + TALLY_EXCHANGES <= exchanges_max(grid)
     }
 
     /// Moves on after an exchange. `weather` matters after the first, where it may be a guess, and after the second.
     pub fn advance(&mut self, weather: Weather, forecast: &Forecast, grid: &Tally) {
         self.exchanges += 1;
         let flows_on = self.is_flowing && weather == Weather::Calm;
-        self.stage = match (self.exchanges, weather) {
+        let stage = match (self.exchanges, weather) {
             (1, _) if flows_on => Stage::Relay,
-            (1 | 2, Weather::Storm(Outlook::Drain(steps))) => self.drain(steps),
-            (1 | 2, Weather::Storm(Outlook::Weigh)) => Stage::Weigh,
-            (1, _) => Stage::Sample,
             (2, _) if flows_on => Stage::Solve,
-            (2, Weather::Storm(Outlook::Bid)) => Stage::Bid,
+            (1 | 2, Weather::Storm(course)) => self.follow(course, Stage::Drain),
+            (1, _) => Stage::Sample,
             (2, Weather::Whole) => Stage::Ship,
             (2, _) => Stage::Relay,
             _ => self.next_stage(forecast, grid),
         };
+        self.repeats = if stage == self.stage { self.repeats + 1 } else { 0 };
+        self.stage = stage;
     }
 
     /// The most that a cell may hear from one line after this step, apart from news of pairs and a storm's guests.
     pub fn cap_bytes(&self, line_bytes: usize) -> usize {
         match self.stage {
             Stage::Open | Stage::Weigh | Stage::Visit | Stage::Host => 2 * line_bytes,
-            Stage::Sample | Stage::Relay | Stage::Solve => line_bytes,
+            Stage::Sample | Stage::Relay | Stage::Solve | Stage::Drain => line_bytes,
             Stage::Bid => news_bytes(line_bytes),
             _ => 2 * line_bytes - news_bytes(line_bytes),
         }
@@ -139,44 +148,38 @@ impl Schedule {
             Stage::Sample => Stage::Relay,
             Stage::Relay => Stage::Solve,
             Stage::Solve | Stage::Crack => Stage::Scatter,
-            Stage::Scatter => {
+            Stage::Scatter | Stage::Pause => {
                 self.pass += 1;
                 Stage::Sample
             }
             Stage::Ship => Stage::Convey,
             Stage::Convey => Stage::Crack,
-            Stage::Drain => self.drain(self.repeats),
+            Stage::Drain => self.follow(self.course, Stage::Drain),
             Stage::Weigh => Stage::Bid,
             Stage::Bid => Stage::Visit,
             Stage::Visit => Stage::Host,
-            Stage::Host => {
-                self.is_overrun = None;
-                Stage::Announce
+            Stage::Host => Stage::Announce,
+            Stage::Announce => {
+                // After the first announcement, `grid` is the hosts' tally.
+                let course = if self.repeats == 0 { forecast.after_hosting(grid) } else { self.course };
+                self.pass += u32::from(course.waits == 0);
+                self.follow(course, Stage::Announce)
             }
-            Stage::Announce => self.announce(forecast, grid),
+            Stage::Turn if self.exchanges + TALLY_EXCHANGES <= self.exchanges_max => Stage::Turn,
+            Stage::Turn if self.has_turned_enough(self.repeats + 1, grid) => Stage::Turn,
+            Stage::Turn => Stage::Pause,
         }
     }
 
-    fn drain(&mut self, steps: u64) -> Stage {
-        self.repeats = steps.saturating_sub(1);
-        match steps {
-            0 if self.exchanges <= WEIGHING_STEP_MAX => Stage::Weigh,
-            0 => Stage::Bid,
-            _ => Stage::Drain,
-        }
+    /// The next stage on `course`, whose waits are steps of `waiting`.
+    fn follow(&mut self, course: Course, waiting: Stage) -> Stage {
+        self.course = Course { waits: course.waits.saturating_sub(1), ..course };
+        if course.waits > 0 { waiting } else { course.then }
     }
 
-    /// What follows an announcement. After the first, `grid` is the hosts' tally.
-    fn announce(&mut self, forecast: &Forecast, grid: &Tally) -> Stage {
-        if self.is_overrun.is_none() {
-            (self.is_overrun, self.repeats) = (Some(forecast.is_overrun(grid)), grid.announcements);
-        }
-        self.repeats = self.repeats.saturating_sub(1);
-        if self.repeats > 0 {
-            return Stage::Announce;
-        }
-        self.pass += 1;
-        if self.is_overrun == Some(true) { Stage::Bid } else { Stage::Sample }
+    /// Whether `grid` is the tally of a turn that left no residual edge and no ask, so that the next can have sent nothing.
+    fn has_turned_enough(&self, turns: u32, grid: &Tally) -> bool {
+        turns >= TALLY_EXCHANGES && grid.dirty + grid.unasked == 0
     }
 
     /// Whether the job ends here if its bound is proved, going by the `grid`'s tally.
@@ -188,6 +191,7 @@ impl Schedule {
             self.exchanges + 2 <= self.exchanges_max && grid.sampled > grid.pairs / PAIRS_PER_SAMPLED;
         match self.stage {
             Stage::Host if grid.sampled == 0 => true,
+            Stage::Turn => self.has_turned_enough(self.repeats, grid),
             _ if self.pass == 0 => false,
             Stage::Sample => true,
             Stage::Bid => self.exchanges + EXCHANGES_PER_PASS > self.exchanges_max,
@@ -204,4 +208,8 @@ impl Schedule {
             _ => false,
         }
     }
+}
+
+fn exchanges_max(grid: Grid) -> u32 {
+    if grid.cell_count() > 1 { EXCHANGES_MAX } else { LONE_EXCHANGES_MAX }
 }

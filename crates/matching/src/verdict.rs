@@ -43,7 +43,8 @@ impl Agreed {
     /// What tells a storm from an ordinary job, whose lines have this size.
     pub fn forecast(&self, measure: &Matching, line_bytes: usize) -> Forecast {
         let line_bytes_before = measure.budget.line_bytes(self.edges, 0);
-        Forecast { layout: measure.layout, edges: self.edges, pairs: self.pairs, line_bytes, line_bytes_before }
+        let Self { edges, pairs, upper_bound, .. } = *self;
+        Forecast { layout: measure.layout, edges, pairs, upper_bound, line_bytes, line_bytes_before }
     }
 
     /// The seating of one pass of the job with this `coin`. Passes after the first are only there to prove the bound.

@@ -230,6 +230,17 @@ fn storms_in_a_flowing_stream_stay_within_their_room() {
     }
 }
 
+/// Every pair is deleted twice over, so the news and the turns take all their quotas.
+#[test]
+fn nor_do_storms_that_are_too_much_for_the_hosts() {
+    for (rows, columns) in [(1, 3), (2, 2), (2, 3)] {
+        let (mut grid, count) = (Weighed::new(rows, columns, 3 << 20), 25_000 * u64::from(rows * columns));
+        let pairs = |shift| (0..count).map(move |i| (i, (i + shift) % count));
+        [0, 1].into_iter().for_each(|shift| _ = grid.run(&each(Update::insert, pairs(shift))));
+        [0, 1].into_iter().for_each(|shift| _ = grid.run(&each(Update::delete, pairs(shift))));
+    }
+}
+
 #[test]
 fn small_clusters_hold_what_they_must() {
     let room_bytes = 28 << 20;

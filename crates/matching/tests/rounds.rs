@@ -6,8 +6,8 @@ mod common;
 use std::collections::BTreeSet;
 
 use common::{Checked, ROOMY, inserts, setup};
-use roundhouse_model::{Update, mix};
-use roundhouse_workload::{Workload, adversarial};
+use roundhouse_model::{Op, Update, mix};
+use roundhouse_workload::{Edge, Workload, adversarial};
 
 /// With the report to the log, these are the ten rounds that a result should never need more than.
 const EXCHANGES_MAX: u32 = 9;
@@ -102,12 +102,10 @@ fn the_result_of_a_great_storm_is_near_the_maximum_and_undoes_no_pair() {
 }
 
 /// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
-/// One row cannot spread that much news in time, and gets what a manual batch is sure to hold.
 #[test]
 fn deleting_pairs_again_and_again_never_takes_over_nine_exchanges() {
-    for (shape, count) in
-        [((1, 3), 4000), ((2, 2), 10_000), ((2, 3), 10_000), ((3, 3), 10_000), ((4, 6), 10_000), ((9, 9), 10_000)]
-    {
+    let count = 10_000;
+    for shape in [(1, 3), (2, 2), (2, 3), (3, 3), (4, 6), (9, 9)] {
         for (number, graph) in
             [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered].into_iter().enumerate()
         {
@@ -120,6 +118,30 @@ fn deleting_pairs_again_and_again_never_takes_over_nine_exchanges() {
                 let exchanges = grid.run(&updates).exchanges;
                 assert!(exchanges <= EXCHANGES_MAX, "{shape:?}, graph {number}, storm {storm}: {exchanges}");
             }
+        }
+    }
+}
+
+/// Three nodes have less room, and four to nine have four cells. These graphs fill them, again at a fiftieth of the size.
+#[test]
+fn nor_does_a_full_small_grid_when_one_batch_takes_all_its_pairs_or_brings_them_back() {
+    let graphs = [(0..15_000).map(|i| (i, i)).collect(), adversarial::paths(22_000, 4), adversarial::stars(45_000, 4)];
+    let deletions: [fn(Edge) -> Update; 3] = [
+        |(left, right)| Update::delete(left, right),
+        |(left, _)| Update::on_vertex(Op::DeleteLeft, left),
+        |(_, right)| Update::on_vertex(Op::DeleteRight, right),
+    ];
+    for (shape, room_bytes) in [((1, 3), 27 << 20), ((2, 2), 48 << 20), ((2, 3), 48 << 20)] {
+        for edges in &graphs {
+            let mut grid = Checked::new(setup(4, shape, room_bytes / 50));
+            let mut exchanges = Vec::new();
+            for deletion in deletions {
+                let load = edges.chunks(15_000).map(|piece| grid.run(&inserts(piece.iter().copied())).exchanges);
+                exchanges.extend(load);
+                let storm: Vec<_> = grid.pairs.iter().copied().map(deletion).collect();
+                exchanges.push(grid.run(&storm).exchanges);
+            }
+            assert!(exchanges.iter().all(|&count| count <= EXCHANGES_MAX), "{shape:?}, {}: {exchanges:?}", edges.len());
         }
     }
 }

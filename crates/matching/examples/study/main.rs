@@ -47,7 +47,7 @@ struct Flags {
     /// A storm deletes this many published pairs [default: the benchmark's four sizes in turn].
     #[arg(long)]
     storm: Option<usize>,
-    /// One job of the stream in this many has a storm [default: 1 with --storm, else none].
+    /// The last of every so many jobs of the stream has a storm [default: 1 with --storm, else none].
     #[arg(long)]
     storm_every: Option<usize>,
     /// Start the stream as soon as the graph is loaded, with no rest.
@@ -150,8 +150,8 @@ impl Study {
     fn stream(&mut self) -> Result<()> {
         let Flags { edges, edges_per_update, jobs, checks, storm, storm_every, .. } = self.flags;
         let storm_every = storm_every.or(storm.map(|_| 1));
-        for _ in 0..checks {
-            for job in 0..jobs {
+        for check in 0..checks {
+            for job in check * jobs + 1..=(check + 1) * jobs {
                 let mut updates = self.workload.stream(edges / edges_per_update);
                 if storm_every.is_some_and(|every| job.is_multiple_of(every)) {
                     updates.extend(self.workload.storm(storm));

@@ -2,7 +2,6 @@
 
 use super::MatchingCell;
 use crate::budget::FREED_BYTES_MAX;
-use crate::gather::Sent;
 use crate::layout::Side;
 use crate::search::{forest, surplus};
 use crate::solver::Solved;
@@ -20,8 +19,19 @@ impl MatchingCell {
         (self.stored_bytes() + self.job.deleted * FREED_BYTES_MAX).max(self.job.applied_bytes)
     }
 
+    /// The [tally](Self::tally) of a step in which this cell has been a solver.
+    pub(super) fn tally_after(&self, solved: Solved) -> Tally {
+        let tally = self.tally();
+        Tally {
+            pairs: tally.pairs.wrapping_add(solved.gain.count),
+            matching_digest: tally.matching_digest.wrapping_add(solved.gain.digest),
+            solved_edges: solved.solved_edges,
+            ..tally
+        }
+    }
+
     /// This cell's figures. The covers are right only while no ask, claim or colour is on its way.
-    pub(super) fn tally(&self, sent: Sent, solved: Solved) -> Tally {
+    pub(super) fn tally(&self) -> Tally {
         let (store, job) = (&self.store, &self.job);
         let sum = |count: fn(&Vertices) -> u64| store.sides.iter().map(count).sum::<u64>();
         let [lefts, rights] = store.sides.each_ref().map(|side| side.table.census());
@@ -29,8 +39,8 @@ impl MatchingCell {
         Tally {
             edges: store.edges.count,
             graph_digest: store.edges.digest,
-            pairs: store.pairs.count.wrapping_add(solved.gain.count),
-            matching_digest: store.pairs.digest.wrapping_add(solved.gain.digest),
+            pairs: store.pairs.count,
+            matching_digest: store.pairs.digest,
             cover_by_pairs: 2 * store.pairs.count + dirty,
             cover_by_lefts: lefts.at_home + lefts.unsure,
             cover_by_rights: rights.at_home + rights.unsure,
@@ -40,13 +50,10 @@ impl MatchingCell {
             cover_by_paired_rights: job.covers[Side::Right][0],
             cover_by_cheap_lefts: job.covers[Side::Left][1],
             cover_by_cheap_rights: job.covers[Side::Right][1],
-            solved_edges: solved.solved_edges,
             inserted: job.inserted,
             inserted_max: job.inserted,
             broken: job.broken,
             dirty,
-            sampled: sent.edges,
-            tables: sent.tables,
             chores: lefts.unsure + rights.unsure + sum(|side| side.queues.idle.count()) + u64::from(store.is_sparse()),
             stored_bytes: self.stored_bytes(),
             peak_bytes: self.peak_bytes(),

@@ -95,7 +95,7 @@ impl MatchingCell {
             homes::declare_asks(&self.store, &mut outbox);
         }
         let own = if stage.is_stormy() {
-            self.storm_step(coin, &inbox, &mut outbox)
+            self.storm_step(coin, &inbox, &mut outbox, view)
         } else {
             self.pass_step(coin, &heard.grid, &inbox, &mut outbox)
         };

@@ -37,7 +37,6 @@ impl MatchingCell {
         let Grid { rows, columns } = self.store.layout.grid;
         let cap_bytes = match stage {
             Stage::Open | Stage::Sample if pass == 0 => 2 * line_bytes / usize::from(rows.max(columns)),
-            Stage::Drain => 4 * line_bytes / usize::from(rows + columns),
             // What the drains left, if answers took some of their room.
             Stage::Weigh | Stage::Bid => line_bytes / usize::from(rows + columns),
             _ => return,

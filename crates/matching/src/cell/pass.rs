@@ -15,7 +15,7 @@ impl MatchingCell {
     /// Does one step of a pass, and returns this cell's tally of it. `grid` is the newest tally of all.
     pub(super) fn pass_step(&mut self, coin: Coin, grid: &Tally, inbox: &Inbox, outbox: &mut Outbox) -> Tally {
         let (sent, solved) = self.gather_or_solve(coin, grid, inbox, outbox);
-        let own = self.tally(sent, solved);
+        let own = Tally { sampled: sent.edges, tables: sent.tables, ..self.tally_after(solved) };
         self.fill_spare_room(coin, inbox, outbox);
         // The solvers' news has room beyond the caps, so it goes in after all that must keep within them.
         if self.job.schedule.stage == Stage::Scatter {

@@ -7,11 +7,8 @@ use super::{Extra, Seating};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Ask, End, Load, Role, Sampled, VetoAll, VetoChooser, VetoChosen};
-use crate::store::{Price, Slot, State, Status, Store};
+use crate::store::{Slot, State, Status, Store};
 use crate::word::Word;
-
-/// Degrees are told apart up to here.
-const DEGREE_MAX: usize = 256;
 
 /// What one cell sent in one pass.
 #[derive(Clone, Copy, Default)]
@@ -83,11 +80,8 @@ impl<'a> Courier<'a> {
             Status::Matched | Status::Unasked => End::Taken,
         };
         // Only a free vertex can be left out, so only its scarcity matters.
-        let plenty = |side: Side| match store.sides[side].table.prices(slots[side]).own {
-            _ if states[side].is_matched() => u8::MAX,
-            price if price.is_known() => price.plenty(),
-            _ => Price::of_degree(store.sides[side].adjacency.degree(slots[side], DEGREE_MAX)).plenty(),
-        };
+        let plenty =
+            |side: Side| if states[side].is_matched() { u8::MAX } else { store.sides[side].plenty(slots[side]) };
         let seat = self.seating.harvested(states[chosen]).map(|(_, seat)| seat);
         let seat = seat.or(self.seating.guest_seat(states[chosen])).unwrap_or(Sampled::UNSEATED);
         let (notes, plenty) = (Sampled::pack_notes(role, sides.map(end)), u16::from_le_bytes(sides.map(plenty)));

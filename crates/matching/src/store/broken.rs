@@ -17,13 +17,13 @@ impl Store {
         u64::from(self.broken.len()) + self.sides[Side::Left].queues.haunted.count()
     }
 
-    /// Forgets a broken pair, which the caller must announce, and returns its ids.
-    pub fn pop_broken(&mut self) -> Option<[u64; 2]> {
+    /// Forgets a broken pair, which the caller must announce, and returns its slots.
+    pub fn pop_broken(&mut self) -> Option<[Slot; 2]> {
         let Broken { left, right } = self.broken.pop().or_else(|| {
             let haunted = &mut self.sides[Side::Left].queues.haunted;
             haunted.next(&mut haunted.lap()).and_then(|left| self.take_ghost(left))
         })?;
-        Some(self.ids([left, right]))
+        Some([left, right])
     }
 
     /// Restores the broken pairs whose edges the same job put back: no deletion forces them apart.

@@ -12,6 +12,8 @@ use crate::layout::Side;
 
 /// The marks grow by this many slots at a time.
 const MARKS_STEP: usize = 2048;
+/// Degrees are told apart up to here.
+const DEGREE_MAX: usize = 256;
 
 pub struct Vertices {
     pub table: Table,
@@ -89,6 +91,13 @@ impl Vertices {
             }
         });
         visit_bunch(&mut bunch);
+    }
+
+    /// How many options a vertex has, by its price or else by its degree in this cell. See [`Price::plenty`].
+    #[inline]
+    pub fn plenty(&self, slot: Slot) -> u8 {
+        let price = self.table.prices(slot).own;
+        if price.is_known() { price } else { Price::of_degree(self.adjacency.degree(slot, DEGREE_MAX)) }.plenty()
     }
 
     /// Sets the price of a vertex of this `side`. All the cells of its line must, at the same step.

@@ -4,21 +4,16 @@
 //! each exchange, and so the hosts can tell everybody how many exchanges that takes.
 
 use crate::layout::Side;
-use crate::mail::{Inbox, Outbox};
-use crate::records::{Granted, Paired};
+use crate::mail::Inbox;
+use crate::news::Herald;
+use crate::records::Granted;
 use crate::store::{Digested, Slot, Store};
-use crate::word::Word;
 
 /// The pairs that this cell has yet to announce.
 #[derive(Default)]
 pub struct Grants(Vec<[Slot; 2]>);
 
 impl Grants {
-    /// How many exchanges so many `grants` take, with a quota of so many bytes.
-    pub fn exchanges(grants: usize, quota_bytes: usize) -> u64 {
-        grants.div_ceil(quota_bytes / Paired::BYTES) as u64
-    }
-
     /// Takes in the grants from the hosts in the line of `side`.
     pub fn hear(&mut self, store: &Store, side: Side, inbox: &Inbox) {
         self.0.reserve_exact(inbox.count::<Granted>(side));
@@ -35,20 +30,20 @@ impl Grants {
         gain
     }
 
-    /// Broadcasts up to `quota_bytes` of them along both lines, and returns what is left of the quota.
-    pub fn announce(&mut self, store: &Store, quota_bytes: usize, outbox: &mut Outbox) -> usize {
-        let count = self.0.len().min(quota_bytes / Paired::BYTES);
-        let left_bytes = quota_bytes - count * Paired::BYTES;
-        let broken_bytes = left_bytes.min(store.broken_count() as usize * Paired::BYTES);
-        Side::BOTH.into_iter().for_each(|side| outbox.reserve_broadcast(side, count * Paired::BYTES + broken_bytes));
-        for ids in self.0.drain(self.0.len() - count..).map(|slots| store.ids(slots)) {
-            for side in Side::BOTH {
-                outbox.broadcast(side, Paired { vertex: ids[side], mate: ids[side.other()] });
-            }
+    /// How many are waiting.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Announces as many as `herald` has room for.
+    pub fn announce(&mut self, store: &mut Store, herald: &mut Herald) {
+        while herald.has_room()
+            && let Some(slots) = self.0.pop()
+        {
+            herald.tell(store, slots, true);
         }
         if self.0.is_empty() {
             self.0 = Vec::new();
         }
-        left_bytes
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! It can hold several times a solver's vertices, since it keeps no ids. Those stay in the messages.
 
-use super::{Grants, Venue};
+use super::Venue;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Granted, Hosts, Visited, Visitor};
@@ -50,12 +50,12 @@ pub fn cost(guests: usize, edges: usize) -> usize {
 #[derive(Default)]
 pub struct Hosted {
     pub gain: Digested,
-    /// How many exchanges it may take to announce its grants.
-    pub announcements: u64,
+    /// The most grants that one cell can have got from all the hosts, unless another host says more.
+    pub grants_max: usize,
 }
 
-/// Matches the guests in `inbox`, if there are any. `quota_bytes` is that of [`Grants`].
-pub fn host(venue: &Venue, quota_bytes: usize, spare_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Hosted {
+/// Matches the guests in `inbox`, if there are any.
+pub fn host(venue: &Venue, spare_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Hosted {
     let line = venue.chooser.other();
     let picks = picks(&subgraph(venue, line, spare_bytes, inbox));
     let (mut hosted, mut granted) = (Hosted::default(), vec![0; venue.hosts_max]);
@@ -73,7 +73,7 @@ pub fn host(venue: &Venue, quota_bytes: usize, spare_bytes: usize, inbox: &Inbox
     }
     // An owner gets no more from all hosts together than the one that gave it most makes it out to be.
     let hosts = inbox.records(line).map(|Hosts { count }| usize::from(count)).max().unwrap_or(1);
-    hosted.announcements = Grants::exchanges(hosts * granted.into_iter().max().unwrap_or(0), quota_bytes);
+    hosted.grants_max = hosts * granted.into_iter().max().unwrap_or(0);
     hosted
 }
 

@@ -16,11 +16,13 @@
 //!
 //! A vertex has one host: a chosen one by its hash, and a chooser by bids that its whole line heard. Hosts see only
 //! free vertices, so a storm undoes no pair. A graph that is small enough goes to one solver instead (`whole`).
+//! On a small grid, a storm that is too much for the hosts is mended in place (`turns`).
 
 mod bids;
 mod grants;
 mod hosting;
 mod notes;
+mod turns;
 mod venue;
 mod visits;
 pub mod whole;
@@ -28,8 +30,9 @@ mod worth;
 
 pub use bids::{bid, won};
 pub use grants::Grants;
-pub use hosting::host;
+pub use hosting::{Hosted, guests_max, host};
 pub use notes::Notes;
+pub use turns::take_turn;
 pub use venue::Venue;
 pub use visits::visit;
 pub use worth::Worth;

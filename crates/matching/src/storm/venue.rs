@@ -18,6 +18,8 @@ pub struct Venue {
     pub chooser: Side,
     /// How many cells the line of the chosen vertices has, and so how many hosts it can have.
     pub hosts_max: usize,
+    /// The size of a line in this job.
+    pub line_bytes: usize,
     first_host: usize,
     prints: Coin,
     parts: Coin,
@@ -26,12 +28,12 @@ pub struct Venue {
 
 impl Venue {
     /// The venue of a job's pass, whose shared randomness is `coin`.
-    pub fn new(store: &Store, coin: Coin) -> Self {
-        let chooser = if store.layout.grid.rows < store.layout.grid.columns { Side::Right } else { Side::Left };
+    pub fn new(store: &Store, line_bytes: usize, coin: Coin) -> Self {
+        let chooser = store.layout.short_side();
         let (hosts_max, position) = (store.layout.line_len(chooser.other()), u64::from(store.here[chooser]));
         let first_host = coin.with(HOSTS).below(position, hosts_max as u64) as usize;
         let (prints, parts, luck) = (coin.with(PRINTS), coin.with(PARTS), coin.with(LUCK).with(position));
-        Self { chooser, hosts_max, first_host, prints, parts, luck }
+        Self { chooser, hosts_max, line_bytes, first_host, prints, parts, luck }
     }
 
     /// A short name for a vertex. Two that share one are taken for rivals, which can cost a pair but never spoil one.

@@ -23,13 +23,13 @@ pub fn visit(
     store: &Store,
     venue: &Venue,
     won: &[Slot],
-    [line_bytes, spare_bytes]: [usize; 2],
+    spare_bytes: usize,
     inbox: &Inbox,
     outbox: &mut Outbox,
 ) -> u64 {
     let line = venue.chooser.other();
     let expected = inbox.records(line).map(|Expected { guests }| guests as usize).sum();
-    let hosts = hosting::hosts_for(expected, line_bytes).clamp(1, venue.hosts_max);
+    let hosts = hosting::hosts_for(expected, venue.line_bytes).clamp(1, venue.hosts_max);
     outbox.broadcast(line, Hosts { count: hosts as u8 });
     let mut picker = Picker {
         store,
@@ -47,7 +47,7 @@ pub fn visit(
     // Beside the messages there is a copy of one of them, and a note on each chooser.
     let channel_bytes = spare_bytes.saturating_sub(won.len() * size_of::<(Slot, [u8; 2])>()) / (hosts + 1);
     for (host, allowance) in allowances.iter_mut().enumerate() {
-        let bytes = ration(allowance, line_bytes / venue.hosts_max, channel_bytes);
+        let bytes = ration(allowance, venue.line_bytes / venue.hosts_max, channel_bytes);
         outbox.reserve(line, venue.position(host), bytes);
     }
 
