@@ -1,4 +1,4 @@
-//! The command line of the outside checker. `docs/promises.md` says how to use it.
+//! The command line of the outside checker. `docs/checker.md` says how to use it.
 
 use std::path::{self, PathBuf};
 use std::process::ExitCode;

@@ -1,4 +1,5 @@
-//! P5 and the status: what a node may not say while the nemesis keeps it from a majority of the log.
+//! P5 and the status: what a node may not say while the nemesis keeps it from a majority of the log, or keeps
+//! saved data from its third replica.
 //!
 //! Stale results are checked like all others, by the replay.
 
@@ -27,7 +28,21 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 check_status(history, node, &span, verdict);
             }
         }
+        for span in spans_with_two_replicas(history, events, layout) {
+            (0..layout.nodes).for_each(|node| check_status(history, node, &span, verdict));
+        }
     }
+}
+
+/// In a cluster of three, what is saved while a node is dead or paused lacks a replica until that node is back.
+fn spans_with_two_replicas(history: &History, events: &[Event], layout: &Layout) -> Vec<Range<u64>> {
+    let nodes = (0..layout.nodes).filter(|_| layout.nodes == 3);
+    let absences = nodes.flat_map(|node| spans(events, |state| state.silent.contains(&node)));
+    let from_first_write = |absence: Range<u64>| {
+        let writes = history.submissions.iter().filter(|it| absence.contains(&it.first_sent_us()));
+        Some(writes.filter_map(|it| it.acknowledged_us()).min()?..absence.end)
+    };
+    absences.filter_map(from_first_write).collect()
 }
 
 fn is_within(exchange: &Exchange, node: NodeId, span: &Range<u64>) -> bool {

@@ -80,6 +80,7 @@ const CAMPAIGN: &[&str] = &[
     "full --nodes 1 -- --memory 24MiB",
     "cornered --nodes 3 --seconds 10 -- --memory 32MiB",
     "full --nodes 3 -- --twins on",
+    "hub --nodes 9 --storms 300000 -- --round-delay 150ms",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.
