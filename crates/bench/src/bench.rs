@@ -37,6 +37,7 @@ fn print<R: Display + Serialize>(args: &Args, report: impl Future<Output = Resul
 async fn measure_routes_alone(args: &Args, shape: RoutesShape) -> Result<RoutesAlone> {
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
     let (session, mut background) = target.open().await?;
+    eprintln!("loading the routes");
     let before_load = target.usage().await?;
     let routes = Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?;
 
@@ -91,7 +92,10 @@ struct Measured {
 async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Workload>) -> Result<Measured> {
     let (session, mut background) = target.open().await?;
     let routes = match args.routes.routes {
-        Some(shape) => Some(Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?),
+        Some(shape) => {
+            eprintln!("loading the routes");
+            Some(Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?)
+        }
         None => None,
     };
     let routes_clients = routes.as_ref().map(|routes| routes.clients.clone());

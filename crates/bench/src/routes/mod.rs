@@ -77,7 +77,6 @@ impl Routes {
         session: &Session,
         background: &mut Background,
     ) -> Result<Self> {
-        eprintln!("loading the routes");
         let mut traffic = spawn_blocking(move || shape.traffic(depots, seed)).await?;
         let clients = RoutesClients::open(shape, session, background).await?;
         let parts = std::iter::repeat_with(|| (Instant::now(), traffic.load(Body::UPDATES_MAX)));
