@@ -25,7 +25,7 @@ Graph: TypeAlias = Literal["compat", "routes"]
 """`compat` is bipartite, and has a matching. `routes` is undirected and weighted, and has betweenness."""
 
 Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[Sequence[int]]"
-"""A table, a dict of columns, a NetworkX graph, or tuples of (src, dst) or (src, dst, weight)."""
+"""A table, a dict of columns, a NetworkX graph, or tuples of (src, dst) or, on `routes`, (src, dst, weight)."""
 
 _EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
 
@@ -37,7 +37,7 @@ def edge_updates(
     takes_weights = graph == "routes" and op == "insert"
     if _is_a(edges, "networkx", "Graph"):
         edges, weight = _graph_edges(edges, graph, weight if takes_weights else None), None
-    columns = _columns(edges)
+    columns = _columns(edges, may_have_weights=graph == "routes")
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
     if src is None:
@@ -76,7 +76,7 @@ def _is_a(value: object, module: str, kind: str) -> bool:
     return module in sys.modules and isinstance(value, getattr(sys.modules[module], kind))
 
 
-def _columns(data: Any) -> dict[str, Any]:
+def _columns(data: Any, may_have_weights: bool = True) -> dict[str, Any]:
     """Columns by name. They are converted only if they are chosen."""
     if _is_a(data, "pandas", "DataFrame"):
         return {str(name): column for name, column in data.items()}
@@ -94,6 +94,9 @@ def _columns(data: Any) -> dict[str, Any]:
     widths = {len(row) for row in rows} or {2}
     if widths not in ({2}, {3}):
         raise ValueError("the edges must all be (src, dst), or all be (src, dst, weight)")
+    # They may be the rows of `itertuples()`, which begin with the table's index.
+    if widths == {3} and not may_have_weights:
+        raise ValueError("compat has no weights, so its edges are (src, dst)")
     return {name: [row[at] for row in rows] for at, name in enumerate(["src", "dst", "weight"][: max(widths)])}
 
 
