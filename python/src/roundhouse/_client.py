@@ -79,7 +79,7 @@ class Client:
     @classmethod
     def from_dir(cls, folder: str | os.PathLike[str], **options: Any) -> Self:
         """A client of the cluster that `roundhouse up` started in this folder."""
-        nodes = json.loads((Path(folder) / "cluster.json").read_bytes())["nodes"]
+        nodes = json.loads((Path(folder).expanduser() / "cluster.json").read_bytes())["nodes"]
         return cls([node["http"] for node in nodes if node["http"]], **options)
 
     def close(self) -> None:
@@ -151,6 +151,8 @@ class Client:
 
     def partner(self, side: Literal["left", "right"], vertex: int, **at: Unpack[At]) -> Partner:
         """Whom one vertex is matched with."""
+        if side not in ("left", "right"):
+            raise ValueError(f'the side is "left" or "right", not {side!r}')
         return Partner._of(json.loads(self._read("compat", f"matching/{side}/{vertex:d}", at)[1]))
 
     def pairs(self, **at: Unpack[At]) -> Pairs:
@@ -197,6 +199,8 @@ class Client:
     ) -> tuple[int, bytes]:
         if len(at) > 1 or not at.keys() <= At.__annotations__.keys():
             raise TypeError(f"give at most one of after, min_batch and batch, not {list(at)}")
+        if "after" in at and not isinstance(at["after"], Receipt):
+            raise TypeError("after takes a write's receipt; a batch's number goes in min_batch")
         query = dict(query or {})
         if "batch" in at:
             query["batch"] = at["batch"]
