@@ -2,6 +2,23 @@
 //!
 //! Kinds 0 to 19 belong to the consensus under the log, 20 to 39 to the log's services, 40 to 59 to the workers, and
 //! 60 and 61 to the heartbeat. Reads are numbered from [`READ_KIND_MIN`](roundhouse_host::READ_KIND_MIN).
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! use roundhouse_model::{Batch, NodeId};
+//! use roundhouse_protocol::{CloseBatch, Leadership, LogClient, WhoLeads};
+//! use roundhouse_sim_machine::World;
+//!
+//! // Node 1 leads the log, which only node 0 can tell the caller.
+//! let (mut world, [follower, leader, caller]) = (World::new(1), [0, 1, 2].map(NodeId));
+//! let leadership = Leadership { term: 1, node: leader };
+//! world.start(follower, |host| host.serve(move |_, WhoLeads| async move { Some(leadership) }));
+//! world.start(leader, |host| host.serve(|_, CloseBatch| async { Ok(Ok(Batch(7))) }));
+//! let log = world.start(caller, |host| LogClient::start(host, vec![follower, leader]));
+//! let closed = world.run(caller, |_| async move { log.ask_once(&CloseBatch, Duration::from_secs(5)).await });
+//! assert_eq!(closed, Ok(Ok(Batch(7))));
+//! ```
 
 /// Declares the kind of a call and the type of its answer.
 macro_rules! call {

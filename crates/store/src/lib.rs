@@ -6,6 +6,25 @@
 //!
 //! The first two are never synced and do not outlive the process, because a replay makes them again. All three check
 //! what they read back, and give an error in place of a wrong byte.
+//!
+//! ```
+//! use roundhouse_model::Batch;
+//! use roundhouse_rounds::{Change, Key, View};
+//! use roundhouse_sim_machine::SimDisk;
+//! use roundhouse_store::History;
+//!
+//! // Load 12 goes with carrier 40 from batch 1 on, and with carrier 41 from batch 3 on.
+//! let (mut history, load) = (History::new(SimDisk::new(0).mount()), Key { table: 0, id: 12 });
+//! for (batch, old, new) in [(1, None, Some(40)), (3, Some(40), Some(41))] {
+//!     history.begin(Batch(batch));
+//!     history.record(Change { key: load, old, new });
+//!     history.commit()?;
+//! }
+//! let results = history.results();
+//! assert_eq!(results.lookup(Batch(1), load)?, Some(40));
+//! assert_eq!(results.lookup(Batch(3), load)?, Some(41));
+//! # std::io::Result::Ok(())
+//! ```
 
 pub mod checkpoint;
 mod history;
