@@ -44,7 +44,7 @@ impl Measures {
         let effort = Effort::with_delay(plan.cluster().round_delay_ms);
         let betweenness = Betweenness::new(plan.setup(BETWEENNESS)).with_effort(effort);
         let betweenness = Arc::new(match plan.shared_room_bytes() {
-            Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching, plan)),
+            Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching, room_bytes)),
             None => betweenness.on_own_nodes(),
         });
         // Only now, so that what the matching saves goes to its edges and not to the comfort of betweenness.
@@ -58,17 +58,16 @@ impl Measures {
     }
 }
 
-/// What the optional work of betweenness leaves to the matching on a shared node: all of its working memory, which even
-/// a small graph takes, and half as much again for edges and reservations.
+/// What the optional work of betweenness leaves to the matching, of a shared node's `room_bytes`.
 ///
-/// A manual batch hands no reservation back while it is open, so the matching's part of the largest must fit as well.
-fn kept_bytes(matching: &Matching, plan: &Plan) -> u64 {
-    /// That part over all cells, when the batch's other inserts have only just taken all that is optional.
-    const MANUAL_BATCH_BYTES: u64 = 14 << 20;
+/// That is all of its working memory, which even a small graph takes, and half as much again for edges and reservations.
+/// On a small grid that would be few edges, so there it is more, up to half the room.
+fn kept_bytes(matching: &Matching, room_bytes: u64) -> u64 {
+    /// What half a million edges that share no vertex take, over all cells.
+    const EDGES_BYTES: u64 = 25 << 20;
     let (empty, cells) = (matching.empty(), matching.setup().grid.cell_count() as u64);
     let working_bytes = empty.cell_bytes + empty.ramp.bytes_max;
-    let batch_bytes = if plan.cluster().manual_batches { MANUAL_BATCH_BYTES / cells } else { 0 };
-    working_bytes + batch_bytes.max(working_bytes / 2)
+    (working_bytes + EDGES_BYTES / cells).min(room_bytes / 2).max(working_bytes * 3 / 2)
 }
 
 /// All that a node is made from.

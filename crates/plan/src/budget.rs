@@ -1,18 +1,16 @@
 //! The one place where a node's memory is divided.
 //!
-//! | of 64 MiB | |
-//! |---|--:|
-//! | the process: code, stacks, the allocator's waste | 9 |
-//! | the code of the log and the gateway, on a node that has either | 3 |
-//! | connections, and a worker's buffers | 6 |
-//! | the same where the log is alone, as all updates pass through it | 18 |
-//! | the log, where it shares its node; alone, it has all the rest | 10 |
-//! | the gateway, where it shares its node; alone, it has all the rest | 8 |
-//! | each copy of a cell, beyond its own heap: its view and its kept messages | 1 |
-//! | each relay | 1 |
+//! | of 64 MiB | a worker | with the log and a gateway | those two alone | the log alone |
+//! |---|--:|--:|--:|--:|
+//! | the process: code, stacks, the allocator's waste | 9 | 12 | 12 | 12 |
+//! | connections, and a worker's buffers | 6 | 4 | 6 | 18 |
+//! | the log | | 5 | 10 | 34 |
+//! | the gateway | | 8 | 36 | |
+//! | work | 49 | 35 | | |
 //!
-//! A cluster of one node has no peers and no followers. With manual batches, of which a whole one must fit, it gives
-//! its connections, its log and its relays only half of that.
+//! A log shares its node with cells only in a small cluster, where it has few peers and few relays to feed. That node is
+//! the first to be full, so its log is given little. Out of the work, each relay takes 1, and each copy of a cell 1 for
+//! its view and its kept messages.
 //!
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. With more memory only
 //! the room grows; with less, all but the process shrink in proportion.
@@ -55,12 +53,11 @@ impl Budget {
         let process_bytes = if roles.log || roles.gateway { SERVER_PROCESS_BYTES } else { WORKER_PROCESS_BYTES };
         let (heap_bytes, usual_heap_bytes) = (memory_bytes - process_bytes, USUAL_MEMORY_BYTES - process_bytes);
         let share = |usual_mib: u64| usual_mib * MIB * heap_bytes.min(usual_heap_bytes) / usual_heap_bytes;
-        let is_log_alone = roles.log && !roles.gateway && !roles.worker;
-        let network_bytes = share(if is_log_alone { 18 } else { 6 });
-        let log_bytes = match roles {
-            Roles { log: false, .. } => 0,
-            _ if is_log_alone => heap_bytes - network_bytes,
-            _ => share(10),
+        let (network_bytes, log_bytes) = match roles {
+            Roles { log: false, .. } => (share(6), 0),
+            Roles { worker: true, .. } => (share(4), share(5)),
+            Roles { gateway: true, .. } => (share(6), share(10)),
+            Roles { .. } => (share(18), heap_bytes - share(18)),
         };
         let rest_bytes = heap_bytes - network_bytes - log_bytes;
         let gateway_bytes = match roles {
@@ -77,13 +74,6 @@ impl Budget {
             relay_bytes: share(1),
             room_bytes_max: room_bytes_max.unwrap_or(u64::MAX),
         }
-    }
-
-    /// The same for the only node of a cluster with manual batches.
-    pub(crate) fn for_a_lone_open_batch(self) -> Self {
-        let (network_bytes, log_bytes) = (self.network_bytes / 2, self.log_bytes / 2);
-        let (work_bytes, relay_bytes) = (self.work_bytes + network_bytes + log_bytes, self.relay_bytes / 2);
-        Self { network_bytes, log_bytes, work_bytes, relay_bytes, ..self }
     }
 
     /// What the heaps of a node's cells may add up to, when it runs `cells` of them and `relays` relays.

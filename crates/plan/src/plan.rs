@@ -111,9 +111,7 @@ impl Plan {
 
     /// How a node with `roles` divides its memory.
     pub fn budget(&self, roles: Roles) -> Budget {
-        let budget = Budget::new(self.cluster.memory_bytes, self.cluster.room_bytes_max, roles);
-        let is_lone = self.founders.len() == 1 && self.founders[0].roles == roles;
-        if is_lone && self.cluster.manual_batches { budget.for_a_lone_open_batch() } else { budget }
+        Budget::new(self.cluster.memory_bytes, self.cluster.room_bytes_max, roles)
     }
 
     /// How `measure` is run.
@@ -133,11 +131,16 @@ impl Plan {
     /// The room to which the matching fits its working memory.
     ///
     /// That is the largest worker's, as storms gain from it. But the smallest worker decides when the cluster is full,
-    /// and where each cell holds a large part of the graph it has no room to spare.
+    /// and where each cell holds a large part of the graph it has no room to spare. A lone cell holds all of it, and sends
+    /// no messages.
     pub fn working_room_bytes(&self) -> u64 {
-        let is_tight = self.policy(MATCHING).grid.cell_count() <= FEW_CELLS_MAX;
         let rooms_bytes = self.lone_cell_rooms_bytes();
-        if is_tight { rooms_bytes.min() } else { rooms_bytes.max() }.expect("a plan has a worker")
+        let room_bytes = match self.policy(MATCHING).grid.cell_count() {
+            1 => rooms_bytes.min().map(|bytes| bytes / 3 * 2),
+            ..=FEW_CELLS_MAX => rooms_bytes.min(),
+            _ => rooms_bytes.max(),
+        };
+        room_bytes.expect("a plan has a worker")
     }
 
     /// What a cell could take on each worker, were it alone there.
