@@ -1,4 +1,4 @@
-//! Seeded graphs and update streams to test with, and the plain [`reference`] that results are checked against.
+//! Seeded graphs and update streams to test with, and the plain [`mod@reference`] that results are checked against.
 //!
 //! A [`Workload`] first loads a graph and then changes it for ever, keeping its size steady. It is told which pairs
 //! have been published, and deletes those very pairs, as dispatchers do. What it produces depends only on its seed and

@@ -69,7 +69,7 @@ pub(crate) fn line_up(records: impl ExactSizeIterator<Item = ([u32; 2], u32)>) -
     merger.line_up().into_iter().map(|note| [note.node as u32, note.weight])
 }
 
-/// Gives every vertex of the directory a new place. The window must leave [`bytes`] for `edges_max` edges.
+/// Gives every vertex of the directory a new place. The window must leave [`bytes()`] for `edges_max` edges.
 pub(crate) async fn renew(
     link: &mut Link,
     layout: Layout,
