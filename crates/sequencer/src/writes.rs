@@ -49,35 +49,37 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 
 impl Writes {
     async fn submit(self: Arc<Self>, mut request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
-        let log_node = &self.log_node;
-        let mut verdict = log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, &request))?;
-        if memory.is_some() {
-            if is_passing(log_node, &request, verdict) {
-                let has_passed = |ledger: &Ledger, tenure: &mut Tenure| {
-                    !is_passing(log_node, &request, judge(log_node, ledger, tenure, &request))
-                };
-                log_node.lead_until(Instant::now() + HOLD, has_passed).await?;
-                verdict = log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, &request))?;
-            }
-            if verdict == Verdict::Accept
-                || log_node.lead(|ledger, tenure| ledger.needs_refresh(&request, tenure.now_ms()))?
-            {
-                return self.bundler.save(request).await;
-            }
+        if memory.is_some() && is_for_the_log(&self.log_node, &request).await? {
+            return self.bundler.save(request).await;
         }
         request.records = Records::default();
         drop(memory);
-        // A deposed leader does not know what its successor applied, and might refuse a repeat that is owed a receipt.
-        log_node.confirm().await?;
-        Ok(match log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, &request))? {
-            Verdict::Repeat(receipt) => Ok(receipt),
-            Verdict::Refuse(obstacle) => {
-                keep_place(log_node, &request, obstacle).await;
-                Err(obstacle.into())
-            }
-            Verdict::Accept => Err(Refusal::Busy),
-        })
+        answer_without_the_log(&self.log_node, &request).await
     }
+}
+
+/// Whether `request` is worth an entry, after waiting out an obstacle that is about to pass.
+async fn is_for_the_log(log_node: &LogNode, request: &Request) -> FromLeader<bool> {
+    let has_passed =
+        |ledger: &Ledger, tenure: &mut Tenure| !is_passing(log_node, request, judge(log_node, ledger, tenure, request));
+    log_node.lead_until(Instant::now() + HOLD, has_passed).await?;
+    log_node.lead(|ledger, tenure| {
+        judge(log_node, ledger, tenure, request) == Verdict::Accept || ledger.needs_refresh(request, tenure.now_ms())
+    })
+}
+
+/// The receipt of a repeat, or a refusal.
+async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved {
+    // A deposed leader does not know what its successor applied, and might refuse a repeat that is owed a receipt.
+    log_node.confirm().await?;
+    Ok(match log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, request))? {
+        Verdict::Repeat(receipt) => Ok(receipt),
+        Verdict::Refuse(obstacle) => {
+            keep_place(log_node, request, obstacle).await;
+            Err(obstacle.into())
+        }
+        Verdict::Accept => Err(Refusal::Busy),
+    })
 }
 
 /// The ledger's verdict. If the request wants room that can be got back, this also sets about that.
