@@ -74,13 +74,13 @@ impl Restore {
 /// Spares a person whose cluster is not running minutes of waiting without a word.
 async fn explain_silent_log(log: LogClient) {
     if log.ask(&GetStatus, SILENCE_MAX).await.is_err() {
-        eprintln!("Is the cluster up? This is waiting for a leader of its log.");
+        remark!("Is the cluster up? This is waiting for a leader of its log.");
     }
 }
 
 fn report(deed: &str, manifest: &Manifest) {
-    println!("{deed} batch {}", manifest.batch);
+    say!("{deed} batch {}", manifest.batch);
     for contents in &manifest.graphs {
-        println!("{}: {} edges, digest {}", contents.graph, contents.edges, contents.graph_digest);
+        say!("{}: {} edges, digest {}", contents.graph, contents.edges, contents.graph_digest);
     }
 }

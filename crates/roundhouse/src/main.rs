@@ -1,5 +1,8 @@
 //! The `roundhouse` command.
 
+#[macro_use]
+mod words;
+
 mod backup;
 mod config;
 mod connect;
@@ -49,7 +52,7 @@ fn main() -> ExitCode {
     system::raise_open_file_limit();
     let outcome = match Command::parse() {
         Command::Up(up) => up.run(),
-        Command::Down(down) => down.run().map(|count| println!("stopped {count} nodes")),
+        Command::Down(down) => down.run().map(|count| say!("stopped {count} nodes")),
         Command::Client(command) => command.run(),
         Command::Node(node) => node.run(),
         Command::Keys(keys) => keys.run(),
@@ -62,5 +65,5 @@ fn main() -> ExitCode {
         Command::Demo(args) => roundhouse_bench::demo::run(args),
         Command::Bench(args) => roundhouse_bench::run(*args),
     };
-    outcome.inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+    outcome.inspect_err(|error| remark!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }

@@ -81,7 +81,7 @@ impl MakeKeys {
                 hosts.extend(address.rsplit_once(':').map(|(host, _port)| host.trim_matches(['[', ']']).to_owned()));
             }
         }
-        keys.make_missing(&Vec::from_iter(hosts))?.iter().for_each(|name| println!("made {name}"));
+        keys.make_missing(&Vec::from_iter(hosts))?.iter().for_each(|name| say!("made {name}"));
         Ok(())
     }
 }

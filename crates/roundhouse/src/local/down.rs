@@ -27,7 +27,7 @@ impl Down {
             let running = processes::find(&super::config_path(&dir))?;
             if running.is_empty() {
                 if stopped_count == 0 && !super::config_path(&dir).exists() {
-                    eprintln!("warning: {} holds no cluster that `up` started", dir.display());
+                    remark!("warning: {} holds no cluster that `up` started", dir.display());
                 }
                 return Ok(stopped_count);
             }

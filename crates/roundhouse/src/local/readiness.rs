@@ -24,7 +24,7 @@ pub(super) fn wait(manifest: &ClusterFile, mut check: impl FnMut() -> Result<()>
         match all(|gateway| get(gateway, "/healthz").map(drop)).map(|()| all(check_health)) {
             Ok(Ok(())) => return Ok(()),
             Ok(Err(why)) if serving_since.get_or_insert_with(Instant::now).elapsed() > HEALTH_PATIENCE => {
-                eprintln!("warning: the cluster is not healthy yet: {why:#}");
+                remark!("warning: the cluster is not healthy yet: {why:#}");
                 return Ok(());
             }
             Err(why) if began.elapsed() > PATIENCE => return Err(why.context("the nodes run, but take no updates")),

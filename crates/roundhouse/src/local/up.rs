@@ -59,7 +59,7 @@ impl Up {
             return Err(error);
         }
         let urls: Vec<String> = manifest.gateways().map(|address| format!("http://{address}")).collect();
-        println!("The cluster is up. It serves clients, and its console, at {}", urls.join(" "));
+        say!("The cluster is up. It serves clients, and its console, at {}", urls.join(" "));
         Ok(())
     }
 

@@ -30,11 +30,8 @@ impl ForceRecovery {
         ensure!(has_survivor, "at least one log must be kept");
         let number = cluster.generation.number.checked_add(1).context("the cluster has had its last generation")?;
         members.edit(|cluster| cluster.generation = Generation { number, lost })?;
-        println!(
-            "generation {number} is in {}: stop every node, copy it to all, and start them",
-            members.path.display()
-        );
-        eprintln!("warning: what only the lost nodes had saved will be gone for good");
+        say!("generation {number} is in {}: stop every node, copy it to all, and start them", members.path.display());
+        remark!("warning: what only the lost nodes had saved will be gone for good");
         Ok(())
     }
 }

@@ -51,10 +51,10 @@ impl Membership {
                 node
             }
         };
-        eprintln!("the new node is node {}, at {}", node.id, node.address);
+        remark!("the new node is node {}, at {}", node.id, node.address);
         match &self.dir {
             Some(dir) => local::members::start(dir, &self.plan, &node)?,
-            None => eprintln!("copy {} to its machine, and run `roundhouse node` there", self.path.display()),
+            None => remark!("copy {} to its machine, and run `roundhouse node` there", self.path.display()),
         }
         Ok(self.plan.entry(node.id).expect("it is listed"))
     }
@@ -85,7 +85,7 @@ impl Membership {
                     Err(_) => "waiting for a leader of the log, or for a new log node to start and catch up".to_owned(),
                 };
                 if words != last_words {
-                    eprintln!("{words}");
+                    remark!("{words}");
                     (last_words, since) = (words, Instant::now());
                 }
                 tokio::time::sleep(ASK_PAUSE).await;

@@ -62,7 +62,7 @@ impl Add {
         let mut members = Membership::open(self.target)?;
         let new = members.enlist(self.place, Roles { worker: true, ..Roles::default() })?;
         members.change(&Admin::Add(new.clone()))?;
-        println!("node {} is a worker", new.id);
+        say!("node {} is a worker", new.id);
         Ok(())
     }
 }
@@ -75,10 +75,10 @@ impl Drain {
         ensure!(roles.worker, "node {id} is no worker");
         members.change(&Admin::Drain(id))?;
         if roles.log || roles.gateway {
-            println!("node {id} is no longer a worker, and must go on running for its other roles");
+            say!("node {id} is no longer a worker, and must go on running for its other roles");
         } else {
             members.remove(id)?;
-            println!("node {id} has left");
+            say!("node {id} has left");
         }
         Ok(())
     }
@@ -93,7 +93,7 @@ impl Replace {
         let new = members.enlist(self.place, roles)?;
         members.change(&Admin::ReplaceLogNode { old, new: new.clone() })?;
         members.remove(old)?;
-        println!("node {} has taken the place of node {old}", new.id);
+        say!("node {} has taken the place of node {old}", new.id);
         Ok(())
     }
 }

@@ -93,6 +93,16 @@ fn up_starts_only_what_is_not_running_and_keeps_its_settings() {
 }
 
 #[test]
+fn a_command_whose_words_nobody_reads_still_says_by_its_status_how_it_went() {
+    let dir = Dir::new();
+    for (words, code) in [("up --nodes 1", 0), ("up --nodes 3", 1), ("down", 0)] {
+        let (_, unread) = std::io::pipe().unwrap();
+        let status = dir.command(words).stdout(unread.try_clone().unwrap()).stderr(unread).status().unwrap();
+        assert_eq!(status.code(), Some(code), "{words}");
+    }
+}
+
+#[test]
 fn up_straight_after_a_kill_does_not_take_the_dying_for_running() {
     let dir = Dir::new();
     let mut nodes = dir.up("--nodes 3");
