@@ -1,9 +1,12 @@
 //! The second hop: a relay sees all the sampled edges of its choosers, and sends each chooser to one solver.
 
+use roundhouse_model::Grid;
+
 use super::Seating;
 use crate::layout::Position;
 use crate::mail::{Inbox, Outbox};
 use crate::records::{End, Load, Role, Sampled, VetoAll, VetoChooser, VetoChosen};
+use crate::store::Price;
 use crate::word::Word;
 
 /// A solver's channel is filled rank by rank, so every chooser gets its first edge there before any gets its second.
@@ -80,15 +83,21 @@ fn rank_edges(edges: &mut [Waiting]) {
     }
 }
 
-/// The seat that most of `edges` lead to, or the first of several such. One to a free vertex counts for many to pairs.
-fn best_seat<'a>(edges: impl Iterator<Item = &'a Sampled>) -> Option<Position> {
-    let (mut scores, mut best) = ([0u32; 32], None);
+/// The seat where a chooser with these `edges` has the best chances, or the first of several such.
+///
+/// An edge to a free vertex counts for many to pairs, and by that vertex's weight. Going by numbers alone, the choosers
+/// of a storm would all go where they strand the most others.
+fn best_seat<'a>(edges: impl Iterator<Item = &'a Sampled> + Clone) -> Option<Position> {
+    let weight = |edge: &Sampled| Price::of_plenty(edge.plenty()[1]).weight();
+    let is_free = |edge: &&Sampled| edge.ends()[1] == End::Free;
+    let heaviest = edges.clone().filter(is_free).map(weight).fold(f32::MIN_POSITIVE, f32::max);
+    let (mut scores, mut best) = ([0.0; Grid::SIDE_MAX as usize], None);
     for edge in edges {
         let score = &mut scores[usize::from(edge.seat)];
         *score += match edge.ends()[1] {
-            End::Free => 16,
-            End::Asked => 8,
-            End::Taken => 2,
+            End::Free => weight(edge) / heaviest,
+            End::Asked => 1.0 / 2.0,
+            End::Taken => 1.0 / 8.0,
         };
         if best.is_none_or(|(best_score, _)| *score > best_score) {
             best = Some((*score, edge.seat));

@@ -1,19 +1,29 @@
 //! Picking residual edges: those whose ends are both free.
 
-use super::Seating;
+use roundhouse_model::Coin;
+
 use super::courier::Courier;
 use super::shortlist::Shortlist;
 use crate::layout::Side;
 use crate::records::Role;
 use crate::store::{Slot, Store};
 
-/// More residual edges than this at one vertex in one cell give a solver nothing but work.
-const PICKS_MAX: usize = 16;
+/// A vertex picks this many of its residual edges over all the cells of its line, and at least so many in each.
+///
+/// With more, the sample would need more solvers, and a vertex can use only the edges that lead to its own.
+const PICKS_PER_LINE: usize = 12;
+const PICKS_MIN: usize = 2;
 /// They are picked from among this many.
 const OPTIONS_MAX: usize = 64;
+/// Being picked more often than this in one cell gives a solver nothing but work.
+const PICKED_MAX: u8 = 16;
 
-/// How much less an edge is worth if its ends hash to different seats.
-const APART_COST: u32 = 12;
+/// A cost is in steps of a price, each of which is cut into this many parts.
+const COST_PER_STEP: u32 = 64;
+/// Luck adds up to so many steps, so that vertices with the same neighbours do not all pick the same few.
+const LUCK_STEPS: u32 = 4;
+/// Each pick costs this many steps more than the vertex's last.
+const RANK_STEPS: u32 = 3;
 
 /// Counts the picks at each vertex of one side, so that a freed hub cannot draw the whole sample to itself.
 ///
@@ -36,11 +46,11 @@ pub fn send_residual(store: &mut Store, courier: &mut Courier, room: usize) {
         picks.0.fill(0);
         let mut lap = store.sides[side].queues.dirty.lap();
         while let Some(slot) = store.sides[side].queues.dirty.next(&mut lap) {
-            let is_open = |other| room > 0 && usize::from(*picks.count(other)) < PICKS_MAX;
+            let is_open = |other| room > 0 && *picks.count(other) < PICKED_MAX;
             if !find_options(store, courier, side, slot, is_open, &mut options) {
                 store.sides[side].queues.dirty.clear(slot);
             }
-            for (cost, other) in cheapest(store, &seating, side, slot, &mut options) {
+            for (cost, other) in cheapest(store, seating.coin, side, slot, &mut options) {
                 *picks.count(other) = picks.count(other).saturating_add(1);
                 list.consider(cost, side.arrange(slot, other));
             }
@@ -52,27 +62,23 @@ pub fn send_residual(store: &mut Store, courier: &mut Courier, room: usize) {
 
 /// Takes the best of a vertex's options, each with a cost by which it competes with those of other vertices.
 ///
-/// Scarce ends go first, as the others will still find a mate in a later pass. So do edges whose ends hash to one seat,
-/// as a relay keeps only those of a chooser's edges that agree on the seat.
+/// Edges between scarce ends go first. The fractional matching uses those, and the others tend to strand somebody.
 fn cheapest(
     store: &Store,
-    seating: &Seating,
+    coin: Coin,
     side: Side,
     slot: Slot,
     options: &mut Vec<(u32, Slot)>,
 ) -> impl Iterator<Item = (u32, Slot)> {
-    let (far, id) = (&store.sides[side.other()], store.sides[side].table.id(slot));
-    let seat_of = |id| seating.hashed_seat(id, seating.seats_max);
+    let (near, far) = (&store.sides[side], &store.sides[side.other()]);
     for (cost, other) in options.iter_mut() {
-        let other_id = far.table.id(*other);
-        let apart = if seat_of(other_id) == seat_of(id) { 1 } else { APART_COST };
-        let luck = 256 + seating.coin.below(id ^ other_id, 256) as u32;
-        *cost = apart * (far.adjacency.degree(*other, OPTIONS_MAX) as u32 + 1) * luck;
+        let steps = u32::from(near.plenty(slot)) + u32::from(far.plenty(*other));
+        let luck = coin.below(near.table.id(slot) ^ far.table.id(*other), (LUCK_STEPS * COST_PER_STEP).into());
+        *cost = steps * COST_PER_STEP + luck as u32;
     }
     options.sort_unstable();
-    // The added ones and twos keep a count in one cell, which is small and noisy, from saying too much.
-    let plenty = options.len() as u32 + 2;
-    (2..).zip(options.drain(..).take(PICKS_MAX)).map(move |(rank, (cost, other))| (cost * rank * plenty, other))
+    let picks = options.drain(..).take(PICKS_PER_LINE.div_ceil(store.layout.line_len(side)).max(PICKS_MIN));
+    (0..).zip(picks).map(|(rank, (cost, other))| (cost + rank * RANK_STEPS * COST_PER_STEP, other))
 }
 
 /// Collects residual edges of a dirty vertex that can be sent, and says whether it must stay dirty.

@@ -59,6 +59,11 @@ impl Price {
         !self.steps
     }
 
+    /// The price that has this [plenty](Self::plenty).
+    pub fn of_plenty(plenty: u8) -> Self {
+        Self { steps: !plenty }
+    }
+
     /// What the price would be if it knew of nothing but the vertex's `degree`.
     pub fn of_degree(degree: usize) -> Self {
         Self::default().moved_towards(degree as f32, 1.0, 0)
