@@ -21,8 +21,8 @@ const PAIRS_PER_DOUBTFUL: u64 = 30;
 const PAIRS_PER_NEGLIGIBLE: u64 = 1000;
 /// After this many jobs with no updates, the load is taken to have stopped.
 const QUIET_JOBS: u64 = 8;
-/// We rest after so many forests in a row that gain next to nothing: one with rations, and one from each side without.
-const LEAN_FORESTS_MAX: u64 = 3;
+/// We rest after so many forests in a row that gain next to nothing: one from each side with rations, then without.
+const LEAN_FORESTS_MAX: u64 = 4;
 
 /// What the next job does about the forest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,7 +140,7 @@ impl Pace {
             self.planting = Planting {
                 source: self.planting.source.other(),
                 is_hurried: gap > grid.pairs / PAIRS_PER_DOUBTFUL,
-                is_rationed: self.lean == 0 || self.quiet == 0,
+                is_rationed: self.lean < LEAN_FORESTS_MAX / 2 || self.quiet == 0,
                 pairs: grid.pairs,
             };
             (self.since, self.upset_before) = (Since::default(), upset);
