@@ -105,3 +105,26 @@ fn best_seat<'a>(edges: impl Iterator<Item = &'a Sampled> + Clone) -> Option<Pos
     }
     best.map(|(_, seat)| seat)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An edge to `seat`, whose chosen end has so many options.
+    fn edge(seat: Position, end: End, degree: usize) -> Sampled {
+        let notes = Sampled::pack_notes(Role::Residual, [End::Free, end]);
+        Sampled {
+            seat,
+            notes,
+            plenty: u16::from_le_bytes([0, Price::of_degree(degree).plenty()]),
+            ..Sampled::default()
+        }
+    }
+
+    #[test]
+    fn a_chooser_goes_to_one_scarce_vertex_rather_than_to_several_plentiful_or_matched_ones() {
+        let edges = [[edge(0, End::Free, 100); 5], [edge(1, End::Taken, 1); 5]].concat();
+        assert_eq!(best_seat(edges.iter().chain([&edge(2, End::Free, 2)])), Some(2));
+        assert_eq!(best_seat(edges.iter().chain([&edge(2, End::Free, 100)])), Some(0));
+    }
+}
