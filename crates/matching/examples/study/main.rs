@@ -7,6 +7,7 @@
 
 mod graphs;
 mod grid;
+mod uncompressed;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -15,10 +16,15 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use grid::{Job, TimedGrid};
 use roundhouse_matching::{Matching, Summary};
-use roundhouse_model::{Grid, Op, Update};
+use roundhouse_model::{Coin, Grid, Op, Update};
 use roundhouse_rounds::Setup;
 use roundhouse_workload::Workload;
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
+
+use uncompressed::Progress;
+
+/// A job that breaks less of the matching is no storm.
+const COMPARED_SHARE_MIN: f64 = 0.015;
 
 #[derive(Parser)]
 struct Flags {
@@ -56,6 +62,9 @@ struct Flags {
     /// In place of a stream, run great batches of up to this many updates, which take pairs away and bring them back.
     #[arg(long)]
     gauntlet: Option<usize>,
+    /// Also repair every storm by uncompressed propose and accept, and print how the two did.
+    #[arg(long)]
+    compare: bool,
     /// Print a line for every job.
     #[arg(long)]
     trace: bool,
@@ -87,6 +96,9 @@ impl Study {
         let Job { outcome, exchanges, sent_bytes, busy, slowest, changes } = self.grid.run(&updates);
         let summary = Summary::decode(&outcome.summary).context("no summary")?;
         self.graph.extend(updates.iter().copied());
+        if self.flags.compare {
+            self.compare(summary.size, exchanges);
+        }
         let mut unforced = 0;
         let mut last: HashMap<u64, Option<u64>> = changes.iter().map(|change| (change.key.id, change.new)).collect();
         last.retain(|&left, new| self.pairs.right_of(left) != *new);
@@ -114,6 +126,23 @@ impl Study {
         self.rows.push(Row { summary, exchanges, updates: updates.len(), unforced, busy_s, sent_bytes, cell_bytes });
         self.unfinished = outcome.unfinished;
         Ok(())
+    }
+
+    /// Sets a job's result beside propose and accept, which starts from the same graph and the same pairs.
+    fn compare(&self, size: u64, exchanges: u32) {
+        let spared: Vec<_> =
+            self.graph.edges().filter(|&(left, right)| self.pairs.right_of(left) == Some(right)).collect();
+        let broken = 1.0 - spared.len() as f64 / self.pairs.size().max(1) as f64;
+        if self.pairs.size() == 0 || broken < COMPARED_SHARE_MIN {
+            return;
+        }
+        let maximum = Indexed::new(self.graph.edges()).maximum() as f64;
+        print!("  {:3.0}% broken  compressed: {exchanges} exchanges, {:.3}", 100.0 * broken, size as f64 / maximum);
+        let progress = uncompressed::repair(self.graph.edges(), &spared, Coin::new(self.flags.seed));
+        for (goal, Progress { exchanges, size }) in ["to the bound", "to maximal"].into_iter().zip(progress) {
+            print!("  {goal}: {exchanges} exchanges, {:.3}", size as f64 / maximum);
+        }
+        println!();
     }
 
     fn rest(&mut self) -> Result<()> {
