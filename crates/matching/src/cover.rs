@@ -16,18 +16,26 @@ const REMEMBERED_BYTES: usize = 18;
 /// A vertex with a lower weight than this has options of its own, and is not just one of many around a hub.
 const WEIGHT_MAX: f32 = 0.5;
 
-/// This cell's shares of two covers that have the matched vertices of `side`. It uses up to `scratch_bytes`.
-///
-/// A free vertex that several cells take counts in each. So the second cover takes the cheap ones whole, at their homes,
-/// as all the cells of a line know the same price. It is the smaller unless the prices are stale.
-pub fn one_sided(store: &Store, side: Side, scratch_bytes: usize) -> [u64; 2] {
+/// A cell's shares of two covers that have the matched vertices of one side. Both are 0 until they have been counted.
+#[derive(Clone, Copy, Default)]
+pub struct OneSided {
+    /// The rest is what each cell takes for its own edges, so a free vertex may count several times.
+    pub paired: u64,
+    /// This one takes the cheap free vertices whole, at their homes, as all the cells of a line know the same price. It
+    /// is the smaller unless the prices are stale.
+    pub cheap: u64,
+}
+
+/// Counts this cell's shares for `side`, in up to `scratch_bytes`.
+pub fn one_sided(store: &Store, side: Side, scratch_bytes: usize) -> OneSided {
     let table = &store.sides[side].table;
     let is_cheap = |slot| table.prices(slot).own.is_known() && table.prices(slot).own.weight() < WEIGHT_MAX;
     let unmatched = || (0..table.slots()).filter(|&slot| !table.state(slot).is_matched());
     let [cheap, dear] = [true, false]
         .map(|cheap| of_edges(store, side, unmatched().filter(|&slot| is_cheap(slot) == cheap), scratch_bytes));
     let cheap_at_home = unmatched().filter(|&slot| table.state(slot).is_home() && is_cheap(slot)).count() as u64;
-    [cheap, cheap_at_home].map(|cheap| store.pairs.count + store.broken_count() + cheap + dear)
+    let common = store.pairs.count + store.broken_count() + dear;
+    OneSided { paired: common + cheap, cheap: common + cheap_at_home }
 }
 
 /// The size of a cover of the edges that this cell has at `slots`.

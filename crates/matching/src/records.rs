@@ -53,32 +53,32 @@ records! {
     15 => Reached { vertex: u64, colour: Colour }
 
     /// To the owner of the vertex's pair: a hole of this `price` would take the vertex.
-    20 => Approach { vertex: u64, notes: u8, price: Price }
+    16 => Approach { vertex: u64, notes: u8, price: Price }
     /// A walk has come to this matched vertex.
-    16 => Joined { vertex: u64, tag: u8 }
+    17 => Joined { vertex: u64, tag: u8 }
     /// To a home: the weights of the vertex's neighbours in the sender add up to the `f32` with these high bits.
-    17 => Share { vertex: u64, sum_bits: u16 }
+    18 => Share { vertex: u64, sum_bits: u16 }
     /// From a home: the vertex's new price.
-    18 => Priced { vertex: u64, price: Price }
+    19 => Priced { vertex: u64, price: Price }
     /// From the owner of the vertex's pair: its mate's price.
-    19 => MatePriced { vertex: u64, price: Price }
+    20 => MatePriced { vertex: u64, price: Price }
     /// To a home: some of the sender's [`Share`]s did not fit, so its sums would be too small.
-    29 => SharesLost { unused: u8 }
+    21 => SharesLost { unused: u8 }
 
     /// What the sender says of the free vertex with this print: a part of its weight, or a bid for it.
-    30 => Note { print: u32, score: u8 }
+    22 => Note { print: u32, score: u8 }
     /// To the line that the sender's bids are for: it expects to win about this many.
-    34 => Expected { guests: u32 }
+    23 => Expected { guests: u32 }
     /// How many hosts that line has.
-    35 => Hosts { count: u8 }
+    24 => Hosts { count: u8 }
     /// From a host to the cell that has this edge: it is to be a pair.
-    36 => Granted { left: u64, right: u64 }
+    25 => Granted { left: u64, right: u64 }
     /// To a host: a free chooser, which has edges to the next so many of the [`Visited`].
-    31 => Visitor { vertex: u64, edges: u8 }
+    26 => Visitor { vertex: u64, edges: u8 }
     /// A vertex of the host's own line.
-    32 => Visited { vertex: u64 }
+    27 => Visited { vertex: u64 }
     /// A pair, on its way to the solver of a whole graph. The edges go as [`Visitor`]s and [`Visited`].
-    33 => Couple { left: u64, right: u64 }
+    28 => Couple { left: u64, right: u64 }
 }
 
 /// Why an edge is gathered.

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use roundhouse_model::{CellId, Coin, Round, Update};
 use roundhouse_rounds::{Cell, Format, Loader, Moment, Saver, Step, View};
 
+use crate::cover::OneSided;
 use crate::forecast::Weather;
 use crate::homes::{self, Lookups};
 use crate::mail::{Inbox, Outbox};
@@ -39,7 +40,7 @@ struct Job {
     flipped: u64,
     undone: u64,
     /// This cell's shares of the one-sided covers. A job changes no edge, so they hold until it ends.
-    covers: [[u64; 2]; 2],
+    covers: [OneSided; 2],
     lookups: Lookups,
     /// What one step of a storm leaves for the next.
     notes: Notes,

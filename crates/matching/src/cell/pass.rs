@@ -7,7 +7,7 @@ use crate::gather::{self, Seating, Sent};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::schedule::{Schedule, Stage};
-use crate::solver::{Solved, Thrift, solve};
+use crate::solver::{Solved, Solver, Tariff};
 use crate::tally::Tally;
 use crate::{cover, news};
 
@@ -41,8 +41,9 @@ impl MatchingCell {
             }
             Stage::Relay => gather::relay(&seating, grid.edges, line_bytes, inbox, outbox),
             Stage::Solve => {
-                let thrift = if self.agreed.agenda.is_backlog { Thrift::BACKLOG } else { Thrift::STREAM };
-                solved = solve(&self.store.layout, &seating, (grid.tables, thrift), line_bytes, inbox, outbox);
+                let tariff = if self.agreed.agenda.is_backlog { Tariff::BACKLOG } else { Tariff::STREAM };
+                let (layout, seating) = (&self.store.layout, &seating);
+                solved = Solver { layout, seating, tables: grid.tables, tariff, line_bytes }.solve(inbox, outbox);
                 self.job.flipped += solved.flipped;
                 self.job.undone += solved.undone;
             }

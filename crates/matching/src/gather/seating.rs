@@ -27,7 +27,7 @@ impl Harvest {
     pub fn over(layout: &Layout, solvers: u32) -> Self {
         let solvers = solvers.clamp(1, COLOURS);
         let slices = solvers.div_ceil(layout.grid.cell_count() as u32);
-        let tables = solvers.div_ceil(slices).div_ceil(layout.grid.rows.max(layout.grid.columns).into());
+        let tables = solvers.div_ceil(slices).div_ceil(layout.long_line_len() as u32);
         Self { slice: 0, slices, tables, seats: solvers.div_ceil(slices * tables) }
     }
 

@@ -15,6 +15,7 @@ const PHASES_PER_SHORT: u32 = 8;
 /// So many choosers in a row take their turn together, as their edges lie together in memory.
 const CHOOSERS_PER_TURN: u32 = 8;
 
+/// What the phases have found.
 pub struct Augmented {
     /// Each chooser's new mate.
     pub mates: Vec<u32>,
@@ -49,13 +50,8 @@ struct Phases<'a> {
     pairs_max: u32,
 }
 
-/// Enlarges the subgraph's matching, in up to `phases_max` phases.
-pub fn augment(graph: &Subgraph, phases_max: usize) -> Augmented {
-    augment_from(graph, Mates::of(graph), phases_max)
-}
-
-/// The same for a matching that has already been enlarged.
-pub fn augment_from(graph: &Subgraph, mates: Mates, phases_max: usize) -> Augmented {
+/// Enlarges `mates`, a matching of the subgraph, in up to `phases_max` phases.
+pub fn augment(graph: &Subgraph, mates: Mates, phases_max: usize) -> Augmented {
     let choosers = mates.of_choosers.len();
     let mut queue = Vec::with_capacity(choosers);
     queue.extend((0..choosers as u32).filter(|&chooser| mates.of_choosers[chooser as usize] == NONE));

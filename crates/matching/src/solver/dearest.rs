@@ -16,14 +16,14 @@ const SLACK: u32 = 16;
 
 /// How a solver trades the pairs that it undoes against the vertices that it leaves free.
 #[derive(Clone, Copy)]
-pub struct Thrift {
+pub struct Tariff {
     /// What undoing a pair costs, in the steps of a price.
     undoing_cost: u32,
     /// How many times over a pass hands the costs on. Each time reaches one pair further at least.
     sweeps: u32,
 }
 
-impl Thrift {
+impl Tariff {
     /// For what a stream breaks, where churn counts.
     pub const STREAM: Self = Self { undoing_cost: 24, sweeps: 2 };
     /// For a backlog. Short paths between cheap ends would only leave the rest to longer ones.
@@ -33,14 +33,14 @@ impl Thrift {
 struct Pass<'a> {
     graph: &'a Subgraph,
     mates: &'a mut Mates,
-    thrift: Thrift,
+    tariff: Tariff,
     /// The cheapest way from each matched chooser to a free vertex; [`NONE`] if there is none, or the pass has been there.
     costs: Vec<u32>,
 }
 
 /// Flips the cheapest paths.
-pub fn flip_dearest(graph: &Subgraph, mates: &mut Mates, thrift: Thrift) {
-    let mut pass = Pass { graph, costs: vec![NONE; mates.of_choosers.len()], mates, thrift };
+pub fn flip_dearest(graph: &Subgraph, mates: &mut Mates, tariff: Tariff) {
+    let mut pass = Pass { graph, costs: vec![NONE; mates.of_choosers.len()], mates, tariff };
     for _ in 0..PASSES {
         pass.work_out_costs();
         let roots = pass.ranked_roots();
@@ -59,14 +59,14 @@ impl Pass<'_> {
     fn cheapest(&self, chooser: u32) -> (u32, u32) {
         let cost = |chosen: u32| match self.mates.of_chosen[chosen as usize] {
             NONE => self.graph.chosen.plenty[chosen as usize].into(),
-            next => self.costs[next as usize].saturating_add(self.thrift.undoing_cost),
+            next => self.costs[next as usize].saturating_add(self.tariff.undoing_cost),
         };
         self.graph.neighbours(chooser).iter().map(|&chosen| (cost(chosen), chosen)).min().unwrap_or((NONE, NONE))
     }
 
     fn work_out_costs(&mut self) {
         self.costs.fill(NONE);
-        for _ in 0..self.thrift.sweeps {
+        for _ in 0..self.tariff.sweeps {
             for chooser in (0..self.costs.len()).filter(|&chooser| self.mates.of_choosers[chooser] != NONE) {
                 self.costs[chooser] = self.cheapest(chooser as u32).0;
             }
@@ -92,7 +92,7 @@ impl Pass<'_> {
             if next != NONE && pairs_max == 0 {
                 break;
             }
-            if next == NONE || self.descend(next, cost_max - self.thrift.undoing_cost, pairs_max - 1) {
+            if next == NONE || self.descend(next, cost_max - self.tariff.undoing_cost, pairs_max - 1) {
                 self.mates.pair(chooser, chosen);
                 return true;
             }

@@ -5,154 +5,49 @@
 
 mod augment;
 mod dearest;
+mod flips;
 mod subgraph;
 
-pub use augment::augment;
-use augment::{Augmented, Mates, PATH_PAIRS_MAX, PHASES_MAX, augment_from};
-pub use dearest::Thrift;
-use dearest::flip_dearest;
+pub use augment::{Mates, PHASES_MAX, augment};
+pub use dearest::Tariff;
+pub use flips::{NewsRoom, Solved, flip_paths, send_across};
 pub use subgraph::{NONE, Numbering, Part, Subgraph};
 
 use crate::budget::news_bytes;
 use crate::gather::{Extra, Seating};
 use crate::layout::{Layout, Side};
 use crate::mail::{Inbox, Outbox};
-use crate::records::{ToPair, ToUnpair};
-use crate::store::Digested;
-use crate::word::Word;
 
-/// What one solver has done.
-#[derive(Default)]
-pub struct Solved {
-    /// The change in the pairs.
-    pub gain: Digested,
-    /// How many of its paths undid a pair.
-    pub flipped: u64,
-    /// How many pairs they undid.
-    pub undone: u64,
-    /// How many edges it had, if the matching will be a maximum one of them. Otherwise 0.
-    pub solved_edges: u64,
+/// What a solver must know of its pass.
+pub struct Solver<'a> {
+    pub layout: &'a Layout,
+    pub seating: &'a Seating,
+    /// How many tables of solvers are at work.
+    pub tables: u64,
+    pub tariff: Tariff,
+    pub line_bytes: usize,
 }
 
-/// How many more changes one solver may make in each line of the grid.
-pub struct NewsRoom {
-    layout: Layout,
-    records: [[isize; 32]; 2],
-}
-
-impl NewsRoom {
-    /// Room for so many `bytes` of news in every row, and in every column.
-    pub fn new(layout: Layout, bytes: [usize; 2]) -> Self {
-        Self { layout, records: bytes.map(|bytes| [(bytes / ToPair::BYTES) as isize; 32]) }
-    }
-
-    /// Takes the room for all of a path's edges, or none, and says which.
-    fn take(&mut self, path: &[[u64; 2]]) -> bool {
-        let fits = self.charge(path, 1);
-        if !fits {
-            self.charge(path, -1);
+impl Solver<'_> {
+    /// Solves the subgraph in `inbox`, and sends the changes across to their lines.
+    pub fn solve(&self, inbox: &Inbox, outbox: &mut Outbox) -> Solved {
+        let &Seating { chooser, extra, coin, .. } = self.seating;
+        let graph = Subgraph::gathered(inbox, chooser.other(), coin);
+        let mut mates = Mates::of(&graph);
+        if matches!(extra, Extra::Party(_) | Extra::Forest(_)) {
+            dearest::flip_dearest(&graph, &mut mates, self.tariff);
         }
-        fits
+        let send = |ids, paired| send_across(self.layout, ids, paired, outbox);
+        flip_paths(&graph, chooser, augment(&graph, mates, PHASES_MAX), self.news_room(), send)
     }
 
-    fn charge(&mut self, path: &[[u64; 2]], records: isize) -> bool {
-        let ends = path.iter().flat_map(|ids| Side::BOTH.map(|side| (side, self.layout.line(side, ids[side]))));
-        ends.fold(true, |fits, (side, line)| {
-            self.records[side][usize::from(line)] -= records;
-            fits && self.records[side][usize::from(line)] >= 0
-        })
+    /// All solvers together must keep each line's news within its cap.
+    fn news_room(&self) -> NewsRoom {
+        let solvers = self.seating.seats_max as usize * self.tables.max(1) as usize;
+        let channel_bytes = |side: Side| self.line_bytes / self.layout.line_len(side.other());
+        NewsRoom::new(
+            *self.layout,
+            Side::BOTH.map(|side| channel_bytes(side).min(news_bytes(self.line_bytes) / solvers)),
+        )
     }
-}
-
-/// Solves the subgraph in `inbox`, and sends the changes across to their lines.
-pub fn solve(
-    layout: &Layout,
-    seating: &Seating,
-    (tables, thrift): (u64, Thrift),
-    line_bytes: usize,
-    inbox: &Inbox,
-    outbox: &mut Outbox,
-) -> Solved {
-    let graph = Subgraph::gathered(inbox, seating.chooser.other(), seating.coin);
-    // All solvers together must keep each line's news within its cap.
-    let share_bytes = news_bytes(line_bytes) / (seating.seats_max as usize * tables.max(1) as usize);
-    let quota = |side: Side| share_bytes.min(line_bytes / layout.line_len(side.other()));
-    let room = NewsRoom::new(*layout, Side::BOTH.map(quota));
-    let mut mates = Mates::of(&graph);
-    if matches!(seating.extra, Extra::Party(_) | Extra::Forest(_)) {
-        flip_dearest(&graph, &mut mates, thrift);
-    }
-    let augmented = augment_from(&graph, mates, PHASES_MAX);
-    flip_difference(&graph, seating.chooser, augmented, room, |ids, paired| send_across(layout, ids, paired, outbox))
-}
-
-/// Sends the news that an edge has become a pair, or has ceased to be one, to a cell in each of its ends' lines.
-pub fn send_across(layout: &Layout, ids: [u64; 2], paired: bool, outbox: &mut Outbox) {
-    for side in Side::BOTH {
-        let (vertex, mate, line) = (ids[side], ids[side.other()], layout.line(side, ids[side]));
-        if paired {
-            outbox.send(side.other(), line, ToPair { vertex, mate });
-        } else {
-            outbox.send(side.other(), line, ToUnpair { vertex, mate });
-        }
-    }
-}
-
-/// Finds augmenting paths, and calls `flip` with the ends of each of their edges and whether it becomes a pair.
-///
-/// A path is left out whole if any of its lines has no room for more news.
-pub fn flip_paths(
-    graph: &Subgraph,
-    chooser: Side,
-    phases_max: usize,
-    room: NewsRoom,
-    flip: impl FnMut([u64; 2], bool),
-) -> Solved {
-    flip_difference(graph, chooser, augment(graph, phases_max), room, flip)
-}
-
-fn flip_difference(
-    graph: &Subgraph,
-    chooser: Side,
-    augmented: Augmented,
-    mut room: NewsRoom,
-    mut flip: impl FnMut([u64; 2], bool),
-) -> Solved {
-    let (mut solved, mut is_maximum, mut path) = (Solved::default(), augmented.is_maximum, Vec::new());
-    // New pairs that undo nothing go first, since they gain the most for their room.
-    for undoing in [false, true] {
-        for root in (0..graph.choosers.ids.len()).filter(|&root| graph.choosers.mates[root] == NONE) {
-            let is_whole = trace(graph, &augmented.mates, root, chooser, &mut path);
-            if path.is_empty() || (path.len() > 1) != undoing {
-                continue;
-            }
-            if is_whole && room.take(&path) {
-                for (at, &ids) in path.iter().enumerate() {
-                    solved.gain.note(ids, at.is_multiple_of(2));
-                    flip(ids, at.is_multiple_of(2));
-                }
-                solved.flipped += u64::from(undoing);
-                solved.undone += path.len() as u64 / 2;
-            } else {
-                is_maximum = false;
-            }
-        }
-    }
-    Solved { solved_edges: if is_maximum { graph.edge_count() as u64 } else { 0 }, ..solved }
-}
-
-/// Writes the path from `root` as `[left, right]` edges, new and old by turns, and says whether it is short enough.
-fn trace(graph: &Subgraph, new_mates: &[u32], root: usize, side: Side, path: &mut Vec<[u64; 2]>) -> bool {
-    path.clear();
-    let mut chooser = root;
-    while new_mates[chooser] != NONE && path.len() <= 2 * PATH_PAIRS_MAX as usize {
-        let chosen = new_mates[chooser] as usize;
-        path.push(side.arrange(graph.choosers.ids[chooser], graph.chosen.ids[chosen]));
-        if graph.chosen.mates[chosen] == NONE {
-            return true;
-        }
-        chooser = graph.chosen.mates[chosen] as usize;
-        path.push(side.arrange(graph.choosers.ids[chooser], graph.chosen.ids[chosen]));
-    }
-    false
 }

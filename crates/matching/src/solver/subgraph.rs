@@ -5,9 +5,12 @@ use roundhouse_model::Coin;
 use crate::layout::Side;
 use crate::mail::Inbox;
 use crate::records::{End, Role, Sampled, VetoAll, VetoChosen};
-use crate::store::Index;
+use crate::store::{Index, SLOTS_MAX};
 
+/// Stands for no vertex.
 pub const NONE: u32 = u32::MAX;
+/// A vertex's number has as many bits as a slot.
+const NUMBER_BITS: u32 = SLOTS_MAX.count_ones();
 
 /// The vertices of one side.
 pub struct Part {
@@ -52,17 +55,13 @@ impl Numbering {
         self.part.ids.len() as u32
     }
 
-    pub fn is_full(&self) -> bool {
-        self.part.ids.len() == self.len_max
-    }
-
     /// Numbers a new vertex, if there is room.
     pub fn try_add(&mut self, id: u64, mate: u32, plenty: u8) -> Option<u32> {
-        (!self.is_full()).then(|| self.add(id, mate, plenty))
+        (self.part.ids.len() < self.len_max).then(|| self.add(id, mate, plenty))
     }
 
     fn add(&mut self, id: u64, mate: u32, plenty: u8) -> u32 {
-        let number = self.part.ids.len() as u32;
+        let number = self.len();
         self.index.insert(self.coin.toss(id) as u32, number);
         self.part.ids.push(id);
         self.part.mates.push(mate);
@@ -107,16 +106,17 @@ impl Subgraph {
     }
 
     fn of(choosers: Part, chosen: Part, edges: Vec<[u32; 2]>) -> Self {
+        // Edges sort fastest as single numbers: the chooser, then the plenty of the chosen end, then that end.
         let key = |[from, to]: [u32; 2]| {
-            (u64::from(from) << 32) | (u64::from(chosen.plenty[to as usize]) << 24) | u64::from(to)
+            (u64::from(from) << u32::BITS) | (u64::from(chosen.plenty[to as usize]) << NUMBER_BITS) | u64::from(to)
         };
         let mut keys: Vec<u64> = edges.into_iter().map(key).collect();
         keys.sort_unstable();
         keys.dedup();
         let mut starts = vec![0; choosers.ids.len() + 1];
-        keys.iter().for_each(|key| starts[(key >> 32) as usize + 1] += 1);
+        keys.iter().for_each(|key| starts[(key >> u32::BITS) as usize + 1] += 1);
         (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
-        Self { choosers, chosen, starts, ends: keys.iter().map(|&key| key as u32 & 0xff_ffff).collect() }
+        Self { choosers, chosen, starts, ends: keys.iter().map(|&key| key as u32 % (1 << NUMBER_BITS)).collect() }
     }
 
     pub fn edge_count(&self) -> usize {

@@ -6,7 +6,7 @@ use super::Venue;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Granted, Hosts, Visited, Visitor};
-use crate::solver::{NONE, Part, Subgraph, augment};
+use crate::solver::{Mates, NONE, Part, Subgraph, augment};
 use crate::store::Digested;
 use crate::word::Word;
 
@@ -79,7 +79,7 @@ pub fn host(venue: &Venue, spare_bytes: usize, inbox: &Inbox, outbox: &mut Outbo
 
 /// For each chooser, the rank among its edges of the one that it gets, or a higher number.
 fn picks(graph: &Subgraph) -> Vec<u8> {
-    let mates = augment(graph, (LOOKS_MAX / graph.edge_count().max(1)).max(PHASES_MIN)).mates;
+    let mates = augment(graph, Mates::of(graph), (LOOKS_MAX / graph.edge_count().max(1)).max(PHASES_MIN)).mates;
     let rank = |(chooser, &mate)| graph.neighbours(chooser).iter().position(|&end| end == mate);
     (0..).zip(&mates).map(|found| rank(found).map_or(u8::MAX, |rank| rank as u8)).collect()
 }

@@ -10,7 +10,7 @@ use crate::budget::{self, news_bytes};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Couple, Visited, Visitor};
-use crate::solver::{NONE, NewsRoom, Numbering, Solved, Subgraph, flip_paths, send_across};
+use crate::solver::{Mates, NONE, NewsRoom, Numbering, PHASES_MAX, Solved, Subgraph, augment, flip_paths, send_across};
 use crate::store::{Flag, Store};
 use crate::tally::Tally;
 use crate::word::Word;
@@ -94,7 +94,8 @@ pub fn solve(store: &Store, coin: Coin, line_bytes: usize, inbox: &Inbox, outbox
     let quota = |side: Side| news_bytes(line_bytes).min(total_bytes / store.layout.line_len(side.other()));
     let (mut made, mut undone) = (Vec::new(), Vec::new());
     let note = |ids, paired| push_sparingly(if paired { &mut made } else { &mut undone }, ids);
-    let solved = flip_paths(&graph, Side::Left, usize::MAX, NewsRoom::new(store.layout, Side::BOTH.map(quota)), note);
+    let room = NewsRoom::new(store.layout, Side::BOTH.map(quota));
+    let solved = flip_paths(&graph, Side::Left, augment(&graph, Mates::of(&graph), PHASES_MAX), room, note);
     drop(graph);
     undone.into_iter().for_each(|ids| send_across(&store.layout, ids, false, outbox));
     made.into_iter().for_each(|ids| send_across(&store.layout, ids, true, outbox));
