@@ -26,6 +26,7 @@
 //! # std::io::Result::Ok(())
 //! ```
 
+mod buffered;
 pub mod checkpoint;
 mod history;
 mod outbox;

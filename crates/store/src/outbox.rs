@@ -5,16 +5,17 @@
 //! dropped whole. The log bounds the total, by refusing writes when the stable checkpoint falls too far behind.
 
 use std::collections::VecDeque;
-use std::io::{self, BufWriter, Write};
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_host::{Disk, File, FileWriter};
+use roundhouse_host::Disk;
 use roundhouse_model::Batch;
 use roundhouse_protocol::{Letter, Resent, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::buffered::Buffered;
 use crate::damaged;
 
 /// Only one record in this many is indexed, so that memory hardly grows while checkpoints are held up.
@@ -38,7 +39,7 @@ struct Index {
 }
 
 struct Segment {
-    file: Arc<dyn File>,
+    file: Arc<Buffered>,
     marks: Vec<(Stamp, u64)>,
     records: u64,
     end: u64,
@@ -79,18 +80,26 @@ impl Outbox {
         let head_bytes = postcard::to_stdvec(&head).expect("a head is plain data");
         let record_bytes = PREFIX_BYTES + head_bytes.len() as u64 + u64::from(head.bodies_bytes);
 
-        let open = self.index.lock().open_file();
-        let file = open.clone().map_or_else(|| self.disk.scratch(), Ok)?;
-        let mut out = BufWriter::with_capacity(record_bytes.min(64 << 10) as usize + 1, FileWriter(file.clone()));
-        out.write_all(&(head_bytes.len() as u32).to_le_bytes())?;
-        out.write_all(&crc32fast::hash(&head_bytes).to_le_bytes())?;
-        out.write_all(&head_bytes)?;
-        parts.into_iter().try_for_each(|part| out.write_all(part))?;
-        out.flush()?;
+        let (file, is_new) = self.open_file()?;
+        let prefix = u64::from(crc32fast::hash(&head_bytes)) << 32 | head_bytes.len() as u64;
+        [&prefix.to_le_bytes(), &head_bytes[..]].into_iter().chain(parts).try_for_each(|part| file.append(part))?;
 
-        self.index.lock().add(stamp, record_bytes, open.is_none().then_some(file));
+        self.index.lock().add(stamp, record_bytes, is_new.then_some(file));
         let letters = bodies.into_iter().zip(head.slots);
         Ok(letters.map(|(body, slot)| Letter { stamp, checksum: slot.checksum, body }).collect())
+    }
+
+    /// The file to append to, and whether it is a new one.
+    fn open_file(&self) -> io::Result<(Arc<Buffered>, bool)> {
+        let index = self.index.lock();
+        let (last, is_sealed) = (index.segments.back().map(|segment| segment.file.clone()), index.is_sealed);
+        drop(index);
+        match last {
+            Some(last) if !is_sealed => return Ok((last, false)),
+            Some(last) => last.finish()?,
+            None => {}
+        }
+        Ok((Arc::new(Buffered::new(self.disk.scratch()?)), true))
     }
 
     /// Notes that the job just finished has a checkpoint, so that all before it can be dropped together.
@@ -125,14 +134,14 @@ impl Outbox {
         let mut total_bytes = 0;
         for (file, mut unread) in stretches {
             while !unread.is_empty() {
-                let (head, bodies_at) = read_head(&*file, unread.start)?;
+                let (head, bodies_at) = read_head(&file, unread.start)?;
                 unread.start = bodies_at + u64::from(head.bodies_bytes);
                 let Some(slot) = head.slots.get(receiver).filter(|_| head.stamp >= start) else { continue };
                 total_bytes += (slot.shared.len + slot.rest.len) as usize + size_of::<Letter>();
                 if total_bytes > bytes_max && !letters.is_empty() {
                     return Ok(Resent { letters, newest });
                 }
-                let body = read_checked(&*file, bodies_at, &[slot.shared, slot.rest], slot.checksum)?;
+                let body = read_checked(&file, bodies_at, &[slot.shared, slot.rest], slot.checksum)?;
                 letters.push(Letter { stamp: head.stamp, checksum: slot.checksum, body: body.into() });
             }
         }
@@ -140,14 +149,10 @@ impl Outbox {
     }
 }
 
-type Stretch = (Arc<dyn File>, std::ops::Range<u64>);
+type Stretch = (Arc<Buffered>, std::ops::Range<u64>);
 
 impl Index {
-    fn open_file(&self) -> Option<Arc<dyn File>> {
-        self.segments.back().filter(|_| !self.is_sealed).map(|segment| segment.file.clone())
-    }
-
-    fn add(&mut self, stamp: Stamp, record_bytes: u64, new_file: Option<Arc<dyn File>>) {
+    fn add(&mut self, stamp: Stamp, record_bytes: u64, new_file: Option<Arc<Buffered>>) {
         assert!(Some(stamp) > self.newest, "letters are sent in order");
         self.segments.extend(new_file.map(|file| Segment { file, marks: Vec::new(), records: 0, end: 0 }));
         let segment = self.segments.back_mut().expect("a segment is open");
@@ -206,7 +211,7 @@ fn common_bytes(one: &[u8], other: &[u8]) -> u32 {
 }
 
 /// The head of the record at `offset`, and where its bodies start.
-fn read_head(file: &dyn File, offset: u64) -> io::Result<(Head, u64)> {
+fn read_head(file: &Buffered, offset: u64) -> io::Result<(Head, u64)> {
     let mut prefix = [0; PREFIX_BYTES as usize];
     file.read_at(offset, &mut prefix)?;
     let prefix = u64::from_le_bytes(prefix);
@@ -217,7 +222,7 @@ fn read_head(file: &dyn File, offset: u64) -> io::Result<(Head, u64)> {
 }
 
 /// The bytes of `spans`, which count from `base`, one after another.
-fn read_checked(file: &dyn File, base: u64, spans: &[Span], checksum: u32) -> io::Result<Vec<u8>> {
+fn read_checked(file: &Buffered, base: u64, spans: &[Span], checksum: u32) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; spans.iter().map(|span| span.len as usize).sum()];
     let mut unfilled = &mut bytes[..];
     for span in spans {
@@ -270,11 +275,11 @@ mod tests {
             outbox.append(STAMP, vec![body(1, PIECE_BYTES, b""), body(1, PIECE_BYTES, b"a letter")]).unwrap();
             prop_assert_eq!(outbox.read(1, STAMP, usize::MAX).unwrap().letters.len(), 1);
             {
-                let file = &mut outbox.index.lock().segments[0].file;
-                let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
+                let Segment { file, end, .. } = &mut outbox.index.lock().segments[0];
+                let mut bytes = vec![0; *end as usize];
                 file.read_at(0, &mut bytes).unwrap();
                 *place.get_mut(&mut bytes) ^= flip;
-                *file = disk.scratch().unwrap();
+                *file = Arc::new(Buffered::new(disk.scratch().unwrap()));
                 file.append(&bytes).unwrap();
             }
             prop_assert!(outbox.read(1, STAMP, usize::MAX).is_err());
