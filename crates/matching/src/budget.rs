@@ -45,6 +45,9 @@ const LINE_BYTES_MIN: u64 = 4096;
 /// What a cell may always send to one peer. A solver's share of the news is 1.5 / 32 of this, and must hold a pair.
 const CHANNEL_BYTES_MIN: u64 = 512;
 
+/// The most that a light job may allow for the asks that it has not yet counted home by home.
+pub const UNCOUNTED_BYTES_MAX: u64 = 64 << 10;
+
 /// What a cell stores.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Contents {

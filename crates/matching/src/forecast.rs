@@ -107,6 +107,11 @@ impl Forecast {
         }
     }
 
+    /// Whether a gather could take far more than is waiting for one after the job that ends with this tally.
+    pub fn has_room_for_more(&self, closing: &Tally) -> bool {
+        (closing.dirty + closing.broken) * EDGES_PER_FREED <= self.table_edges(self.line_bytes_before)
+    }
+
     fn is_calm(&self, &Tally { broken, inserted, dirty, .. }: &Tally) -> bool {
         // A new vertex may be dirty in every cell of its line.
         let newcomers = inserted.min(dirty / self.layout.long_line_len() as u64);

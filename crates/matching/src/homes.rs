@@ -123,13 +123,16 @@ fn hear_gone(vertices: &mut Vertices, slot: Option<Slot>, _: Gone) {
 }
 
 /// Tells each home how many asks it can expect. The log forgets a request's reservation when its job ends, so the
-/// homes must claim that room themselves.
-pub fn declare_asks(store: &Store, outbox: &mut Outbox) {
+/// homes must claim that room themselves. Returns the most for one home.
+pub fn declare_asks(store: &Store, outbox: &mut Outbox) -> u64 {
+    let mut asks_max = 0;
     for side in Side::BOTH {
         for (home, asks) in (0 as Position..).zip(waiting_asks(store, side)).filter(|&(_, asks)| asks > 0) {
             outbox.send(side, home, Owed { asks });
+            asks_max = asks_max.max(asks.into());
         }
     }
+    asks_max
 }
 
 /// How many asks each home in the line of `side` is still to be sent.

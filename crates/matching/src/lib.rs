@@ -1,4 +1,4 @@
-//! A near-maximum bipartite matching, kept current in four or five exchanges a batch.
+//! A near-maximum bipartite matching, kept current in two to five exchanges a batch.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -36,6 +36,7 @@
 //! `schedule`, `verdict`):
 //!
 //! - In a steady stream the first two exchanges are one, and the vertices that a job frees are gathered by the next.
+//! - While such a stream has left little missing, several small jobs share one gather. The others end after two.
 //! - With nothing to gather, a job ends after three.
 //! - When more is free than a gather can carry, each free vertex of one side takes its best edges to the line
 //!   where they are worth most, and each line solves for itself. That takes six (`storm`).

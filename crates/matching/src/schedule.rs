@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! step     0        1        2        3        4        5         6
+//! light    Sample   Relay    end
 //! flowing  Sample   Relay    Solve    Scatter  end
 //! usual    Open     Sample   Relay    Solve    Scatter  end
 //! storm    Open     Weigh    Bid      Visit    Host     Announce  end
@@ -17,6 +18,9 @@
 //! as calm as that needs. But step 1 knows the row's tally, and a row that looks rough samples again instead of
 //! relaying, or weighs. So a wrong guess costs no exchange. Whatever is on its way for the other course is dropped,
 //! which a solver never minds.
+//!
+//! While the search saves up for a party, a flowing job is *light*. Its sample is empty, so if it turns out calm it ends
+//! at step 2, and a later job gathers for it.
 
 use roundhouse_model::Grid;
 

@@ -60,6 +60,8 @@ tally! {
     unannounced by max,
     /// New vertices whose homes are still to be asked about them.
     unasked by wrapping_add,
+    /// In a job's first step, the most that one cell has to ask of one home. Later the homes count the room for that.
+    asks_max by max,
     /// Vertices that may have residual edges.
     dirty by wrapping_add,
     /// Edges that this step sent towards solvers.
@@ -74,6 +76,8 @@ tally! {
     chores by wrapping_add,
     /// The most that a cell needs for its records and edges.
     stored_bytes by max,
+    /// The most that the job's inserts are sure to have reserved in one cell.
+    reserved_bytes by max,
     /// The most that one has needed for them in this job.
     peak_bytes by max,
 

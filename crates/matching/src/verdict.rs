@@ -4,6 +4,7 @@ use roundhouse_model::Coin;
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
+use crate::budget::UNCOUNTED_BYTES_MAX;
 use crate::forecast::Forecast;
 use crate::gather::{Extra, Seating};
 use crate::search::{Agenda, Standing};
@@ -23,6 +24,8 @@ pub struct Agreed {
     pub edges: u64,
     pub pairs: u64,
     upper_bound: u64,
+    /// The room that was claimed for the records and edges of the fullest cell.
+    stored_bytes: u64,
     pub agenda: Agenda,
     /// How many more of the stream's last few jobs were calm than not.
     flowing: u64,
@@ -64,6 +67,16 @@ impl Agreed {
         grid.sampled + grid.chores + grid.broken == 0 && self.agenda.is_idle()
     }
 
+    /// Whether a light job may end on the tally of its first step.
+    ///
+    /// No ask may be still to go out. And the room that it will claim for those that have, which is a little too much,
+    /// must be within what its inserts have surely reserved.
+    pub fn may_end_lightly(&self, measure: &Matching, grid: &Tally) -> bool {
+        let uncounted_bytes = uncounted_bytes(measure, grid);
+        let is_reserved = grid.stored_bytes + uncounted_bytes <= self.stored_bytes + grid.reserved_bytes;
+        self.agenda.is_light && grid.unasked == 0 && uncounted_bytes <= UNCOUNTED_BYTES_MAX && is_reserved
+    }
+
     /// Ends the job if `grid` shows that its result is whole and provably good. Late is allowed; wrong is not.
     pub fn verdict(&mut self, measure: &Matching, grid: &Tally) -> Option<Outcome> {
         let Tally { edges, graph_digest, pairs: size, matching_digest, .. } = *grid;
@@ -90,18 +103,27 @@ impl Agreed {
         }
         let is_loading = edges > self.edges + (edges / LOADING_JOBS_MAX).max(grid.inserted * 7 / 8);
         self.flowing = self.forecast(measure, 0).flowing_after(self.flowing, grid);
-        let peak_bytes = grid.peak_bytes + measure.budget.working_bytes(self.edges, grid.inserted_max);
+        let uncounted_bytes = uncounted_bytes(measure, grid);
+        self.stored_bytes = grid.stored_bytes + uncounted_bytes;
+        let peak_bytes =
+            grid.peak_bytes + uncounted_bytes + measure.budget.working_bytes(self.edges, grid.inserted_max);
         (self.edges, self.pairs, self.upper_bound) = (edges, size, upper_bound);
         let (gap, line_bytes) = (upper_bound - size, measure.budget.line_bytes(edges, 0) as u64);
-        let standing =
-            Standing { layout: &measure.layout, grid, gap, line_bytes, is_small: self.is_small(), is_loading };
+        let may_wait = self.is_flowing(measure) && self.forecast(measure, 0).has_room_for_more(grid);
+        let (layout, is_small) = (&measure.layout, self.is_small());
+        let standing = Standing { layout, grid, gap, line_bytes, is_small, is_loading, may_wait };
         let is_searching = self.agenda.advance(&standing);
         Some(Outcome {
             summary: Summary { size, upper_bound, edges, graph_digest, matching_digest }.encode(),
-            cell_bytes: grid.stored_bytes + measure.budget.working_bytes(edges, 0),
+            cell_bytes: self.stored_bytes + measure.budget.working_bytes(edges, 0),
             ramp: measure.budget.ramp(edges),
             peak_bytes,
             unfinished: grid.chores > 0 || (gap > 0 && (grid.dirty > 0 || is_searching)),
         })
     }
+}
+
+/// The most that a home can need for the asks that were on their way when `grid` was counted.
+fn uncounted_bytes(Matching { layout, budget, .. }: &Matching, grid: &Tally) -> u64 {
+    budget.records_bytes(grid.asks_max * u64::from(layout.grid.rows + layout.grid.columns - 2))
 }

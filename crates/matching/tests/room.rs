@@ -46,6 +46,8 @@ struct Weighed {
     outcome: Outcome,
     /// What a weighing found just before the last job.
     weighed_bytes: u64,
+    /// How many the last job took.
+    exchanges: Round,
 }
 
 impl Weighed {
@@ -64,6 +66,7 @@ impl Weighed {
             measure,
             batch: Batch(0),
             weighed_bytes: 0,
+            exchanges: Round(0),
         }
     }
 
@@ -88,6 +91,7 @@ impl Weighed {
         while let Some(next) = self.step(Moment { batch: self.batch, round }, &inboxes) {
             (inboxes, round) = (next, round.next());
         }
+        self.exchanges = round;
         let peak_bytes = self.cells.iter().map(|(_, account)| account.peak_bytes as u64).max().unwrap();
         assert!(peak_bytes <= self.outcome.peak_bytes, "a cell took {peak_bytes} bytes in {:?}", self.outcome);
         assert!(peak_bytes.max(self.outcome.cell_bytes) <= self.weighed_bytes, "the weighing found too little");
@@ -194,6 +198,20 @@ fn nor_do_ids_that_were_aimed_at_one_row_or_one_cell() {
         let edges: Vec<_> = aimed(Side::Left, one_row).zip(aimed(Side::Right, one_column)).take(80_000).collect();
         fill_and_drain(grid, &edges);
     }
+}
+
+#[test]
+fn nor_do_light_jobs_which_end_before_homes_have_counted_their_asks() {
+    let (mut grid, edge) = (Weighed::new(3, 3, 6 << 20), |i: u64| (mix(i) % 20_000, mix(!i) % 20_000));
+    grid.run(&each(Update::insert, (0..120_000).map(edge)));
+    grid.rest();
+    let is_light = |&job: &u64| {
+        let edges = |job: u64| (0..1050).map(move |i| edge(120_000 + 1050 * job + i));
+        let newcomers = (0..20).map(|i| ((1 << 32) + 20 * job + i, i));
+        grid.run(&[each(Update::delete, edges(job)), each(Update::insert, edges(job + 1).chain(newcomers))].concat());
+        grid.exchanges == Round(2)
+    };
+    assert!((0..12).filter(is_light).count() >= 4);
 }
 
 #[test]

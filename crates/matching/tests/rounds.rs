@@ -38,6 +38,26 @@ fn a_steady_stream_takes_four_exchanges_and_a_rough_job_in_it_five() {
 }
 
 #[test]
+fn small_jobs_of_a_stream_share_a_gather_and_the_others_take_two_exchanges() {
+    let (mut grid, edge) = (Checked::new(setup(1, (2, 3), 6 << 20)), |i: u64| (mix(i) % 10_000, mix(!i) % 10_000));
+    grid.run(&inserts((0..120_000).map(edge)));
+    grid.rest();
+    let mut exchanges = Vec::new();
+    for job in 0..16 {
+        // The last job but one is rough, where a light one was due.
+        let broken = grid.pairs.iter().skip(job as usize).step_by(if job == 14 { 50 } else { 1000 });
+        let edges = |job: u64| (0..1000).map(move |i| edge(120_000 + 1000 * job + i));
+        let deletes = broken.copied().chain(edges(job)).map(|(left, right)| Update::delete(left, right));
+        let updates: Vec<_> = deletes.chain(inserts(edges(job + 1))).collect();
+        exchanges.push(grid.run(&updates).exchanges);
+        assert!(job >= 14 || grid.quality() >= 0.98, "job {job}: {}", grid.quality());
+    }
+    assert_eq!(exchanges, [5, 5, 2, 2, 2, 4, 4, 2, 2, 2, 4, 4, 2, 2, 5, 4]);
+    grid.rest();
+    assert!(grid.quality() >= 0.999, "{}", grid.quality());
+}
+
+#[test]
 fn p4_holds_when_rows_guess_differently_about_a_job() {
     for shape in [(2, 3), (4, 4), (3, 1)] {
         let mut grid = Checked::new(setup(2, shape, 6 << 20));

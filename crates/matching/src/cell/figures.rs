@@ -1,7 +1,7 @@
 //! What a cell puts in its [tally](crate::tally).
 
 use super::MatchingCell;
-use crate::budget::FREED_BYTES_MAX;
+use crate::budget::{EDGE_BYTES, FREED_BYTES_MAX};
 use crate::layout::Side;
 use crate::search::{forest, surplus};
 use crate::solver::Solved;
@@ -36,12 +36,14 @@ impl MatchingCell {
         let sum = |count: fn(&Vertices) -> u64| store.sides.iter().map(count).sum::<u64>();
         let [lefts, rights] = store.sides.each_ref().map(|side| side.table.census());
         let dirty = sum(|side| side.queues.dirty.count()) + 2 * store.broken_count();
+        // A light job ends on its first tally, when the pairs that it broke may all be on their way.
+        let on_their_way = if job.schedule.exchanges == 0 { job.broken - store.broken_count() } else { 0 };
         Tally {
             edges: store.edges.count,
             graph_digest: store.edges.digest,
             pairs: store.pairs.count,
             matching_digest: store.pairs.digest,
-            cover_by_pairs: 2 * store.pairs.count + dirty,
+            cover_by_pairs: 2 * (store.pairs.count + on_their_way) + dirty,
             cover_by_lefts: lefts.at_home + lefts.unsure,
             cover_by_rights: rights.at_home + rights.unsure,
             cover_by_forest: forest::cover(store),
@@ -56,6 +58,7 @@ impl MatchingCell {
             dirty,
             chores: lefts.unsure + rights.unsure + sum(|side| side.queues.idle.count()) + u64::from(store.is_sparse()),
             stored_bytes: self.stored_bytes(),
+            reserved_bytes: job.inserted * EDGE_BYTES + job.admitted * self.measure.budget.vertex_bytes(),
             peak_bytes: self.peak_bytes(),
             frontier: sum(|side| side.queues.frontier.count()),
             reached: self.forest.reached,

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use roundhouse_model::{CellId, Coin, Round, Update};
 use roundhouse_rounds::{Cell, Format, Loader, Moment, Saver, Step, View};
 
+use crate::budget::UNCOUNTED_BYTES_MAX;
 use crate::cover::OneSided;
 use crate::forecast::Weather;
 use crate::homes::{self, Lookups};
@@ -31,6 +32,8 @@ const FORMAT: Format = *b"match/14";
 struct Job {
     schedule: Schedule,
     inserted: u64,
+    /// The records that its inserts have added here.
+    admitted: u64,
     deleted: u64,
     /// The most that the records and edges took before the first step tidied them.
     applied_bytes: u64,
@@ -81,8 +84,7 @@ impl MatchingCell {
         let mut outbox = self.outbox();
         self.job.lookups.serve(&mut self.store, &inbox, &mut outbox);
 
-        let is_idle = stage == Stage::Solve && self.agreed.has_nothing_under_way(&heard.grid);
-        if (is_idle || self.job.schedule.may_end(&heard.grid))
+        if self.may_end(&heard.grid)
             && let Some(outcome) = self.agreed.verdict(&self.measure, &heard.grid)
         {
             self.job = Job::default();
@@ -92,9 +94,7 @@ impl MatchingCell {
         if stage != Stage::Bid {
             self.announce_backlog(&inbox, &mut outbox);
         }
-        if at.round == Round(0) {
-            homes::declare_asks(&self.store, &mut outbox);
-        }
+        let asks_max = if at.round == Round(0) { homes::declare_asks(&self.store, &mut outbox) } else { 0 };
         let own = if stage.is_stormy() {
             self.storm_step(coin, &inbox, &mut outbox, view)
         } else {
@@ -102,8 +102,16 @@ impl MatchingCell {
         };
         drop(inbox);
         let unasked = self.store.sides.iter().map(|side| side.queues.unasked.count()).sum();
-        heard.pass_on(Tally { unannounced: self.store.broken_count(), unasked, ..own }, &mut outbox);
+        heard.pass_on(Tally { unannounced: self.store.broken_count(), unasked, asks_max, ..own }, &mut outbox);
         Step::Send(outbox.finish(self.store.here))
+    }
+
+    /// Whether the job ends at this step if its bound is proved.
+    fn may_end(&self, grid: &Tally) -> bool {
+        let Schedule { stage, exchanges, .. } = self.job.schedule;
+        let is_light = || exchanges == 2 && self.agreed.may_end_lightly(&self.measure, grid);
+        (stage == Stage::Solve && (self.agreed.has_nothing_under_way(grid) || is_light()))
+            || self.job.schedule.may_end(grid)
     }
 
     /// Finds out what this step is for.
@@ -146,7 +154,9 @@ impl MatchingCell {
 
 impl Cell for MatchingCell {
     fn apply(&mut self, updates: &[Update]) {
-        let (edges, inserted) = (self.store.edges.count, self.store.apply(updates));
+        let (edges, records) = (self.store.edges.count, self.store.records());
+        let inserted = self.store.apply(updates);
+        self.job.admitted += self.store.records() - records;
         self.job.inserted += inserted;
         self.job.deleted += edges + inserted - self.store.edges.count;
     }
@@ -154,7 +164,8 @@ impl Cell for MatchingCell {
     fn weigh(&self) -> Bytes {
         let asks = Side::BOTH.map(|side| homes::waiting_asks(&self.store, side));
         let (edges, inserted) = (self.agreed.edges, self.job.inserted);
-        Weight { edges, inserted, stored_bytes: self.peak_bytes(), asks }.encode()
+        let stored_bytes = self.peak_bytes() + if self.agreed.agenda.is_light { UNCOUNTED_BYTES_MAX } else { 0 };
+        Weight { edges, inserted, stored_bytes, asks }.encode()
     }
 
     fn step(&mut self, mut at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {

@@ -29,6 +29,7 @@ impl MatchingCell {
         let (mut sent, mut solved, line_bytes) = (Sent::default(), Solved::default(), self.line_bytes());
         let seating: Seating = self.agreed.seating(&self.measure, coin, pass);
         match stage {
+            Stage::Sample if self.agreed.agenda.is_light && self.job.schedule.exchanges == 0 => {}
             Stage::Sample => {
                 if pass > 0 {
                     self.job.covers = Side::BOTH.map(|side| cover::one_sided(&self.store, side, line_bytes));

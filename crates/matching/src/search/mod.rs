@@ -54,6 +54,8 @@ pub struct Standing<'a> {
     pub is_small: bool,
     /// Whether it grows so fast that what a search learns is soon out of date.
     pub is_loading: bool,
+    /// Whether a stream is flowing, and what it has freed could wait for a later job's gather.
+    pub may_wait: bool,
 }
 
 impl Standing<'_> {
@@ -85,6 +87,8 @@ pub struct Agenda {
     pricing: Pricing,
     /// Whether the solvers should mend a backlog, and so not mind how many pairs they undo.
     pub is_backlog: bool,
+    /// Whether the job gathers and searches nothing, as the next party is being saved up for.
+    pub is_light: bool,
 }
 
 impl Agenda {
@@ -94,6 +98,11 @@ impl Agenda {
         let wants_forest = self.pace.advance(standing);
         let wants_prices = self.pricing.advance(standing);
         let wants_party = self.parties.advance(standing, self.pace.harvest().is_some(), self.pricing.is_learning());
+        self.is_light =
+            standing.may_wait && self.parties.is_saving() && self.pace.is_resting() && !self.pricing.is_learning();
+        if self.is_light {
+            self.pricing.put_off();
+        }
         wants_forest || wants_prices || wants_party
     }
 

@@ -164,8 +164,8 @@ mod tests {
     fn forests(gap: u64, broken: u64, gain: u64) -> (usize, bool) {
         let (layout, mut pace, mut is_resting) = (Layout::new(1, Grid::new(12, 12)), Pace::default(), false);
         let grid = Tally { pairs: PAIRS, broken, hits: 1, forest_work: WORK, flipped: gain, ..Tally::default() };
-        let standing =
-            Standing { layout: &layout, grid: &grid, gap, line_bytes: 1 << 20, is_small: false, is_loading: false };
+        let (line_bytes, [is_small, is_loading, may_wait]) = (1 << 20, [false; 3]);
+        let standing = Standing { layout: &layout, grid: &grid, gap, line_bytes, is_small, is_loading, may_wait };
         let plants = |_: &u32| {
             is_resting = !pace.advance(&standing);
             pace.planting().is_some()

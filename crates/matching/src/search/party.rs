@@ -31,11 +31,15 @@ const BACKLOG_STINTS: u64 = 2;
 const PAIRS_PER_UNDONE: u64 = 220;
 /// Its parties walk for a third job once the last one's paths undid so many pairs each.
 const LONG_PATH_PAIRS: u64 = 6;
-/// Walks meet as the square of their number. So small jobs save up for one guest in so many pairs, or for so many jobs.
-const PAIRS_PER_GUEST: u64 = 25;
-const SAVING_JOBS_MAX: u64 = 8;
-/// Or until one pair in this many is waiting to be mended.
-const PAIRS_PER_WAITING: u64 = 200;
+/// While little is missing, a job allows no more guests than this for each pair that it puts at stake, or so many in all.
+///
+/// So a stream's cost follows its updates, and not what a load happened to leave.
+const GUESTS_PER_UPSET_MAX: u64 = 6;
+const GUESTS_PER_JOB: u64 = 2048;
+/// Walks meet as the square of their number. So while little is missing, small jobs save up for a party: for so many
+/// jobs, or as long as under one pair in this many would be waiting to be mended.
+const SAVING_JOBS_MAX: u64 = 12;
+const PAIRS_PER_WAITING: u64 = 100;
 /// Without updates, parties stop once they gain less than one pair in this many.
 const PAIRS_PER_LEAST_GAIN: u64 = 2000;
 
@@ -119,16 +123,19 @@ impl Parties {
         self.walking.filter(|_| !self.is_paused)
     }
 
+    /// Whether no party is under way, and the next job only adds to the savings for one.
+    pub fn is_saving(&self) -> bool {
+        self.savings.jobs > 0 && self.walking.is_none() && self.gathered.is_none()
+    }
+
     /// Moves on at the end of a job, and says whether there is work for another.
     ///
     /// A party `must_wait` while a forest has the solvers. What one gains says little while prices are being learnt.
     pub fn advance(&mut self, standing: &Standing, must_wait: bool, is_learning: bool) -> bool {
-        let &Standing { grid, gap, .. } = standing;
+        let (grid, upset) = (standing.grid, standing.upset());
         self.savings.jobs += 1;
-        self.savings.upset += standing.upset();
-        let (stint, tolerated) =
-            (gap.saturating_mul(gap).div_ceil(grid.pairs / PAIRS_PER_STINT + 1), standing.tolerated());
-        self.savings.guests += if gap < tolerated { (stint * gap).div_ceil(tolerated) } else { stint };
+        self.savings.upset += upset;
+        self.savings.guests += allowance(standing);
         if let Some(Party { guests_max, .. }) = self.gathered.take() {
             self.last = Yield { guests_max, gain: grid.flipped, undone: grid.undone };
         }
@@ -137,9 +144,8 @@ impl Parties {
             party.walked >= party.jobs && !must_wait
         });
         self.is_paused = must_wait;
-        let Savings { jobs, upset, guests } = self.savings;
-        let is_little = guests < grid.pairs / PAIRS_PER_GUEST && upset < grid.pairs / PAIRS_PER_WAITING;
-        let is_saving = standing.upset() > 0 && jobs < SAVING_JOBS_MAX && is_little;
+        let is_little = standing.is_tolerated() && self.savings.upset + upset < grid.pairs / PAIRS_PER_WAITING;
+        let is_saving = upset > 0 && self.savings.jobs < SAVING_JOBS_MAX && is_little;
         if self.walking.is_none() && !is_saving {
             self.walking = self.plan(standing, is_learning);
         }
@@ -166,5 +172,16 @@ impl Parties {
             let seats = (guests_max * GUEST_BYTES).div_ceil(line_bytes) as u32;
             Party { number: self.planned, guests_max, seats, jobs, walked: 0 }
         })
+    }
+}
+
+/// How many guests one job adds to the savings.
+fn allowance(standing: &Standing) -> u64 {
+    let (gap, tolerated) = (standing.gap, standing.tolerated());
+    let stint = gap.saturating_mul(gap).div_ceil(standing.grid.pairs / PAIRS_PER_STINT + 1);
+    match standing.upset() {
+        _ if gap >= tolerated => stint,
+        0 => (stint * gap).div_ceil(tolerated),
+        upset => (stint * gap).div_ceil(tolerated).min(GUESTS_PER_JOB.max(GUESTS_PER_UPSET_MAX * upset)),
     }
 }

@@ -36,6 +36,8 @@ const HASHES: u64 = 1 << 16;
 const SIDES_PER_TURNOVER: u64 = 12;
 /// And breaking all the pairs pays for this many, as pairs tend to be on the edges that count most in a sum.
 const SIDES_PER_STORM: u64 = 6;
+/// While little is missing the prices must be good, and sweeps are this many times as slow.
+const TOLERATED_SLOWNESS: u64 = 2;
 /// The most sides that may be owed. After as many, prices have settled as far as matters.
 const SIDES_OWED_MAX: u64 = 24;
 /// A slice's shares take this many eighths of a line at most. If any is lost, its home must ignore them all.
@@ -58,16 +60,15 @@ pub struct Pricing {
 
 impl Pricing {
     /// Moves on at the end of a job, and says whether there is work for another.
-    pub fn advance(&mut self, &Standing { layout, grid, line_bytes, is_small, is_loading, .. }: &Standing) -> bool {
+    pub fn advance(&mut self, standing: &Standing) -> bool {
+        let &Standing { layout, grid, line_bytes, is_small, is_loading, .. } = standing;
         let (vertices, was_on) = ([grid.cover_by_lefts, grid.cover_by_rights], self.is_on);
         let edges_per_vertex = if was_on { EDGES_PER_VERTEX_MIN } else { EDGES_PER_VERTEX_FIRST };
         // Until most of a graph is there, one side is far in surplus. Its prices pile up at the top, and are slow to part.
         self.is_on =
             (was_on || !is_loading) && !is_small && grid.edges >= edges_per_vertex * (vertices[0] + vertices[1]);
         let earned = match (was_on, self.is_on) {
-            (true, true) => (HASHES * SIDES_PER_TURNOVER * grid.inserted)
-                .div_ceil(grid.edges)
-                .max(HASHES * SIDES_PER_STORM * grid.broken / (grid.pairs + 1)),
+            (true, true) => earned(standing),
             (false, true) => HASHES * SIDES_OWED_MAX,
             (_, false) => {
                 *self = Self::default();
@@ -89,6 +90,11 @@ impl Pricing {
             slice
         });
         is_due
+    }
+
+    /// Leaves the next job's slices to a later one.
+    pub fn put_off(&mut self) {
+        self.owed += std::mem::take(&mut self.slices).iter().sum::<u64>();
     }
 
     pub fn is_sweeping(&self) -> bool {
@@ -134,6 +140,14 @@ impl Pricing {
             }
         }
     }
+}
+
+/// How many hashes the updates of a job pay for sweeping.
+fn earned(standing: &Standing) -> u64 {
+    let grid = standing.grid;
+    let by_inserts = (HASHES * SIDES_PER_TURNOVER * grid.inserted).div_ceil(grid.edges);
+    let by_breaks = HASHES * SIDES_PER_STORM * grid.broken / (grid.pairs + 1);
+    by_inserts.max(by_breaks).div_ceil(if standing.is_tolerated() { TOLERATED_SLOWNESS } else { 1 })
 }
 
 /// The side that a sweep is in after so many hashes.

@@ -139,6 +139,11 @@ impl Store {
         self.sides.iter().map(|side| u64::from(side.table.slots())).sum()
     }
 
+    /// How many of them are in use.
+    pub fn records(&self) -> u64 {
+        self.slots() - self.sides.iter().map(Vertices::vacancies).sum::<u64>()
+    }
+
     /// What the cell is charged for.
     pub fn contents(&self) -> Contents {
         let sum = |count: fn(&Adjacency) -> u64| self.sides.iter().map(|side| count(&side.adjacency)).sum::<u64>();
@@ -148,7 +153,7 @@ impl Store {
 
     /// Whether enough slots are vacant to pay for [`Store::compact`], which visits every edge.
     pub fn is_sparse(&self) -> bool {
-        self.sides.iter().map(Vertices::vacancies).sum::<u64>() > self.slots() / 16 + 32
+        self.slots() - self.records() > self.slots() / 16 + 32
     }
 
     pub fn compact(&mut self) {
