@@ -16,6 +16,10 @@ const ENVELOPE: u8 = 127;
 /// What a step still adds to its last broadcast: a tally, and the heads of a few runs.
 const TAIL_BYTES: usize = 512;
 
+/// Most messages are small, and growing them bit by bit would cost more than filling them.
+const GROWTH_BYTES_MIN: usize = 256;
+const DOUBLED_BYTES_MAX: usize = 2048;
+
 /// Something that travels in messages.
 pub(crate) trait Record: Word {
     /// Tells it from the other records. Below 127.
@@ -38,8 +42,7 @@ impl Runs {
     #[inline]
     fn push<T: Record>(&mut self, side: Side, record: T) {
         if self.bytes.capacity() - self.bytes.len() < RUN_HEAD_BYTES + T::BYTES {
-            // Doubling would need twice the cap.
-            self.bytes.reserve_exact(self.bytes.len() / 4 + RUN_HEAD_BYTES + T::BYTES + 64);
+            self.grow(RUN_HEAD_BYTES + T::BYTES);
         }
         if self.bytes.get(self.head) != Some(&tag::<T>(side)) {
             self.head = self.bytes.len();
@@ -49,6 +52,13 @@ impl Runs {
         self.bytes.extend_from_slice(bytes_of(&record));
         let run_bytes = (self.bytes.len() - self.head - RUN_HEAD_BYTES) as u32;
         self.bytes[self.head + 1..self.head + RUN_HEAD_BYTES].copy_from_slice(bytes_of(&run_bytes));
+    }
+
+    /// Doubles only while it is small, as that would need twice the cap.
+    #[cold]
+    fn grow(&mut self, bytes: usize) {
+        let len = self.bytes.len();
+        self.bytes.reserve_exact(bytes + len.clamp(GROWTH_BYTES_MIN, DOUBLED_BYTES_MAX).max(len / 4));
     }
 }
 
