@@ -69,6 +69,10 @@ pub fn send_party(store: &Store, courier: &mut Courier) {
     let seating = courier.seating;
     let room = courier.room(seating.table(0)) * seating.seats_min() as usize / seating.seats_max as usize;
     let mut list = Shortlist::new(room);
+    for Vertices { table, queues, .. } in &store.sides {
+        table.warm_states(queues.party.count());
+        table.warm_prices(queues.party.count());
+    }
     for side in Side::BOTH {
         let near = &store.sides[side];
         // Paths lead away from the root, and so on from one end of a pair only.
@@ -94,7 +98,7 @@ fn consider_hole(store: &Store, seating: &Seating, side: Side, hole: Slot, list:
         _ => Some(seating.hashed_seat(vertices.table.id(slot), seating.seats_min())),
     };
     let (own, seat) = (near.table.state(hole), seat_of(near, hole));
-    let tag = own.tag().unwrap_or(Tag::new(side, seating.coin.toss(near.table.id(hole))));
+    let tag = own.tag().unwrap_or_else(|| Tag::new(side, seating.coin.toss(near.table.id(hole))));
     let mut exits = [0, 1];
     let may_be_useful = |link: &Link| far.queues.party.has(link.neighbour()) | far.queues.free.has(link.neighbour());
     for link in near.adjacency.links(hole).take(LINKS_PER_HOLE_MAX).filter(may_be_useful) {

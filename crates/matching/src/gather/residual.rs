@@ -44,6 +44,8 @@ pub fn send_residual(store: &mut Store, courier: &mut Courier, room: usize) {
     let mut picks = Picks(vec![0; (16 * dirty).min(4 * room).next_power_of_two()]);
     for side in [seating.chooser, seating.chooser.other()] {
         picks.0.fill(0);
+        let (near, far) = (&store.sides[side], &store.sides[side.other()]);
+        far.table.warm_states(near.queues.dirty.count() * store.edges.count / u64::from(near.table.slots() + 1));
         let mut lap = store.sides[side].queues.dirty.lap();
         while let Some(slot) = store.sides[side].queues.dirty.next(&mut lap) {
             let is_open = |other| room > 0 && *picks.count(other) < PICKED_MAX;

@@ -11,7 +11,7 @@ use crate::gather::Shortlist;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::records::{Approach, Joined};
-use crate::store::{Price, Slot, Store, Tag, Vertices};
+use crate::store::{BUNCH, Price, Slot, Store, Tag, Vertices};
 
 /// A stride takes up to this many meetings for each move of one side.
 const MEETINGS_PER_MOVE: usize = 2;
@@ -32,6 +32,9 @@ struct Suitor {
 /// Chooses among the approaches in `inbox`, and broadcasts both ends of each new guest.
 pub fn choose(store: &mut Store, stride: Stride, inbox: &Inbox, outbox: &mut Outbox) {
     let suitors = Side::BOTH.map(|side| best_suitors(store, side, inbox));
+    for side in Side::BOTH {
+        store.sides[side].table.warm_prices(suitors[side].len() as u64);
+    }
     let count = stride.width * MEETINGS_PER_MOVE;
     for (_, [slot, at]) in meetings(store, stride, &suitors, count).finish().take(count) {
         invite(store, stride.chooser, slot, suitors[stride.chooser][at as usize].tag, outbox);
@@ -73,7 +76,11 @@ fn best_suitors(store: &mut Store, side: Side, inbox: &Inbox) -> Vec<Suitor> {
 /// A path must come to one solver. It goes to that of the walk from the chosen side, as a free chooser can follow it there.
 fn meetings(store: &Store, stride: Stride, suitors: &[Vec<Suitor>; 2], count: usize) -> Shortlist {
     let (mut meetings, others) = (Shortlist::new(count), &suitors[stride.chooser.other()]);
-    for (at, one) in (0..).zip(&suitors[stride.chooser]) {
+    let (own, adjacency) = (&suitors[stride.chooser], &store.sides[stride.chooser].adjacency);
+    for (at, one) in (0..).zip(own) {
+        if (at as usize).is_multiple_of(BUNCH) {
+            adjacency.warm(&Vec::from_iter(own[at as usize..].iter().take(BUNCH).map(|suitor| suitor.slot)));
+        }
         if let Some(mate) = store.mate(stride.chooser, one.slot)
             && let Ok(other) = others.binary_search_by_key(&mate, |other| other.slot).map(|at| others[at])
             && (other.is_root || other.tag.part(stride.seats) == one.tag.part(stride.seats))
@@ -134,6 +141,7 @@ pub fn hear(store: &mut Store, inbox: &Inbox) {
 /// Forgets a party that has been gathered, but not the roots of the next.
 pub fn dismiss(store: &mut Store) {
     for Vertices { table, queues, .. } in &mut store.sides {
+        table.warm_states(queues.party.count());
         queues.party.iter().for_each(|slot| table.set_state(slot, table.state(slot).with_tag(None)));
         queues.party.clear_all();
         queues.holes.iter().for_each(|slot| queues.party.set(slot));

@@ -121,6 +121,7 @@ impl Pricing {
         for side in Side::BOTH {
             let (vertices, coin) = (&store.sides[side], store.layout.coin(side));
             let slice = if side == side_at(from) { slice } else { 0 };
+            store.sides[side.other()].table.warm_prices(store.edges.count * slice / HASHES);
             let is_swept =
                 |slot: Slot| (coin.toss(vertices.table.id(slot)) % HASHES).wrapping_sub(from % HASHES) < slice;
             // Before that step, the other cells of a newcomer's line have yet to hear of it.
@@ -213,6 +214,7 @@ pub fn tell_mates(store: &mut Store, outbox: &mut Outbox) {
 pub fn hear(store: &mut Store, inbox: &Inbox) {
     for side in Side::BOTH {
         let here = store.here[side];
+        store.sides[side].table.warm_prices((inbox.count::<Priced>(side) + inbox.count::<MatePriced>(side)) as u64);
         store.sides[side].for_each_sure(
             inbox.records::<Priced>(side),
             |priced| priced.vertex,

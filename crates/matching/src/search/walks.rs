@@ -72,6 +72,11 @@ impl Stride {
 pub fn approach(store: &mut Store, stride: Stride, outbox: &mut Outbox) {
     let (per_move, per_hole) =
         if stride.is_wide { (WIDE_PER_MOVE, WIDE_PER_HOLE) } else { (NARROW_PER_MOVE, NARROW_PER_HOLE) };
+    let looks = (stride.width * per_move * 8) as u64;
+    for Vertices { table, .. } in &store.sides {
+        table.warm_states(looks);
+        table.warm_prices(looks);
+    }
     for side in Side::BOTH {
         let (count, line_len) = (stride.width * per_move, store.layout.line_len(side));
         let (near, far) = side.split(&mut store.sides);
@@ -85,7 +90,7 @@ pub fn approach(store: &mut Store, stride: Stride, outbox: &mut Outbox) {
         shortlist_moves(near, far, stride, (line_len, per_hole), &mut moves);
         for (key, [hole, taken]) in moves.finish().take(count) {
             let (state, vertex) = (near.table.state(hole), far.table.id(taken));
-            let tag = state.tag().unwrap_or(Tag::new(side, stride.tags.toss(near.table.id(hole))));
+            let tag = state.tag().unwrap_or_else(|| Tag::new(side, stride.tags.toss(near.table.id(hole))));
             let owner = far.table.state(taken).owner().expect("only matched vertices are taken");
             let notes = Approach::pack_notes(tag, !state.is_matched());
             outbox.offer(side.other(), owner, Approach { vertex, notes, price: Price { steps: key as u8 } });

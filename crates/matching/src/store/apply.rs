@@ -5,7 +5,7 @@
 
 use roundhouse_model::{Op, Update};
 
-use super::{BUNCH, Flag, Link, Slot, State, Store};
+use super::{BUNCH, Flag, Link, Slot, State, Store, Vertices};
 use crate::layout::Side;
 
 impl Store {
@@ -26,14 +26,38 @@ impl Store {
         let [left, right] = &self.sides;
         let hashes = Side::BOTH.map(|side| self.sides[side].table.hash_bunch(bunch, |update| ends(update)[side]));
         let guesses = [left.guess_bunch(&hashes[0][..bunch.len()]), right.guess_bunch(&hashes[1][..bunch.len()])];
-        for side in Side::BOTH {
-            for (&own, other) in guesses[side].iter().zip(&guesses[side.other()]) {
-                if let Some(slot) = own {
-                    self.sides[side].adjacency.prefetch_links(slot, other.unwrap_or(Slot::MAX));
+        for (at, update) in bunch.iter().enumerate() {
+            let slots = [guesses[0][at], guesses[1][at]];
+            if update.op == Op::Insert {
+                self.warm_insert(slots);
+                continue;
+            }
+            for side in Side::BOTH {
+                if let Some(slot) = slots[side] {
+                    self.sides[side].adjacency.prefetch_links(slot, slots[side.other()].unwrap_or(Slot::MAX));
                 }
             }
         }
         guesses
+    }
+
+    /// An insert searches only the shorter list, and adds to the end of the other.
+    #[inline]
+    fn warm_insert(&self, slots: [Option<Slot>; 2]) {
+        let searched = slots[0].zip(slots[1]).map(|slots| self.shorter(slots.into()));
+        for side in Side::BOTH {
+            let Some(slot) = slots[side] else { continue };
+            let (Vertices { table, adjacency, .. }, other) = (&self.sides[side], slots[side.other()]);
+            table.prefetch_state(slot);
+            if side == Side::Left && table.census().surplus > 0 {
+                table.prefetch_prices(slot);
+            }
+            if searched == Some(side) {
+                adjacency.prefetch_links(slot, other.unwrap_or(Slot::MAX));
+            } else {
+                adjacency.prefetch_end(slot, other.unwrap_or(Slot::MAX));
+            }
+        }
     }
 
     #[inline]
@@ -98,12 +122,17 @@ impl Store {
         }
     }
 
-    /// Looks at the end that has fewer links.
     #[inline]
     fn has_edge(&self, slots: [Slot; 2]) -> bool {
-        let degree = |side: Side| self.sides[side].adjacency.degree(slots[side], usize::MAX);
-        let side = if degree(Side::Left) <= degree(Side::Right) { Side::Left } else { Side::Right };
+        let side = self.shorter(slots);
         self.sides[side].adjacency.has(slots[side], slots[side.other()])
+    }
+
+    /// The end that has fewer links.
+    #[inline]
+    fn shorter(&self, slots: [Slot; 2]) -> Side {
+        let degree = |side: Side| self.sides[side].adjacency.degree(slots[side], usize::MAX);
+        if degree(Side::Left) <= degree(Side::Right) { Side::Left } else { Side::Right }
     }
 
     fn admit(&mut self, side: Side, id: u64) -> Slot {
@@ -134,7 +163,7 @@ impl Store {
         loop {
             let (mut bunch, mut len) = ([Link::default(); BUNCH], 0);
             for (kept, link) in bunch.iter_mut().zip(&mut links) {
-                far.prefetch(link.neighbour());
+                far.prefetch_for_links(link.neighbour());
                 (*kept, len) = (link, len + 1);
             }
             bunch[..len].iter().for_each(|link| far.adjacency.prefetch_links(link.neighbour(), slot));

@@ -114,8 +114,33 @@ impl Table {
     /// Starts fetching the id and the state of `slot`.
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
+        self.prefetch_id(slot);
+        self.prefetch_state(slot);
+    }
+
+    #[inline]
+    pub fn prefetch_id(&self, slot: Slot) {
         self.ids.prefetch(slot);
+    }
+
+    #[inline]
+    pub fn prefetch_state(&self, slot: Slot) {
         self.states.prefetch(slot);
+    }
+
+    #[inline]
+    pub fn prefetch_prices(&self, slot: Slot) {
+        self.prices.prefetch(slot);
+    }
+
+    /// Fetches all states, if that is quicker than waiting for those of so many `looks` one at a time.
+    pub fn warm_states(&self, looks: u64) {
+        self.states.warm(looks);
+    }
+
+    /// The same for the prices.
+    pub fn warm_prices(&self, looks: u64) {
+        self.prices.warm(looks);
     }
 
     /// Starts fetching the place of `slot` in the index.

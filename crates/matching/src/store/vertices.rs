@@ -4,6 +4,7 @@ use std::io;
 
 use roundhouse_model::Coin;
 use roundhouse_rounds::{Loader, Saver, ensure};
+use smallvec::SmallVec;
 
 use super::marks::Marks;
 use super::queues::Queues;
@@ -35,10 +36,17 @@ impl Vertices {
         self.adjacency.prefetch_head(slot);
     }
 
-    /// The likely slots for the hashes of [`Table::hash_bunch`]. It starts fetching their records.
+    /// The same without the state, which a deletion does not need.
+    #[inline]
+    pub(super) fn prefetch_for_links(&self, slot: Slot) {
+        self.table.prefetch_id(slot);
+        self.adjacency.prefetch_head(slot);
+    }
+
+    /// The likely slots for the hashes of [`Table::hash_bunch`]. It starts fetching their ids and degrees.
     #[inline]
     pub(super) fn guess_bunch(&self, hashes: &[u32]) -> [Option<Slot>; BUNCH] {
-        self.table.guess_bunch(hashes, |slot| self.prefetch(slot))
+        self.table.guess_bunch(hashes, |slot| self.prefetch_for_links(slot))
     }
 
     /// Removes a link. If it was the last, the record may no longer be needed.
@@ -78,8 +86,8 @@ impl Vertices {
         id: impl Fn(&T) -> u64,
         mut visit: impl FnMut(&mut Self, Option<Slot>, T),
     ) {
-        let mut bunch = Vec::with_capacity(BUNCH);
-        let mut visit_bunch = |bunch: &mut Vec<T>| {
+        let mut bunch = SmallVec::new();
+        let mut visit_bunch = |bunch: &mut SmallVec<[T; BUNCH]>| {
             let slots = self.table.find_bunch(bunch, &id);
             bunch.drain(..).zip(&slots).for_each(|(item, &slot)| visit(self, slot, item));
         };

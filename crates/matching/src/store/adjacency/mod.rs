@@ -315,6 +315,17 @@ impl Adjacency {
         prefetch_index(links, links.len());
     }
 
+    /// The same for only the place where a link to `neighbour` would be added.
+    #[inline]
+    pub(super) fn prefetch_end(&self, slot: Slot, neighbour: Slot) {
+        match self.place(slot) {
+            Place::List { len, at } if len < ROOMS[slab_for(len)] => {
+                prefetch_index(self.slabs[slab_for(len)].links(at, len), len);
+            }
+            _ => self.prefetch_links(slot, neighbour),
+        }
+    }
+
     /// Starts fetching the links of a bunch of slots that are about to be walked.
     #[inline]
     pub fn warm(&self, bunch: &[Slot]) {
