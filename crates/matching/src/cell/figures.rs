@@ -9,14 +9,19 @@ use crate::store::Vertices;
 use crate::tally::Tally;
 
 impl MatchingCell {
-    /// What the records and edges take, with the records that asks are still to bring.
+    /// What the records and edges will take after this job, with the records that asks are still to bring.
     fn stored_bytes(&self) -> u64 {
-        self.measure.budget.stored_bytes(self.store.contents(), self.job.lookups.owed())
+        let mut contents = self.store.contents();
+        if self.job.compacts {
+            contents.records = self.store.records();
+        }
+        self.measure.budget.stored_bytes(contents, self.job.lookups.owed())
     }
 
-    /// The most that they can have taken in this job, in whatever order its updates came.
+    /// The most that they can take in this job, in whatever order its updates came.
     pub(super) fn peak_bytes(&self) -> u64 {
-        (self.stored_bytes() + self.job.deleted * FREED_BYTES_MAX).max(self.job.applied_bytes)
+        let stored_bytes = self.measure.budget.stored_bytes(self.store.contents(), self.job.lookups.owed());
+        stored_bytes + self.job.deleted * FREED_BYTES_MAX
     }
 
     /// The [tally](Self::tally) of a step in which this cell has been a solver.
@@ -38,6 +43,7 @@ impl MatchingCell {
         let dirty = sum(|side| side.queues.dirty.count()) + 2 * store.broken_count();
         // A light job ends on its first tally, when the pairs that it broke may all be on their way.
         let on_their_way = if job.schedule.exchanges == 0 { job.broken - store.broken_count() } else { 0 };
+        let is_left_sparse = store.is_sparse() && !job.compacts;
         Tally {
             edges: store.edges.count,
             graph_digest: store.edges.digest,
@@ -56,7 +62,7 @@ impl MatchingCell {
             inserted_max: job.inserted,
             broken: job.broken,
             dirty,
-            chores: lefts.unsure + rights.unsure + sum(|side| side.queues.idle.count()) + u64::from(store.is_sparse()),
+            chores: lefts.unsure + rights.unsure + sum(|side| side.queues.idle.count()) + u64::from(is_left_sparse),
             stored_bytes: self.stored_bytes(),
             reserved_bytes: job.inserted * EDGE_BYTES + job.admitted * self.measure.budget.vertex_bytes(),
             peak_bytes: self.peak_bytes(),

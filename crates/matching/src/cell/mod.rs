@@ -35,8 +35,8 @@ struct Job {
     /// The records that its inserts have added here.
     admitted: u64,
     deleted: u64,
-    /// The most that the records and edges took before the first step tidied them.
-    applied_bytes: u64,
+    /// Whether it ends by closing the gaps among the records. From when that is decided, they are not charged for.
+    compacts: bool,
     /// The most edges that any cell is known to have added. From the third step on, all cells know the same.
     inserted_max: u64,
     broken: u64,
@@ -87,10 +87,14 @@ impl MatchingCell {
         if self.may_end(&heard.grid)
             && let Some(outcome) = self.agreed.verdict(&self.measure, &heard.grid)
         {
-            self.job = Job::default();
+            if std::mem::take(&mut self.job).compacts {
+                drop((inbox, outbox));
+                self.store.compact();
+            }
             return Step::Done(outcome);
         }
 
+        self.job.compacts |= self.store.is_sparse();
         if stage != Stage::Bid {
             self.announce_backlog(&inbox, &mut outbox);
         }

@@ -1,4 +1,4 @@
-//! A job's first steps: tidying up after its updates, and getting the news of the broken pairs out.
+//! A job's first steps: mending what its updates undid, and getting the news of the broken pairs out.
 
 use roundhouse_model::{Coin, Grid};
 
@@ -11,12 +11,8 @@ use crate::{budget, news};
 impl MatchingCell {
     /// What comes between the job's updates and its first step.
     pub(super) fn open(&mut self, coin: Coin) {
-        self.job.applied_bytes = self.peak_bytes();
         self.store.heal();
         self.job.broken = self.store.broken_count();
-        if self.store.is_sparse() {
-            self.store.compact();
-        }
         if let Some(planting) = self.agreed.agenda.pace.planting() {
             self.forest = Forest::plant(&mut self.store, planting, coin);
         }

@@ -156,11 +156,10 @@ impl Store {
         self.slots() - self.records() > self.slots() / 16 + 32
     }
 
+    /// Closes the gaps between two jobs, when no pair is broken.
     pub fn compact(&mut self) {
-        let [left, right] = Vertices::compact(&mut self.sides);
-        for at in 0..self.broken.len() {
-            self.broken[at] = Broken { left: left(self.broken[at].left), right: right(self.broken[at].right) };
-        }
+        assert_eq!(self.broken_count(), 0, "a broken pair names slots");
+        Vertices::compact(&mut self.sides);
     }
 
     /// The ids of the ends of every edge.

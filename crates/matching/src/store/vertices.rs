@@ -136,8 +136,8 @@ impl Vertices {
         self.vacant.count()
     }
 
-    /// Renumbers both sides so that no slot is vacant, and gives the memory back. Returns the new number of each slot.
-    pub fn compact(sides: &mut [Vertices; 2]) -> [impl Fn(Slot) -> Slot + use<>; 2] {
+    /// Renumbers both sides so that no slot is vacant, and gives the memory back.
+    pub fn compact(sides: &mut [Vertices; 2]) {
         let vacant = sides.each_mut().map(|side| std::mem::take(&mut side.vacant));
         let gaps = vacant.map(Marks::into_gaps);
         for (at, side) in sides.iter_mut().enumerate() {
@@ -147,7 +147,6 @@ impl Vertices {
             side.queues.all().into_iter().for_each(|queue| queue.renumber(|slot| own.lower(slot)));
             side.fit_marks();
         }
-        gaps.map(|gaps| move |slot| gaps.lower(slot))
     }
 
     fn add_slot(&mut self) -> Slot {
