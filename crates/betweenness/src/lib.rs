@@ -13,6 +13,17 @@
 //! is any job that changes nothing. A graph that does not contract is searched as it is, in the same room: a small world
 //! between random pairs, and a grid in bands of many hops, from fewer sources.
 //!
+//! | modules, in the order to read them | |
+//! |---|---|
+//! | `measure`, `cell`, `link` | what the runtime sees, and how a job comes to be straight-line code |
+//! | `share`, `store`, `directory`, `layout` | what a cell keeps between jobs, and which cell keeps what |
+//! | `job`, `census` | one job, and how all cells choose the same way to search |
+//! | `order`, `regions`, `gathered`, `flow` | the five steps above |
+//! | `plain` | graphs that are searched as they are |
+//! | `estimate`, `ranking`, `summary` | the result |
+//! | `room`, `weight`, `allowance`, `effort` | the limits of memory and of work |
+//! | `adjacency`, `count`, `fold`, `queue`, `table` | small structures whose size is known |
+//!
 //! ```
 //! use std::sync::Arc;
 //!

@@ -28,16 +28,19 @@ use crate::Summary;
 use crate::estimate::EXACT_VERTICES_MAX;
 
 /// What waves are given for an edge and for a vertex, over all cells.
-const WAVES_BYTES: (u64, u64) = (100, 54);
+const WAVES_EDGE_BYTES: u64 = 100;
+const WAVES_VERTEX_BYTES: u64 = 54;
 /// The most that they are given for an edge on a lone cell, with its vertices.
 const LONE_WAVES_BYTES: u64 = 136;
 /// What exact scores are given for an edge: on every cell, and over all cells besides.
-const EXACT_BYTES: (u64, u64) = (18, 32);
+const EXACT_GATHERED_BYTES: u64 = 18;
+const EXACT_SPREAD_BYTES: u64 = 32;
 /// What is comfortable for an edge, over all cells. It is also what waves need if the edge has two vertices of its own.
-const EDGE_BYTES: u64 = WAVES_BYTES.0 + 2 * WAVES_BYTES.1;
+const EDGE_BYTES: u64 = WAVES_EDGE_BYTES + 2 * WAVES_VERTEX_BYTES;
 /// Few cells hold small graphs, of which the core is a larger part. They get this over all cells, or if it is more,
 /// enough on each to gather a grid.
-const FEW_CELLS_BYTES: (u64, u64) = (400, 48);
+const FEW_CELLS_SPREAD_BYTES: u64 = 400;
+const FEW_CELLS_GATHERED_BYTES: u64 = 48;
 /// What the core of a large road network takes on each cell, for an edge of the graph. `EDGE_BYTES` covers twenty cells.
 const CORE_BYTES: u64 = 3;
 /// What an empty cell promises: its empty tables, the top vertices, and a search of a small graph.
@@ -103,7 +106,7 @@ impl Room {
         let cells = setup.grid.cell_count() as u64;
         let edge_bytes = match cells {
             ..2 => EDGE_BYTES,
-            2..16 => FEW_CELLS_BYTES.0.max(cells * FEW_CELLS_BYTES.1),
+            2..16 => FEW_CELLS_SPREAD_BYTES.max(cells * FEW_CELLS_GATHERED_BYTES),
             16.. => EDGE_BYTES + cells.saturating_sub(20) * CORE_BYTES,
         };
         let base_bytes = ((cells - 1) * START_BYTES_PER_CELL).min(setup.cell_bytes_max / 8).max(EMPTY_BYTES);
@@ -128,7 +131,7 @@ impl Room {
     }
 
     fn exact_bytes(&self, edges: u64) -> u64 {
-        edges * EXACT_BYTES.0 + (edges * EXACT_BYTES.1).div_ceil(self.cells)
+        edges * EXACT_GATHERED_BYTES + (edges * EXACT_SPREAD_BYTES).div_ceil(self.cells)
     }
 
     /// Where comfort stops being steep, for a cell that is alone. The rest lets a load go on in large jobs.
@@ -157,7 +160,7 @@ impl Room {
 
     /// What the searches need that cannot be skipped.
     fn needed_bytes(&self, shape: Shape) -> u64 {
-        let waves_bytes = shape.edges * WAVES_BYTES.0 + shape.vertices * WAVES_BYTES.1;
+        let waves_bytes = shape.edges * WAVES_EDGE_BYTES + shape.vertices * WAVES_VERTEX_BYTES;
         let waves_bytes = waves_bytes.min(shape.edges * self.waves_edge_bytes()).div_ceil(self.cells);
         EMPTY_BYTES + waves_bytes.max(self.exact_bytes(shape.exact_edges_max()))
     }

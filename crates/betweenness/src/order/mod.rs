@@ -22,10 +22,8 @@ pub(crate) use place::Place;
 use self::level::{Level, Nodes};
 use self::note::Note;
 use crate::allowance::Allowance;
-use crate::directory::Directory;
-use crate::layout::Layout;
 use crate::link::Link;
-use crate::store::Store;
+use crate::share::Share;
 
 /// A vertex of a higher degree is a hub. It is never contracted, and no cluster grows through it.
 const DEGREE_MAX: u32 = 16;
@@ -70,14 +68,9 @@ pub(crate) fn line_up(records: impl ExactSizeIterator<Item = ([u32; 2], u32)>) -
 }
 
 /// Gives every vertex of the directory a new place. The window must leave [`bytes()`] for `edges_max` edges.
-pub(crate) async fn renew(
-    link: &mut Link,
-    layout: Layout,
-    (store, directory): (&Store, &mut Directory),
-    edges_max: usize,
-    allowance: Allowance,
-    coin: Coin,
-) {
+pub(crate) async fn renew(link: &mut Link, share: &mut Share, edges_max: usize, allowance: Allowance, coin: Coin) {
+    let Share { layout, store, directory, .. } = share;
+    let layout = *layout;
     let mut level = Level::first(link, layout, store, directory, edges_max).await;
     let mut below: Vec<Nodes> = Vec::new();
     let (mut starts, total) = loop {

@@ -30,10 +30,10 @@ use self::numbering::Numbering;
 use crate::adjacency::Adjacency;
 use crate::allowance::Allowance;
 use crate::census::Censuses;
-use crate::directory::Directory;
 use crate::estimate::Estimate;
 use crate::layout::Layout;
 use crate::link::Link;
+use crate::share::Share;
 use crate::store::Store;
 
 /// One way along an edge. A vertex's hops are sorted, the lightest first.
@@ -75,14 +75,9 @@ pub(crate) struct Plain<'a> {
 }
 
 impl<'a> Plain<'a> {
-    pub fn new(
-        layout: Layout,
-        (store, directory): (&'a Store, &'a Directory),
-        censuses: &'a Censuses,
-        lightest: u32,
-        coin: Coin,
-    ) -> Self {
-        let (numbering, shape) = (Numbering::new(layout, directory, censuses), censuses.shape());
+    pub fn new(share: &'a Share, censuses: &'a Censuses, lightest: u32, coin: Coin) -> Self {
+        let (layout, store) = (share.layout, &share.store);
+        let (numbering, shape) = (Numbering::new(layout, &share.directory, censuses), censuses.shape());
         let (vertices, edges) = (shape.vertices as usize, shape.edges as usize);
         Self { layout, store, censuses, numbering, vertices, edges, lightest, coin }
     }

@@ -77,6 +77,18 @@ pub(crate) struct Cut {
     leaves: u32,
 }
 
+impl Cut {
+    /// Whether the largest stratum has doubled, now that it has `mass_max` vertices.
+    pub fn has_become_uneven(self, mass_max: u64) -> bool {
+        mass_max > 2 * self.mass_max + 4
+    }
+
+    /// Whether the core has grown by a fifth, now that it has `core_edges`.
+    pub fn is_outgrown_by(self, core_edges: u64) -> bool {
+        core_edges > self.core_edges + self.core_edges / 5 + 64
+    }
+}
+
 pub(crate) struct Regions {
     pub cut: Cut,
     layout: Layout,

@@ -1,0 +1,132 @@
+//! Searching a graph by way of its core, with the regions of the last job or with new ones. Either may be given up.
+
+use bytemuck::Zeroable;
+
+use super::{Job, left_of};
+use crate::census::{Census, Censuses, Part};
+use crate::directory::Ends;
+use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
+use crate::gathered::Gathering;
+use crate::layout::{Layout, Purpose};
+use crate::order::{self, Place};
+use crate::regions::{Cut, Listed, Regions};
+use crate::room::Shape;
+
+/// With fewer samples than this, contraction is not worth having.
+const SAMPLES_MIN: u64 = 512;
+/// A core has up to this many edges for each sample just to join the samples. That says nothing against the graph.
+const CORE_EDGES_PER_SAMPLE: u64 = 3;
+
+impl Job<'_> {
+    /// Contracts the regions, if there are any, and tells all cells what this one has. Returns its vertices of the core.
+    pub(super) async fn contract(&mut self) -> (Censuses, Vec<Listed>) {
+        let share = &mut *self.share;
+        let degrees = share.directory.table().iter().map(|resident| resident.degree);
+        let mut own = Census {
+            stored: Part { vertices: share.directory.table().len() as u64, edges: share.store.table().len() as u64 },
+            excess_degree: degrees.clone().map(Shape::excess).sum(),
+            degree_max: degrees.max().unwrap_or(0).into(),
+            ..Census::zeroed()
+        };
+        let (bytes_max, mut listed) = (self.allowance.less(share.vital_bytes()).free_bytes(), Vec::new());
+        if let Some(regions) = &mut share.regions
+            && let Some(contracted) = regions.contract(bytes_max)
+        {
+            (own.work, listed) = contracted;
+            own.is_contracted = 1;
+            own.core = Part { vertices: listed.len() as u64, edges: regions.core_edges().len() as u64 };
+            own.mass_max = listed.iter().map(|vertex| u64::from(vertex.mass)).max().unwrap_or(0);
+            own.cached_bytes = regions.cached_bytes() as u64;
+            own.expansion_bytes = regions.expansion_bytes(&listed) as u64;
+        }
+        own.held_bytes = (share.held_bytes() + 2 * size_of_val(&listed[..])) as u64;
+        let censuses = Censuses(self.link.share(own).await);
+        share.shape = censuses.shape();
+        self.summary.contraction_work += censuses.sum(|cell| cell.work);
+        (censuses, listed)
+    }
+
+    /// Searches the core, if all cells have contracted and it fits.
+    async fn search_core(&mut self, censuses: &Censuses, listed: &[Listed]) -> Option<Estimate> {
+        let (core, regions, layout) = (censuses.core()?, self.share.regions.as_mut()?, self.share.layout);
+        let gathering = Gathering::new(layout, censuses);
+        let windows = gathering.windows(left_of(self.allowance, censuses, |cell| cell.held_bytes));
+        // Where contracting everything is quick, the samples are worth more than what it saves the next job.
+        let sheds = windows.is_none() && layout.effort.is_quick_to_contract(censuses.vertices());
+        let when_shed = left_of(self.allowance, censuses, |cell| cell.held_bytes - cell.cached_bytes);
+        let windows = if sheds { gathering.windows(when_shed) } else { windows }?;
+        if sheds {
+            regions.shed();
+        }
+        let estimate = gathering.run(self.link, windows, regions, listed).await;
+        if sheds {
+            regions.uncontract();
+        }
+        self.summary.core_edges = core.edges;
+        Some(estimate)
+    }
+
+    /// Searches the core of the regions that were made at `cut`, unless they have decayed too far.
+    pub(super) async fn search_again(&mut self, cut: Cut) -> Option<Estimate> {
+        let (censuses, listed) = self.contract().await;
+        // Uneven strata would cost accuracy, so they are put right at once. A grown core costs only time, so this job
+        // makes do with it, and the next one starts anew.
+        if cut.has_become_uneven(censuses.max(|cell| cell.mass_max) as u64) || censuses.vertices() <= EXACT_VERTICES_MAX
+        {
+            return None;
+        }
+        let has_grown = cut.is_outgrown_by(censuses.core()?.edges);
+        let estimate = self.search_core(&censuses, &listed).await;
+        self.share.regions.take_if(|_| has_grown);
+        estimate
+    }
+
+    /// Makes a new order and new regions, and searches their core with as many samples as there is room and time for.
+    pub(super) async fn search_anew(&mut self, bare: &Censuses) -> Option<Estimate> {
+        self.renew(bare).await?;
+        let Layout { cells, effort, .. } = self.share.layout;
+        let (mut censuses, mut listed) = self.contract().await;
+        let mut samples = u64::from(self.share.regions.as_ref()?.cut.strata) * cells as u64;
+        let core = censuses.core()?;
+        // A larger core is hardly cheaper to search than the graph, in which every vertex can be a target.
+        if core.edges > (self.total.edges / 2).max(CORE_EDGES_PER_SAMPLE * samples) {
+            return None;
+        }
+        let mut wanted = samples * effort.samples_factor(samples, core.size() as u64, bare.shape(), cells as u64);
+        loop {
+            if wanted != samples {
+                drop(listed);
+                self.share.regions.as_mut()?.cut.strata = (wanted / cells as u64) as u32;
+                ((censuses, listed), samples) = (self.contract().await, wanted);
+            }
+            if let Some(estimate) = self.search_core(&censuses, &listed).await {
+                let cut = &mut self.share.regions.as_mut()?.cut;
+                (cut.core_edges, cut.mass_max) = (self.summary.core_edges, censuses.max(|cell| cell.mass_max) as u64);
+                return Some(estimate);
+            }
+            wanted = Some(samples / 2).filter(|&fewer| fewer >= SAMPLES_MIN)?;
+        }
+    }
+
+    /// Orders the vertices and copies all edges to new regions, if there is room to try.
+    async fn renew(&mut self, bare: &Censuses) -> Option<()> {
+        let Self { share, link, batch, .. } = self;
+        let (edges, vertices) = (bare.max(|cell| cell.stored.edges), bare.max(|cell| cell.stored.vertices));
+        let (layout, allowance) = (share.layout, left_of(self.allowance, bare, |cell| cell.held_bytes));
+        let lookup_bytes = edges * Ends::<Place>::EDGE_BYTES;
+        // The order shares out the edges only roughly.
+        let window_bytes =
+            allowance.window_beside(lookup_bytes + Regions::uncontracted_bytes(edges, vertices) * 3 / 2)?;
+        link.set_window(allowance.window_beside(order::bytes(edges, vertices))?);
+        let coin = layout.coin(Purpose::Cluster).with(*batch);
+        order::renew(link, share, edges, allowance, coin).await;
+
+        link.set_window(window_bytes);
+        let strata = layout.effort.first_samples(bare.vertices()).div_ceil(layout.cells as u64) as u32;
+        let mut regions = Regions::new(layout, *batch, self.total.edges, strata);
+        let bytes_max = allowance.less(lookup_bytes + 2 * window_bytes).free_bytes();
+        regions.catch_up(link, &share.store, &share.directory, bytes_max).await;
+        share.regions = Some(regions);
+        Some(())
+    }
+}

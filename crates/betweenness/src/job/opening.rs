@@ -1,0 +1,64 @@
+//! What the cells tell each other first: how their stores have changed, and how much they hold.
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::allowance::Allowance;
+use crate::room::{Room, Shape};
+use crate::share::Share;
+use crate::store::Tally;
+
+/// What one cell says.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Opening {
+    pub tally: Tally,
+    /// What it holds, without its regions and with them.
+    pub vital_bytes: u64,
+    pub held_bytes: u64,
+    /// What it held with all the updates applied, of which some may have undone others.
+    applied_bytes: u64,
+}
+
+impl Opening {
+    /// Ends the updates of a job.
+    pub fn close(share: &mut Share) -> Self {
+        let (applied_bytes, tally) = (share.held_bytes() as u64, share.store.close());
+        Self { tally, vital_bytes: share.vital_bytes() as u64, held_bytes: share.held_bytes() as u64, applied_bytes }
+    }
+}
+
+/// What all cells have said.
+pub(super) struct Openings {
+    cells: Vec<Opening>,
+    pub total: Tally,
+    /// The graph of the last job.
+    before: Shape,
+    room: Room,
+}
+
+impl Openings {
+    pub fn new(cells: Vec<Opening>, share: &Share) -> Self {
+        let total = cells.iter().fold(Tally::default(), |sum, cell| sum + cell.tally);
+        Self { cells, total, before: share.shape, room: share.layout.room }
+    }
+
+    pub fn max(&self, figure: fn(&Opening) -> u64) -> usize {
+        self.cells.iter().map(figure).max().unwrap_or(0) as usize
+    }
+
+    /// The room that the job is sure of until it has counted the vertices.
+    ///
+    /// That of the removed edges is not given back before the job ends. That of new vertices cannot be counted on, as a
+    /// weighing may have found that there are none.
+    pub fn granted(&self) -> Allowance {
+        Allowance::new(self.room.bytes(Shape { edges: self.before.edges + self.total.added, ..self.before }))
+    }
+
+    /// The most that any cell can have taken in a job that led to the graph `after`.
+    pub fn peak_bytes(&self, after: Shape) -> u64 {
+        let Self { total, before, room, .. } = self;
+        // The old graph and the new together are no larger than either with the other's edges added.
+        let both_bytes = room.bytes(before.after(total.added)).min(room.bytes(after.after(total.removed)));
+        both_bytes.max(self.max(|cell| cell.applied_bytes) + Allowance::BOOKKEEPING_BYTES) as u64
+    }
+}
