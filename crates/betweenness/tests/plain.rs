@@ -102,6 +102,20 @@ fn bands_turn_back_and_say_how_much_they_missed() {
     assert!(0.2 < error && error <= result.summary.error_bound, "{error}, {:?}", result.summary);
 }
 
+/// The first few sources are likely to be on lone edges, whose bands fit. They once made up the whole sample.
+#[test]
+fn bands_give_way_if_only_a_few_sources_fit() {
+    let apart = (0..20_000).map(|at| (100_000 + 2 * at, 100_001 + 2 * at, 1));
+    let updates = inserts(routes::ring(14_000, 4, 1, 1).into_iter().chain(apart).collect());
+    for seed in 0..4 {
+        let summary =
+            Rig::new(with(Effort { rim_hops_max: 48, visits_per_cell: 8_000_000, pairs_max: 8_000, ..BANDS })(seed))
+                .run(&updates)
+                .summary;
+        assert!(summary.core_edges == 0 && summary.samples > 1_000 && summary.error_bound < 0.01, "{summary:?}");
+    }
+}
+
 /// All vertices of a torus are alike, so any one source must give the scores their true sum, however ties are shared.
 #[test]
 fn every_source_of_a_torus_gives_the_true_sum() {

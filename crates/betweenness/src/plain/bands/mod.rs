@@ -32,6 +32,9 @@ use crate::table::grown_bytes;
 const ROOM_PER_FENCES: usize = 4;
 /// More sources than this are worth less than an earlier result.
 const SOURCES_MAX: u64 = 256;
+/// So is a further pass once the job has had this many exchanges, if there are sources enough for a useful answer.
+const PATIENT_EXCHANGES: u32 = 640;
+const USEFUL_SOURCES: u64 = 32;
 
 /// What one cell could do.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -75,12 +78,13 @@ pub(super) async fn search(plain: &Plain<'_>, patch: Patch, link: &mut Link, all
     let width = Some(link.least(patch.rim_width().unwrap_or(u64::MAX)).await).filter(|&width| width > 0)?;
     let fence_bytes_max = fence_bytes(patch.size(), allowance);
     let offers = link.share(Offer::new(plain, &patch, width, fence_bytes_max)).await;
-    let mut lanes_max = offers.iter().map(|offer| offer.lanes).min()?;
     let wanted = offers.iter().map(|offer| offer.sources).min()?;
+    let offered_lanes = offers.iter().map(|offer| offer.lanes).min()?.min(wanted);
     let first_rank = offers[..link.me].iter().map(|offer| offer.district_vertices).sum();
 
     let deadline = Deadline::new(link, plain.layout.effort);
     let (mut lanes, mut count, mut unsettled) = (Lanes::new(plain, &patch, width, fence_bytes_max, deadline), 0, 0);
+    let mut lanes_max = offered_lanes;
     while lanes_max > 0 && count < wanted && unsettled == 0 {
         let (began, end) = (link.exchanges(), wanted.min(count + lanes_max));
         lanes.draw_sources(link, count..end, first_rank).await;
@@ -90,11 +94,13 @@ pub(super) async fn search(plain: &Plain<'_>, patch: Patch, link: &mut Link, all
         } else {
             lanes_max = (end - count) / 2;
         }
-        if !deadline.allows_another(link, began) {
+        let is_enough = count >= USEFUL_SOURCES && link.exchanges() > PATIENT_EXCHANGES;
+        if is_enough || !deadline.allows_another(link, began) {
             break;
         }
     }
-    if count == 0 {
+    // If passes overflow again and again, the graph is no grid. The few sources that did fit may all be on lone edges.
+    if count == 0 || (count < USEFUL_SOURCES && lanes_max <= offered_lanes / 4) {
         return None;
     }
 
