@@ -40,7 +40,8 @@
 //! - With nothing to gather, a job ends after three.
 //! - When more is free than a gather can carry, each free vertex of one side takes its best edges to the line
 //!   where they are worth most, and each line solves for itself. That takes six (`storm`).
-//!   If one solver can hold the whole graph, it is shipped there instead, in six.
+//!   If one solver can hold the whole graph, it is shipped there instead, in six. If even the lines cannot hold all that
+//!   is free, the cells of a small grid take turns at matching their own edges, in nine at most.
 //! - If the bound is not proved at the end, exchanges 2 to 5 are repeated.
 //!
 //! The edges that need work are the *residual* ones, with both ends free, and those that the two searches have marked

@@ -39,10 +39,9 @@ tally! {
     cover_by_forest by wrapping_add,
     /// A vertex cover: König's again, as far as the prices show it.
     cover_by_prices by wrapping_add,
-    /// Two vertex covers from [`cover::one_sided`](crate::cover::one_sided), or 0 until a storm or a second pass has counted them.
+    /// Four vertex covers that are [one-sided](crate::cover::OneSided), or 0 until a storm or a second pass counts them.
     cover_by_paired_lefts by wrapping_add,
     cover_by_paired_rights by wrapping_add,
-    /// Two more from there, which have the cheap free vertices of the side as well.
     cover_by_cheap_lefts by wrapping_add,
     cover_by_cheap_rights by wrapping_add,
     /// The most edges of which one solver has just found a maximum matching.
@@ -93,6 +92,26 @@ tally! {
     flipped by wrapping_add,
     /// The pairs that they undid.
     undone by wrapping_add,
+}
+
+impl Tally {
+    /// The size of the smallest vertex cover that the grid has counted.
+    pub fn smallest_cover(&self) -> u64 {
+        let kept = [
+            self.cover_by_pairs,
+            self.cover_by_lefts,
+            self.cover_by_rights,
+            self.cover_by_forest,
+            self.cover_by_prices,
+        ];
+        let one_sided = [
+            self.cover_by_paired_lefts,
+            self.cover_by_paired_rights,
+            self.cover_by_cheap_lefts,
+            self.cover_by_cheap_rights,
+        ];
+        kept.into_iter().chain(one_sided.into_iter().filter(|&size| size > 0)).fold(u64::MAX, u64::min)
+    }
 }
 
 impl Record for Tally {

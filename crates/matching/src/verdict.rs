@@ -79,28 +79,21 @@ impl Agreed {
 
     /// Ends the job if `grid` shows that its result is whole and provably good. Late is allowed; wrong is not.
     pub fn verdict(&mut self, measure: &Matching, grid: &Tally) -> Option<Outcome> {
-        let Tally { edges, graph_digest, pairs: size, matching_digest, .. } = *grid;
-        let covers = [
-            grid.cover_by_pairs,
-            grid.cover_by_lefts,
-            grid.cover_by_rights,
-            grid.cover_by_forest,
-            grid.cover_by_prices,
-        ];
+        let upper_bound = self.upper_bound(grid);
+        let is_proved = upper_bound * 1000 <= grid.pairs * (2000 + u64::from(measure.setup.epsilon_thousandths));
+        (is_proved && grid.unannounced == 0).then(|| self.conclude(measure, grid, upper_bound))
+    }
+
+    /// The least that is proved of the maximum.
+    fn upper_bound(&self, grid: &Tally) -> u64 {
         // Deletions never raise the maximum, and an insert raises it by one at most.
-        let carried = if grid.solved_edges == edges { size } else { self.upper_bound + grid.inserted };
-        let counted = [
-            grid.cover_by_paired_lefts,
-            grid.cover_by_paired_rights,
-            grid.cover_by_cheap_lefts,
-            grid.cover_by_cheap_rights,
-        ];
-        let upper_bound =
-            covers.into_iter().chain(counted.into_iter().filter(|&size| size > 0)).fold(carried, u64::min);
-        let is_proved = upper_bound * 1000 <= size * (2000 + u64::from(measure.setup.epsilon_thousandths));
-        if !is_proved || grid.unannounced > 0 {
-            return None;
-        }
+        let carried = if grid.solved_edges == grid.edges { grid.pairs } else { self.upper_bound + grid.inserted };
+        carried.min(grid.smallest_cover())
+    }
+
+    /// Takes over the figures of the job that ends with the `grid`'s tally, and plans the next.
+    fn conclude(&mut self, measure: &Matching, grid: &Tally, upper_bound: u64) -> Outcome {
+        let Tally { edges, graph_digest, pairs: size, matching_digest, .. } = *grid;
         let is_loading = edges > self.edges + (edges / LOADING_JOBS_MAX).max(grid.inserted * 7 / 8);
         self.flowing = self.forecast(measure, 0).flowing_after(self.flowing, grid);
         let uncounted_bytes = uncounted_bytes(measure, grid);
@@ -113,13 +106,13 @@ impl Agreed {
         let (layout, is_small) = (&measure.layout, self.is_small());
         let standing = Standing { layout, grid, gap, line_bytes, is_small, is_loading, may_wait };
         let is_searching = self.agenda.advance(&standing);
-        Some(Outcome {
+        Outcome {
             summary: Summary { size, upper_bound, edges, graph_digest, matching_digest }.encode(),
             cell_bytes: self.stored_bytes + measure.budget.working_bytes(edges, 0),
             ramp: measure.budget.ramp(edges),
             peak_bytes,
             unfinished: grid.chores > 0 || (gap > 0 && (grid.dirty > 0 || is_searching)),
-        })
+        }
     }
 }
 

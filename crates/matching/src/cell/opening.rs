@@ -1,6 +1,6 @@
 //! A job's first steps: mending what its updates undid, and getting the news of the broken pairs out.
 
-use roundhouse_model::{Coin, Grid};
+use roundhouse_model::Coin;
 
 use super::MatchingCell;
 use crate::mail::{Inbox, Outbox};
@@ -30,11 +30,11 @@ impl MatchingCell {
     /// Announces broken pairs beyond the channels' caps, in the steps that no gather can follow if there are that many.
     pub(super) fn announce_backlog(&mut self, inbox: &Inbox, outbox: &mut Outbox) {
         let (Schedule { stage, pass, .. }, line_bytes) = (self.job.schedule, self.line_bytes());
-        let Grid { rows, columns } = self.store.layout.grid;
+        let layout = &self.store.layout;
         let cap_bytes = match stage {
-            Stage::Open | Stage::Sample if pass == 0 => 2 * line_bytes / usize::from(rows.max(columns)),
+            Stage::Open | Stage::Sample if pass == 0 => 2 * line_bytes / layout.long_line_len(),
             // What the drains left, if answers took some of their room.
-            Stage::Weigh | Stage::Bid => line_bytes / usize::from(rows + columns),
+            Stage::Weigh | Stage::Bid => line_bytes / (layout.long_line_len() + layout.short_line_len()),
             _ => return,
         };
         let spare_bytes = budget::spare_bytes(line_bytes, inbox.bytes() + outbox.bytes());

@@ -1,5 +1,4 @@
-//! How a free chooser finds the line where it has the best chances. No cell sees all its edges, so the cells bid for
-//! it.
+//! How a free chooser finds the line where it has the best chances. No cell sees all its edges, so the cells bid.
 
 use super::{Notes, Venue, Worth};
 use crate::layout::{Position, Side};
