@@ -10,7 +10,7 @@ then every replay. So the log decides, in `crates/ledger/src/room.rs`. The optio
 | **Reserve each request's worst case, and settle when its job is published** | Chosen. The measure prices a request, and reports what its cells really need with each result. |
 
 A request that is kept out only by reservations in flight gets 429, since most of them are about to be handed back. It gets 507 if
-the settled need leaves no room. Deletes reserve nothing.
+the settled need leaves no room. Deletes reserve nothing. Under manual batches there may be no job to wait for, and [that has its own entry](open-batch.md).
 
 ## What the first rule missed
 
@@ -92,11 +92,11 @@ batches nothing but the next close can order one.
 
 | option | why not |
 |---|---|
-| **A measure reports its true peak** | The real cure, as most of that reservation is never used. Betweenness does (858f1db). The matching does not, and can hold room in the same way. |
+| **A measure reports its true peak** | The real cure, as most of that reservation is never used. Betweenness does (858f1db). The matching did not, and could hold room in the same way. |
 | A new checkpoint replaces a pending one | A client that closes often would never get a stable one. |
 | **A manual job that reserved more than is left ends in a checkpoint, and its close waits for the one before** | Added for that. Others' inserts then get 429 until it is stable. The run passed with this alone. |
 
-The close waits for up to 8 s, and then goes ahead. So with a keeper down for longer, or a client that does not wait for long jobs, the 507 can still come, and lasts until the next close.
+The close waited for up to 8 s, and then went ahead, so the 507 could still come. [A late checkpoint](open-batch.md#the-past) has replaced it.
 
 ## Five nodes with twins were full too early
 
@@ -121,7 +121,7 @@ and a gateway, which has 24 MiB for its cells, and that node decides when the cl
 | 3 nodes, now | 1 | 365,000 (failed) | 38 | 1 |
 
 The machine was busy. Three nodes with twins have a single cell, whose copies each hold the whole graph at 52 bytes an edge. Half a million would take 25 MiB with no working
-memory at all, so that case stays short. We did not measure what the smaller working memory costs a storm on these grids.
+memory at all, so that case stayed short [until the room grew](#a-small-clusters-log-had-too-much). We did not measure what the smaller working memory costs a storm on these grids.
 
 ## How much fits
 
@@ -133,8 +133,8 @@ Requests of 20,000 inserts with random 64-bit ids, until the first 507, at 64 Mi
 | 3 | 900,000 | 36 | 4,020,000 | 35 |
 | 16 (six cells, twice) | 2,520,000 | 42 | 16,480,000 | 36 |
 
-A full node is over 20 MiB short of its cap. Much of that is meant: it is working memory for a storm, and the shares of a busy gateway and log. We
-have not tried to hand any of it out.
+A full node is over 20 MiB short of its cap. Much of that is meant: it is working memory for a storm, and the shares of a busy gateway and log. Some
+of it has [since been handed out](#a-small-clusters-log-had-too-much).
 
 ## The process's own share
 
@@ -166,7 +166,7 @@ matching its part of a whole batch, and so ends at about 15 MiB in place of 17 o
 
 **One node** really needed 208 bytes for an edge with two vertices of its own, which is 40 MiB of a room of 24. Two things closed that gap. Only a graph in pieces has more vertices than edges,
 and a source reaches one piece, so where a whole lane does not fit, waves keep visits only for the vertices reached (`plain/reached.rs`). That makes it 136 bytes, with the same scores.
-And a lone node with manual batches halves the shares of its connections, log and relays, as it has no peers. Its room is then 33 MiB. That part is a budget, which we measured and did not prove.
+And a lone node with manual batches halves the shares of its connections, log and relays, as it has no peers. Its room is then 33 MiB. That special case has since become the rule below.
 
 Peak resident MiB at 64, with random ids that share no vertex, all requests sent at once, and 192,000 deletes and 12 reads of all pairs during the job. One run each, in the test
 profile on a busy machine, and before the relays' share was halved. The last row is from a path, a hub and a tree. After a restart no peak was higher.
@@ -178,3 +178,31 @@ profile on a busy machine, and before the relays' share was halved. The last row
 | 100,000 + 100,000 | 40 | 32 | 29 |
 | 60,000 + 140,000 | 39 | 32 | 31 |
 | 200,000 in one piece | 36 to 41 | | |
+
+## A small cluster's log had too much
+
+Three nodes with twins were full at 365,000 edges that share no vertex, where the checker asks for 500,000. We first blamed the layout, in which each of two nodes
+holds the whole graph. But two copies on three nodes put two thirds of it on each at best, and a vertex has a record in more cells. The first two options are arithmetic.
+
+| option | why not |
+|---|---|
+| Three cells, two on each node | 46 bytes an edge on a node in place of 52, and a second working memory: about 280,000 edges. |
+| No twins on three nodes, whatever the flag says | They are how a small cluster rides out a crash. |
+| **More room** | Chosen (67d6397). The checker's whole campaign had peaked at 46 MiB of 64. |
+
+A node with the log and cells now gives its log 5 MiB in place of 10 and its connections 4 in place of 6, so two cells have 31 in place of 24. That node is the
+first to be full on up to 15 nodes. A lone cell's working memory is a ninth of its room in place of a sixth, and the lone node's special case for manual batches is gone.
+So that the comfort of betweenness does not take all of the gain, it leaves the matching room for half a million lone edges, or half the node.
+
+Thousands of edges until the first 507, and peak resident MiB, on the graphs of [open-batch.md](open-batch.md). One run each, on a busy machine, at 59b03c1 → 67d6397.
+
+| nodes | `lone` | `dense` | `world` | highest peak |
+|--:|--:|--:|--:|--:|
+| 1 | 360 → 520 | 1,520 → 2,320 | 180 → 240 | 39 → 46 |
+| 3 | 820 → 1,100 | 5,060 → 6,900 | 580 → 760 | 43 → 47 |
+| 5 | 840 → 1,220 | 5,820 → 8,740 | 800 → 1,060 | 37 → 43 |
+| 9 | 820 → 1,200 | 5,620 → 8,540 | 1,920 → 2,480 | 40 → 45 |
+| 16 | 2,560 → 2,560 | over 12,000 | | 48 → 46 |
+
+With manual batches all are the same, but for 740 in place of 760, and peak at up to 48. With twins, the checker's `full` now ends at 506,000 to 521,000 edges on
+three nodes and 801,000 on five, and `cornered` peaks at 49 to 50 MiB.

@@ -238,7 +238,7 @@ mod tests {
             for (room, edges) in counts().flat_map(|edges| [(room, edges), (room.on_own_nodes(), edges)]) {
                 for (shape, inserts) in counts().flat_map(|inserts| [(dense(edges), inserts), (lone(edges), inserts)]) {
                     let (outcome, reserved) = (room.outcome(&Summary::default(), shape), room.growth_bytes(inserts));
-                    let claim_bytes = outcome.ramp.claim_bytes(outcome.cell_bytes, reserved);
+                    let claim_bytes = outcome.need().claim_bytes(reserved);
                     let is_kept = claim_bytes > node_bytes || room.bytes(shape.after(inserts)) as u64 <= claim_bytes;
                     assert!(is_kept, "{room:?}, {shape:?} and {inserts} inserts");
                 }
@@ -256,7 +256,7 @@ mod tests {
             let room = Room::new(setup).on_shared_nodes(24 << 20, 9 << 20);
             let ceiling_bytes = |shape, reserved| {
                 let ramp = Ramp { ceiling: Some(room.ceiling(shape)), ..Ramp::default() };
-                ramp.claim_bytes(u64::MAX, reserved)
+                Need { cell_bytes: u64::MAX, ramp }.claim_bytes(reserved)
             };
             for shape in counts().flat_map(|edges| [Shape::default().after(edges), Shape { edges, ..Shape::default() }])
             {

@@ -4,7 +4,7 @@
 
 use roundhouse_protocol::{Receipt, Refusal, Request};
 
-use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, MANUAL_BATCH_UPDATES, RUNS_MAX};
+use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, RUNS_MAX};
 use crate::precedence::key;
 use crate::{DIAGONAL_UPDATES_MAX, Ledger, REQUESTS_PER_ENTRY_MAX};
 
@@ -127,8 +127,7 @@ impl Ledger {
         let Some(track) = self.tracks.get(request.measure.index()) else { return Some(Obstacle::NoMeasure) };
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
-        let promised_updates = if self.is_manual { MANUAL_BATCH_UPDATES } else { 0 };
-        let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates).max(promised_updates);
+        let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);
         let mut diagonals = track.open_updates.iter().zip(&request.diagonal_updates);
         let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > updates_max);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.

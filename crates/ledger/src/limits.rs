@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 
 /// The most updates that one job hands to one diagonal. Further requests are told to wait for the next batch.
 pub const DIAGONAL_UPDATES_MAX: u32 = 262_144;
-/// How many of those an open manual batch is promised, even if a larger request is waiting for the next.
-pub(crate) const MANUAL_BATCH_UPDATES: u32 = 200_000;
 /// The most requests in one entry, so that one word says which of them were applied.
 pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
 

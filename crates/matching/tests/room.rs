@@ -76,7 +76,7 @@ impl Weighed {
         let mut rooms = vec![before.cell_bytes; self.cells.len()];
         updates.chunks(4096).for_each(|request| self.measure.reserve(request, &mut rooms));
         let reserved_bytes = rooms.iter().max().unwrap() - before.cell_bytes;
-        let ramp_bytes = before.ramp.claim_bytes(0, reserved_bytes) - reserved_bytes;
+        let ramp_bytes = before.need().claim_bytes(reserved_bytes) - before.cell_bytes - reserved_bytes;
         rooms.iter_mut().for_each(|room_bytes| *room_bytes += ramp_bytes);
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
             let lanes = self.measure.lanes_of(id);

@@ -45,13 +45,6 @@ pub struct Ramp {
     pub ceiling: Option<[Slope; 2]>,
 }
 
-impl Ramp {
-    /// The [claim](Need::claim_bytes) of a cell whose outcome asked for `cell_bytes` and this ramp.
-    pub fn claim_bytes(self, cell_bytes: u64, reserved_bytes: u64) -> u64 {
-        Need { cell_bytes, ramp: self }.claim_bytes(reserved_bytes)
-    }
-}
-
 /// A size that grows by a share of what is reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slope {

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use roundhouse_betweenness::{Betweenness, Effort, RANKING_CELL, Ranked, Summary};
 use roundhouse_model::{Batch, Coin, Grid, Update};
-use roundhouse_rounds::{Lockstep, Measure, Ramp, Setup};
+use roundhouse_rounds::{Lockstep, Measure, Need, Ramp, Setup};
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::Route;
 
@@ -113,7 +113,8 @@ impl Rig {
         let mut charges = vec![0; self.measure.setup().grid.cell_count()];
         self.measure.reserve(updates, &mut charges);
         let charge = charges.into_iter().min().unwrap();
-        let granted = self.ramp.claim_bytes(self.meter.room_bytes.load(Ordering::Relaxed), charge);
+        let granted =
+            Need { cell_bytes: self.meter.room_bytes.load(Ordering::Relaxed), ramp: self.ramp }.claim_bytes(charge);
         self.meter.room_bytes.store(granted, Ordering::Relaxed);
         self.batch = self.batch.next();
         self.meter.peak_bytes.store(0, Ordering::Relaxed);

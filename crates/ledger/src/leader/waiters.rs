@@ -29,7 +29,9 @@ impl Waiters {
             self.swept_ms = now_ms;
         }
         let since_ms = self.waiting.get(&key(request)).map(|waiter| waiter.since_ms);
-        let is_contended = matches!(why, Obstacle::OpenBatch | Obstacle::Reservations | Obstacle::Past);
+        // One that waits for a client's close must not keep others from the updates that the open batch is promised.
+        let is_contended =
+            matches!(why, Obstacle::Reservations | Obstacle::Past) || (why == Obstacle::OpenBatch && !ledger.is_manual);
         if !is_contended || (since_ms.is_none() && self.waiting.len() >= WAITERS_MAX) {
             return None;
         }

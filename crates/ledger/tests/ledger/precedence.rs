@@ -79,6 +79,19 @@ fn nor_do_writes_that_keep_the_open_batch_full() {
     assert_eq!(Led::new().jobs_until_saved(&deletes(DIAGONAL_UPDATES_MAX / 4), &others), Some(3));
 }
 
+#[test]
+fn one_that_waits_for_a_manual_close_leaves_the_open_batch_to_others() {
+    let deletes = |count| Request { update_count: count, diagonal_updates: vec![count], ..delete(MATCHING) };
+    let bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    let mut led = Led { bench, waiters: Waiters::default() };
+    assert_eq!(led.send(&deletes(170_000)), 200);
+    for _ in 0..4 {
+        led.bench.pass_ms(1_000);
+        assert_eq!(led.send(&deletes(95_000)), 429);
+    }
+    assert_eq!(led.send(&deletes(30_000)), 200);
+}
+
 /// A cluster in which a request for 300 bytes has precedence.
 fn with_waiter() -> Led {
     let mut led = Led::new();
