@@ -1,7 +1,7 @@
 //! The checkpoints on this node's disk.
 //!
-//! The log is cut on the strength of [`CheckpointFiles::held`], so a checkpoint is listed only once it is checked and synced. It
-//! is made under another name and renamed after the sync, so that a crash leaves all of it or nothing.
+//! The log is cut on the strength of [`CheckpointFiles::held`], so a checkpoint is listed only once it is checked and
+//! synced. It is made under another name and renamed after the sync, so that a crash leaves all of it or nothing.
 
 use std::collections::BTreeMap;
 use std::io;

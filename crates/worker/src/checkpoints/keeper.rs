@@ -1,0 +1,81 @@
+//! The loop that makes this node hold the checkpoints that the board asks of it, and no older ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_protocol::{Board, Holding};
+use tokio::time::{sleep, timeout};
+
+use super::RETRY_PAUSE;
+use super::fetch::{fetch_pending, fetch_stable};
+use crate::handle::CopyHandle;
+use crate::shared::Shared;
+
+/// A node that holds all that it should looks again at the next board, or after this long, in case a file has gone bad.
+const REST_PAUSE: Duration = Duration::from_secs(3);
+const FAR_BEHIND_BATCHES: u64 = 8;
+
+/// Fetches what this node should hold and does not, and drops what a newer stable checkpoint has replaced.
+pub(crate) async fn keep(shared: &Arc<Shared>) {
+    let (mut boards, files) = (shared.board.clone(), &shared.checkpoint_files);
+    loop {
+        sleep(RETRY_PAUSE).await;
+        let Some(board) = boards.borrow_and_update().clone() else { continue };
+        // Stable only moves forward, so this is safe on any board, however old.
+        for which in files.held().into_iter().filter(|which| Some(which.batch) < stable(&board, which.measure)) {
+            let files = files.clone();
+            shared.host.blocking(move || files.discard(which)).await;
+        }
+        let wanted = wanted(&board, shared.host.id());
+        for &which in wanted.iter().filter(|&&which| !files.has(which)) {
+            if Some(which.batch) == stable(&board, which.measure) {
+                fetch_stable(shared, which).await;
+            } else {
+                seek_pending(shared, which).await;
+            }
+        }
+        if wanted.iter().all(|&which| files.is_held(which)) {
+            let _ = timeout(REST_PAUSE, boards.changed()).await;
+            // Either of those ends the cluster's rest: a file that is dropped shows in the pulse.
+            shared.stirring().await;
+        }
+    }
+}
+
+/// Fetches a pending checkpoint, unless a copy on this node is to make it.
+async fn seek_pending(shared: &Arc<Shared>, which: Holding) {
+    let copy = shared.cell_handle(which.measure, which.cell);
+    if copy.as_ref().is_some_and(|copy| will_make(shared, copy, which)) || fetch_pending(shared, which).await {
+        return;
+    }
+    // This copy lost the file, or had gone past before it was ordered. If no other has it, a replay must make it.
+    if let Some(copy) = copy.filter(|copy| copy.reached() >= which.batch) {
+        copy.ask_for_restart();
+    }
+}
+
+/// Whether a copy is left to make a checkpoint itself.
+///
+/// One that is far behind its twin takes the twin's instead, and starts again from it once it is stable. On a busy
+/// cluster a replay gains on the others only slowly, and would hold up the checkpoint all that time.
+fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
+    let has_twin = shared.with_board(which.measure, |board| board.copies(copy.sender).len() > 1);
+    copy.reached() < which.batch && !(has_twin && copy.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
+}
+
+fn stable(board: &Board, measure: MeasureId) -> Option<Batch> {
+    board.measures.get(measure.index()).map(|part| part.stable.batch)
+}
+
+/// The stable and pending checkpoints of the cells that `node` keeps, which include those that it runs.
+fn wanted(board: &Board, node: NodeId) -> Vec<Holding> {
+    let mut wanted = Vec::new();
+    for (measure, part) in (0..).map(MeasureId).zip(&board.measures) {
+        let batches = [Some(part.stable.batch).filter(|&batch| batch > Batch(0)), part.pending];
+        for (cell, _) in (0..).map(CellId).zip(&part.keepers).filter(|(_, keepers)| keepers.contains(&node)) {
+            wanted.extend(batches.into_iter().flatten().map(|batch| Holding { measure, cell, batch }));
+        }
+    }
+    wanted
+}
