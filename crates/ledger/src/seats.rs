@@ -198,6 +198,11 @@ impl Seats {
         }
     }
 
+    /// Whether `duty` is a cell that runs on some node that the first board did not give it to.
+    pub fn is_away_from_home(&self, duty: Duty) -> bool {
+        duty.task == Task::Run && self.holders(duty).iter().any(|node| !self.members[node].first_cells.contains(&duty))
+    }
+
     pub fn entry(&self, node: NodeId) -> Option<&NodeEntry> {
         self.board.nodes.binary_search_by_key(&node, |entry| entry.id).ok().map(|at| &self.board.nodes[at])
     }

@@ -85,7 +85,10 @@ impl Survey<'_> {
                 _ => {}
             }
         }
-        planner.plan(self.ledger.seats.duties(), |planner, duty| match duty.task {
+        // A node that has come back is offered to the cells that are away from home first, or any other might take it.
+        let mut duties: Vec<Duty> = self.ledger.seats.duties().collect();
+        duties.sort_by_cached_key(|&duty| !self.ledger.seats.is_away_from_home(duty));
+        planner.plan(duties.into_iter(), |planner, duty| match duty.task {
             Task::Run | Task::Relay => planner.tend_copies(duty),
             Task::Keep => planner.tend_keepers(duty),
         })
