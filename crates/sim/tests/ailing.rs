@@ -149,6 +149,25 @@ fn a_resting_cluster_whose_links_are_cut_publishes_a_lone_update_and_heals() {
     }
 }
 
+#[test]
+fn a_resting_cluster_that_loses_many_links_one_way_publishes_again() {
+    for twins in [false, true] {
+        let mut sim = start(24, twins);
+        sim.run_for(15 * SECOND);
+        let (mut rng, nodes) = (fastrand::Rng::with_seed(14), sim.machines.nodes());
+        for worker in workers(&sim) {
+            let [unreached, unheard] =
+                [(); 2].map(|()| nodes.iter().copied().filter(|_| rng.u8(..20) == 0).collect::<Vec<_>>());
+            sim.machines.world.cut(&[worker], &unreached);
+            sim.machines.world.cut(&unheard, &[worker]);
+        }
+        sim.run_for(5 * SECOND);
+        work(&mut sim, 10 * SECOND);
+        sim.await_health();
+        sim.finish().unwrap();
+    }
+}
+
 /// Some cells then have no checkpoint within reach, and their stand-ins must not keep the returning copies out.
 #[test]
 fn all_plain_workers_die_just_after_a_restart_and_return_with_their_disks() {

@@ -14,11 +14,13 @@ use crate::Ledger;
 const SILENT_MS: u64 = 1_200;
 /// A pulse proves nothing once the beacon that it quotes is this old. It allows for the beacon's way down as well.
 const PROOF_AGE_MS_MAX: u64 = 1_800;
-/// A node whose pulses quote no newer beacon for this long is heard and hears nothing.
-const DEAF_MS: u64 = 10_000;
-/// A node's word that it is ailing counts once it has been heard for this long. One that was cut off from all the others,
-/// or had no leader to reach, needs a moment to find that this is over.
+/// A node is ailing once it has said so for this long. One that was cut off from all the others, or had no leader to
+/// reach, needs a moment to find that this is over.
 const AILING_AFTER_MS: u64 = 2_000;
+/// It is also ailing once its pulses have quoted one beacon for this long: it is heard, and hears nothing.
+const DEAF_AFTER_MS: u64 = 5_000;
+/// A silence between two pulses adds no more than this to those times.
+const UNWELL_STEP_MS_MAX: u64 = 500;
 /// No follower campaigns until its leader has been silent for this long.
 const ELECTION_MS_MIN: u64 = 550;
 /// The cluster is at rest once no job, no board and no pulse has brought anything new for this long.
@@ -47,11 +49,31 @@ pub(super) struct Heard {
     leave_ms: u64,
     /// A time before it was made, if it quotes this leader.
     made_after_ms: Option<u64>,
+    /// For how long it has been heard with one of the signs of ailing.
+    unwell_ms: u64,
     /// Since when it has neither restarted nor been silent.
     pub steady_since_ms: u64,
 }
 
 impl Heard {
+    /// A pulse that comes at `now_ms`, and follows `last` in the same life of its node.
+    fn new(pulse: Pulse, made_after_ms: Option<u64>, last: Option<&Heard>, now_ms: u64) -> Self {
+        let mut heard =
+            Self { pulse, at_ms: now_ms, leave_ms: 0, made_after_ms, unwell_ms: 0, steady_since_ms: now_ms };
+        let Some(last) = last else { return heard };
+        if last.is_live(now_ms) {
+            heard.steady_since_ms = last.steady_since_ms;
+        }
+        if heard.pulse.is_ailing || made_after_ms == last.made_after_ms {
+            heard.unwell_ms = last.unwell_ms + (now_ms - last.at_ms).min(UNWELL_STEP_MS_MAX);
+        }
+        // An abridged pulse has the vitals that its deputy last sent, and counts must not seem to go back.
+        if last.pulse.vitals.messages > heard.pulse.vitals.messages {
+            heard.pulse.vitals = last.pulse.vitals;
+        }
+        heard
+    }
+
     /// Whether the pulse was surely made lately, and did not merely arrive lately.
     pub fn is_recent(&self, now_ms: u64) -> bool {
         self.made_after_ms.is_some_and(|after_ms| now_ms < after_ms + PROOF_AGE_MS_MAX)
@@ -62,10 +84,8 @@ impl Heard {
     }
 
     /// Whether its work is better done elsewhere, by its own word or because nothing reaches it.
-    pub fn is_ailing(&self) -> bool {
-        let last_proof_ms = self.made_after_ms.unwrap_or(0).max(self.steady_since_ms);
-        (self.pulse.is_ailing && self.steady_since_ms + AILING_AFTER_MS <= self.at_ms)
-            || last_proof_ms + DEAF_MS <= self.at_ms
+    pub fn is_ailing(&self, slack_ms: u64) -> bool {
+        self.unwell_ms >= slack_ms + if self.pulse.is_ailing { AILING_AFTER_MS } else { DEAF_AFTER_MS }
     }
 
     fn silence_ms(&self, now_ms: u64) -> u64 {
@@ -109,7 +129,7 @@ impl Roll {
     }
 
     /// Notes a pulse, if it is a member's and has not been overtaken by a later one.
-    pub fn hear(&mut self, ledger: &Ledger, DatedPulse { mut pulse, after }: DatedPulse, now_ms: u64) {
+    pub fn hear(&mut self, ledger: &Ledger, DatedPulse { pulse, after }: DatedPulse, now_ms: u64) {
         if ledger.seats.entry(pulse.node).is_none() {
             self.heard.remove(&pulse.node);
             return;
@@ -123,22 +143,17 @@ impl Roll {
         if same_life.is_none() {
             self.stragglers.forget(pulse.node);
         }
-        let steady = same_life.filter(|last| last.is_live(now_ms));
-        let steady_since_ms = steady.map_or(now_ms, |last| last.steady_since_ms);
-        // An abridged pulse has the vitals that its deputy last sent, and counts must not seem to go back.
-        if let Some(last) = same_life.filter(|last| last.pulse.vitals.messages > pulse.vitals.messages) {
-            pulse.vitals = last.pulse.vitals;
-        }
         // A resting cell does not ask for pages, so there can be no rest while one may have missed any.
         let is_behind = |cell: &Holding| {
             let mut measures = ledger.measures().filter(|&measure| measure == cell.measure);
             measures.any(|measure| cell.batch < ledger.newest(measure) || ledger.weighing(measure).is_some())
         };
-        if steady.is_none_or(|last| !last.says_the_same(&pulse)) || pulse.running.iter().any(is_behind) {
+        let is_news = same_life.is_none_or(|last| !last.is_live(now_ms) || !last.says_the_same(&pulse));
+        if is_news || pulse.running.iter().any(is_behind) {
             self.stirred_ms = now_ms;
         }
         let leave_ms = if self.is_at_rest(ledger, now_ms) { Pulse::RESTING_PAUSE_MS - Pulse::PAUSE_MS } else { 0 };
-        self.heard.insert(pulse.node, Heard { pulse, at_ms: now_ms, leave_ms, made_after_ms, steady_since_ms });
+        self.heard.insert(pulse.node, Heard { leave_ms, ..Heard::new(pulse, made_after_ms, same_life, now_ms) });
     }
 
     /// Looks at who is behind, and whether they gain. It is meant to be called about twice a second.

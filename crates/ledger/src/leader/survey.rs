@@ -20,8 +20,11 @@ const TWIN_PATIENCE_MS: u64 = 15_000;
 const WAITING_PATIENCE_MS: u64 = 700;
 /// The same when only readers can be waiting.
 const IDLE_PATIENCE_MS: u64 = 2_000;
-/// Added to each of those while many nodes are silent: they are starting, or the trouble is on the leader's side.
+/// Added to each of those while many nodes are silent or ailing: they are starting, or the trouble is on the leader's side.
 const UPHEAVAL_PATIENCE_MS: u64 = 15_000;
+/// Stopped work waits no more than this for each member on that account. A small cluster has started by then, and needless
+/// stand-ins are too few there to do harm.
+const UPHEAVAL_PATIENCE_MS_PER_MEMBER: u64 = 250;
 /// Entries that only let time pass are at least this far apart.
 const TICK_PAUSE_MS: u64 = 1_000;
 
@@ -30,7 +33,7 @@ pub struct Survey<'a> {
     pub(super) ledger: &'a Ledger,
     pub(super) roll: &'a Roll,
     pub(super) now_ms: u64,
-    /// How much longer than usual silence is put up with.
+    /// How much longer than usual silence or ailing is put up with.
     slack_ms: u64,
     /// On how many machines each checkpoint should be.
     machine_count: usize,
@@ -41,7 +44,8 @@ impl<'a> Survey<'a> {
     pub fn new(ledger: &'a Ledger, roll: &'a Roll, now_ms: u64) -> Self {
         let mut survey = Self { ledger, roll, now_ms, slack_ms: 0, machine_count: 0 };
         let busy = || ledger.seats.members.iter().filter(|(_, member)| !member.duties.is_empty());
-        let missing_count = busy().filter(|&(&node, _)| !survey.is_live_within(node, WAITING_PATIENCE_MS)).count();
+        let is_missing = |node| !survey.is_live_within(node, WAITING_PATIENCE_MS) || survey.is_ailing(node);
+        let missing_count = busy().filter(|&(&node, _)| is_missing(node)).count();
         let is_upheaval = missing_count > (busy().count() / 8).max(2);
         // Pulses take longer, and come less evenly, in a large cluster.
         survey.slack_ms = 2 * ledger.seats.members.len() as u64 + if is_upheaval { UPHEAVAL_PATIENCE_MS } else { 0 };
@@ -96,7 +100,7 @@ impl<'a> Survey<'a> {
 
     /// A stranger's work is not moved, as each move makes a later board, and it would soon pass for a member.
     fn is_ailing(&self, node: NodeId) -> bool {
-        self.roll.heard(node).is_some_and(Heard::is_ailing) && !self.is_stranger(node)
+        self.roll.heard(node).is_some_and(|heard| heard.is_ailing(self.slack_ms)) && !self.is_stranger(node)
     }
 
     /// Boards come only from the log, so a node that has a later one than the leader's had it from another log.
@@ -127,7 +131,11 @@ impl<'a> Survey<'a> {
     /// Whether no node seems to be doing `duty` at all.
     pub(super) fn is_orphan(&self, duty: Duty) -> bool {
         let is_idle = self.ledger.track(duty.measure).in_flight.is_empty();
-        let patience_ms = if is_idle { IDLE_PATIENCE_MS } else { WAITING_PATIENCE_MS } + self.slack_ms;
+        let slack_ms_max = UPHEAVAL_PATIENCE_MS_PER_MEMBER * self.ledger.seats.members.len() as u64;
+        let patience_ms = match is_idle {
+            true => IDLE_PATIENCE_MS + self.slack_ms,
+            false => WAITING_PATIENCE_MS + self.slack_ms.min(slack_ms_max),
+        };
         let is_gone = |&node: &NodeId| self.is_ailing(node) || self.roll.silence_ms(node, self.now_ms) >= patience_ms;
         self.ledger.seats.holders(duty).iter().all(is_gone)
     }

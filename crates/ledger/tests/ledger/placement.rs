@@ -112,6 +112,36 @@ fn a_stand_in_is_started_once_and_only_its_cell_moves_back() {
 }
 
 #[test]
+fn a_node_that_returns_gets_its_own_cells_back_and_no_others_move() {
+    for (node_count, victim) in (4..8).flat_map(|node_count| (0..node_count).map(move |victim| (node_count, victim))) {
+        let mut crew = Crew::new(Cluster::of_size(node_count), MIB);
+        let before = runners(&crew).to_vec();
+        crew.bench.try_close(false).unwrap();
+        crew.kill(NodeId(victim));
+        crew.run_ms(5_000);
+        crew.down.clear();
+        crew.run_ms(20_000);
+        let is_needless = |step: &Move| match step {
+            Move::Give(_, duty) if (duty.measure.0, duty.task) == (0, Task::Run) => {
+                before[usize::from(duty.number)] != [NodeId(victim)]
+            }
+            _ => false,
+        };
+        assert!(!crew.moves.iter().any(is_needless), "node {victim} of {node_count}: {:?}", crew.moves);
+    }
+}
+
+#[test]
+fn a_small_cluster_that_loses_a_third_of_its_nodes_soon_restarts_their_work() {
+    let mut crew = Crew::new(Cluster::of_size(9), MIB);
+    crew.bench.try_close(false).unwrap();
+    let victims = [runners(&crew)[0][0], runners(&crew)[0][1], runners(&crew)[1][0]];
+    victims.into_iter().for_each(|node| crew.kill(node));
+    crew.run_ms(3_500);
+    assert!(runners(&crew)[0].iter().any(|node| !victims.contains(node)));
+}
+
+#[test]
 fn a_cell_that_fits_nowhere_waits_for_its_node() {
     let mut crew = Crew::new(Cluster::of_size(3), 20 * MIB);
     let before = runners(&crew).to_vec();
