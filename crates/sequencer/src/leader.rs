@@ -113,7 +113,6 @@ fn next_chore(ledger: &Ledger, tenure: &mut Tenure, limits: Limits, upkept_ms: &
         return urgent;
     }
     *upkept_ms = now_ms;
-    let moves = survey.upkeep();
     tenure.roll.review_stragglers(ledger, now_ms);
-    place(moves)
+    place(Survey::new(ledger, &tenure.roll, now_ms).upkeep())
 }
