@@ -54,6 +54,7 @@ written before any code, and P1 to P8 are [the contract's promises](../docs/cont
 | [twins](twins.md) | twins, or replay alone |
 | [twin-traffic](twin-traffic.md) | what twins send to whom |
 | [placement](placement.md) | add a copy on a guess, drop one only on proof |
+| [cut-links](cut-links.md) | nodes that are alive and cannot work: go round a cut link, and bench a node that gains nothing |
 | [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
 

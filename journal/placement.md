@@ -57,3 +57,20 @@ disk. An age added up by each holder would miss the time in a socket's buffer, a
 clocks. So a reading of the leader's own clock goes down with the board, and each pulse quotes the last one (6dcbe28). A pulse
 counts as a sign of life when it arrives, but as proof of a copy only for 1.8 s from that reading, and one that quotes an older
 reading than the last is dropped. Its test fails with either rule taken out.
+
+## A second reading
+
+Nodes that are alive and useless have [an entry of their own](cut-links.md). Reading the rest again, beside the messages of real
+clusters, led to three changes (525997b to 711704d).
+
+- **A third of a small cluster counted as an upheaval.** With three of nine nodes killed, both twins of a cell among them, results waited
+  out the extra 15 s: a gap of 16.2 s. For work that a job is waiting for, the extra wait is now at most 0.25 s a member, and the gap was
+  3.5 s (`dense --edges 500k --rate 10k`, one run each, side by side on a busy machine). From 60 nodes up nothing changes.
+- **A node that came back was given another's cell.** On five nodes it was empty, and so the best place for a matching cell that had never
+  left home, which had to move back later. Cells that are away from home now choose first.
+- **A stand-in asked for its checkpoint one keeper at a time,** and a dead one cost 2 s. It asks all at once, which also removed the
+  rules about whom to ask first. We did not time this.
+
+We also killed all six plain workers of nine, started them, killed them again 0.3 s later, and brought them back after 20 s. Some cells had
+no checkpoint within reach, so results waited. They were out 0.3 s after the return, and the cluster healthy after 0.7 s. That needed no
+change, and is now a story.

@@ -26,7 +26,7 @@ At first the status made the same allowance, and a property test of placement ca
 it makes none, so a resting node that stalls for 0.45 s may show as a problem, where it took 0.95 s. A write does not wait for the
 rest to end, as pages are sent unasked. Clusters of under 16 nodes never rest: they have little to save, and the smallest have no
 twins to cover that half second. Nor does a deputy whose leader takes over 200 ms to answer. `crates/sim/tests/rest.rs` holds the
-count of messages, the 2 s, and the loss of the leader or a deputy at rest.
+count of messages, the 2 s, and the loss of the leader or a deputy at rest. `ailing.rs` beside it cuts links at rest.
 
 ## Measured
 

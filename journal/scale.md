@@ -67,7 +67,7 @@ unhealthy for 150 s and the log grew to 1.3 GB before a checkpoint became stable
 
 The gap of 9.6 s came when a tenth of the machines were cut off, and some cells had no current copy left, as under "Both twins at
 once". We had first taken the stuck copies for a bug in replay, until their machines turned out to be the ones with missing links.
-**Left as it is:** a copy that is alive and gains nothing for a long time should be moved, as a dead one is.
+[That has since been mended](cut-links.md).
 
 ## Ten nodes to a core
 
