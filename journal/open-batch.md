@@ -61,18 +61,19 @@ it rare, both measures report their true peak, so that it mostly follows large d
 
 We took the matter for settled, and the checker's `great-batches --nodes 5 --seed 1458 --seconds 40 --storms 400000` did not. It deleted 200,000 edges, closed two
 batches, and got a 507 that the third close cured. A storm's job does no chores, the next forgot the vertices, and only the one after closed the gaps
-among their records, as it began. Now a job does that as it ends (e9df1e6), and the run passes. The largest cell's growth on 2×2, in KiB:
+among their records, as it began. Closing them as a job ends (e9df1e6) made the run pass. But a client that deletes, closes once and inserts still found no room, so
+a storm that leaves an eighth of a cell's records idle now forgets them in the steps that it has anyway. The largest cell's growth on 2×2, in KiB:
 
-| 200,000 edges | inserted | after the job that deletes them | after the next | and the next |
+| lone edges | inserted | after the job that deletes them | after the next | and the next |
 |---|--:|--:|--:|--:|
-| lone, before | 3,823 | 3,823 | 3,823 | 0 |
-| lone, now | 3,823 | 3,823 | 0 | 0 |
-| of one hub, before | 3,026 | 2,536 | 0 | 0 |
-| of one hub, now | 3,026 | 0 | 0 | 0 |
+| 200,000, before | 3,823 | 3,823 | 3,823 | 0 |
+| 200,000, at e9df1e6 | 3,823 | 3,823 | 0 | 0 |
+| 200,000, now | 3,823 | 0 | 0 | 0 |
+| 600,000, now | 11,456 | 11,456 | 0 | 0 |
 
 ## What is left
 
-- After a storm of deletes, the room of its vertices still takes one more batch. Forgetting them in the storm's own job would cost it rounds.
+- A storm whose news fills all its steps, as 600,000 pairs do on a small grid, gives its room back one batch later. Doing so sooner would cost it rounds.
 - A delete frees nothing while its own batch is open: a cell keeps the old graph until the job.
 - "Full" counts the optional memory of betweenness, which cannot give way to the matching without changing results. Beside a large `routes`, the
   matching is left its working memory and 25 MiB over all cells, but no more than half of a small cluster's room.

@@ -206,3 +206,13 @@ Thousands of edges until the first 507, and peak resident MiB, on the graphs of 
 
 With manual batches all are the same, but for 740 in place of 760, and peak at up to 48. With twins, the checker's `full` now ends at 506,000 to 521,000 edges on
 three nodes and 801,000 on five, and `cornered` peaks at 49 to 50 MiB.
+
+The smaller shares were our worry, so we pressed on all of them at once: 108,000 producers, a cluster full to the last thousand edges, 1,800 stalled connections to each gateway,
+48 writers of 1 MiB, a wiped log node's return, and then a storm. One, three and five nodes peaked at 52.2, 52.3 and 51.7 MiB. Nor did writes get slower:
+
+    roundhouse bench dense --nodes 3 --edges 3M --rate 1M --duration 8s --settle 1s --quality-samples 0
+
+| three runs each, side by side on a busy machine | saved p99, ms | freshness p99, ms |
+|---|---|---|
+| before, with 16d1031's change | 49, 47, 35 | 203, 206, 185 |
+| after, at 4bd09e4 | 52, 47, 38 | 214, 199, 192 |

@@ -144,15 +144,16 @@ pub fn waiting_asks(store: &Store, side: Side) -> Vec<u32> {
     asks
 }
 
-/// Drops the records that nothing needs any more, as far as there is room to tell their homes.
-pub fn forget_idle(store: &mut Store, outbox: &mut Outbox) {
-    Side::BOTH.into_iter().for_each(|side| forget_along(store, side, outbox));
+/// Drops the records that nothing needs any more, as far as the channels have room to tell their homes, and
+/// until the outbox has about `outbox_bytes_max`.
+pub fn forget_idle(store: &mut Store, outbox_bytes_max: usize, outbox: &mut Outbox) {
+    Side::BOTH.into_iter().for_each(|side| forget_along(store, side, outbox_bytes_max, outbox));
 }
 
-fn forget_along(store: &mut Store, side: Side, outbox: &mut Outbox) {
+fn forget_along(store: &mut Store, side: Side, outbox_bytes_max: usize, outbox: &mut Outbox) {
     let vertices = &mut store.sides[side];
     let (mut lap, mut bunch) = (vertices.queues.idle.lap(), Vec::new());
-    while vertices.queues.idle.next_bunch(&mut lap, &mut bunch) {
+    while outbox.bytes() < outbox_bytes_max && vertices.queues.idle.next_bunch(&mut lap, &mut bunch) {
         bunch.iter().for_each(|&slot| vertices.prefetch(slot));
         bunch.iter().for_each(|&slot| vertices.table.prefetch_entry(slot));
         for slot in bunch.drain(..) {

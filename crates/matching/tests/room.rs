@@ -272,9 +272,9 @@ fn small_clusters_hold_what_they_must() {
     assert!(one.run(&each(Update::insert, (0..200_000).map(|i| (i, i)))) < room_bytes - (2 << 20));
 }
 
-/// Under manual batches a client has to close each batch that this takes.
+/// Under manual batches there is no other job until the client closes another batch.
 #[test]
-fn the_room_of_deletes_is_back_by_the_end_of_the_next_job() {
+fn the_room_of_deletes_is_back_by_the_end_of_their_job() {
     for (rows, columns) in [(1, 1), (1, 3), (2, 2)] {
         for shape in [SHAPES[0], SHAPES[1], SHAPES[5]] {
             let mut grid = Weighed::new(rows, columns, 33 << 20);
@@ -282,7 +282,6 @@ fn the_room_of_deletes_is_back_by_the_end_of_the_next_job() {
             let before_bytes = grid.outcome.cell_bytes;
             grid.run(&each(Update::insert, (0..60_000).map(shape)));
             grid.run(&each(Update::delete, (0..60_000).map(shape)));
-            grid.run(&[]);
             assert!(grid.outcome.cell_bytes <= before_bytes, "{:?} after {before_bytes}", grid.outcome);
         }
     }

@@ -151,7 +151,7 @@ impl MatchingCell {
         }
         // Farewells can wait, and would take room from the next step's news.
         if self.store.broken_count() == 0 && self.job.schedule.stage != Stage::Drain {
-            homes::forget_idle(&mut self.store, outbox);
+            homes::forget_idle(&mut self.store, usize::MAX, outbox);
         }
     }
 }

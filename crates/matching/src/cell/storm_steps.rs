@@ -5,7 +5,6 @@ use roundhouse_rounds::View;
 
 use super::MatchingCell;
 use crate::budget::{self, Quota};
-use crate::cover;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::news::Herald;
@@ -13,22 +12,30 @@ use crate::schedule::{Schedule, Stage};
 use crate::solver::Solved;
 use crate::storm::{self, Hosted, Venue, Worth, whole};
 use crate::tally::Tally;
+use crate::{cover, homes};
 
 /// The key of a job's coin for a storm's choices. The passes have the keys from 0 up.
 const STORM: u64 = u64::MAX;
 /// With more edges to a pair, a cover that each cell makes alone has most free vertices several times.
 const SPARSE_EDGES_PER_PAIR: u64 = 16;
+/// Farewells take room from a storm's notes, so they wait unless one slot in so many is idle.
+const SLOTS_PER_DEBRIS: u64 = 8;
 
 impl MatchingCell {
     /// Does one step of a storm, and returns this cell's tally of it. The searches stand still.
     pub(super) fn storm_step(&mut self, coin: Coin, inbox: &Inbox, outbox: &mut Outbox, view: &mut dyn View) -> Tally {
         let (Schedule { stage, pass, .. }, line_bytes) = (self.job.schedule, self.line_bytes());
+        let has_cleared = matches!(stage, Stage::Weigh | Stage::Bid) && self.clear_debris(inbox, outbox);
         let venue = Venue::new(&self.store, line_bytes, coin.with(STORM).with(pass.into()));
         let spare_bytes = budget::spare_bytes(line_bytes, inbox.bytes() + outbox.bytes());
         match stage {
             Stage::Drain => self.drain(spare_bytes, outbox, view),
             Stage::Weigh => self.job.notes = Worth::weigh(&self.store, &venue, spare_bytes, outbox),
-            Stage::Bid => return self.bid(&venue, spare_bytes, inbox, outbox),
+            Stage::Bid => {
+                // The job may end on this tally, and farewells that are on their way will leave work for the next.
+                let tally = self.bid(&venue, spare_bytes, inbox, outbox);
+                return Tally { chores: tally.chores + u64::from(has_cleared), ..tally };
+            }
             Stage::Visit => self.visit(&venue, spare_bytes, inbox, outbox),
             Stage::Host => return self.host(&venue, spare_bytes, inbox, outbox),
             Stage::Announce => return self.announce(&venue, inbox, outbox, view),
@@ -40,6 +47,22 @@ impl MatchingCell {
             _ => unreachable!("{stage:?} is a step of an ordinary pass"),
         }
         self.tally()
+    }
+
+    /// Forgets the vertices that the storm has left without edges, if they are many, and says whether they were.
+    ///
+    /// The next job would too, but under manual batches a client may need their room before there is one.
+    fn clear_debris(&mut self, inbox: &Inbox, outbox: &mut Outbox) -> bool {
+        let idle_count: u64 = self.store.sides.iter().map(|side| side.queues.idle.count()).sum();
+        let is_littered = self.job.compacts || idle_count > self.store.slots() / SLOTS_PER_DEBRIS;
+        if !is_littered || self.store.broken_count() > 0 {
+            return false;
+        }
+        let (line_bytes, held_bytes) = (self.line_bytes(), inbox.bytes() + outbox.bytes());
+        let farewell_bytes = line_bytes.min(budget::spare_bytes(line_bytes, held_bytes) / 4);
+        homes::forget_idle(&mut self.store, outbox.bytes() + farewell_bytes, outbox);
+        self.job.compacts |= self.store.is_sparse();
+        true
     }
 
     fn drain(&mut self, spare_bytes: usize, outbox: &mut Outbox, view: &mut dyn View) {
