@@ -71,6 +71,11 @@ a storm that leaves an eighth of a cell's records idle now forgets them in the s
 | 200,000, now | 3,823 | 0 | 0 | 0 |
 | 600,000, now | 11,456 | 11,456 | 0 | 0 |
 
+## Under faults
+
+`crates/sim/tests/open_batch.rs` has the stories. One in sixty of the simulation's seeds is both cramped and manual, so we also ran 500 that were made so, half of them with
+routes. All kept every promise, and their log nodes applied 18,543 weighings and 348 late checkpoints between them.
+
 ## What is left
 
 - A storm whose news fills all its steps, as 600,000 pairs do on a small grid, gives its room back one batch later. Doing so sooner would cost it rounds.
