@@ -25,6 +25,8 @@ written before any code, and P1 to P8 are [the contract's promises](../docs/cont
 |---|---|
 | [matching-rounds](matching-rounds.md) | four or five exchanges a job, against propose and accept |
 | [matching-storms](matching-storms.md) | weighing, bidding and hosting when a gather cannot carry enough |
+| [matching-small-grids](matching-small-grids.md) | cheaper news and taking turns, so that no storm takes over ten rounds |
+| [matching-storm-quality](matching-storm-quality.md) | gathering a moderate storm by price, and why the worst results stay under 0.95 |
 | [matching-diagonal](matching-diagonal.md) | the first design for storms, and shipping a modest graph whole |
 | [matching-quality](matching-quality.md) | from maximal to near-maximum |
 | [matching-search](matching-search.md) | prices and short walks, so that the search's work follows the updates |

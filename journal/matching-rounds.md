@@ -71,6 +71,25 @@ Part of the gap in the first rows is the start: ours began near the maximum, and
 both start from nothing, though our prices are left from before. At 150 ms a hop, propose/accept's 15 to 17 exchanges alone pass the
 deadline of 2 s, and cutting it off breaks the 2+ε promise. At **c0a2512**, which gathered in every storm, our last row was 0.68 in five.
 
+### On the same storms
+
+Since 31d3e33 the study repairs each storm both ways, from the same graph and the same surviving pairs. It counts propose/accept's
+exchanges in its favour, with no cap on a message and none for totals. This is **6497f13** on the benchmark's cycle at a tenth of
+the size, with seeds 1 to 3, so each row is six storms.
+
+```sh
+cargo run --release -p roundhouse-matching --example study -- dense --cell-mib 5 --load-jobs 10 --jobs 16 --checks 2 \
+    --edges-per-update 125 --storm-every 4 --seed 1 --compare
+```
+
+| pairs deleted | compressed: exchanges | quality | propose/accept until it proves 2.1 | quality | until it is maximal | quality |
+|---|--:|--:|--:|--:|--:|--:|
+| 2–3% | 5 | 0.960–0.979 | 1, with no repair at all | 0.934–0.956 | 9–11 | 0.953–0.974 |
+| a fifth | 6 | 0.947–0.979 | 5 | 0.868–0.885 | 13–15 | 0.911–0.940 |
+| all | 6 | 0.971–0.991 | 11 | 0.715–0.739 | 15–17 | 0.728–0.753 |
+
+The first two rows flatter propose/accept, which starts from our matching and would never have found one so good.
+
 ## Who gets which vertex
 
 | option | outcome |

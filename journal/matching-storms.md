@@ -125,9 +125,8 @@ The first run had not reached 0.98 when its stream began. In it and in the third
 
 ## Misses
 
-- **Three nodes are one row**, and a row hears of about 100,000 pairs in an exchange. A batch that breaks or makes over about
-  200,000 there takes more than ten rounds: up to 19 for 500,000. Deleting them takes five exchanges to announce, before anything
-  is matched. Nine nodes take 500,000 in time.
+- **Three nodes are one row**, and took up to 19 rounds for 500,000 pairs. [matching-small-grids](matching-small-grids.md) has
+  since mended that, and [matching-storm-quality](matching-storm-quality.md) takes up the rest.
 - **The result of a scattered storm of a fifth is 2.5 points lower than the one before**, of which 1.5 cannot be had without
   churn. From the second cycle on that is 0.94 to 0.955, for one to three results. Hosts that take old pairs are the next thing to
   build.
