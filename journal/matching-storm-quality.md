@@ -80,3 +80,20 @@ near 0.97, which is what 0.46% of churn buys on a worn graph. Solvers that do no
 **On `nested` even the ceiling is 0.92 to 0.935.** With 1.5M edges on 12×12 and a third of the pairs deleted in every fourth job, the
 worst results were 0.897 to 0.907, which is 2.4 to 3.8 points under it. So 0.95 would take undoing several percent of the pairs in
 every storm, and more exchanges to find the paths. The search has 0.95 back six jobs after the last storm.
+
+## Churn on `nested`
+
+Without storms, `bench nested` breaks about 0.8% of the pairs for each result, and undoes 0.76% to 0.78% more to hold 0.960 (711704d, seeds
+11 to 13, on an idle machine). The search's cap on churn applies only within 1 in 60 of the bound. We tried it under any stream:
+
+```sh
+cargo run --release -p roundhouse-matching --example study -- nested --edges 500000 --grid 2x3 --cell-mib 12 --load-jobs 5 \
+    --jobs 60 --edges-per-update 1000
+```
+
+| at 711704d, three checks | quality | churn |
+|---|--:|--:|
+| as it is | 0.968, 0.965, 0.965 | 0.71%, 0.77%, 0.76% |
+| always capped | 0.963, 0.963, 0.957 | 0.49%, 0.56%, 0.54% |
+
+That still misses, and takes most of the slack that the benchmark has above 0.95. We keep the quality.
