@@ -18,7 +18,8 @@ pub struct Effort {
     pub visits_per_cell: u64,
     /// The most pairs that are drawn in a small world.
     pub pairs_max: u64,
-    /// A cell that has no more than an even share of this many edges sends them all in a job's first exchange.
+    /// A cell that has no more than an even share of this many edges sends them all in a job's first exchange. Up to
+    /// sixteen times as many are sent in the second. It is at most 2,048, as so many edges may have 4,096 vertices.
     pub small_edges_max: u64,
     /// A graph of more edges is not gathered even if there is room. It lets the slower ways be tried on graphs whose exact
     /// scores are known.

@@ -9,9 +9,9 @@
 //! 4. Every cell gathers the small core that is left, and follows the paths from its share of the samples to all others.
 //! 5. The flows go back through the eliminations, which gives every vertex a score, and one cell picks the best.
 //!
-//! Up to 4,096 vertices all are sources, and the scores are exact. Up to about 2,000 edges a job is a single exchange, as
-//! is any job that changes nothing. A graph that does not contract is searched as it is, in the same room: a small world
-//! between random pairs, and a grid in bands of many hops, from fewer sources.
+//! Up to 4,096 vertices all are sources, and the scores are exact. Such a job mostly takes three exchanges. Up to about
+//! 2,000 edges it takes one, as does any job that changes nothing. A graph that does not contract is searched as it is,
+//! in the same room: a small world between random pairs, and a grid in bands of many hops, from fewer sources.
 //!
 //! | modules, in the order to read them | |
 //! |---|---|

@@ -33,9 +33,8 @@ fn check(routes: Vec<Route>, rows: u16, columns: u16) -> Published {
 #[test]
 fn random_batches_with_every_kind_of_update() {
     let grids = (0..12).zip([(1, 1), (1, 3), (2, 3), (4, 5)].into_iter().cycle());
-    // Always in one exchange, never, and by turns.
-    for ((seed, (rows, columns)), small_edges_max) in grids.flat_map(|grid| [2_048, 0, 100].map(|edges| (grid, edges)))
-    {
+    // Always the shortest way, always the longest, and all three by turns.
+    for ((seed, (rows, columns)), small_edges_max) in grids.flat_map(|grid| [2_048, 0, 20].map(|edges| (grid, edges))) {
         let measure = measure(rows, columns, seed).with_effort(Effort { small_edges_max, ..Effort::USUAL });
         let (mut rig, mut network) = (Rig::new(measure), Network::default());
         let (vertices, weight_max) = (5 + seed * 10, [1, 3, u64::from(u32::MAX)][seed as usize % 3]);
@@ -72,7 +71,7 @@ fn path_counts_pass_f64_and_distances_pass_32_bits() {
 
 #[test]
 fn the_largest_exact_graph_is_gathered_in_a_few_rounds() {
-    assert!(check(routes::grid(4_096, 1, 1), 1, 3).rounds <= 12);
+    assert_eq!(check(routes::grid(4_096, 1, 1), 1, 3).rounds, 4);
 }
 
 /// Lone edges have the most vertices, and so take the most room.

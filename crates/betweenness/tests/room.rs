@@ -163,3 +163,21 @@ fn edges_that_come_and_go_within_a_job() {
     let go = come.iter().map(|edge| Update::delete(edge.src, edge.dst));
     assert_eq!(rig.run(&come.iter().copied().chain(go).collect::<Vec<_>>()).summary.edges, 0);
 }
+
+/// Somewhere among these sizes, sending all edges to all cells only just fits. A change of weight reserves next to nothing.
+#[test]
+fn every_size_of_a_small_graph() {
+    for (rows, columns) in [(1, 1), (1, 3), (3, 3)] {
+        for edges in [2_100, 6_000, 14_000, 32_768] {
+            let apart = (0..edges).map(|at| (2 * at, 2 * at + 1, 1));
+            let dense = (0..edges).map(|at| (at % 100, 100 + at / 100, 1));
+            for routes in [apart.collect::<Vec<_>>(), dense.collect()] {
+                for measure in [cramped(rows, columns, 1), measure(rows, columns, 1)] {
+                    let (mut rig, (a, b, _)) = (Rig::new(measure.with_effort(HASTY)), routes[0]);
+                    rig.run(&inserts(routes.clone()));
+                    assert_eq!(rig.run(&inserts(vec![(a, b, 2)])).summary.edges, edges);
+                }
+            }
+        }
+    }
+}

@@ -24,7 +24,7 @@ struct Flags {
     /// Prints the scenario, the faults and the nodes' messages. `RUST_LOG=debug` adds every exchange with a client.
     #[arg(long, conflicts_with = "count")]
     verbose: bool,
-    /// Gives every scenario so many routes that a job of betweenness takes ten rounds.
+    /// Gives every scenario so many routes that a job of betweenness takes several exchanges.
     #[arg(long)]
     many_routes: bool,
 }

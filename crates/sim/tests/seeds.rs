@@ -18,7 +18,7 @@ fn every_promise_is_kept() {
 }
 
 #[test]
-fn so_it_is_while_betweenness_takes_many_rounds() {
+fn so_it_is_while_betweenness_takes_several_rounds() {
     assert_pass_as(Scenario::with_many_routes, 0..20);
 }
 
@@ -26,6 +26,7 @@ fn so_it_is_while_betweenness_takes_many_rounds() {
 #[test]
 fn a_small_route_graph_keeps_up_with_manual_batches_under_a_delay() {
     assert_pass([304_973].into_iter());
+    assert_pass_as(Scenario::with_many_routes, [304_973].into_iter());
 }
 
 /// Its replay once went on asking, for ever, for letters that it had passed and that their sender had dropped.

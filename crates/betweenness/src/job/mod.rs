@@ -2,7 +2,7 @@
 //!
 //! It tries the ways of searching from the fastest to the most general:
 //!
-//! 1. a [`small`] graph, which has come whole with the first exchange;
+//! 1. a [`small`] graph, which every cell is sent at once;
 //! 2. the regions of the last job, brought up to date;
 //! 3. new regions, on a new order;
 //! 4. the graph as it is: see [`crate::plain`].
@@ -24,7 +24,7 @@ use crate::link::Link;
 use crate::plain::Plain;
 use crate::ranking::{Best, Ranked};
 use crate::share::Share;
-use crate::store::Tally;
+use crate::store::{Road, Tally};
 
 /// A graph that did not contract is tried again once one edge in this many has changed.
 const EDGES_PER_PATIENCE: u64 = 4;
@@ -66,13 +66,7 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> End
     let allowance = Allowance::new(share.layout.room.comfortable_bytes(total.edges));
     let mut job = Job { share, link, batch: batch.0, total, allowance, summary };
 
-    let Estimate { ranking, samples, error_bound } = if roads.len() as u64 == total.edges {
-        small::solve(job.share, roads)
-    } else {
-        drop(roads);
-        job.pass_on_changes(&openings).await;
-        job.estimate().await
-    };
+    let Estimate { ranking, samples, error_bound } = job.estimate(&openings, roads).await;
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
     share.summary = Summary { vertices: job.share.shape.vertices, samples, error_bound, confidence, ..job.summary };
     let replaced = Some(std::mem::replace(&mut share.ranking, ranking));
@@ -85,8 +79,20 @@ fn left_of(allowance: Allowance, censuses: &Censuses, kept_bytes: fn(&Census) ->
 }
 
 impl Job<'_> {
-    /// Takes the first way that works.
-    async fn estimate(&mut self) -> Estimate {
+    /// Takes the first way that works. `roads` came with the `openings`.
+    async fn estimate(&mut self, openings: &Openings, roads: Vec<Road>) -> Estimate {
+        if roads.len() as u64 == self.total.edges {
+            return self.search_alone(roads);
+        }
+        drop(roads);
+        match self.window_for_all_edges(openings) {
+            Some(window_bytes) => {
+                if let Some(estimate) = self.search_together(window_bytes).await {
+                    return estimate;
+                }
+            }
+            None => self.pass_on_changes(openings).await,
+        }
         if let Some(cut) = self.share.regions.as_ref().map(|regions| regions.cut)
             && let Some(estimate) = self.search_again(cut).await
         {

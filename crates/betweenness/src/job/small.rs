@@ -1,18 +1,27 @@
-//! A small graph in one exchange.
+//! A small graph in one exchange, or in three.
 //!
 //! A cell that stores few edges sends them to all with its opening. If all cells do, each has the whole graph, and
-//! nothing more need be said: each works out its own directory, and the cell that has the ranking searches alone. That
-//! takes it about a tenth of a second at most, where sharing the search would take eight more exchanges.
+//! nothing more need be said: each works out its own directory, and the cell that has the ranking searches alone.
+//!
+//! A somewhat larger graph is sent to all in the second exchange, as only then is it known to fit. Its search takes
+//! longer than a round, so the cells share it.
 
-use crate::directory::Directory;
-use crate::estimate::Estimate;
+use super::Job;
+use super::opening::Openings;
+use crate::directory::{Directory, Resident};
+use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::link::Link;
-use crate::plain;
+use crate::plain::Exact;
 use crate::ranking::RANKING_CELL;
 use crate::room::Shape;
 use crate::share::Share;
 use crate::store::Road;
-use crate::table::grow;
+use crate::table::{grow, grown_bytes};
+
+/// The second exchange may carry this many times as many edges as the first.
+const SECOND_EXCHANGE_FACTOR: u64 = 16;
+/// An edge as it arrives, and then its two ends or its two hops.
+const EDGE_BYTES: usize = size_of::<Road>() + 2 * size_of::<u64>();
 
 /// The first exchange of a job. Returns the edges that the cells have sent. This one has `own_count`.
 pub(super) async fn exchange(share: &Share, link: &mut Link, own_count: u64) -> Vec<Road> {
@@ -26,23 +35,58 @@ pub(super) async fn exchange(share: &Share, link: &mut Link, own_count: u64) -> 
     roads
 }
 
-/// Brings `share` up to date, given all `roads` of the graph, and finds the exact scores.
-pub(super) fn solve(share: &mut Share, roads: Vec<Road>) -> Estimate {
-    let layout = share.layout;
-    share.store.settle();
-    (share.regions, share.directory) = (None, Directory::new(layout));
-    share.shape = Shape { edges: roads.len() as u64, ..Shape::default() };
-
-    let mut ids: Vec<u64> = roads.iter().flat_map(|road| road.ends).collect();
-    ids.sort_unstable();
-    for (id, degree) in ids.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)) {
-        share.shape.vertices += 1;
-        share.shape.excess_degree += Shape::excess(degree);
-        if layout.home(id) == layout.me {
-            share.directory.insert(id, degree);
+impl Job<'_> {
+    /// The window in which to send all edges to all cells, if they are few enough and there is room for one round of that.
+    pub(super) fn window_for_all_edges(&self, openings: &Openings) -> Option<usize> {
+        let (edges, layout) = (self.total.edges as usize, self.share.layout);
+        if self.share.regions.is_some() || self.total.edges > SECOND_EXCHANGE_FACTOR * layout.effort.small_edges_max {
+            return None;
         }
+        // Each edge may bring two vertices of its own, and the hash may be uneven.
+        let directory_bytes = grown_bytes::<Resident>((3 * edges).div_ceil(layout.cells));
+        let bytes = edges * EDGE_BYTES + directory_bytes + EXACT_VERTICES_MAX as usize * Exact::VERTEX_BYTES;
+        let message_bytes = openings.max(|cell| cell.tally.edges) * size_of::<Road>();
+        let window_bytes = openings.granted().less(openings.max(|cell| cell.vital_bytes)).window_beside(bytes)?;
+        (window_bytes >= message_bytes * layout.cells).then_some(window_bytes)
     }
-    ids.dedup();
-    let ranking = if layout.me == RANKING_CELL.index() { plain::rank_alone(&ids, roads) } else { Vec::new() };
-    Estimate { ranking, samples: share.shape.vertices, error_bound: 0.0 }
+
+    /// For a graph whose `roads` have all come with the first exchange.
+    pub(super) fn search_alone(&mut self, roads: Vec<Road>) -> Estimate {
+        let (ids, is_ranking) = (self.take_in(&roads), self.link.me == RANKING_CELL.index());
+        let ranking = if is_ranking { Exact::new(ids, roads).rank_alone() } else { Vec::new() };
+        Estimate { ranking, samples: self.share.shape.vertices, error_bound: 0.0 }
+    }
+
+    /// Sends all edges to all cells. If they have too many vertices for exact scores, that has only mended the directory.
+    pub(super) async fn search_together(&mut self, window_bytes: usize) -> Option<Estimate> {
+        let mut roads = Vec::with_capacity(self.total.edges as usize);
+        self.link.set_window(window_bytes);
+        self.link.broadcast(self.share.store.roads(), |_, road| roads.push(road)).await;
+        let (ids, samples) = (self.take_in(&roads), self.share.shape.vertices);
+        if samples > EXACT_VERTICES_MAX {
+            return None;
+        }
+        Some(Estimate { ranking: Exact::new(ids, roads).rank_together(self.link).await, samples, error_bound: 0.0 })
+    }
+
+    /// Brings the share up to date, given all `roads` of the graph. Returns their ends, in order and each once.
+    fn take_in(&mut self, roads: &[Road]) -> Vec<u64> {
+        let (layout, share) = (self.share.layout, &mut *self.share);
+        share.store.settle();
+        (share.regions, share.directory) = (None, Directory::new(layout));
+        share.shape = Shape { edges: roads.len() as u64, ..Shape::default() };
+
+        let mut ids = Vec::with_capacity(2 * roads.len());
+        roads.iter().for_each(|road| ids.extend(road.ends));
+        ids.sort_unstable();
+        for (id, degree) in ids.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)) {
+            share.shape.vertices += 1;
+            share.shape.excess_degree += Shape::excess(degree);
+            if layout.home(id) == layout.me {
+                share.directory.insert(id, degree);
+            }
+        }
+        ids.dedup();
+        ids
+    }
 }

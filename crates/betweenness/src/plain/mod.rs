@@ -8,9 +8,9 @@
 //! A pair costs about the root of what a source does in a small world, and nearly as much in a grid. No statistic of
 //! the degrees tells the two apart, so some pairs are simply tried.
 
-mod alone;
 mod bands;
 mod deadline;
+mod exact;
 mod lists;
 mod meet;
 mod moments;
@@ -23,8 +23,8 @@ mod whole;
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Coin;
 
-pub(crate) use self::alone::rank_alone;
 use self::bands::Patch;
+pub(crate) use self::exact::Exact;
 use self::lists::Lists;
 use self::numbering::Numbering;
 use crate::adjacency::Adjacency;

@@ -38,9 +38,9 @@ fn record(id: MeasureId) -> (Arc<dyn Measure>, Vec<Job>) {
         (Arc::new(Matching::new(setup)), vec![graph.load(usize::MAX), graph.stream(200), graph.stream(10), Vec::new()])
     } else {
         let mut graph = Traffic::new(roads(100, 1), 1);
-        // The first job takes the short way of small graphs, and the others the long one.
-        let measure = Betweenness::new(setup).with_effort(Effort { small_edges_max: 80, ..Effort::USUAL });
-        (Arc::new(measure), vec![graph.load(20), graph.load(usize::MAX), graph.stream(5)])
+        // The first two jobs take the two short ways of small graphs, and the others the long one.
+        let measure = Betweenness::new(setup).with_effort(Effort { small_edges_max: 4, ..Effort::USUAL });
+        (Arc::new(measure), vec![graph.load(1), graph.load(30), graph.load(usize::MAX), graph.stream(5)])
     };
     let (mut grid, lanes) = (Lockstep::new(measure.clone()), measure.lanes_of(VICTIM));
     let run = |(batch, mut updates): (u64, Vec<Update>)| {
