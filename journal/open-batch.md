@@ -71,6 +71,9 @@ a storm that leaves an eighth of a cell's records idle now forgets them in the s
 | 200,000, now | 3,823 | 0 | 0 | 0 |
 | 600,000, now | 11,456 | 11,456 | 0 | 0 |
 
+Farewells take room from a storm's notes, so we ran the study's storms on small grids with and without them, once each. On `nested`, `paths` and `half` nothing
+changed. On `wide` the quality was 0.9806 against 0.9814, and the proved bound 1.17 of the maximum against 1.38.
+
 ## Under faults
 
 `crates/sim/tests/open_batch.rs` has the stories. One in sixty of the simulation's seeds is both cramped and manual, so we also ran 500 that were made so, half of them with
