@@ -1,4 +1,4 @@
-//! The steps of a [storm](crate::storm).
+//! The steps of a [storm].
 
 use roundhouse_model::Coin;
 use roundhouse_rounds::View;
