@@ -1,4 +1,4 @@
-# Judging a record in which some outcomes are unknown
+# The outside checker: judging a record in which some outcomes are unknown
 
 ## The problem
 
@@ -68,7 +68,133 @@ searched for cut vertices through trees and hash tables. Nothing was dropped to 
 are replayed at once. The guess that flat tables would be enough was wrong: cut vertices still took 22% of all CPU on the first record, because depots arrive in no order and each step of the
 search missed the cache. Numbering them in the order of a search took that to 4%.
 
-## What it found, and a wrong guess
+## Promises that name no number
+
+Three rules needed a reading of the contract that a client can hold a cluster to.
+
+**An open batch takes 200,000 updates, but a full cluster refuses inserts.** A client cannot see room, so which 507 is the breach?
+
+| option | why, or why not |
+|---|---|
+| Every 507 below 200,000 | No cluster could then ever be full. |
+| Only in an empty cluster | That was the rule, and it passed a cluster of five nodes that refused after 120,000 updates beside 200,000 edges. |
+| Ask `/v1/status` how full it is | That takes the engine's word for what is being checked. |
+| **Offer the refused write again after the close** (chosen) | If it is taken, and nothing was deleted, the cluster was not full. It needs no figure for capacity. |
+
+The first form of the story dropped a producer that had hung up and then got 507. The judge rightly reported a write in doubt that never
+got its 200, which was the story's fault. It now deletes until such writes are taken.
+
+**`healthy` means that results are being published.** The judge objects once a saved write has waited 30 s, no matching was shown in that time, and a
+plain read after the status still gives the old one. Betweenness is left out, as one job may take longer.
+
+**A cut that leaves every node some peers** may make results stale, so going on is not a rule. The judge counts the cuts of 40 s that end
+with no result in their last 10 s.
+
+## What the campaigns found
+
+### Seed 14
+
+The promises were listed afresh by someone who had read neither the engine nor the old list. That added five stories, Arrow, three settings
+and the rules above. The machine was very busy, with a load of 60 to 220 on 32 cores. On `07006e5` 62 of 68 runs passed.
+
+| run | what was seen | afterwards |
+|---|---|---|
+| `great-batches` on 1, 3, 5, 9 and 16 nodes | **Manual batches broken**, in all five. An open batch gave 507 early, and the same write was taken after the close | On `b9e9691` four passed |
+| `great-batches --nodes 16 --seed 1459`, on `b9e9691` | **Manual batches broken.** The room of 200,000 deleted vertices came back only two closes after they were published | Passed on `d9f4345`, after `e9df1e6` |
+| `full --nodes 3 --seed 1467 -- --twins on` | **P7 broken:** full at 366,000 edges | 506,000 on `b9e9691` |
+| `lasting-cuts` | No breach, but betweenness stalled in three of nine cuts, and the matching in one | On `d9f4345`, neither in any of the nine |
+
+On `d9f4345` 68 of 69 passed, in 20 minutes with five at a time. `chaos --nodes 16 --seed 1443 --seconds 40 --worlds 800000 -- --checkpoint-every 1MiB`, which had passed before,
+waited more than 90 s for betweenness, at a low priority and under a load of about 160. Its kept cluster then needed 14 s, with 7 to 11 s of CPU on each worker.
+Outside the campaign, `great-batches --nodes 16 --seed 1460` twice waited as long. It too was slow and not stuck: started again
+at normal priority, the kept clusters published that batch in 17 and 23 s. Jobs on half a million routes that do not contract are the nearest that any story comes to P8's limit.
+By hand, `up` and `down` did their work and then aborted if their output could not be written (mended in `43640de`).
+
+Rest, long queues of manual batches, odd surroundings, Arrow, `--batch-pause`, `--epsilon` and `--memory` broke no rule.
+
+### Seeds 12 and 13
+
+Commit `9158412`, `campaign --seed 13`, partitions included, on a busy machine with 32 cores: **all 50 runs passed**, in 13 minutes.
+So did those of seed 12 on `401cee6`, one mend earlier. Neither was run twice.
+
+| seed | saved writes | reads | steps of the nemesis | writes left in doubt | exact maxima | highest `VmHWM` | longest wait for `healthy` |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 13 | 330,570 | 296,660 | 2,560 | 216 | 10,351 | 46.1 MiB | 8.3 s |
+| 12 | 385,054 | 305,572 | 2,495 | 187 | 10,232 | 45.3 MiB | 12.4 s |
+
+| seed | batches followed | resumptions | snapshots | requests without the right token | backups judged | backups killed or failed | lost batches denied |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 13 | 36,951 | 1,059 | 186 | 2,223 | 34 | 6 | 129 |
+| 12 | 38,912 | 939 | 181 | 2,137 | 33 | 13 | 117 |
+
+A wait for `healthy` is timed from 2 s after the step before it. The longest wait for a new write to be saved and published, where
+a story timed it, was 10.1 s. `throng` reached the cap on producers under seed 12 only.
+
+Two things broke no rule, but are slow. Under seed 12 a matching took 16 rounds in `full --nodes 3 -- --manual-batches`; in every other run the most was 9.
+And `full-of-routes` takes 100 to 135 s, where the other `full` stories take about 20 s.
+
+One case outside the campaign failed: `full --nodes 3 --seed 1022 --followers -- --twins on` is full at 365,000 edges, where the rule of P7 asks for 500,000,
+as each twin holds the whole graph. Twins are off by default below eight nodes, and the contract itself names no capacity.
+
+Someone who wrote none of them read every test and rule that changed between `499b04a` and `f6cda3f`. No rule of the checker and no test's faults were loosened.
+Two things ask for less: property tests draw from one seed, and the test of bounded disks writes twice its bound, not three times
+([the verdicts](#the-tests-that-changed-after-499b04a)).
+
+### On separate machines, on 401cee6 and 9158412
+
+18 one-core virtual machines ran a node each, with the default roles, in a cgroup of 64 MiB. Another ran `record --followers` for 150 to 170 s.
+A loss of power drops what was not synced. All but seed 1263 had a checkpoint for each MiB of log.
+**No record broke a rule, the kernel killed no node, and none ended by itself.**
+
+| commit | seed | graphs | faults | saved writes | of those, after doubt | highest `VmHWM` |
+|---|--:|---|---|--:|--:|--:|
+| `9158412` | 1361 | `--storms 600000` | round trips of 80 ms, to the very end; all machines lose power 5 times; 15 times a worker is killed, paused or loses power | 4,655 | 263 | 22.1 MiB |
+| `9158412` | 1362 | `--storms 400000 --worlds 800000` | round trips of 60 ms and 0.5% loss, to the very end; 3 losses of power (all, the log, a worker); 2 wiped disks; 2 partitions, 1 one-way; kills and a pause | 5,464 | 331 | 51.9 MiB |
+| `401cee6` | 1261 | `--storms 600000` | 5 losses of power, 3 of all machines; 3 wiped and 2 old disks; 3 partitions, 1 one-way; 24 s of delay and 3% loss; kills and pauses | 25,665 | 244 | 23.8 MiB |
+| `401cee6` | 1262 | `--storms 600000 --worlds 800000` | 7 losses of power, 2 of all machines; 7 partitions, 2 one-way; 5 times a node's packets are late, lost, doubled and out of order; a kill and pauses | 31,395 | 232 | 49.0 MiB |
+| `401cee6` | 1263 | `--storms 200000` | the log's disks held to 300 operations a second; 24 losses of power, 6 of all machines and 9 of the whole log | 7,759 | 414 | 22.8 MiB |
+
+### Checked once, outside the campaign
+
+These two used scripts that are not in the repository. Both passed on `401cee6` and on `9158412`.
+
+- **Faults at [rest](../docs/glossary.md).** 17 nodes were left idle for 9 s or more, by when the workers woke at most about half as often. Then a worker, the log's leader
+  or two log nodes were killed or paused, or one node lost its disk: 33 faults in three runs, one of them without twins. The last `healthy` that did not know of a fault
+  was asked for 1.1 s after it; the contract allows 2 s. Five seconds after the fault, wherever a quorum was left, a lone update was saved and
+  published with the right digest within 0.7 s. So was one after each return. The run without twins was started twice, with one seed:
+  the script itself first crashed, after five faults that had passed.
+- **A whole manual batch of routes.** Empty clusters of 1, 3 and 5 nodes took 200,000 inserts in one open batch (routes that share no vertex, random routes, or half
+  into each graph), kept them through a kill of all nodes, and published the right digests.
+
+### Seeds 5 to 11
+
+On `92db39b`, `campaign --seed 10` passed 49 of its 50 runs. In `full --nodes 5 --seed 1022 --followers -- --twins on` the cluster was full at 485,000 edges that share
+no vertex. Nothing was lost or wrong. Since `0be860e`, twelve runs of twelve hold over 600,000 (`journal/room.md`). `9dab84c` passed all 50 runs of seed 11.
+
+On `60a434a`, `campaign --seed 10` passed 46 of its 50 runs.
+
+| run | what was seen | mended in | the same run afterwards |
+|---|---|---|---|
+| all three with `--keys` | **Access broken.** Gateways shook hands in TLS 1.2, and so did the nodes' own ports | `392dd26` | passed |
+| `repeat --nodes 16 --seed 1038 --seconds 16 --worlds 800000 -- --checkpoint-every 1MiB` | **Manual batches broken.** An open batch of 1,551 updates gave 507 to a small write to `compat`, which had 6,000 edges. It depends on timing: seed 1138 passed before the mend | `858f1db`, `92db39b` | passed |
+
+`0ece56c` passed all 44 runs of seed 9, and also `one-out --nodes 48 --seed 950` and `chaos --nodes 48 --seed 951 --seconds 70 -- --checkpoint-every 1MiB`.
+
+On `20d8b6a`, `campaign --seed 8` passed 35 of its 36 runs, and six of the eight runs that were then added passed.
+
+| run | what was seen | mended in | the same run on `0ece56c` |
+|---|---|---|---|
+| `full-of-routes --nodes 3 --seed 833` | **P8 broken**, with no fault. A write of 20,000 inserts got 429 for 90 s, and never 200 or 507, while small writes were saved | `6554a72` | passed |
+| `chaos --nodes 16 --seed 843 --seconds 40 --worlds 800000 -- --checkpoint-every 1MiB` | **P8 broken.** With only 6,000 edges in `compat`, two writes to it that were in doubt got 507 for over 100 s | `7126558` | passed |
+
+The third failure, `chaos --nodes 36 --seed 840 --seconds 50 --storms 400000 -- --twins off --round-delay 30ms`, said nothing about the engine.
+The shell that had started the checker in the background ended, and its SIGHUP killed the seven nodes that were paused just then. The judge
+reported that as P8 and P5. Run once more, in the foreground and on `07b4bfc`, it passed. **So do not let the checker's shell end before it does.**
+
+`122f0e5` passed all 36 runs of seed 7, and `264af79` those of seed 6. `d580dd8` passed seed 5, and also `old-disk --nodes 64 --seconds 40 --seed 140` and
+`frenzy --nodes 64 --seconds 36 --seed 141`, both with `-- --checkpoint-every 1MiB`. Those two have not been repeated since.
+
+### The first, and a wrong guess
 
 The first campaign (`f882179`, before the matching's cell kept to a budget) passed 14 of 16 runs. Both runs of `full` broke
 P7: three nodes peaked at 90 to 100 MiB with 1.1M edges, and one node at 72 MiB with 366k. On `a88f6ba` the same runs with
