@@ -34,6 +34,7 @@ written before any code, and P1 to P8 are [the contract's promises](../docs/cont
 | [matching-bound](matching-bound.md) | a cover from the prices, which stays tight under a stream |
 | [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
 | [betweenness-method](betweenness-method.md) | a ladder of searches, under one promise of room |
+| [betweenness-small](betweenness-small.md) | small graphs in one exchange, or three |
 | [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract |
 | [betweenness-bands](betweenness-bands.md) | large grids, many hops a round; and how long a job may hold the log |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |

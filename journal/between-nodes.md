@@ -66,7 +66,7 @@ of `statm`. We compared both in one run on a busy machine, with the new trims sw
 | a trim every 2 s | 41.6 | 52.4 to 54.6, and one at 59.9 |
 | **and the allocator's** | 41.7 | 51.8 to 53.1 |
 
-The four restarted workers stayed under 43 MiB. At 3M vertices the peak was 53.9 MiB where it had been 58.4, but we stopped that run after 207 s, before its load ended. What the trims
+The four restarted workers stayed under 43 MiB. At 3M vertices the peak was 53.9 MiB where it had been 58.4, but we stopped that run after 207 s, before its load ended. Two whole runs later, with the same cells on 25 nodes, peaked at 54.0 and 54.2 MiB. What the trims
 cost a node that stays above 48 MiB is not measured.
 
 **`VmHWM` can fall.** We saw it go from 58.4 to 54.2 MiB at a trim, and the benchmark reported 56.0 for the node that we saw at 59.9. So its peaks may be a few MiB low, and ours are samples too.

@@ -41,6 +41,22 @@ The bound is twenty times the best score all the same, as it must hold for any g
 At first the bound added that whole share, 3 / sources. But those vertices are still seen as targets, so it now adds the share's square, and what the other sources saw of them. That took it from over 0.043 to 0.019.
 The square alone is 0.0018, so no bound of this kind gets under the scores with fewer than a hundred sources.
 
+## Fewer passes, and knowing when to give up
+
+On a cluster the 3M grid gave a result every 31 s. We timed every step of every cell in one process: the mean cell works 6.5 s, and the slowest of each round add up to 10.5 s. So we take two thirds
+of the time to have gone to its 1,258 rounds on a busy machine, where twenty cells of low priority must all get a core before any goes on. A faster search would gain little, and the later passes buy little:
+
+| 3M grid, twenty cells | sources | rounds | CPU-s | bound | largest error |
+|---|--:|--:|--:|--:|--:|
+| as many passes as the rounds allow (3897c34) | 70 | 1,236 | 141 | 0.019 | 0.00003 |
+| **no new pass after 640 exchanges, given 32 sources** (d9f4345) | 42 | 825 | 114 | 0.030 | 0.00003 |
+
+We have not timed the second on a cluster.
+
+The outside checker once saw small worlds beside 200,000 lone edges published from one source, with a bound of 1 and an empty list. We could not repeat that very run, but found a way to it. The lone edges
+hide the small world from the test of four hops. Passes then overflow until they are down to a few sources that all lie on lone edges, and those were kept. Such bands now give way to pairs: in the
+test that keeps this, 7 sources and a bound of 0.18 became over 1,000 pairs and a bound under 0.01.
+
 ## A long job and the log
 
 Writes get 429 when the log reaches four times the cells' state, and at least 1 GiB. An update of `routes` holds the log until the job after the running one has been saved, so the log must last for two jobs.

@@ -69,4 +69,7 @@ between the nodes of one machine, as each is a session, so workers that run only
 On an idle machine the worst freshness of each second showed another cause. All seconds over 2 s came in the first twelve after a short settling, while the matching was still growing from its load.
 Eight kills never took it past 1.85 s. With the usual settling the p99 was 1.74 s, in one run ([figures](../BENCHMARKS.md#betweenness)).
 
+Later we ran that short settling with and without `roads`, on d9f4345 and a machine with a load average of 90: the p99 was 3.35 s and 3.13 s, one run each. In both the stream began at a quality of 0.91,
+and jobs took five or six rounds. An update can wait for a relay and two jobs, so five exchanges leave each job 175 ms of CPU before 2 s are passed, and a growing matching takes more. The miss is the matching's.
+
 A job now also reports the most that it can have taken (858f1db). Before, all that was reserved for it stayed held for a replay. Under manual batches that once refused the matching's inserts until the next close.

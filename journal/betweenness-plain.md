@@ -62,3 +62,8 @@ Grids, and anything with a long path, once no cell can gather them. Lists at the
 
 The 3M grid's answer was honest and useless, so grids are now searched in [bands](betweenness-bands.md). Waves still take a deep graph that has a giant vertex, or whose rims cannot be
 made wide enough, such as a small world with a long path. There the bound may still be 1.
+
+## Small worlds that meet at a bridge
+
+A pair on two sides of a bridge searches much of one side, and is abandoned. For three worlds of 330,000 edges in all, beside 200,000 lone edges, on twelve shared nodes, the bound was 0.025 to 0.063, where a
+single small world beside them gives 0.002 or less. That is honest, but the lost pairs are the very ones that make the bridges score, so those rank too low. A few sources beside the pairs would find them. We have not built that.

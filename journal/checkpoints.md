@@ -62,3 +62,9 @@ the same way, and reached our time limit. Nodes with disks of their own do not s
 
 Spreading the syncs over 45 s in place of 15 would bring them under that rate. We have not tried it, and it has a price: a wiped
 worker waits longer for a checkpoint to start from.
+
+## One codec for both measures
+
+The matching wrote its words one by one through a trait of its own, and betweenness cast plain records with `bytemuck`. Both now use `rounds::Saver` and `Loader` (60dfb3e), which cast. The matching's records became
+packed structs, so its letters are cast too, with the same bytes as before. Betweenness gained a format name and a checksum. Their outboxes stay apart: one caps rows and columns and mixes kinds of record, and
+the other goes from all to all in as many rounds as it needs.

@@ -52,6 +52,7 @@ Running more seeds of the same kind found nothing.
 | seed 157, on a working copy just before d558ec9 | **A drain without end.** Three workers had no room for a fourth's cells, and the drain was accepted and then waited for ever. It is now called off, with an error. | `a_drain_is_stuck_only_if_the_other_workers_have_no_room` |
 | seeds 100202, 105874, 108816 and 112444 of 20,000, on 264af79 | **Claims passed a crowded node's room**, by up to 2%: a small graph's working memory grew with inserts that had not reserved it. See [room.md](room.md); fixed in 122f0e5. | an assertion after every job of `crates/matching/tests/room.rs` |
 | seed 303450 of 4,000, on 401cee6 | **A copy that never caught up.** Posted letters took a replay past the point from which it was [fetching ahead](catching-up.md), the sender dropped that stretch, and the fetch asked for it for ever. The twin published, and the status said so. A fetch now never starts before the letters that are wanted. | the seed, in `tests/seeds.rs` |
+| seed 304973 of 10,000, on 9158412 | **Too slow to catch up.** Clients closed 227 manual batches under a delay of 150 ms, and betweenness took ten rounds for each, on eight vertices. [Small graphs](betweenness-small.md) now take two or four, and the limit is as it was. | `a_small_route_graph_keeps_up_with_manual_batches_under_a_delay` |
 
 **The change to the 120 s was reviewed** by someone who had not made it. The old limit was indeed wrong: no promise says that 256
 jobs take under 120 s. The first replacement (811e361) was looser than it had to be, as a cluster could stand still for ten
@@ -74,9 +75,8 @@ We ran it again on the finished code, with new seeds (`roundhouse-sim --seed 100
 ledger. The 1,000 seeds of CI would not have found that. **On 122f0e5, with the fix, the same 20,000 pass**: 206 hours of cluster
 time, 1.9M batches and 18M requests.
 
-On 9158412, **9,999 of the 10,000 seeds from 300000 pass, and seed 304973 does not.** Its clients close 227 manual batches, with a delay of
-150 ms. Betweenness must publish each, at ten rounds a batch, and is at batch 223 and going steadily when the time to heal runs out. The
-simulation allows more time only for the matching's backlog. We have left both the limit and the ten rounds as they are.
+On 9158412, 9,999 of the 10,000 seeds from 300000 passed, and seed 304973 did not: see the ledger. On a3af252, 1,500 seeds from 730000 pass, and so do
+1,000 from 740000 with `--many-routes`.
 
 ## What it cannot see
 
