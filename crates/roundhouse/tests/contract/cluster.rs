@@ -59,6 +59,13 @@ impl Cluster {
         assert!((0..self.nodes.len()).all(|node| !self.is_running(node)));
     }
 
+    /// The same for nodes that run under wrappers. The command waits for the nodes, and their wrappers end a little later.
+    pub fn down_wrapped(&mut self) {
+        self.check_memory();
+        assert!(roundhouse("down", self.dir.path()).status.success());
+        eventually("the wrappers to end", || (0..self.nodes.len()).all(|node| !self.is_running(node)).then_some(()));
+    }
+
     /// The gateways in turn, so that a test meets all of them.
     pub fn gateway(&self, turn: usize) -> &Gateway {
         &self.gateways[turn % self.gateways.len()]

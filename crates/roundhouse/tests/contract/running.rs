@@ -85,7 +85,7 @@ fn a_command_runs_in_a_container() {
     (0..9).for_each(|node| cluster.restart_under(&container, node));
     cluster.await_health();
     model.check(cluster.gateway(1));
-    cluster.down();
+    cluster.down_wrapped();
 }
 
 #[test]
