@@ -6,6 +6,7 @@ orders in an hour, and never the same one twice.
 `crates/sim` runs the production node, from the HTTP routes to the log's files, on the machines of `crates/sim-machine`.
 
     cargo run -p roundhouse-sim -- --count 1000          # as CI does
+    cargo run -p roundhouse-sim -- --count 1000 --long-jobs   # and this: small route graphs go the long way of large ones
     cargo run -p roundhouse-sim -- --seed 17 --verbose   # one run again, to the byte
 
 A seed means a run only for one commit: any change to a message or a timer gives another history. So a bug that a seed

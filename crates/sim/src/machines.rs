@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Router;
+use roundhouse_betweenness::Effort;
 use roundhouse_model::{Generation, NodeId};
 use roundhouse_node::{Measures, Node};
 use roundhouse_plan::{Cluster, Plan};
@@ -23,11 +24,13 @@ pub struct Machines {
     pub replay_plan: Option<Plan>,
     /// How slow syncs and computations usually are, for [`World::set_slowness`].
     pub(crate) slowness_ms: u64,
+    /// What the nodes' betweenness may spend.
+    effort: Effort,
     routes: BTreeMap<NodeId, Router>,
 }
 
 impl Machines {
-    pub(crate) fn new(cluster: &Cluster, seed: u64) -> Self {
+    pub(crate) fn new(cluster: &Cluster, seed: u64, effort: Effort) -> Self {
         let plan = Arc::new(Plan::new(cluster).expect("the configuration is sound"));
         let mut machines = Self {
             world: World::new(seed),
@@ -35,6 +38,7 @@ impl Machines {
             lost: BTreeSet::new(),
             replay_plan: None,
             slowness_ms: 1,
+            effort,
             routes: BTreeMap::new(),
         };
         machines.start_all();
@@ -68,7 +72,8 @@ impl Machines {
         if self.world.is_up(node) || self.lost.contains(&node) {
             return;
         }
-        let (plan, measures) = (self.plan.clone(), Measures::new(self.replay_plan.as_ref().unwrap_or(&self.plan)));
+        let (plan, mut measures) = (self.plan.clone(), Measures::new(self.replay_plan.as_ref().unwrap_or(&self.plan)));
+        measures.betweenness = Arc::new(Arc::unwrap_or_clone(measures.betweenness).with_effort(self.effort));
         let boot = |host| Node { host, plan, measures }.start().routes;
         self.routes.extend(self.world.start(node, boot).map(|routes| (node, routes)));
         self.world.set_slowness(node, self.slowness_ms);

@@ -27,11 +27,18 @@ struct Flags {
     /// Gives every scenario so many routes that a job of betweenness takes several exchanges.
     #[arg(long)]
     many_routes: bool,
+    /// Has betweenness treat every graph as a large one, which takes about ten exchanges a job.
+    #[arg(long, conflicts_with = "many_routes")]
+    long_jobs: bool,
 }
 
 fn main() -> ExitCode {
-    let Flags { seed, count, threads, verbose, many_routes } = Flags::parse();
-    let scenario = if many_routes { Scenario::with_many_routes } else { Scenario::new };
+    let Flags { seed, count, threads, verbose, many_routes, long_jobs } = Flags::parse();
+    let scenario = match (many_routes, long_jobs) {
+        (true, _) => Scenario::with_many_routes,
+        (_, true) => Scenario::with_long_jobs,
+        _ => Scenario::new,
+    };
     if verbose {
         let chosen = std::env::var("RUST_LOG").ok().and_then(|chosen| chosen.parse().ok());
         let filter =

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use roundhouse_betweenness::Effort;
 use roundhouse_model::mix;
 use roundhouse_node::Measures;
 use roundhouse_plan::{Cluster, Plan};
@@ -28,6 +29,7 @@ pub struct Scenario {
     mischief: Mischief,
     slowness_ms: u64,
     length: Duration,
+    effort: Effort,
     cluster: Cluster,
 }
 
@@ -47,6 +49,12 @@ impl Scenario {
         let mut roomy = Self::roomy(seed);
         (roomy.load.depots, roomy.load.joined_depots) = (Some(60), 65);
         roomy
+    }
+
+    /// One whose few routes go the long way of a large graph: through the directory, a census and a gather.
+    pub fn with_long_jobs(seed: u64) -> Self {
+        let usual = Self::new(seed);
+        Self { effort: Effort { small_edges_max: 0, ..usual.effort }, ..usual }
     }
 
     /// Enough nodes that the log and the gateways have their own, and four to a machine.
@@ -100,6 +108,7 @@ impl Scenario {
             mischief,
             slowness_ms: pick(rng, &[1, 1, 3, 10]),
             length,
+            effort: Effort::with_delay(cluster.round_delay_ms),
             cluster,
         }
     }
@@ -111,7 +120,7 @@ impl Scenario {
 
     /// The same, after `tamper` has had its way with the newly started cluster.
     pub fn run_with(&self, tamper: impl FnOnce(&mut Simulation)) -> Result<Report, Broken> {
-        let mut sim = Simulation::start(&self.cluster, self.seed);
+        let mut sim = Simulation::start_with(&self.cluster, self.seed, self.effort);
         sim.machines.slowness_ms = self.slowness_ms;
         sim.machines.mend();
         tamper(&mut sim);

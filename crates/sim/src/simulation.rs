@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use roundhouse_betweenness::Effort;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
 
@@ -51,13 +52,18 @@ pub struct Report {
 impl Simulation {
     /// Starts every node of `cluster`.
     pub fn start(cluster: &Cluster, seed: u64) -> Self {
+        Self::start_with(cluster, seed, Effort::with_delay(cluster.round_delay_ms))
+    }
+
+    /// The same, with another `effort` for betweenness than the configuration calls for.
+    pub(crate) fn start_with(cluster: &Cluster, seed: u64, effort: Effort) -> Self {
         let mut clients = Clients::new(Rng::with_seed(seed));
         clients.add(Auditor);
         clients.add(Watcher);
         if cluster.manual_batches {
             clients.add(Closer);
         }
-        Self { machines: Machines::new(cluster, seed), clients, operation: None, producer: 0, saved_count: 0 }
+        Self { machines: Machines::new(cluster, seed, effort), clients, operation: None, producer: 0, saved_count: 0 }
     }
 
     /// All that clients have sent and got back so far.

@@ -22,6 +22,11 @@ fn so_it_is_while_betweenness_takes_several_rounds() {
     assert_pass_as(Scenario::with_many_routes, 0..20);
 }
 
+#[test]
+fn and_while_it_goes_the_long_way_of_a_large_graph() {
+    assert_pass_as(Scenario::with_long_jobs, 0..20);
+}
+
 /// Betweenness once took ten rounds for each of its 227 manual batches, and so was too late.
 #[test]
 fn a_small_route_graph_keeps_up_with_manual_batches_under_a_delay() {
