@@ -15,6 +15,7 @@ written before any code, and P1 to P8 are [the contract's promises](../docs/cont
 | [baseline](baseline.md) | the first version's figures, against which later ones are measured |
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
 | [wake-ups](wake-ups.md) | what a message costs, and sleeping through most of them |
+| [light-jobs](light-jobs.md) | most jobs of a stream repair nothing, and take two exchanges |
 | [cpu](cpu.md) | where the CPU goes, and what batches, huge pages and one plane of letters save |
 | [rest](rest.md) | what an idle cluster still has to say |
 | [far-letters](far-letters.md) | letters on a network that is slow of itself |
