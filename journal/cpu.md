@@ -72,7 +72,7 @@ other ten jobs, with no care for failures, and has each cell print its node's CP
 That is 14% at best, as the bytes and all the computing are the same. For it, the second twin could no longer go on at once: it would have to notice that it is not fed, ask for a round's letters,
 and have its peers send it the next. It cannot tell a paused twin from a long round, so every storm and load would set that off too. We kept the two planes, and failures that cost nothing.
 
-## Where that leaves it
+## Where that left it
 
     roundhouse bench dense --edges 50M --nodes 128 --rate 500k --duration 20s --settle 10s --quality-samples 1
 
@@ -85,3 +85,50 @@ One run each at about f72298a, which has no LTO, on the second machine while it 
 
 **The target of 8 is missed**, and that of twice a tenth is met. The first machine was not measured again; by the shares above it should now take about 13.
 What would reach 8 there is not to compute everything twice, or to search less. The first costs [the failures that cost nothing](twins.md), and the second quality.
+
+## A second pass
+
+We then looked for work to leave out.
+
+| change | commit | what it saves |
+|---|---|---|
+| [Light jobs](light-jobs.md), and a search whose effort follows the updates | 79edd59 | 2.45 exchanges a job instead of 4, and a seventh to a third of the steps |
+| An update fetches only what it needs: an insert not all of its longer list, and a deletion no state. A search that will look at most of a table fetches it in order first | 6497f13 | 4% to 11% of applying and 12% to 18% of the steps, in four pairs of studies side by side |
+| An outbox is written 64 KiB at a time | b227152 | not measured alone. Writing files had 3% of the samples |
+| Small messages grow in fewer steps | 750924e | not measured alone. Allocation had 5% |
+
+On the first machine, with nothing else running, in turn, for seeds 71, 72 and 73. Every answer was correct. The last run of each commit had a profiler beside it.
+
+    roundhouse bench dense --edges 50M --nodes 128 --rate 500k --duration 15s --settle 8s --quality-samples 1 --seed N
+
+| | CPU-s a million | freshness p50, ms | p99, ms | quality | waited for the host, s |
+|---|---|---|---|---|---|
+| 59b03c1 | 13.4, 11.7, 14.8 | 78, 76, 89 | 321, 138, 154 | 0.992, 0.993, 0.988 | 6, 3, 56 |
+| **6497f13** | 9.5, 9.5, 9.9 | 72, 72, 72 | 138, 137, 140 | 0.991, 0.992, 0.988 | 3, 5, 5 |
+| 711704d, `--up-arg=--batch-pause=150ms`, in a later sitting | 11.0, 8.8, 9.8 | 105, 103, 107 | 340, 192, 207 | 0.992, 0.992, 0.990 | 2, 3, 0 |
+
+That is a fifth to a third less, and **8 is still missed**. Longer batches did not help visibly. The study gives the two commits the same work, and expects
+a quarter fewer exchanges a second from the longer pause. But it also leaves fewer jobs to finish the search before the stream, and sittings differ. We did not find out which it was.
+
+    roundhouse bench dense --edges 50M --nodes 128 --rate 3M --markets 3 --nice 19 --duration 60s --settle 5s --quality-samples 1 --seed N
+
+| 711704d, seeds 71 to 73 | saved a second | freshness p99, ms | quality | churn, % | CPU-s a million | waited for the host, s |
+|---|---|---|---|---|---|---|
+| the first machine | 3.00M in each | 250, 215, 217 | 0.989, 0.988, 0.985 | 0.32, 0.29, 0.31 | 6.1, 5.4, 5.6 | 5, 7, 8 |
+
+**3M a second held in all three**, on 16 to 18 of the 32 cores. We did not run 59b03c1 beside it, and such jobs are never light. The run that failed had waited 453 s
+for the host's processors, so most of the difference is probably the host's.
+
+### What did not help
+
+- **Awaiting the sender that came last in the same round of the job before**, so that fewer letters [wake a node](wake-ups.md). With 128 nodes, 8M edges and 80k updates a second,
+  the workers slept 95,700 times in 9 s without it, and 88,200 times with it, in a run that had 5% fewer jobs. That is within the noise of the busy machine, so it is not kept.
+- [Light jobs](light-jobs.md#wrong-guesses) has the narrower walks.
+
+### What is left
+
+At 6497f13 the kernel has two fifths of the busy samples, the generator's included, and a third of that is sleeping and waking. At a sixth of the rate and of the graph, 128 nodes
+still take about two cores, which at 500,000 a second are 4 of the 9.5. That is the price of 30,000 letters a second on cold caches, and no function of ours has over 1.5% of it.
+
+Three things might close the gap, and only the first is built: `--profile production` (7%); not sending along rows in a light job's second exchange, which is a quarter of its letters but needs
+a measure to name a round's peers; and one plane of letters, at the cost given above.

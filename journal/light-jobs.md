@@ -35,12 +35,12 @@ The rows of one seed followed each other in one process, 160 jobs each, so the l
 | 59b03c1's search | 4.00, 4.00 | 0.9926, 0.9842 | 2.07, 3.37 |
 | light while parties are saved for, as they were | 2.80, 4.00 | 0.9923, 0.9843 | 2.10, 3.23 |
 | newcomers priced in light jobs too | 2.80, 4.00 | 0.9919, 0.9845 | 2.27, 3.35 |
-| sweeps of prices at two thirds of the rate | 2.80, 4.00 | 0.9927, 0.9842 | 1.82, 3.02 |
+| sweeps of prices at about two thirds of the rate | 2.80, 4.00 | 0.9927, 0.9842 | 1.82, 3.02 |
 | saving for parties twice as large | 2.48, 3.34 | 0.9923, 0.9862 | 1.97, 2.93 |
 | at most six guests for each pair at stake | 2.80, 2.82 | 0.9926, 0.9860 | 1.88, 2.29 |
 
 Seed 3 showed the second waste. Its load leaves a gap of 1.5%, which only better prices close, and the allowance of guests followed that gap.
-So it held a party in every job, and gained no more than with a third fewer guests. Within the tolerated gap, effort now follows the updates.
+So it held a party in every job, and gained no more than it does with far fewer guests. Within the tolerated gap, effort now follows the updates.
 
 We kept the last three, with sweeps at half the rate. In runs of their own, after 100 jobs of the stream:
 
@@ -53,7 +53,7 @@ We kept the last three, with sweeps at half the rate. In runs of their own, afte
 
 - **Quality** is up to 0.003 lower on average, and saws by 0.006 between two parties. Below 0.983 of the bound no job is light.
 - **A load that arrives in such a stream is matched up to twelve jobs later**, and not in the next. One that arrives in a trickle is still matched in its own batch.
-- **Churn** is the same on average, and comes in fewer results: 0.5% in the one that gathers a party.
+- **Churn** is the same on average, and comes in fewer results: about 0.5% in the one that gathers a party.
 - **Large jobs are as they were**, as with the delay or at 3M a second. With 350,000 updates a job none was light, and the limit on guests moved quality by under 0.001.
 - **The traps and `wide`** kept their quality and churn in the study (500,000 edges on 2×2, and 2M on 4×4), as they are seldom within the tolerated gap.
   Sweeps at a quarter of the rate loosened the bound on flights from 1.002 to 1.008, so we stopped at half.
@@ -65,13 +65,20 @@ Real clusters, one run each on the busy machine, with every answer correct, at 5
 | `dense --nodes 3 --edges 500k --rate 20k` | 9.1, 8.8 | 5, 5 | 0.989, 0.989 | 0.23, 0.23 | 400, 411 |
 | `dense --nodes 9 --edges 2M --rate 25k --fault kill,pause,wipe` | 12.9, 12.4 | 5, 3 | 0.992, 0.993 | 0.07, 0.08 | 463, 413 |
 | `dense --nodes 32 --edges 12M --rate 100k` | 9.5, 8.5 | 5, 3 | 0.993, 0.993 | 0.04, 0.05 | 171, 154 |
-MORE
+| `dense --nodes 32 --edges 8M --rate 50k --fault kill,pause,wipe --fault-every 6s --followers 2` | 16.9, 15.6 | 5, 3 | 0.993, 0.995 | 0.03, 0.03 | 356, 403 |
+| `dense --nodes 32 --edges 5M --rate 10k --round-delay 150ms` | 37.2, 34.6 | 5, 3 | 0.993, 0.995 | 0.04, 0.04 | 1,628, 1,690 |
+| `storm --nodes 32 --edges 5M --rate 50k` | 20.1, 16.9 | 5, 3 | 0.982, 0.983 | 0.13, 0.14 | 292, 308 |
+| `wide --nodes 32 --edges 3M --rate 50k` | 27.3, 27.7 | 5, 5 | 0.994, 0.993 | 0.02, 0.02 | 487, 146 |
+
+With the delay, the median freshness fell from 1,151 to 811 ms, but the worst rose from 1,701 to 1,875. We take the cause to be that the log expects a short job,
+so that a batch queues behind a long one.
+
 [cpu](cpu.md#a-second-pass) has the figures at full size.
 
 ## Wrong guesses
 
 - **That quality could be sold for much CPU.** Guests for each pair at stake are about the same wherever the gap settles, since the stream must be mended either way.
-  A third of the allowance saved a twentieth of the steps on seed 1, and cost 0.003.
+  A third of the allowance saved under a tenth of the steps on seed 1, and cost 0.003.
 - **That walks look at too much.** Reading 16 of a hole's links instead of 128, half the approaches, or a third of the roots moved neither time nor quality beyond the noise.
   A party's cost is cache misses for each guest, in the fourteen cells of its two lines.
 - **That the study at 5M edges would show the gain.** Its cells fit the cache, and its steps are mostly fixed costs. It is good for quality only.
