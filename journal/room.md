@@ -165,7 +165,7 @@ The ceiling is the larger of the need, and all of comfort plus 32 bytes an inser
 matching its part of a whole batch, and so ends at about 15 MiB in place of 17 on three nodes.
 
 **One node** really needed 208 bytes for an edge with two vertices of its own, which is 40 MiB of a room of 24. Two things closed that gap. Only a graph in pieces has more vertices than edges,
-and a source reaches one piece, so where a whole lane does not fit, waves keep visits only for the vertices reached (`plain/reached.rs`). That makes it 136 bytes, with the same scores.
+and a source reaches one piece, so where a whole lane does not fit, waves keep visits only for the vertices reached (`plain/waves/reached.rs`). That makes it 136 bytes, with the same scores.
 And a lone node with manual batches halves the shares of its connections, log and relays, as it has no peers. Its room is then 33 MiB. That special case has since become the rule below.
 
 Peak resident MiB at 64, with random ids that share no vertex, all requests sent at once, and 192,000 deletes and 12 reads of all pairs during the job. One run each, in the test

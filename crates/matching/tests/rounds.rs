@@ -77,7 +77,7 @@ fn p4_holds_when_rows_guess_differently_about_a_job() {
     }
 }
 
-/// The brief's second failure.
+/// A batch that deletes many pairs must not set off a long chain of repairs.
 #[test]
 fn storms_take_five_exchanges_and_great_ones_six() {
     let mut workload = Workload::dense(200_000, 5);

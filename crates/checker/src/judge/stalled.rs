@@ -4,7 +4,7 @@ use super::history::{RunningMax, seconds};
 use super::{History, Rule, Verdict};
 use crate::record::{At, Event, Graph, SECOND_US, Step};
 
-/// The contract names no time. This is fifteen of the brief's refreshes of the matching.
+/// The contract names no time. This is fifteen times the 2 s in which a matching should be refreshed.
 const STALL_US: u64 = 30 * SECOND_US;
 /// A cluster has worked around a cut if it published within so long before the cut ended.
 const RECENT_US: u64 = 10 * SECOND_US;
