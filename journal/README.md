@@ -4,9 +4,9 @@ One entry for each design decision: the problem, the options with their figures,
 [ARCHITECTURE.md](../ARCHITECTURE.md) says what was built, and these say why. [The glossary](../docs/glossary.md) defines
 the words.
 
-Each entry is a record: its figures are those of the commit that it names, and [BENCHMARKS.md](../BENCHMARKS.md) has the latest. In a table of
-options the chosen one is in bold. One that lost after it was built names the commit that has it. "The starting design" is the plan that was
-written before any code, and P1 to P8 are [the contract's promises](../docs/contract.md#promises).
+Each entry is a record: its figures are those of the commit that it names, and [BENCHMARKS.md](../BENCHMARKS.md) has the latest.
+In a table of options the chosen one is in bold. One that lost after it was built names the commit that has it. "The starting
+design" is the plan that was written before any code, and P1 to P8 are [the contract's promises](../docs/contract.md#promises).
 
 | the whole | |
 |---|---|

@@ -14,19 +14,20 @@ gone. The second time, it never became healthy. The nodes' messages were in a fo
 | a reloaded cell differs from its twin, which stops both | 900 runs of the test's workload, with random batches and reloads | no letter differed |
 | the killed process held its port or folder for over 10 s | a frozen file system under a killed node | it did not hold the process up |
 
-**How it was found.** Two failures in two runs there, and none in a thousand here, is no race: the surroundings had to differ. The times of
-the tests' address claims showed that the cluster was the one with nine nodes. Only that one has nodes that are just workers, and only this test
-starts such a node from its `command`, outside `up`. One line runs only in such a node and depends on who started it: it asks whether the node
-leads its own session, to lower that session's priority.
+**How it was found.** Two failures in two runs there, and none in a thousand here, is no race: the surroundings had to differ. The
+times of the tests' address claims showed that the cluster was the one with nine nodes. Only that one has nodes that are just
+workers, and only this test starts such a node from its `command`, outside `up`. One line runs only in such a node and depends on
+who started it: it asks whether the node leads its own session, to lower that session's priority.
 
-**Cause.** A process whose session began outside its namespace, or with the first process of the machine, has the session id 0. That is how CI
-runs, and how many containers do. The `getsid` of rustix 1.1.7 assumes that it is never 0: it panics in a test build, and is undefined in a
-release build. A shell always has a real session, and `up` gives each node one, so we never met it. Under `unshare --pid --fork` all six
-workers died at once, in every run.
+**Cause.** A process whose session began outside its namespace, or with the first process of the machine, has the session id 0.
+That is how CI runs, and how many containers do. The `getsid` of rustix 1.1.7 assumes that it is never 0: it panics in a test
+build, and is undefined in a release build. A shell always has a real session, and `up` gives each node one, so we never met it.
+Under `unshare --pid --fork` all six workers died at once, in every run.
 
-**What changed.** The node calls the C library's `getsid`. `a_command_runs_in_a_container` fails without that. Any test of a real cluster that
-fails now prints each node's last error; the first version of that printed it for only one kind of failure, and so missed the second.
-The hunt for the race also left one real gain: a node waits for as long as a killed one is still ending (cdddf3b).
+**What changed.** The node calls the C library's `getsid`. `a_command_runs_in_a_container` fails without that. Any test of a real
+cluster that fails now prints each node's last error; the first version of that printed it for only one kind of failure, and so
+missed the second. The hunt for the race also left one real gain: a node waits for as long as a killed one is still ending
+(cdddf3b).
 
 **What we learnt.** When repeats do not show a failure, vary the surroundings before the timing. To run all checks as a container would:
 `sudo unshare --pid --fork --mount-proc .ci/run`.

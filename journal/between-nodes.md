@@ -51,13 +51,16 @@ The same benchmark:
 
 We expected to pay for the tuning in page faults, and could not measure that we do.
 
-**A trim every 2 s was not enough.** A small world of 3M vertices on 128 nodes peaked at 58 and 62 MiB. We suspected the huge pages and the replay's stocks, and watched every node's
-maps twelve times a second. It was neither. The nodes over 50 MiB were the twenty workers of betweenness, the highest (58.4 MiB) had no huge page, and the peak came before the kill. A count of
-`malloc`'s live bytes never passed 41.7 MiB, which is about the room that such a cell has. The rest was the program's 8 MiB, and freed blocks that were still resident: within a second, a job
-frees one stage's arrays and takes the next's, in sizes that do not fit the holes.
+**A trim every 2 s was not enough.** A small world of 3M vertices on 128 nodes peaked at 58 and 62 MiB. We suspected the huge
+pages and the replay's stocks, and watched every node's maps twelve times a second. It was neither. The nodes over 50 MiB were the
+twenty workers of betweenness, the highest (58.4 MiB) had no huge page, and the peak came before the kill. A count of `malloc`'s
+live bytes never passed 41.7 MiB, which is about the room that such a cell has. The rest was the program's 8 MiB, and freed blocks
+that were still resident: within a second, a job frees one stage's arrays and takes the next's, in sizes that do not fit the
+holes.
 
-So the allocator itself now looks, after each 2 MiB that it gives out, and trims if that would take the node into the last quarter of its cap. Below that, it costs a counter and a read
-of `statm`. We compared both in one run on a busy machine, with the new trims switched off in half of the cells' copies:
+So the allocator itself now looks, after each 2 MiB that it gives out, and trims if that would take the node into the last quarter
+of its cap. Below that, it costs a counter and a read of `statm`. We compared both in one run on a busy machine, with the new
+trims switched off in half of the cells' copies:
 
     roundhouse bench roads --routes small-world --depots 2M --nodes 128 --duration 40s --fault kill --victim routes
 
@@ -66,10 +69,12 @@ of `statm`. We compared both in one run on a busy machine, with the new trims sw
 | a trim every 2 s | 41.6 | 52.4 to 54.6, and one at 59.9 |
 | **and the allocator's** | 41.7 | 51.8 to 53.1 |
 
-The four restarted workers stayed under 43 MiB. At 3M vertices the peak was 53.9 MiB where it had been 58.4, but we stopped that run after 207 s, before its load ended. Two whole runs later, with the same cells on 25 nodes, peaked at 54.0 and 54.2 MiB. What the trims
-cost a node that stays above 48 MiB is not measured.
+The four restarted workers stayed under 43 MiB. At 3M vertices the peak was 53.9 MiB where it had been 58.4, but we stopped that
+run after 207 s, before its load ended. Two whole runs later, with the same cells on 25 nodes, peaked at 54.0 and 54.2 MiB. What
+the trims cost a node that stays above 48 MiB is not measured.
 
-**`VmHWM` can fall.** We saw it go from 58.4 to 54.2 MiB at a trim, and the benchmark reported 56.0 for the node that we saw at 59.9. So its peaks may be a few MiB low, and ours are samples too.
+**`VmHWM` can fall.** We saw it go from 58.4 to 54.2 MiB at a trim, and the benchmark reported 56.0 for the node that we saw at
+59.9. So its peaks may be a few MiB low, and ours are samples too.
 
 **What did not help.** An idle worker is 6.2 MiB and an idle node with all three roles 10.0 MiB, nine tenths of it the program's
 own pages. Fat LTO with one codegen unit shrank the code from 9.6 to 8.7 MB and left those at 6.4 and 10.4 MiB (a few commits

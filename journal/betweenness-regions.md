@@ -1,13 +1,15 @@
 # Betweenness: cutting regions without coordinates, and redoing few of them
 
-The first version (a76b98a) was right and missed two targets on `roads` with 3M vertices and twenty cells: 14 rounds warm, and 28% of a
-full contraction's work for 100 updates. *Work* is the number of edges that contraction looks at. The figures are counts from single runs of the crate's `accuracy`.
+The first version (a76b98a) was right and missed two targets on `roads` with 3M vertices and twenty cells: 14 rounds warm, and 28%
+of a full contraction's work for 100 updates. *Work* is the number of edges that contraction looks at. The figures are counts from
+single runs of the crate's `accuracy`.
 
 ## One line instead of a tree of regions
 
-Clusters come from taking the least hash within a few hops, and one cell merges the last level greedily. But the clusters are not the regions. Each gets a
-stretch of a line, in proportion to its edges, and cells, regions and strata are all equal slices of that line. A giant cluster or a
-million spokes then cannot unbalance anything, and a new vertex just takes its neighbour's place. The cost is that slices cut through clusters.
+Clusters come from taking the least hash within a few hops, and one cell merges the last level greedily. But the clusters are not
+the regions. Each gets a stretch of a line, in proportion to its edges, and cells, regions and strata are all equal slices of that
+line. A giant cluster or a million spokes then cannot unbalance anything, and a new vertex just takes its neighbour's place. The
+cost is that slices cut through clusters.
 
 We guessed that those cuts were why the regions' borders were long. They were not: it was the clusters. On 1.2M vertices and eight cells:
 
@@ -19,8 +21,8 @@ We guessed that those cuts were why the regions' borders were long. They were no
 | **2 hops, three times, and not across thin arcs** (451ec14) | 260k | 46.7k |
 | 4 hops once, and a merge too large for a real cell | 232k | 44.6k |
 
-Spreading the least hash leaves ragged shapes, and the merge cannot mend them. An arc with under three fifths of the weight of its node's heaviest is
-where a cluster ought to end, and not crossing those got most of the way to the ideal.
+Spreading the least hash leaves ragged shapes, and the merge cannot mend them. An arc with under three fifths of the weight of its
+node's heaviest is where a cluster ought to end, and not crossing those got most of the way to the ideal.
 
 ## Eliminating less gives a smaller core
 
@@ -47,15 +49,17 @@ Allowing six, with longer searches for witnesses, doubled the work and made the 
 | eliminate up to degree 7 and not 10 (the core grows by 6%) | 160M | 15.5M–16.5M | 9.7–10.3% |
 | **two parts to a region** (e55f4f6), and none of the three above | 174M | 13.3M–14.9M | 7.7–8.6% |
 
-The last four rows are six jobs each. We had expected more levels to cost as much as they saved. They add 2 MB a cell, and two other seeds gave 7.0% and 8.1%.
-Under the benchmark's 5,000 updates a second all this saves nothing,
-since a job of 35,000 updates touches every leaf. What does last from job to job is the order, and that is what saves the rounds.
+The last four rows are six jobs each. We had expected more levels to cost as much as they saved. They add 2 MB a cell, and two
+other seeds gave 7.0% and 8.1%. Under the benchmark's 5,000 updates a second all this saves nothing, since a job of 35,000 updates
+touches every leaf. What does last from job to job is the order, and that is what saves the rounds.
 
 ## Rounds
 
-- One level of clustering took seven rounds where it should take four. A cluster is named after one of its vertices, so a third of its records went to
-  the very cell that sent them and overflowed that one message. What a cell sends itself now skips the network. With three levels, that took a cold job from 42 rounds to 36.
-- One window served the whole search, sized to fit beside its largest step, which sends nothing. And the best 10,000 of each cell did not fit a narrow window.
-  With a window for each exchange, warm jobs of smaller graphs on 16 and 20 cells went from 13–15 rounds to 12.
-- A core that has grown by a fifth is still used once, and the next job starts cold. Renewing within the job would cost the warm and the cold rounds together.
-  That still happens when a stratum has doubled, as that would cost accuracy.
+- One level of clustering took seven rounds where it should take four. A cluster is named after one of its vertices, so a third of
+  its records went to the very cell that sent them and overflowed that one message. What a cell sends itself now skips the
+  network. With three levels, that took a cold job from 42 rounds to 36.
+- One window served the whole search, sized to fit beside its largest step, which sends nothing. And the best 10,000 of each cell
+  did not fit a narrow window. With a window for each exchange, warm jobs of smaller graphs on 16 and 20 cells went from 13–15
+  rounds to 12.
+- A core that has grown by a fifth is still used once, and the next job starts cold. Renewing within the job would cost the warm
+  and the cold rounds together. That still happens when a stratum has doubled, as that would cost accuracy.

@@ -74,8 +74,9 @@ We did not reproduce the 61 s that `wide` took to be healthy on 300 machines. He
 
 ### Three and five nodes
 
-`roundhouse bench dense --edges 1M --rate 50k`, with a worker and the leader killed in turn for 4 s, three times each. At 59b03c1 and a load
-average of 107, the longest gap was 1.15 s on three nodes and 1.12 s on five. With `--edges 1500k --rate 200k`, at 0d6ed71 and a load average of 190:
+`roundhouse bench dense --edges 1M --rate 50k`, with a worker and the leader killed in turn for 4 s, three times each. At 59b03c1
+and a load average of 107, the longest gap was 1.15 s on three nodes and 1.12 s on five. With `--edges 1500k --rate 200k`, at
+0d6ed71 and a load average of 190:
 
 - On five nodes, five gaps were 0.8 to 1.7 s. The sixth was **4.7 s**. It came 6 s after the last victim's return, when checkpoints had
   fallen behind, and the stand-in shared its node with a cell that [was being moved for no good reason](placement.md#a-second-reading).

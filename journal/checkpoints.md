@@ -65,6 +65,7 @@ worker waits longer for a checkpoint to start from.
 
 ## One codec for both measures
 
-The matching wrote its words one by one through a trait of its own, and betweenness cast plain records with `bytemuck`. Both now use `rounds::Saver` and `Loader` (60dfb3e), which cast. The matching's records became
-packed structs, so its letters are cast too, with the same bytes as before. Betweenness gained a format name and a checksum. Their outboxes stay apart: one caps rows and columns and mixes kinds of record, and
-the other goes from all to all in as many rounds as it needs.
+The matching wrote its words one by one through a trait of its own, and betweenness cast plain records with `bytemuck`. Both now
+use `rounds::Saver` and `Loader` (60dfb3e), which cast. The matching's records became packed structs, so its letters are cast too,
+with the same bytes as before. Betweenness gained a format name and a checksum. Their outboxes stay apart: one caps rows and
+columns and mixes kinds of record, and the other goes from all to all in as many rounds as it needs.

@@ -1,8 +1,9 @@
 # Nodes that are alive and cannot do their work
 
-**Problem.** The leader moved work only off nodes that fell silent. [On 300 machines](scale.md#a-machine-that-reaches-only-some-of-its-peers)
-some links were lost, and three copies stayed behind for the whole run. Without twins, which is how betweenness always runs, one such
-link stopped all results. The contract allows that during a partition, but a cable that stays broken is a fault that should heal.
+**Problem.** The leader moved work only off nodes that fell silent.
+[On 300 machines](scale.md#a-machine-that-reaches-only-some-of-its-peers) some links were lost, and three copies stayed behind for
+the whole run. Without twins, which is how betweenness always runs, one such link stopped all results. The contract allows that
+during a partition, but a cable that stays broken is a fault that should heal.
 
 Our plan was one rule: move a copy that gains nothing. Writing the stories (`crates/sim/tests/ailing.rs`) showed that it cannot be
 enough. Without twins no copy is behind, as all wait at the same batch. And of the two ends of one cut link, neither is the one to blame.
@@ -58,4 +59,5 @@ healthy again after 40 s, the cell moved once, and the longest gap was 0.54 s.
 - The log's leader reaches its followers and no worker, on 16 nodes or more. It keeps its office and takes writes, and the status says
   unhealthy. Results were out 0.6 s after the cut ended. To mend it the leader would have to resign, which our log cannot be told to do.
   On 9 nodes the log's nodes took over the cells, after 3.6 s.
-- A node without a twin that is slow, or whose computing hangs while it pulses. It cannot be told from a long job, and sets the pace for all.
+- A node without a twin that is slow, or whose computing hangs while it pulses. It cannot be told from a long job, and sets the
+  pace for all.

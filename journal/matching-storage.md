@@ -75,8 +75,9 @@ depend on the graph, and 8.6 MiB of that is the program's own file and its libra
 6.4 MiB of it resident in place of 6.6, and that run had 16.5 bytes an edge. So 16 stays missed, by under a byte. Unmapping the
 code again and again would reach it, but would free nothing: the nodes of a machine share those pages. We did not build that.
 
-The heap's largest slack is in the slabs, whose sizes grow by a quarter. We tried 31 sizes in place of 20, an eighth apart. Beside 4bd09e4, one run each on 43 nodes, the last
-five samples of the stream gave 16.3 to 16.5 bytes an edge against 16.4 to 16.6. That misses too, and a list would move twice as often, so it was not kept.
+The heap's largest slack is in the slabs, whose sizes grow by a quarter. We tried 31 sizes in place of 20, an eighth apart. Beside
+4bd09e4, one run each on 43 nodes, the last five samples of the stream gave 16.3 to 16.5 bytes an edge against 16.4 to 16.6. That
+misses too, and a list would move twice as often, so it was not kept.
 
 With ten million edges a cell, a worker that lost its disk was healthy again after 14 and 16 s, and results were never over 0.33 s
 apart. The narrowest field is a slot's 24 bits. Past 436 MB of room a record is charged more than it takes, so that a cell is full

@@ -40,8 +40,8 @@ Six storms each, in five exchanges both before and after. `coast` and `popular` 
 | only the seat by price | 1.1% | 0.955 | 1.1% |
 | both, and twelve edges a vertex | 1.1% | 0.960 | 1.0% |
 
-Sending such storms to the hosts was as good or a point better, but takes a sixth exchange. Without storms, six workloads had a mean quality of
-0.986 and a churn of 0.35% both before and after.
+Sending such storms to the hosts was as good or a point better, but takes a sixth exchange. Without storms, six workloads had a
+mean quality of 0.986 and a churn of 0.35% both before and after.
 
 One test then came to rest at 0.9898. Its last forests had no rations, and gained 2 or 3 of the 64 missing pairs. The search now
 tries a rationed forest from each side before it gives up (**cffcc8b**): `dense` with seed 3 rests at 0.996 after 112 jobs, and not at

@@ -48,15 +48,17 @@ that it is held to *all* rules, and only what is new has a module.
 | a forced recovery | two records: all up to it, and all but the stretch that it gives up | lost batches answer 404 |
 | a backup | not a read: its batch need not be published, so the rule against 404 would accuse wrongly. It has a replay of its own | that it is whole and new enough |
 
-A stream is recorded piece by piece, and not whole when it ends, since P3 needs to know *when* each batch was shown. The subscriber that never
-hangs up is left out on other machines: one that loses power closes no connection, and the silence would be blamed on the gateway.
+A stream is recorded piece by piece, and not whole when it ends, since P3 needs to know *when* each batch was shown. The
+subscriber that never hangs up is left out on other machines: one that loses power closes no connection, and the silence would be
+blamed on the gateway.
 
 The first run with keys found that gateways and nodes shook hands in TLS 1.2, where `operating.md` promises 1.3.
 
 ## Judging a large record
 
-A record of 50M edges and 3M depots took over 15 minutes, on one core. For every batch of `routes` the judge summed the digest afresh, and
-searched for cut vertices through trees and hash tables. Nothing was dropped to mend that: old and new gave the same verdict and the same counts on the first two records below.
+A record of 50M edges and 3M depots took over 15 minutes, on one core. For every batch of `routes` the judge summed the digest
+afresh, and searched for cut vertices through trees and hash tables. Nothing was dropped to mend that: old and new gave the same
+verdict and the same counts on the first two records below.
 
 | record, on a very busy machine, one run each | before | after |
 |---|--:|--:|
@@ -64,9 +66,10 @@ searched for cut vertices through trees and hash tables. Nothing was dropped to 
 | `wide` 3M | 15 s | 6 s |
 | `wide` 20M, `roads` 3M, 33 rankings, 3.1 GB; held to 8 cores | not run | 35 s, 111 s of CPU, 4.7 GiB |
 
-`routes` now keeps running totals, and flat tables. `compat` is dealt into 16 parts that are updated side by side, lines are parsed on all cores, and the two graphs
-are replayed at once. The guess that flat tables would be enough was wrong: cut vertices still took 22% of all CPU on the first record, because depots arrive in no order and each step of the
-search missed the cache. Numbering them in the order of a search took that to 4%.
+`routes` now keeps running totals, and flat tables. `compat` is dealt into 16 parts that are updated side by side, lines are
+parsed on all cores, and the two graphs are replayed at once. The guess that flat tables would be enough was wrong: cut vertices
+still took 22% of all CPU on the first record, because depots arrive in no order and each step of the search missed the cache.
+Numbering them in the order of a search took that to 4%.
 
 ## Promises that name no number
 
@@ -84,8 +87,8 @@ Three rules needed a reading of the contract that a client can hold a cluster to
 The first form of the story dropped a producer that had hung up and then got 507. The judge rightly reported a write in doubt that never
 got its 200, which was the story's fault. It now deletes until such writes are taken.
 
-**`healthy` means that results are being published.** The judge objects once a saved write has waited 30 s, no matching was shown in that time, and a
-plain read after the status still gives the old one. Betweenness is left out, as one job may take longer.
+**`healthy` means that results are being published.** The judge objects once a saved write has waited 30 s, no matching was shown
+in that time, and a plain read after the status still gives the old one. Betweenness is left out, as one job may take longer.
 
 **A cut that leaves every node some peers** may make results stale, so going on is not a rule. The judge counts the cuts of 40 s that end
 with no result in their last 10 s.
@@ -104,11 +107,13 @@ and the rules above. The machine was very busy, with a load of 60 to 220 on 32 c
 | `full --nodes 3 --seed 1467 -- --twins on` | **P7 broken:** full at 366,000 edges | 506,000 on `b9e9691` |
 | `lasting-cuts` | No breach, but betweenness stalled in three of nine cuts, and the matching in one | On `d9f4345`, neither in any of the nine |
 
-On `d9f4345` 68 of 69 passed, in 20 minutes with five at a time. `chaos --nodes 16 --seed 1443 --seconds 40 --worlds 800000 -- --checkpoint-every 1MiB`, which had passed before,
-waited more than 90 s for betweenness, at a low priority and under a load of about 160. Its kept cluster then needed 14 s, with 7 to 11 s of CPU on each worker.
-Outside the campaign, `great-batches --nodes 16 --seed 1460` twice waited as long. It too was slow and not stuck: started again
-at normal priority, the kept clusters published that batch in 17 and 23 s. Jobs on half a million routes that do not contract are the nearest that any story comes to P8's limit.
-By hand, `up` and `down` did their work and then aborted if their output could not be written (mended in `43640de`).
+On `d9f4345` 68 of 69 passed, in 20 minutes with five at a time.
+`chaos --nodes 16 --seed 1443 --seconds 40 --worlds 800000 -- --checkpoint-every 1MiB`, which had passed before, waited more than
+90 s for betweenness, at a low priority and under a load of about 160. Its kept cluster then needed 14 s, with 7 to 11 s of CPU on
+each worker. Outside the campaign, `great-batches --nodes 16 --seed 1460` twice waited as long. It too was slow and not stuck:
+started again at normal priority, the kept clusters published that batch in 17 and 23 s. Jobs on half a million routes that do not
+contract are the nearest that any story comes to P8's limit. By hand, `up` and `down` did their work and then aborted if their
+output could not be written (mended in `43640de`).
 
 Rest, long queues of manual batches, odd surroundings, Arrow, `--batch-pause`, `--epsilon` and `--memory` broke no rule.
 
@@ -130,21 +135,22 @@ So did those of seed 12 on `401cee6`, one mend earlier. Neither was run twice.
 A wait for `healthy` is timed from 2 s after the step before it. The longest wait for a new write to be saved and published, where
 a story timed it, was 10.1 s. `throng` reached the cap on producers under seed 12 only.
 
-Two things broke no rule, but are slow. Under seed 12 a matching took 16 rounds in `full --nodes 3 -- --manual-batches`; in every other run the most was 9.
-And `full-of-routes` takes 100 to 135 s, where the other `full` stories take about 20 s.
+Two things broke no rule, but are slow. Under seed 12 a matching took 16 rounds in `full --nodes 3 -- --manual-batches`; in every
+other run the most was 9. And `full-of-routes` takes 100 to 135 s, where the other `full` stories take about 20 s.
 
-One case outside the campaign failed: `full --nodes 3 --seed 1022 --followers -- --twins on` is full at 365,000 edges, where the rule of P7 asks for 500,000,
-as each twin holds the whole graph. Twins are off by default below eight nodes, and the contract itself names no capacity.
+One case outside the campaign failed: `full --nodes 3 --seed 1022 --followers -- --twins on` is full at 365,000 edges, where the
+rule of P7 asks for 500,000, as each twin holds the whole graph. Twins are off by default below eight nodes, and the contract
+itself names no capacity.
 
-Someone who wrote none of them read every test and rule that changed between `499b04a` and `f6cda3f`. No rule of the checker and no test's faults were loosened.
-Two things ask for less: property tests draw from one seed, and the test of bounded disks writes twice its bound, not three times
-([the verdicts](#the-tests-that-changed-after-499b04a)).
+Someone who wrote none of them read every test and rule that changed between `499b04a` and `f6cda3f`. No rule of the checker and
+no test's faults were loosened. Two things ask for less: property tests draw from one seed, and the test of bounded disks writes
+twice its bound, not three times ([the verdicts](#the-tests-that-changed-after-499b04a)).
 
 ### On separate machines, on 401cee6 and 9158412
 
-18 one-core virtual machines ran a node each, with the default roles, in a cgroup of 64 MiB. Another ran `record --followers` for 150 to 170 s.
-A loss of power drops what was not synced. All but seed 1263 had a checkpoint for each MiB of log.
-**No record broke a rule, the kernel killed no node, and none ended by itself.**
+18 one-core virtual machines ran a node each, with the default roles, in a cgroup of 64 MiB. Another ran `record --followers` for
+150 to 170 s. A loss of power drops what was not synced. All but seed 1263 had a checkpoint for each MiB of log. **No record broke
+a rule, the kernel killed no node, and none ended by itself.**
 
 | commit | seed | graphs | faults | saved writes | of those, after doubt | highest `VmHWM` |
 |---|--:|---|---|--:|--:|--:|
@@ -158,18 +164,20 @@ A loss of power drops what was not synced. All but seed 1263 had a checkpoint fo
 
 These two used scripts that are not in the repository. Both passed on `401cee6` and on `9158412`.
 
-- **Faults at [rest](../docs/glossary.md).** 17 nodes were left idle for 9 s or more, by when the workers woke at most about half as often. Then a worker, the log's leader
-  or two log nodes were killed or paused, or one node lost its disk: 33 faults in three runs, one of them without twins. The last `healthy` that did not know of a fault
-  was asked for 1.1 s after it; the contract allows 2 s. Five seconds after the fault, wherever a quorum was left, a lone update was saved and
-  published with the right digest within 0.7 s. So was one after each return. The run without twins was started twice, with one seed:
-  the script itself first crashed, after five faults that had passed.
-- **A whole manual batch of routes.** Empty clusters of 1, 3 and 5 nodes took 200,000 inserts in one open batch (routes that share no vertex, random routes, or half
-  into each graph), kept them through a kill of all nodes, and published the right digests.
+- **Faults at [rest](../docs/glossary.md).** 17 nodes were left idle for 9 s or more, by when the workers woke at most about half
+  as often. Then a worker, the log's leader or two log nodes were killed or paused, or one node lost its disk: 33 faults in three
+  runs, one of them without twins. The last `healthy` that did not know of a fault was asked for 1.1 s after it; the contract
+  allows 2 s. Five seconds after the fault, wherever a quorum was left, a lone update was saved and published with the right
+  digest within 0.7 s. So was one after each return. The run without twins was started twice, with one seed: the script itself
+  first crashed, after five faults that had passed.
+- **A whole manual batch of routes.** Empty clusters of 1, 3 and 5 nodes took 200,000 inserts in one open batch (routes that share
+  no vertex, random routes, or half into each graph), kept them through a kill of all nodes, and published the right digests.
 
 ### Seeds 5 to 11
 
-On `92db39b`, `campaign --seed 10` passed 49 of its 50 runs. In `full --nodes 5 --seed 1022 --followers -- --twins on` the cluster was full at 485,000 edges that share
-no vertex. Nothing was lost or wrong. Since `0be860e`, twelve runs of twelve hold over 600,000 (`journal/room.md`). `9dab84c` passed all 50 runs of seed 11.
+On `92db39b`, `campaign --seed 10` passed 49 of its 50 runs. In `full --nodes 5 --seed 1022 --followers -- --twins on` the cluster
+was full at 485,000 edges that share no vertex. Nothing was lost or wrong. Since `0be860e`, twelve runs of twelve hold over
+600,000 (`journal/room.md`). `9dab84c` passed all 50 runs of seed 11.
 
 On `60a434a`, `campaign --seed 10` passed 46 of its 50 runs.
 
@@ -178,7 +186,8 @@ On `60a434a`, `campaign --seed 10` passed 46 of its 50 runs.
 | all three with `--keys` | **Access broken.** Gateways shook hands in TLS 1.2, and so did the nodes' own ports | `392dd26` | passed |
 | `repeat --nodes 16 --seed 1038 --seconds 16 --worlds 800000 -- --checkpoint-every 1MiB` | **Manual batches broken.** An open batch of 1,551 updates gave 507 to a small write to `compat`, which had 6,000 edges. It depends on timing: seed 1138 passed before the mend | `858f1db`, `92db39b` | passed |
 
-`0ece56c` passed all 44 runs of seed 9, and also `one-out --nodes 48 --seed 950` and `chaos --nodes 48 --seed 951 --seconds 70 -- --checkpoint-every 1MiB`.
+`0ece56c` passed all 44 runs of seed 9, and also `one-out --nodes 48 --seed 950` and
+`chaos --nodes 48 --seed 951 --seconds 70 -- --checkpoint-every 1MiB`.
 
 On `20d8b6a`, `campaign --seed 8` passed 35 of its 36 runs, and six of the eight runs that were then added passed.
 
@@ -187,12 +196,14 @@ On `20d8b6a`, `campaign --seed 8` passed 35 of its 36 runs, and six of the eight
 | `full-of-routes --nodes 3 --seed 833` | **P8 broken**, with no fault. A write of 20,000 inserts got 429 for 90 s, and never 200 or 507, while small writes were saved | `6554a72` | passed |
 | `chaos --nodes 16 --seed 843 --seconds 40 --worlds 800000 -- --checkpoint-every 1MiB` | **P8 broken.** With only 6,000 edges in `compat`, two writes to it that were in doubt got 507 for over 100 s | `7126558` | passed |
 
-The third failure, `chaos --nodes 36 --seed 840 --seconds 50 --storms 400000 -- --twins off --round-delay 30ms`, said nothing about the engine.
-The shell that had started the checker in the background ended, and its SIGHUP killed the seven nodes that were paused just then. The judge
-reported that as P8 and P5. Run once more, in the foreground and on `07b4bfc`, it passed. **So do not let the checker's shell end before it does.**
+The third failure, `chaos --nodes 36 --seed 840 --seconds 50 --storms 400000 -- --twins off --round-delay 30ms`, said nothing
+about the engine. The shell that had started the checker in the background ended, and its SIGHUP killed the seven nodes that were
+paused just then. The judge reported that as P8 and P5. Run once more, in the foreground and on `07b4bfc`, it passed. **So do not
+let the checker's shell end before it does.**
 
-`122f0e5` passed all 36 runs of seed 7, and `264af79` those of seed 6. `d580dd8` passed seed 5, and also `old-disk --nodes 64 --seconds 40 --seed 140` and
-`frenzy --nodes 64 --seconds 36 --seed 141`, both with `-- --checkpoint-every 1MiB`. Those two have not been repeated since.
+`122f0e5` passed all 36 runs of seed 7, and `264af79` those of seed 6. `d580dd8` passed seed 5, and also
+`old-disk --nodes 64 --seconds 40 --seed 140` and `frenzy --nodes 64 --seconds 36 --seed 141`, both with
+`-- --checkpoint-every 1MiB`. Those two have not been repeated since.
 
 ### The first, and a wrong guess
 
@@ -222,8 +233,9 @@ Those two mends were checked in turn by a third reader, and stand.
 
 ### The tests that changed between f4fe8a1 and 0ece56c
 
-These are the changes to the tests of the simulation, the two measures and the binary that asked for less than before. Most old forms were
-run again on the new code. The simulation's checkers, faults and seeds are as they were, and its limit on a storm's rounds went from 13 to 10.
+These are the changes to the tests of the simulation, the two measures and the binary that asked for less than before. Most old
+forms were run again on the new code. The simulation's checkers, faults and seeds are as they were, and its limit on a storm's
+rounds went from 13 to 10.
 
 | change | verdict | the old form |
 |---|---|---|
@@ -250,9 +262,11 @@ run again on the new code. The simulation's checkers, faults and seeds are as th
 
 ## By hand
 
-The contract was also read line by line against real clusters of 1, 3 to 8 and 12 nodes, with raw sockets and Python's `urllib`, `requests` and
-`aiohttp`. Odd but legal HTTP, extreme ids and every query were answered as written. Under `--round-delay 300ms` on 3, 5 and 12 nodes, a result took as many
-delays as its `rounds`, to within 0.2 of one. Two things were wrong, and each now has a test:
+The contract was also read line by line against real clusters of 1, 3 to 8 and 12 nodes, with raw sockets and Python's `urllib`,
+`requests` and `aiohttp`. Odd but legal HTTP, extreme ids and every query were answered as written. Under `--round-delay 300ms` on
+3, 5 and 12 nodes, a result took as many delays as its `rounds`, to within 0.2 of one. Two things were wrong, and each now has a
+test:
 
-- `up` on a *copy* of a running cluster's folder reported success. The original's nodes had answered its health checks, and would have taken its updates. It now refuses.
+- `up` on a *copy* of a running cluster's folder reported success. The original's nodes had answered its health checks, and would
+  have taken its updates. It now refuses.
 - On one node, betweenness counted the six letters that its only cell wrote to itself as `rounds`.

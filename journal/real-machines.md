@@ -22,8 +22,9 @@ machine; the same for a log node; and power loss on all nine once more.
 | 0464094 | our segment files | 84,862 | 192 | 74,221 | 3,492 | none |
 | 264af79 | the same, with `routes` loaded too, and seed 9 | 71,773 | 164 | 58,592 | 3,023 | none |
 
-In the first trial the last power loss came after the load had ended, because replacing a machine took longer than we had
-allowed. The second trial had it under load, and one more besides. We repeated the trial because the log's store had changed,
-which is the very code that it tests. The third is the second's faults again, on the finished code but for one later fix to how room is counted.
+In the first trial the last power loss came after the load had ended, because replacing a machine took longer than we had allowed.
+The second trial had it under load, and one more besides. We repeated the trial because the log's store had changed, which is the
+very code that it tests. The third is the second's faults again, on the finished code but for one later fix to how room is
+counted.
 
 **Not covered.** These disks drop unsynced writes whole, and never tear a block. Torn writes are left to the simulation.

@@ -25,38 +25,43 @@ p99 of 3.4 s instead of 2.2, and loaded at 520,000 updates a second, so that a b
 | a cell asked again for nearly every letter, as its patience was 150 ms | it learns the round trip ([far-letters](far-letters.md)) | 2.80 | 96 |
 | a relay asked the log for one piece in each round trip | several calls wait at once ([log-feed](log-feed.md)); also four exchanges, and 100 machines instead of 30 | 2.05 | 50 |
 
-We first blamed the slow load on pages that cells dropped and fetched again. The arithmetic said otherwise: it was 220 kB a relay in each round trip.
+We first blamed the slow load on pages that cells dropped and fetched again. The arithmetic said otherwise: it was 220 kB a relay
+in each round trip.
 
 ## Betweenness and the matching on one core
 
-With four nodes on a core, a round waited for whichever machine was also in a step of betweenness: freshness p99 was 1.4 s. With those steps at nice 10
-it was 0.45 s, in a commit with other gains too, but betweenness starved, with gaps of up to 67 s. In a second run they were 19 to 26 s.
-The steps now run at nice 5, and a refresh is half the work, which we have not tried on so few machines. With a core for each node there is no such trade: 6 s.
+With four nodes on a core, a round waited for whichever machine was also in a step of betweenness: freshness p99 was 1.4 s. With
+those steps at nice 10 it was 0.45 s, in a commit with other gains too, but betweenness starved, with gaps of up to 67 s. In a
+second run they were 19 to 26 s. The steps now run at nice 5, and a refresh is half the work, which we have not tried on so few
+machines. With a core for each node there is no such trade: 6 s.
 
 ## Both twins at once
 
-One fault costs nothing that shows, and two can. On 30 machines, one paused while another, which held the twins of the same three cells, was still
-replaying after its own failure: a gap of 3.1 s. On 100, a random tenth held both twins of a cell, whose replacement had to replay from the checkpoint:
-9.3 s, during most of which writes were held back too. On 300, with smaller cells, a tenth cost 2.7 s. With a tenth of 600 machines gone that is to be expected for three cells. A third copy would hide it,
-for half as much memory and CPU again, so we left it.
+One fault costs nothing that shows, and two can. On 30 machines, one paused while another, which held the twins of the same three
+cells, was still replaying after its own failure: a gap of 3.1 s. On 100, a random tenth held both twins of a cell, whose
+replacement had to replay from the checkpoint: 9.3 s, during most of which writes were held back too. On 300, with smaller cells,
+a tenth cost 2.7 s. With a tenth of 600 machines gone that is to be expected for three cells. A third copy would hide it, for half
+as much memory and CPU again, so we left it.
 
-After that run's power loss, two copies that shared their cores with other nodes took about a minute to catch up. A replay gains only by the speed that it has to spare.
+After that run's power loss, two copies that shared their cores with other nodes took about a minute to catch up. A replay gains
+only by the speed that it has to spare.
 
 ## A thousand nodes on a hundred cores
 
-Freshness p99 was 4.2 s, with a result every 1.6 s. The busiest worker sent 960 messages a batch, and ten workers shared a core, on which a
-message also passes through a tunnel. We did not profile it, but that allows 170 µs for each. More nodes than cores is a way to test, and a poor way to run.
+Freshness p99 was 4.2 s, with a result every 1.6 s. The busiest worker sent 960 messages a batch, and ten workers shared a core,
+on which a message also passes through a tunnel. We did not profile it, but that allows 170 µs for each. More nodes than cores is
+a way to test, and a poor way to run.
 
 ## Loading routes
 
-Between two runs, loading `roads` went from 15 s to 60, and to 145 with the delay. An insert's reservation had grown, so that writes waited for a job every
-280,000 edges. 62e31a8 takes that back: on 300 machines it loaded in 8 s, and in 27 with the delay.
+Between two runs, loading `roads` went from 15 s to 60, and to 145 with the delay. An insert's reservation had grown, so that
+writes waited for a job every 280,000 edges. 62e31a8 takes that back: on 300 machines it loaded in 8 s, and in 27 with the delay.
 
 ## A large matching is slow to read over a slow network
 
-On 300 machines with the delay, `wide` gave no figures. The benchmark first fetches the whole matching, some 15M pairs, and then the changes since. By then that
-batch had expired, as it may after 60 s. The fetch was bound by round trips from the gateway to the cells: [far-reads](far-reads.md) has the cure.
-With it the same run had a freshness p99 of 1.88 s.
+On 300 machines with the delay, `wide` gave no figures. The benchmark first fetches the whole matching, some 15M pairs, and then
+the changes since. By then that batch had expired, as it may after 60 s. The fetch was bound by round trips from the gateway to
+the cells: [far-reads](far-reads.md) has the cure. With it the same run had a freshness p99 of 1.88 s.
 
 ## A machine that reaches only some of its peers
 
@@ -76,10 +81,12 @@ once". We had first taken the stuck copies for a bug in replay, until their mach
 
 ## A new cluster needs a new id
 
-We emptied all 300 machines for a second run, over three seconds, and kept the configuration. Workers that came up first learned the old cluster's board from those
-that had yet to stop, and waited for its checkpoint for good. It never claimed to be healthy. Losing every disk of the log is beyond the promises, but the status now names
-nodes whose board is later than the leader's, which only another log can have made, and says what to do.
+We emptied all 300 machines for a second run, over three seconds, and kept the configuration. Workers that came up first learned
+the old cluster's board from those that had yet to stop, and waited for its checkpoint for good. It never claimed to be healthy.
+Losing every disk of the log is beyond the promises, but the status now names nodes whose board is later than the leader's, which
+only another log can have made, and says what to do.
 
 ## The benchmark's own memory
 
-The first run at the real density was lost: checking it took over 32 GiB. It now replays the graph in shares, and `--quality-samples 0` leaves out the exact solve.
+The first run at the real density was lost: checking it took over 32 GiB. It now replays the graph in shares, and
+`--quality-samples 0` leaves out the exact solve.

@@ -76,8 +76,8 @@ We ran it again on the finished code, with new seeds (`roundhouse-sim --seed 100
 ledger. The 1,000 seeds of CI would not have found that. **On 122f0e5, with the fix, the same 20,000 pass**: 206 hours of cluster
 time, 1.9M batches and 18M requests.
 
-On 9158412, 9,999 of the 10,000 seeds from 300000 passed, and seed 304973 did not: see the ledger. On a3af252, 1,500 seeds from 730000 pass, and so do
-1,000 from 740000 with `--many-routes`.
+On 9158412, 9,999 of the 10,000 seeds from 300000 passed, and seed 304973 did not: see the ledger. On a3af252, 1,500 seeds from
+730000 pass, and so do 1,000 from 740000 with `--many-routes`.
 
 ## What it cannot see
 
