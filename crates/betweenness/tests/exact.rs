@@ -22,12 +22,15 @@ fn assert_exact(result: &Published, network: &Network) {
     assert!(truth.iter().all(|(&vertex, &score)| score < 1e-30 || is_listed(vertex)));
 }
 
-fn check(routes: Vec<Route>, rows: u16, columns: u16) -> Published {
+/// The results of the usual way, and of the long way that a graph takes where room is short.
+fn check(routes: Vec<Route>, rows: u16, columns: u16) -> [Published; 2] {
     let (updates, mut network) = (inserts(routes), Network::default());
-    let result = Rig::new(measure(rows, columns, 1)).run(&updates);
-    network.extend(updates);
-    assert_exact(&result, &network);
-    result
+    network.extend(updates.iter().copied());
+    [Effort::USUAL, Effort { small_edges_max: 0, ..Effort::USUAL }].map(|effort| {
+        let result = Rig::new(measure(rows, columns, 1).with_effort(effort)).run(&updates);
+        assert_exact(&result, &network);
+        result
+    })
 }
 
 #[test]
@@ -71,7 +74,8 @@ fn path_counts_pass_f64_and_distances_pass_32_bits() {
 
 #[test]
 fn the_largest_exact_graph_is_gathered_in_a_few_rounds() {
-    assert_eq!(check(routes::grid(4_096, 1, 1), 1, 3).rounds, 4);
+    let [usual, long] = check(routes::grid(4_096, 1, 1), 1, 3).map(|result| result.rounds);
+    assert!(usual == 4 && long <= 12, "{usual} and {long} rounds");
 }
 
 /// Lone edges have the most vertices, and so take the most room.
@@ -93,8 +97,9 @@ fn a_small_graph_takes_one_exchange_in_the_least_room() {
 #[test]
 fn equal_scores_go_by_id() {
     for length in [101, 2_101] {
-        let top = check((0..length).map(|at| (at, (at + 1) % length, 7)).collect(), 2, 2).top;
-        assert!(top.iter().map(|ranked| ranked.vertex).eq(0..length));
+        for result in check((0..length).map(|at| (at, (at + 1) % length, 7)).collect(), 2, 2) {
+            assert!(result.top.iter().map(|ranked| ranked.vertex).eq(0..length));
+        }
     }
 }
 
