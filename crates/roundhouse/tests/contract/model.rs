@@ -53,6 +53,16 @@ impl Model {
         }
     }
 
+    /// Closes the manual batch of the latest request, and no other, even if the leader changes meanwhile.
+    pub fn close(&mut self, gateway: &Gateway) {
+        let open = self.batch;
+        while self.batch == open && gateway.post("/v1/batches", "text/plain", "").status == 503 {
+            // It may have closed all the same. The receipt of a delete that changes nothing tells.
+            self.save(gateway, &[Update::delete(u64::MAX, u64::MAX)]);
+        }
+        self.batch = open;
+    }
+
     /// Waits for all that was saved to be published, and checks that result. Returns its batch and its pairs.
     pub fn check(&self, gateway: &Gateway) -> (u64, Vec<Edge>) {
         let summary = gateway.await_batch(self.batch);

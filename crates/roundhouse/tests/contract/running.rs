@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::ops::Range;
 use std::process::Command;
 
+use roundhouse_client::Update;
+use roundhouse_model::mix;
 use roundhouse_workload::Workload;
 
 use crate::cluster::{Cluster, roundhouse};
@@ -135,6 +138,43 @@ fn p6_two_clusters_agree_however_their_batches_are_sent() {
             (model.check(gateway), gateway.matching("").json())
         });
         assert!(results[0] == results[1], "{} and {}", results[0].1, results[1].1);
+    }
+}
+
+/// Most jobs of a steady stream leave their repairs to a later one. The simulation's graphs are too small for that.
+#[test]
+fn p6_crashes_change_no_result_of_a_steady_stream() {
+    let each = |update: fn(u64, u64) -> Update, edges: Range<u64>| {
+        Vec::from_iter(edges.map(|edge| update(mix(edge) % 20_000, mix(!edge) % 20_000)))
+    };
+    let run = |node_count: usize, has_faults: bool| {
+        let mut cluster = Cluster::new(node_count, "--manual-batches --checkpoint-every 128KiB");
+        let (mut model, mut results) = (Model::default(), Vec::new());
+        model.save(cluster.gateway(0), &each(Update::insert, 0..120_000));
+        for turn in 0..48 {
+            // Each batch replaces the edges of the one before, and a few that have had time to be matched.
+            let [passing, coming] =
+                [turn, turn + 1].map(|turn| 120_000 + 1_100 * turn).map(|first| first..first + 1_100);
+            let old = 50 * turn..50 * (turn + 1);
+            let updates = [each(Update::delete, passing), each(Update::delete, old), each(Update::insert, coming)];
+            model.save(cluster.gateway(0), &updates.concat());
+            model.close(cluster.gateway(0));
+            if has_faults && turn >= 24 && turn % 4 == 0 {
+                let node = turn as usize / 2 % node_count;
+                cluster.kill(node..node + 1);
+                cluster.restart(node);
+                cluster.await_health();
+            }
+            model.check(cluster.gateway(0));
+            results.push(cluster.gateway(0).await_batch(model.batch).json());
+        }
+        cluster.down();
+        results
+    };
+    for node_count in [3, 9] {
+        let calm = run(node_count, false);
+        assert!(calm[24..].iter().filter(|result| result["rounds"] == 3).count() >= 8, "too few jobs were light");
+        assert!(calm == run(node_count, true), "the crashes changed a result");
     }
 }
 
