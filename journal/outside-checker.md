@@ -95,6 +95,18 @@ with no result in their last 10 s.
 
 ## What the campaigns found
 
+### Seed 15
+
+On `e3eef4a` all 69 runs passed, and so did the four records made outside it: [the figures](../docs/promises.md#last-result).
+The two runs that had missed P8's limit under seed 14 and beside it were each run once more, at normal priority, and waited 23
+and 9 s at most. That agrees with their having been short of CPU. It mends nothing: on a machine as overloaded they may miss it
+again.
+
+On separate machines, seed 1572 showed what the rules let pass. With 800,000 routes on one-core workers, a job of betweenness
+took 20 to 30 s, and a fault came about every 15 s. The job that began with the load was published 46 s after the last restart,
+and 187 s after its write was saved. Meanwhile the matching went on, and between faults the status said `healthy` until that job
+had taken 120 s.
+
 ### Seed 14
 
 The promises were listed afresh by someone who had read neither the engine nor the old list. That added five stories, Arrow, three settings
