@@ -77,7 +77,8 @@ ledger. The 1,000 seeds of CI would not have found that. **On 122f0e5, with the 
 time, 1.9M batches and 18M requests.
 
 On 9158412, 9,999 of the 10,000 seeds from 300000 passed, and seed 304973 did not: see the ledger. On a3af252, 1,500 seeds from
-730000 pass, and so do 1,000 from 740000 with `--many-routes`.
+730000 pass, and so do 1,000 from 740000 with `--many-routes`. On e3eef4a, with debug assertions, **the 10,000 seeds from
+500000 pass**: 2,000 of them with `--many-routes`, and 2,000 with `--long-jobs`.
 
 ## What it cannot see
 
