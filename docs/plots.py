@@ -14,16 +14,16 @@ def save(figure, name):
 
 def each_run():
     runs = {  # the target, and each run's p99, in seconds
-        "baseline, dense": (0.5, [1.541, 0.981, 0.350]),
-        "dense": (0.5, [0.165, 0.208, 0.125, 0.153]),
-        "a tenth the size": (0.5, [0.123]),
-        "10,000 readers": (0.5, [0.143, 0.149]),
-        "a fault every 10 s": (2, [0.749]),
-        "150 ms delay": (2, [1.734, 1.752, 1.602]),
-        "3M updates/s": (2, [8.824]),
-        "hub (earlier commits)": (4, [1.74, 1.77, 0.84]),
-        "storms, with the delay": (4, [3.548, 3.475, 3.318]),
-        "all at once": (4, [3.512]),
+        "baseline, dense": (0.5, [0.372, 0.663, 0.411]),
+        "dense": (0.5, [0.299, 0.136, 0.144]),
+        "a tenth the size": (0.5, [0.119, 0.121, 0.121]),
+        "10,000 readers": (0.5, [0.143, 0.149, 0.130]),
+        "a fault every 10 s": (2, [0.749, 0.697]),
+        "150 ms delay": (2, [1.728, 1.727, 1.606]),
+        "3M updates/s": (2, [0.250, 0.215, 0.217, 8.824]),
+        "hub": (4, [1.74, 1.77, 0.84, 1.488]),
+        "storms, with the delay (789948f)": (4, [3.548, 3.475, 3.318]),
+        "all at once": (4, [3.512, 3.280]),
     }
     figure, axes = plt.subplots(figsize=(8, 3.8), layout="constrained")
     for row, (target_s, p99s_s) in enumerate(runs.values()):
