@@ -24,12 +24,14 @@
 //! }
 //! ```
 
+mod edges;
 mod lockstep;
 mod measure;
 mod need;
 mod saved;
 mod view;
 
+pub use edges::{EdgeChange, Neighbour, Side};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};
 pub use need::{Need, Ramp, Slope};

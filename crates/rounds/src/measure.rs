@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{Need, Ramp, View};
+use crate::{EdgeChange, Need, Neighbour, Ramp, Side, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +76,21 @@ pub trait Measure: Send + Sync {
 pub trait Cell: Send {
     /// Takes the next piece of the coming job's updates, in order. Where the pieces end must not matter.
     fn apply(&mut self, updates: &[Update]);
+
+    /// The same, and reports each edge that it changes, if the cell lists its [`neighbours`](Cell::neighbours).
+    fn apply_and_report(&mut self, updates: &[Update], _report: &mut dyn FnMut(EdgeChange)) {
+        self.apply(updates);
+    }
+
+    /// Visits this cell's edges of one vertex, in any order, as the changes reported so far have left them.
+    ///
+    /// It may be called between any two other calls, also within a job, and must not allocate.
+    fn neighbours(&self, _side: Side, _vertex: u64, _visit: &mut dyn FnMut(Neighbour)) {}
+
+    /// A vertex's price in units of weight, as this cell last knew it, if the measure has prices.
+    fn price(&self, _side: Side, _vertex: u64) -> Option<f64> {
+        None
+    }
 
     /// Tells [`Measure::weighed`] what the updates since the last job have really added. It takes under 512 KiB.
     fn weigh(&self) -> Bytes;
