@@ -68,8 +68,9 @@ impl std::error::Error for Error {}
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         let (status, code) = match refusal {
-            Refusal::Conflict { .. } => (StatusCode::CONFLICT, "conflict"),
+            Refusal::Conflict { .. } | Refusal::SourceMoved { .. } => (StatusCode::CONFLICT, "conflict"),
             Refusal::Busy | Refusal::Behind(_) => (StatusCode::TOO_MANY_REQUESTS, "behind"),
+            Refusal::TooManySources => (StatusCode::INSUFFICIENT_STORAGE, "too_many_sources"),
             Refusal::Full => (StatusCode::INSUFFICIENT_STORAGE, "full"),
         };
         Self::new(status, code, refusal.to_string())

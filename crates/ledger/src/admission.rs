@@ -47,12 +47,18 @@ pub enum Obstacle {
     Full,
     #[error("the producer's latest seq is {latest}")]
     Conflict { latest: u64 },
+    #[error("there are too many sources")]
+    Sources,
+    #[error("the source is at version {version}")]
+    SourceMoved { version: u64 },
 }
 
 impl From<Obstacle> for Refusal {
     fn from(obstacle: Obstacle) -> Self {
         match obstacle {
             Obstacle::Conflict { latest } => Self::Conflict { latest },
+            Obstacle::SourceMoved { version } => Self::SourceMoved { version },
+            Obstacle::Sources => Self::TooManySources,
             Obstacle::Full => Self::Full,
             passing => Self::Behind(passing.to_string()),
         }
@@ -62,7 +68,12 @@ impl From<Obstacle> for Refusal {
 impl Ledger {
     /// What would become of `request` if it were the next to be applied. It does not look at the records.
     pub fn judge(&self, request: &Request, now_ms: u64) -> Verdict {
-        match request.producer.as_ref().map_or(Verdict::Accept, |producer| self.producers.judge(producer)) {
+        let by_history = match (&request.source, &request.producer) {
+            (Some(step), _) => self.judge_source(request.measure, step),
+            (None, Some(producer)) => self.producers.judge(producer),
+            (None, None) => Verdict::Accept,
+        };
+        match by_history {
             #[cfg(feature = "planted-bugs")]
             Verdict::Repeat(_) if self.applies_retries_twice => Verdict::Accept,
             Verdict::Accept => self.obstacle(request, now_ms).map_or(Verdict::Accept, Verdict::Refuse),
@@ -89,7 +100,7 @@ impl Ledger {
                 Verdict::Repeat(receipt) => Ok(receipt),
                 Verdict::Refuse(obstacle) => Err(obstacle.into()),
                 Verdict::Accept => {
-                    applied |= 1 << slot;
+                    applied |= u64::from(!request.only_moves_source()) << slot;
                     Ok(self.accept(request))
                 }
             }
@@ -108,7 +119,13 @@ impl Ledger {
         self.position += 1;
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
-        self.tracks[request.measure.index()].take(request, self.end, self.now_ms);
+        let track = &mut self.tracks[request.measure.index()];
+        if !request.only_moves_source() {
+            track.take(request, self.end, self.now_ms);
+        }
+        if let Some(step) = &request.source {
+            track.sources.take(step, receipt);
+        }
         if let Some(producer) = &request.producer {
             self.producers.remember(producer, receipt, self.now_ms);
         }

@@ -35,6 +35,7 @@ mod reclaim;
 mod results;
 mod room;
 mod seats;
+mod sources;
 mod track;
 mod trail;
 

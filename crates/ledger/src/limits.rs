@@ -16,6 +16,8 @@ pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
 ///
 /// The whole ledger is sent in one frame, and a shared node may hold it four times over while it takes one in.
 pub(crate) const PRODUCERS_MAX: usize = 110_000;
+/// The most sources of all graphs together, at up to 4 KiB each. New ones are refused.
+pub(crate) const SOURCES_MAX: usize = 128;
 /// The most unpublished jobs of a measure. The open batch stays open, and then fills.
 pub(crate) const JOBS_IN_FLIGHT_MAX: usize = 4;
 /// The same when clients close batches, and may close many in a row. They are told to wait.

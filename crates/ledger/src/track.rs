@@ -12,6 +12,7 @@ use crate::cuts::Point;
 use crate::limits::USUAL_JOB_MS_MAX;
 use crate::needs::Needs;
 use crate::results::Results;
+use crate::sources::Sources;
 use crate::trail::Trail;
 
 /// How many of the latest jobs predict the next.
@@ -45,6 +46,7 @@ pub(crate) struct Track {
     pub needs: Needs,
     pub results: Results,
     pub trail: Trail,
+    pub sources: Sources,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -95,6 +97,7 @@ impl Track {
             needs: Needs::new(policy.grid.cell_count(), empty),
             results: Results::new(Published { batch: Batch(0), summary: empty.summary.clone(), rounds: 0 }),
             trail: Trail::default(),
+            sources: Sources::default(),
         }
     }
 

@@ -42,6 +42,7 @@ mod letters;
 mod news;
 mod pieces;
 mod read;
+mod sources;
 mod status;
 mod write;
 
@@ -58,6 +59,7 @@ pub use news::{Amendment, BoardNews};
 pub use pieces::{FetchPiece, Piece};
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage};
 pub use roundhouse_host::Vitals;
+pub use sources::{GetSource, ListSources, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
 pub use status::{GetStatus, GetVitals, MeasureStatus, Status};
 pub use write::{CloseBatch, Producer, Receipt, Refusal, Request, Submit};
 

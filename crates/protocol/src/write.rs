@@ -3,7 +3,7 @@
 use roundhouse_model::{Batch, CellId, MeasureId, Records};
 use serde::{Deserialize, Serialize};
 
-use crate::FromLeader;
+use crate::{FromLeader, SourceStep};
 
 /// Asks the leader to save a request. A receipt means that it is on the disks of a majority.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Request {
     pub measure: MeasureId,
     /// What makes a retry safe, if the client asked for that.
     pub producer: Option<Producer>,
+    /// Instead of a producer: the source that they were read from. Only then may there be no updates.
+    pub source: Option<SourceStep>,
     /// The updates.
     pub records: Records,
     /// How many they are.
@@ -30,9 +32,32 @@ pub struct Request {
 }
 
 impl Request {
+    /// A request that moves a source on, and has no updates.
+    pub fn of_source(measure: MeasureId, step: SourceStep) -> Self {
+        Self {
+            measure,
+            producer: None,
+            source: Some(step),
+            records: Records::default(),
+            update_count: 0,
+            has_deletes: false,
+            reserve_bytes: Vec::new(),
+            diagonal_updates: Vec::new(),
+        }
+    }
+
+    /// Whether all that it does is to move a source on. The cells are told nothing of such a request.
+    pub fn only_moves_source(&self) -> bool {
+        self.source.is_some() && self.update_count == 0
+    }
+
     /// At least what it takes in memory or in the log.
     pub fn weight_bytes(&self) -> u64 {
-        (256 + self.records.as_bytes().len() + 16 * self.reserve_bytes.len() + 4 * self.diagonal_updates.len()) as u64
+        let position_bytes = self.source.as_ref().and_then(|step| step.position.as_ref()).map_or(0, String::len);
+        (256 + position_bytes
+            + self.records.as_bytes().len()
+            + 16 * self.reserve_bytes.len()
+            + 4 * self.diagonal_updates.len()) as u64
     }
 }
 
@@ -65,6 +90,15 @@ pub enum Refusal {
         /// The producer's latest applied number; 0 if it has none.
         latest: u64,
     },
+    /// Its source has another version than it expected.
+    #[error("the source is at version {version}: another client has moved it")]
+    SourceMoved {
+        /// The source's version; 0 if there is no such source.
+        version: u64,
+    },
+    /// It names a new source, and no more can be remembered.
+    #[error("the cluster has as many sources as it can remember: delete one that is no longer used")]
+    TooManySources,
     /// The leader had no memory to hold it. That passes in moments, so the gateway tries again before it says so.
     #[error("the cluster is behind: too many requests are on their way into the log")]
     Busy,

@@ -23,6 +23,7 @@ mod pipes;
 pub mod planted;
 mod reclaim;
 mod results;
+mod sources;
 mod writes;
 
 use std::sync::Arc;
@@ -65,6 +66,7 @@ impl Sequencer {
         writes::serve(&log_node);
         feed::serve(&log_node);
         results::serve(&log_node);
+        sources::serve(&log_node);
         admin::serve(&log_node);
         leader::start(&log_node);
         reclaim::start(&log_node, measures);

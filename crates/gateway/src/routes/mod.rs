@@ -8,6 +8,7 @@ mod matching;
 mod metrics;
 mod nodes;
 mod operate;
+mod sources;
 mod streams;
 mod subscribe;
 mod updates;
@@ -44,6 +45,8 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
     let (router, api) = OpenApiRouter::with_openapi(Api::openapi())
         .routes(routes!(updates::post_updates))
         .routes(routes!(updates::close_batch))
+        .routes(routes!(sources::list_sources))
+        .routes(routes!(sources::get_source, sources::forget_source))
         .routes(routes!(matching::summary))
         .routes(routes!(matching::left))
         .routes(routes!(matching::right))

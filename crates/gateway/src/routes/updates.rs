@@ -14,6 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Params, Segment};
+use super::sources::Step;
 use crate::Format;
 use crate::error::{Error, ErrorBody};
 
@@ -31,12 +32,14 @@ pub(super) struct Sender {
     seq: Option<u64>,
 }
 
+/// Whether a producer or a source may be called this.
+pub(super) fn is_name(name: &str) -> bool {
+    (1..=NAME_BYTES_MAX).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
+}
+
 impl Sender {
     fn checked(self) -> Result<Option<(String, u64)>, Error> {
-        let is_name = |name: &str| {
-            (1..=NAME_BYTES_MAX).contains(&name.len())
-                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
-        };
         match (self.producer, self.seq) {
             (None, None) => Ok(None),
             (Some(name), _) if !is_name(&name) => Err(Error::bad_request("producer is 1 to 64 of A-Za-z0-9._-")),
@@ -73,7 +76,7 @@ pub(super) struct Receipt {
 /// `delete_left` and `delete_right` on `compat`, and `delete_vertex` on `routes`.
 #[utoipa::path(
     post, path = "/v1/graphs/{graph}/updates", tag = "write",
-    params(("graph" = String, Path, description = "`compat` or `routes`"), Sender),
+    params(("graph" = String, Path, description = "`compat` or `routes`"), Sender, Step),
     request_body(description = "Up to 1 MiB of updates", content(
         (String = "text/csv", example = "insert,12,40\ndelete_left,7\n"),
         (Object = "application/json", example = json!({"updates": [{"op": "insert", "src": 12, "dst": 40}]})),
@@ -83,7 +86,7 @@ pub(super) struct Receipt {
         (status = 200, description = "It is on the disks of a majority.", body = Receipt),
         (status = 400, description = "A line or a parameter is wrong. Not applied.", body = ErrorBody),
         (status = 404, description = "There is no such graph.", body = ErrorBody),
-        (status = 409, description = "`seq` is old, skips ahead, or repeats with another body.", body = ErrorBody),
+        (status = 409, description = "`seq` is old, skips ahead, or repeats with another body; or the source has moved.", body = ErrorBody),
         (status = 413, description = "The body is too large. Not applied.", body = ErrorBody),
         (status = 415, description = "The body's type is unknown. Not applied.", body = ErrorBody),
         (status = 429, description = "The cluster is behind. Not applied: retry after `Retry-After`.", body = ErrorBody),
@@ -95,17 +98,21 @@ pub(super) async fn post_updates(
     State(gateway): Shared,
     Segment(name): Segment,
     Params(sender): Params<Sender>,
+    Params(step): Params<Step>,
     Declared(format): Declared,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
     let graph = gateway.graphs().find(|graph| graph.name == name);
     let graph = graph.ok_or_else(|| Error::not_found(format!("there is no graph {name}")))?;
-    let sender = sender.checked()?;
+    let (sender, source) = (sender.checked()?, step.checked()?);
+    if sender.is_some() && source.is_some() {
+        return Err(Error::bad_request("give a producer or a source, not both"));
+    }
     let format = format.ok_or_else(|| {
         let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";
         Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
     })?;
-    let receipt = gateway.writer.write(&graph.packer, format, sender, body).await?;
+    let receipt = gateway.writer.write(&graph.packer, format, sender, source, body).await?;
     Ok(Json(Receipt { batch: receipt.batch.0, position: receipt.position }))
 }
 

@@ -11,7 +11,7 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_host::Host;
-use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Submit};
+use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Request, SourceStep, Submit};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,12 +45,14 @@ impl Writer {
         Self { host, log, memory: Semaphore::new(memory_bytes), memory_bytes }
     }
 
-    /// Has the log save `body`. `sender` is the producer's name and `seq`, if the client gave them.
+    /// Has the log save `body`. `sender` is the producer's name and `seq`, if the client gave them,
+    /// and `source` is the step that its source takes.
     pub async fn write(
         &self,
         packer: &Packer,
         format: Format,
         sender: Option<(String, u64)>,
+        source: Option<SourceStep>,
         body: Body,
     ) -> Result<Receipt, Error> {
         let body_bytes = body.size_hint().exact().map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
@@ -64,21 +66,28 @@ impl Writer {
         let Ok(Ok(mut memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await else {
             let busy = "this gateway has too many requests in hand";
             // Only the log knows whether this repeats an applied request, and a repeat is never refused.
-            return Err(if sender.is_some() { Error::unavailable(busy) } else { Refusal::Behind(busy.into()).into() });
+            let may_repeat = sender.is_some() || source.is_some();
+            return Err(if may_repeat { Error::unavailable(busy) } else { Refusal::Behind(busy.into()).into() });
         };
         let (body, packer) = (collect(body, body_bytes).await?, packer.clone());
         let pack = move || {
             let producer = sender.map(|(name, seq)| Producer { name, seq, fingerprint: packer.fingerprint(&body) });
-            packer.pack(format, &body, producer)
+            match source.map(|step| SourceStep { fingerprint: packer.fingerprint(&body) as u64, ..step }) {
+                Some(step) if body.is_empty() => Ok(Request::of_source(packer.id, step)),
+                source => packer.pack(format, &body, producer).map(|request| Request { source, ..request }),
+            }
         };
         let packed = if body_bytes <= INLINE_BYTES_MAX { pack() } else { self.host.blocking(pack).await };
         let request = packed.map_err(Error::bad_request)?;
         // What is left is the records, and their copy in a frame.
         drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + overhead_bytes)));
-        self.submit(&Submit(request)).await
+        self.submit(request).await
     }
 
-    async fn submit(&self, submit: &Submit) -> Result<Receipt, Error> {
+    /// Has the log save a request that is packed already.
+    pub async fn submit(&self, request: Request) -> Result<Receipt, Error> {
+        let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();
+        let submit = &Submit(request);
         let (deadline, patient_until) = (Instant::now() + LOG_TIMEOUT, Instant::now() + BUSY_PATIENCE);
         let mut is_retry = false;
         loop {
@@ -88,8 +97,8 @@ impl Writer {
                 // A refusal promises that nothing was applied, but the earlier copy may still be on its way.
                 Ok(Err(refusal)) if is_retry => return Err(Error::unavailable(refusal.to_string())),
                 Ok(Err(refusal)) => return Err(refusal.into()),
-                // Without a producer the log could not tell a second copy from a new request.
-                Err(why) if submit.0.producer.is_none() || Instant::now() + RETRY_PAUSE >= deadline => {
+                // Without a producer or a source the log could not tell a second copy from a new request.
+                Err(why) if !is_safe_to_repeat || Instant::now() + RETRY_PAUSE >= deadline => {
                     return Err(why.into());
                 }
                 Err(_) => is_retry = true,

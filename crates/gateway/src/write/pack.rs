@@ -74,6 +74,7 @@ impl Packer {
         Ok(Request {
             measure: self.id,
             producer,
+            source: None,
             records: records.finish(),
             update_count: lane_updates.iter().sum(),
             has_deletes,

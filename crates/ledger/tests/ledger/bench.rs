@@ -39,9 +39,9 @@ impl Bench {
     pub fn status(&mut self, request: Request) -> u16 {
         match self.save(request) {
             Ok(_) => 200,
-            Err(Refusal::Conflict { .. }) => 409,
+            Err(Refusal::Conflict { .. } | Refusal::SourceMoved { .. }) => 409,
             Err(Refusal::Busy | Refusal::Behind(_)) => 429,
-            Err(Refusal::Full) => 507,
+            Err(Refusal::Full | Refusal::TooManySources) => 507,
         }
     }
 
@@ -80,6 +80,7 @@ pub fn delete(measure: MeasureId) -> Request {
     Request {
         measure,
         producer: None,
+        source: None,
         records: Records::default(),
         update_count: 1,
         has_deletes: true,

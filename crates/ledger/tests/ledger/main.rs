@@ -10,3 +10,4 @@ mod producers;
 mod reclaim;
 mod results;
 mod room;
+mod sources;

@@ -8,5 +8,6 @@ mod model;
 mod reading;
 mod routes;
 mod running;
+mod sources;
 mod watching;
 mod writing;

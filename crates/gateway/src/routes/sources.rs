@@ -1,0 +1,137 @@
+//! Sources: positions in other systems, which are saved in the log together with the updates that were read there.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use roundhouse_model::MeasureId;
+use roundhouse_protocol::{GetSource, ListSources, Request, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Shared;
+use super::extract::Segment;
+use super::updates::is_name;
+use crate::Gateway;
+use crate::error::{Error, ErrorBody};
+
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Names = Result<Path<(String, String)>, PathRejection>;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Step {
+    /// Instead of `producer`: the source that these updates were read from. The body may then be empty.
+    #[param(pattern = "^[A-Za-z0-9._-]{1,64}$")]
+    source: Option<String>,
+    /// The source's version, which is the `position` of its latest receipt; 0 for a new source.
+    source_version: Option<u64>,
+    /// Where the source stands after these updates: any text, of up to 4,096 bytes.
+    source_position: Option<String>,
+}
+
+impl Step {
+    /// The step, whose fingerprint is not filled in yet.
+    pub fn checked(self) -> Result<Option<SourceStep>, Error> {
+        match (self.source, self.source_version, self.source_position) {
+            (None, None, None) => Ok(None),
+            (Some(name), ..) if !is_name(&name) => Err(Error::bad_request("source is 1 to 64 of A-Za-z0-9._-")),
+            (.., Some(position)) if position.len() > SOURCE_POSITION_BYTES_MAX => {
+                Err(Error::bad_request(format!("source_position has at most {SOURCE_POSITION_BYTES_MAX} bytes")))
+            }
+            (Some(name), Some(version), position @ Some(_)) => {
+                Ok(Some(SourceStep { name, version, position, fingerprint: 0 }))
+            }
+            _ => Err(Error::bad_request("give all of source, source_version and source_position, or none")),
+        }
+    }
+}
+
+/// A graph's sources.
+#[derive(Serialize, ToSchema)]
+pub(super) struct SourceNames {
+    sources: Vec<String>,
+}
+
+/// Where a source has got to.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Source {
+    /// The `source_version` of its next request.
+    version: u64,
+    /// The `source_position` of its latest request.
+    position: String,
+}
+
+impl From<SourceState> for Source {
+    fn from(state: SourceState) -> Self {
+        Self { version: state.version(), position: state.position }
+    }
+}
+
+/// The names of a graph's sources.
+#[utoipa::path(
+    get, path = "/v1/graphs/{graph}/sources", tag = "write",
+    params(("graph" = String, Path)),
+    responses(
+        (status = 200, description = "In alphabetical order.", body = SourceNames),
+        (status = 404, description = "There is no such graph.", body = ErrorBody),
+        (status = 503, description = "No quorum is within reach.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn list_sources(State(gateway): Shared, Segment(graph): Segment) -> Result<Json<SourceNames>, Error> {
+    let sources = gateway.log.ask(&ListSources(measure_of(&gateway, &graph)?), LOG_TIMEOUT).await?;
+    Ok(Json(SourceNames { sources }))
+}
+
+/// Where a source has got to.
+#[utoipa::path(
+    get, path = "/v1/graphs/{graph}/sources/{source}", tag = "write",
+    params(("graph" = String, Path), ("source" = String, Path)),
+    responses(
+        (status = 200, description = "It reflects every request that was acknowledged before.", body = Source),
+        (status = 404, description = "There is no such graph, or with the code `no_source` no such source.", body = ErrorBody),
+        (status = 503, description = "No quorum is within reach.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn get_source(State(gateway): Shared, names: Names) -> Result<Json<Source>, Error> {
+    Ok(Json(find(&gateway, names).await?.2.into()))
+}
+
+/// Forget a source.
+///
+/// Its edges stay, and a client that is still feeding it gets 409.
+#[utoipa::path(
+    delete, path = "/v1/graphs/{graph}/sources/{source}", tag = "write",
+    params(("graph" = String, Path), ("source" = String, Path)),
+    responses(
+        (status = 200, description = "It is forgotten. This is where it had got to.", body = Source),
+        (status = 404, description = "There is no such graph or source.", body = ErrorBody),
+        (status = 409, description = "It moved on meanwhile: stop its client first.", body = ErrorBody),
+        (status = 503, description = "Whether it is forgotten is unknown.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn forget_source(State(gateway): Shared, names: Names) -> Result<Json<Source>, Error> {
+    let (measure, name, state) = find(&gateway, names).await?;
+    let step = SourceStep { name, version: state.version(), position: None, fingerprint: 0 };
+    gateway.writer.submit(Request::of_source(measure, step)).await?;
+    Ok(Json(state.into()))
+}
+
+async fn find(gateway: &Gateway, names: Names) -> Result<(MeasureId, String, SourceState), Error> {
+    let Path((graph, name)) = names.map_err(|error| Error::bad_request(error.body_text()))?;
+    let measure = measure_of(gateway, &graph)?;
+    match gateway.log.ask(&GetSource(measure, name.clone()), LOG_TIMEOUT).await? {
+        Some(state) => Ok((measure, name, state)),
+        None => {
+            let message = format!("the graph {graph} has no source {name}");
+            Err(Error::new(axum::http::StatusCode::NOT_FOUND, "no_source", message))
+        }
+    }
+}
+
+fn measure_of(gateway: &Gateway, name: &str) -> Result<MeasureId, Error> {
+    let graph = gateway.graphs().find(|graph| graph.name == name);
+    graph.map(|graph| graph.packer.id).ok_or_else(|| Error::not_found(format!("there is no graph {name}")))
+}

@@ -1,0 +1,71 @@
+//! The positions of a graph's sources.
+//!
+//! A source is like a producer that is never forgotten, and that can ask where it had got to. Each of its requests is a
+//! compare-and-set: of two clients that have read the same position, only one can save the updates that follow it.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::MeasureId;
+use roundhouse_protocol::{Receipt, SourceState, SourceStep};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::SOURCES_MAX;
+use crate::{Ledger, Obstacle, Verdict};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Sources(BTreeMap<String, Latest>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Latest {
+    state: SourceState,
+    /// These two are the latest request's, to recognise its repeat.
+    version_before: u64,
+    fingerprint: u64,
+}
+
+impl Latest {
+    fn is_repeated_by(&self, step: &SourceStep) -> bool {
+        (self.version_before, self.fingerprint) == (step.version, step.fingerprint)
+            && step.position.as_ref() == Some(&self.state.position)
+    }
+}
+
+impl Sources {
+    /// Notes an applied request.
+    pub fn take(&mut self, step: &SourceStep, receipt: Receipt) {
+        let SourceStep { name, version: version_before, position, fingerprint } = step.clone();
+        match position.map(|position| SourceState { position, receipt }) {
+            Some(state) => self.0.insert(name, Latest { state, version_before, fingerprint }),
+            None => self.0.remove(&name),
+        };
+    }
+}
+
+impl Ledger {
+    /// Where the source `name` of a graph has got to.
+    pub fn source(&self, measure: MeasureId, name: &str) -> Option<&SourceState> {
+        self.sources(measure)?.0.get(name).map(|latest| &latest.state)
+    }
+
+    /// The names of a graph's sources.
+    pub fn source_names(&self, measure: MeasureId) -> Vec<String> {
+        self.sources(measure).into_iter().flat_map(|sources| sources.0.keys().cloned()).collect()
+    }
+
+    /// What the source's history alone says of a request.
+    pub(crate) fn judge_source(&self, measure: MeasureId, step: &SourceStep) -> Verdict {
+        let count = || self.measures().map(|measure| self.track(measure).sources.0.len()).sum::<usize>();
+        match self.sources(measure).and_then(|sources| sources.0.get(&step.name)) {
+            Some(latest) if latest.state.version() == step.version => Verdict::Accept,
+            Some(latest) if latest.is_repeated_by(step) => Verdict::Repeat(latest.state.receipt),
+            Some(latest) => Verdict::Refuse(Obstacle::SourceMoved { version: latest.state.version() }),
+            None if step.version != 0 => Verdict::Refuse(Obstacle::SourceMoved { version: 0 }),
+            None if count() >= SOURCES_MAX => Verdict::Refuse(Obstacle::Sources),
+            None => Verdict::Accept,
+        }
+    }
+
+    fn sources(&self, measure: MeasureId) -> Option<&Sources> {
+        self.tracks.get(measure.index()).map(|track| &track.sources)
+    }
+}

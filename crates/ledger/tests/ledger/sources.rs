@@ -1,0 +1,60 @@
+//! A source's position moves with its updates, once, and is never forgotten by itself.
+
+use roundhouse_model::MeasureId;
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_protocol::{Refusal, Request, SourceStep};
+
+use crate::bench::{Bench, delete, insert};
+
+fn step(name: &str, version: u64, position: &str) -> SourceStep {
+    SourceStep { name: name.into(), version, position: Some(position.into()), fingerprint: 7 }
+}
+
+fn read(step: SourceStep) -> Request {
+    Request { source: Some(step), ..delete(MATCHING) }
+}
+
+fn position(bench: &Bench, measure: MeasureId) -> Option<&str> {
+    bench.ledger.source(measure, "s").map(|state| state.position.as_str())
+}
+
+#[test]
+fn of_two_requests_from_one_version_only_the_first_is_applied_however_late_the_second_comes() {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    let receipt = bench.save(read(step("s", 0, "a"))).unwrap();
+    bench.pass_ms(40 * 24 * 3_600_000);
+    assert_eq!(bench.save(read(step("s", 0, "a"))), Ok(receipt));
+    let moved = Err(Refusal::SourceMoved { version: receipt.position });
+    assert_eq!(bench.save(read(step("s", 0, "b"))), moved);
+    assert_eq!(bench.save(read(SourceStep { fingerprint: 8, ..step("s", 0, "a") })), moved);
+    assert_eq!(bench.save(read(step("s", receipt.position, "b"))).unwrap().position, receipt.position + 1);
+    assert_eq!((position(&bench, MATCHING), position(&bench, BETWEENNESS)), (Some("b"), None));
+}
+
+#[test]
+fn a_refused_request_leaves_the_position() {
+    let mut bench = Bench::new(Cluster { room_bytes_max: Some(100), ..Cluster::of_size(1) });
+    assert_eq!(bench.status(Request { source: Some(step("s", 0, "a")), ..insert(MATCHING, 1_000) }), 507);
+    assert_eq!(position(&bench, MATCHING), None);
+}
+
+#[test]
+fn a_position_alone_neither_makes_a_job_nor_holds_the_log() {
+    let mut bench = Bench::new(Cluster { checkpoint_every_bytes: Some(1 << 10), ..Cluster::of_size(1) });
+    let mut version = 0;
+    for _ in 0..100 {
+        version = bench.save(Request::of_source(MATCHING, step("s", version, "a"))).unwrap().position;
+    }
+    assert!(bench.ledger.log_bytes() < 4 << 10);
+}
+
+#[test]
+fn a_full_table_takes_a_new_source_once_another_is_forgotten_and_that_one_stays_fenced() {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    let version = bench.save(read(step("s", 0, "a"))).unwrap().position;
+    let count = (1..).find(|number| bench.status(read(step(&number.to_string(), 0, "a"))) == 507);
+    assert_eq!(count, Some(128));
+    bench.save(Request::of_source(MATCHING, SourceStep { position: None, ..step("s", version, "") })).unwrap();
+    assert_eq!(bench.status(read(step("s", 0, "a"))), 200);
+    assert_eq!(bench.status(read(step("s", version, "b"))), 409);
+}

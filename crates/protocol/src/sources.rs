@@ -1,0 +1,48 @@
+//! A source's position: how far a client has read something else, such as a Kafka topic, saved with the updates that it read.
+
+use roundhouse_model::MeasureId;
+use serde::{Deserialize, Serialize};
+
+use crate::{FromLeader, Receipt};
+
+/// The longest position.
+pub const SOURCE_POSITION_BYTES_MAX: usize = 4096;
+
+/// Moves a source on. The request that carries it is applied only if the source still has the expected version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceStep {
+    /// The source's name, which is its own within the graph.
+    pub name: String,
+    /// The [`SourceState::version`] that the client last saw; 0 if it saw no such source.
+    pub version: u64,
+    /// Text that only the client understands. Without any, the source is forgotten.
+    pub position: Option<String>,
+    /// A hash of the body, to tell a retry from another request with the same version and position.
+    pub fingerprint: u64,
+}
+
+/// What the log remembers of a source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceState {
+    /// What its latest request said.
+    pub position: String,
+    /// That request's receipt.
+    pub receipt: Receipt,
+}
+
+impl SourceState {
+    /// No two requests have the same, so a source that is forgotten and made again never returns to an old version.
+    pub fn version(&self) -> u64 {
+        self.receipt.position
+    }
+}
+
+/// Asks the leader for one of a graph's sources, by name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSource(pub MeasureId, pub String);
+call!(38, GetSource => FromLeader<Option<SourceState>>);
+
+/// Asks the leader for the names of a graph's sources.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSources(pub MeasureId);
+call!(39, ListSources => FromLeader<Vec<String>>);
