@@ -89,10 +89,10 @@ impl Trial {
         }
         // A pair can have lost its edge only to one of this batch's deletions.
         let endangered = batch.iter().filter_map(|&Update { op, src, dst, .. }| match op {
-            Op::Insert => None,
             Op::Delete => (self.pairs.right_of(src) == Some(dst)).then_some((src, dst)),
             Op::DeleteRight => Some((*self.left_of.get(&src)?, src)),
             Op::DeleteLeft | Op::DeleteVertex => Some((src, self.pairs.right_of(src)?)),
+            _ => None,
         });
         let store = self.peer.store();
         for pair in endangered.chain(made) {

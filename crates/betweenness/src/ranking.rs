@@ -101,7 +101,7 @@ impl Best {
 pub(crate) fn publish(old: &[Ranked], new: &[Ranked], view: &mut dyn View) {
     let [old, new]: [&[u64]; 2] = [old, new].map(bytemuck::cast_slice);
     for id in (0..old.len().max(new.len())).filter(|&id| old.get(id) != new.get(id)) {
-        let key = Key { table: RANKING_TABLE, id: id as u64 };
+        let key = Key::first(RANKING_TABLE, id as u64);
         view.record(Change { key, old: old.get(id).copied(), new: new.get(id).copied() });
     }
 }

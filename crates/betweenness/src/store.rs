@@ -153,8 +153,8 @@ impl Store {
                     self.delete_doomed();
                 }
             }
-            // The gateway refuses all of these.
-            Op::Insert | Op::DeleteLeft | Op::DeleteRight => {}
+            // The gateway refuses all else.
+            _ => {}
         }
     }
 

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use roundhouse_model::{Op, Update};
+use roundhouse_model::Update;
 
 use crate::call::{Call, Repeat};
 use crate::{Client, Error, Receipt};
@@ -48,8 +48,8 @@ impl AsRef<[u8]> for Body {
 impl Body {
     /// This many updates always fit the 1 MiB that a request may have.
     pub const UPDATES_MAX: usize = (1 << 20) / Self::LINE_BYTES_MAX;
-    /// An insert with two ids of 20 digits and a weight of 10.
-    const LINE_BYTES_MAX: usize = 60;
+    /// A release with three numbers of 20 digits.
+    const LINE_BYTES_MAX: usize = 71;
 
     /// Takes lines that are written out already, as [`Body::new`] writes them.
     pub fn of_csv(csv: Bytes) -> Self {
@@ -60,15 +60,8 @@ impl Body {
     pub fn new(updates: &[Update]) -> Self {
         let (mut csv, mut digits) = (Vec::with_capacity(updates.len() * Self::LINE_BYTES_MAX), itoa::Buffer::new());
         for update in updates {
-            csv.extend_from_slice(match update.op {
-                Op::Insert => b"insert",
-                Op::Delete => b"delete",
-                Op::DeleteLeft => b"delete_left",
-                Op::DeleteRight => b"delete_right",
-                Op::DeleteVertex => b"delete_vertex",
-            });
-            let fields = if !update.op.is_on_edge() { 1 } else { 2 + usize::from(update.weight != 1) };
-            for &field in &[update.src, update.dst, update.weight.into()][..fields] {
+            csv.extend_from_slice(update.op.name().as_bytes());
+            for field in update.fields() {
                 csv.push(b',');
                 csv.extend_from_slice(digits.format(field).as_bytes());
             }

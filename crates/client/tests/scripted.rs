@@ -10,7 +10,7 @@ use roundhouse_client::{At, Batch, Body, Change, Client, Error, Graph, Op, Optio
 
 const SAVED: Reply = Reply::Chunks(&[r#"{"batch": 41, "position": 7}"#]);
 const RECEIPT: Receipt = Receipt { batch: Batch(41), position: 7 };
-const ONE_EDGE: &[Update] = &[Update { op: Op::Insert, src: 1, dst: 2, weight: 1 }];
+const ONE_EDGE: &[Update] = &[Update::insert(1, 2)];
 
 #[derive(Clone, Copy)]
 enum Reply {
@@ -174,7 +174,7 @@ async fn a_stream_that_is_cut_off_is_fetched_again_and_reads_never_go_back() {
 #[tokio::test]
 async fn the_longest_request_fits_a_mebibyte() {
     let (script, client) = Script::serve(&[SAVED], unhurried()).await;
-    let longest = Update { weight: u32::MAX, ..Update::insert(u64::MAX, u64::MAX) };
+    let longest = Update::release(u64::MAX, u64::MAX, u64::MAX);
     client.producer().send(Graph::Routes, &vec![longest; Body::UPDATES_MAX]).await.unwrap();
     assert!(script.requests.lock()[0].2.len() <= 1 << 20);
 }

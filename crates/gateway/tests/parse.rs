@@ -28,7 +28,7 @@ fn valid_updates() -> impl Strategy<Value = (Shape, Vec<Update>)> {
     })
 }
 
-fn line(&Update { op, src, dst, weight }: &Update) -> String {
+fn line(&Update { op, src, dst, weight, .. }: &Update) -> String {
     let name = NAMES[op as usize];
     match (op.is_on_edge(), weight) {
         (false, _) => format!("{name},{src}"),

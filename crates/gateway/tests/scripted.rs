@@ -8,7 +8,7 @@ use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use parking_lot::Mutex;
 use roundhouse_gateway::{Parts, router};
-use roundhouse_matching::{Matching, Summary, digest_term};
+use roundhouse_matching::{Matching, Summary, Table, digest_term};
 use roundhouse_model::{Batch, Grid, NodeId};
 use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::*;
@@ -73,22 +73,26 @@ fn play_leader(host: &roundhouse_host::Host, script: Arc<Mutex<Script>>) {
 
 fn play_copy(host: &roundhouse_host::Host, cell_count: usize, script: Arc<Mutex<Script>>) {
     let lookups = script.clone();
-    host.serve(move |_, Lookup { view, key }| {
+    host.serve(move |_, Lookup { view, starts, .. }| {
         let is_reached = lookups.lock().unreached != Some(view.batch.0);
-        std::future::ready(
-            is_reached.then_some((key.id < view.batch.0).then_some(view.batch.0)).ok_or(ReadError::Unable),
-        )
+        let page = |start: Key| {
+            let pair = Change { key: Key { second: view.batch.0, ..start }, old: None, new: Some(1) };
+            let is_there = start.table == Table::PairsByLeft as u8 && start.id < view.batch.0;
+            ScanPage { changes: PackedChanges::new(is_there.then_some(pair).as_slice()), next: None }
+        };
+        std::future::ready(is_reached.then(|| starts.into_iter().map(page).collect()).ok_or(ReadError::Unable))
     });
     host.serve(move |_, Scan { view, since, start, changes_max }| {
         let mut script = script.lock();
         script.scans += 1;
         let mut ids = (start.id.max(view.cell.index() as u64)..view.batch.0).step_by(cell_count);
-        let change = |id| {
-            let mate = |batch: Batch| (id < batch.0).then_some(batch.0);
-            Change { key: Key { id, ..start }, old: mate(since), new: mate(view.batch) }
+        let changes_of = |id| {
+            let gone = Change { key: Key { id, second: since.0, ..start }, old: Some(1), new: None };
+            let come = Change { key: Key { id, second: view.batch.0, ..start }, old: None, new: Some(1) };
+            (id < since.0).then_some(gone).into_iter().chain([come])
         };
         let kept = ids.by_ref().filter(|&id| script.dropped != Some(id));
-        let changes: Vec<_> = kept.take(changes_max.into()).map(change).collect();
+        let changes: Vec<_> = kept.take(changes_max.into()).flat_map(changes_of).collect();
         let is_readable = changes.iter().all(|change| script.unreadable != Some(change.key.id));
         let page = ScanPage { changes: PackedChanges::new(&changes), next: ids.next().map(|id| Key { id, ..start }) };
         std::future::ready(is_readable.then_some(page).ok_or(ReadError::Unable))

@@ -3,7 +3,7 @@
 //! ```
 //! use std::sync::Arc;
 //!
-//! use roundhouse_matching::{Matching, Side, Summary};
+//! use roundhouse_matching::{Matching, Summary, Table};
 //! use roundhouse_model::{Batch, Grid, Update};
 //! use roundhouse_rounds::{Lockstep, Setup};
 //!
@@ -15,7 +15,7 @@
 //! let job = grid.run(Batch(2), &[Update::insert(2, 10), Update::insert(1, 11)]);
 //! let summary = Summary::decode(&job.outcome.summary).unwrap();
 //! assert_eq!((summary.size, summary.upper_bound, job.exchanges), (2, 2, 5));
-//! assert!(grid.table(Side::Left.table()).any(|pair| pair == (1, 11)));
+//! assert!(grid.entries(Table::PairsByLeft as u8).any(|pair| pair == (1, 11, 1)));
 //! ```
 //!
 //! # The method
@@ -94,6 +94,7 @@ mod solver;
 mod store;
 mod storm;
 mod summary;
+mod table;
 mod tally;
 mod verdict;
 mod weight;
@@ -102,3 +103,4 @@ mod word;
 pub use layout::Side;
 pub use measure::Matching;
 pub use summary::{Summary, digest_term};
+pub use table::Table;

@@ -36,6 +36,17 @@ impl Matching {
         Self { budget: Budget::new(self.setup, room_bytes), ..self }
     }
 
+    /// The same for a graph whose edges have weights, or have none. This method counts pairs either way.
+    #[must_use]
+    pub fn weighted(self, _is_weighted: bool) -> Self {
+        self
+    }
+
+    /// The most claims that the log may let into one job.
+    pub fn claims_per_job_max(&self) -> u32 {
+        4096
+    }
+
     /// The cell whose view has the mate of `vertex`, in the table [`Side::table`].
     pub fn home(&self, side: Side, vertex: u64) -> CellId {
         self.layout.home(side, vertex)
@@ -67,9 +78,11 @@ impl Measure for Matching {
 
     fn lane(&self, update: &Update) -> Lane {
         match update.op {
-            Op::Insert | Op::Delete => Lane(self.layout.cell_of(update.src, update.dst).0),
+            Op::Insert | Op::Delete | Op::Claim | Op::Release | Op::Pair | Op::ClaimedPair => {
+                Lane(self.layout.cell_of(update.src, update.dst).0)
+            }
             Op::DeleteLeft | Op::DeleteVertex => self.row_lane(self.home(Side::Left, update.src)),
-            Op::DeleteRight => self.column_lane(self.home(Side::Right, update.src)),
+            Op::DeleteRight | Op::Capacity => self.column_lane(self.home(Side::Right, update.src)),
         }
     }
 

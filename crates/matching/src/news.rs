@@ -43,7 +43,13 @@ impl<'a> Herald<'a> {
                 true => self.outbox.tell_others(side, Paired { vertex, mate }),
                 false => self.outbox.tell_others(side, Unpaired { vertex, mate }),
             }
-            learn(&mut store.sides[side], slots[side], Key { table: side.table(), id: vertex }, mate, owner, self.view);
+            learn(
+                &mut store.sides[side],
+                slots[side],
+                Key { table: side.table(), id: vertex, second: mate },
+                owner,
+                self.view,
+            );
         }
         assert!(!paired || store.set_paired(slots, true), "{ids:?} were paired, and are no edge");
     }
@@ -101,7 +107,7 @@ pub fn hear(store: &mut Store, inbox: &Inbox, view: &mut dyn View) {
             |&(vertex, ..)| vertex,
             |vertices, slot, (vertex, mate, paired)| {
                 let owner = paired.then(|| layout.line(side.other(), mate));
-                learn(vertices, slot, Key { table: side.table(), id: vertex }, mate, owner, view);
+                learn(vertices, slot, Key { table: side.table(), id: vertex, second: mate }, owner, view);
             },
         );
         if side == Side::Left {
@@ -113,7 +119,7 @@ pub fn hear(store: &mut Store, inbox: &Inbox, view: &mut dyn View) {
 
 /// Notes that the vertex in `slot` has been paired with `mate` in the cell at `owner`, or else that it has lost that mate.
 #[inline]
-fn learn(vertices: &mut Vertices, slot: Slot, key: Key, mate: u64, owner: Option<Position>, view: &mut dyn View) {
+fn learn(vertices: &mut Vertices, slot: Slot, key: Key, owner: Option<Position>, view: &mut dyn View) {
     let state = vertices.table.state(slot);
     assert_ne!(state.is_matched(), owner.is_some(), "the news about {key:?} contradicts what is known");
     match owner {
@@ -121,7 +127,8 @@ fn learn(vertices: &mut Vertices, slot: Slot, key: Key, mate: u64, owner: Option
         None => free(vertices, slot),
     }
     if state.is_home() {
-        view.record(Change { key, old: owner.is_none().then_some(mate), new: owner.map(|_| mate) });
+        let value = u64::from(key.table == Side::Left.table());
+        view.record(Change { key, old: owner.is_none().then_some(value), new: owner.map(|_| value) });
     }
 }
 

@@ -10,6 +10,10 @@ use roundhouse_model::mix;
 pub struct Summary {
     /// How many pairs the matching has.
     pub size: u64,
+    /// Their total weight.
+    pub weight: u64,
+    /// How many of them are claimed.
+    pub claimed: u64,
     /// No matching of the graph is larger. It is the size of a vertex cover, and at most (2+ε) × `size`.
     pub upper_bound: u64,
     /// How many edges the graph has.

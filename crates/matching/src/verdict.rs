@@ -107,7 +107,8 @@ impl Agreed {
         let standing = Standing { layout, grid, gap, line_bytes, is_small, is_loading, may_wait };
         let is_searching = self.agenda.advance(&standing);
         Outcome {
-            summary: Summary { size, upper_bound, edges, graph_digest, matching_digest }.encode(),
+            summary: Summary { size, weight: size, claimed: 0, upper_bound, edges, graph_digest, matching_digest }
+                .encode(),
             cell_bytes: self.stored_bytes + measure.budget.working_bytes(edges, 0),
             ramp: measure.budget.ramp(edges),
             peak_bytes,

@@ -3,7 +3,8 @@
 //! The gateway tags an update once. After that the log and the relays pick out a cell's updates by tag alone, knowing
 //! nothing of measures. Filtering keeps the order, so a vertex's deletion is stored once however many cells need it.
 //!
-//! A record is its lane (2 bytes), its operation (1), `src` (8), and then `dst` (8) and a weight (4) where it has them.
+//! A record is its lane (2 bytes), its operation (1), `src` (8), and then `dst` (8), a weight (4) and an owner (8)
+//! where it has them.
 //! Edges mostly come and go a vertex at a time, so an end that is the same as in the record before is left out.
 
 use std::hint::select_unpredictable;
@@ -19,8 +20,10 @@ const WEIGHTED: u8 = 0x80;
 /// Set there when `src`, or `dst`, is the last one that was written.
 const SAME_SRC: u8 = 0x40;
 const SAME_DST: u8 = 0x20;
-const OP_BITS: u8 = 0x1f;
-const RECORD_BYTES_MAX: usize = HEAD_BYTES + 8 + 8 + 4;
+/// Set there when an owner other than 0 follows.
+const OWNED: u8 = 0x10;
+const OP_BITS: u8 = 0x0f;
+const RECORD_BYTES_MAX: usize = HEAD_BYTES + 8 + 8 + 4 + 8;
 const SIFTED_AT_ONCE: usize = 128;
 
 /// An audience of cells, numbered by the measure: one cell, say, or a whole row.
@@ -81,9 +84,12 @@ impl Ends {
         }
         let is_weighted = code & WEIGHTED != 0;
         let weight = if is_weighted { u32::from_le_bytes(*bytes[len..].first_chunk()?) } else { 1 };
-        let update = Update { op, src: self.src, dst: if op.is_on_edge() { self.dst } else { 0 }, weight };
+        len += 4 * usize::from(is_weighted);
+        let is_owned = code & OWNED != 0;
+        let owner = if is_owned { u64::from_le_bytes(*bytes[len..].first_chunk()?) } else { 0 };
+        let update = Update { op, src: self.src, dst: if op.is_on_edge() { self.dst } else { 0 }, weight, owner };
         let lane = Lane(u16::from_le_bytes([bytes[0], bytes[1]]));
-        Some((Record { lane, update }, len + 4 * usize::from(is_weighted)))
+        Some((Record { lane, update }, len + 8 * usize::from(is_owned)))
     }
 
     /// Writes `record` at the start of `bytes`, and returns how many of them it takes.
@@ -100,6 +106,10 @@ impl Ends {
         if update.weight != 1 {
             bytes[len..len + 4].copy_from_slice(&update.weight.to_le_bytes());
             (code, len) = (code | WEIGHTED, len + 4);
+        }
+        if update.owner != 0 {
+            bytes[len..len + 8].copy_from_slice(&update.owner.to_le_bytes());
+            (code, len) = (code | OWNED, len + 8);
         }
         bytes[..2].copy_from_slice(&lane.0.to_le_bytes());
         bytes[2] = code;
@@ -195,9 +205,9 @@ mod tests {
     fn record() -> impl Strategy<Value = Record> {
         let id = || prop_oneof![0..3_u64, any::<u64>()];
         let parts = (0..3_u16, prop::sample::select(&Op::ALL[..]), id(), id(), prop_oneof![Just(1), any::<u32>()]);
-        parts.prop_map(|(lane, op, src, dst, weight)| Record {
+        (parts, id()).prop_map(|((lane, op, src, dst, weight), owner)| Record {
             lane: Lane(lane),
-            update: if op.is_on_edge() { Update { op, src, dst, weight } } else { Update::on_vertex(op, src) },
+            update: Update { op, src, dst: if op.is_on_edge() { dst } else { 0 }, weight, owner },
         })
     }
 

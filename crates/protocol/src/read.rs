@@ -41,15 +41,22 @@ pub struct Published {
     pub rounds: u32,
 }
 
-/// Asks a node that runs a cell for one entry of its view. The node waits a little if it is about to have the batch.
+/// Asks a node that runs a cell for the entries of a few ids. The node waits a little if it is about to have the batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup {
     /// Which view, as of which published batch.
     pub view: Holding,
-    /// Which entry.
-    pub key: Key,
+    /// The answer has a page for each of these, with the entries from it on that share its table and its id.
+    pub starts: Vec<Key>,
+    /// The most entries that are wanted in each page. All together never have more than [`ScanPage::CHANGES_MAX`].
+    pub entries_max: u16,
 }
-call!(128, Lookup => Result<Option<u64>, ReadError>);
+call!(128, Lookup => Result<Vec<ScanPage>, ReadError>);
+
+impl Lookup {
+    /// The most `starts` that a node serves at once.
+    pub const STARTS_MAX: usize = 64;
+}
 
 /// Asks a node that runs a cell for a page of one table of its view. Any copy can serve the next page.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,14 +65,14 @@ pub struct Scan {
     pub view: Holding,
     /// The page holds the net changes from this published batch. From batch 0, those are the entries themselves.
     pub since: Batch,
-    /// The table, and the first id that is wanted.
+    /// The table, and the first key that is wanted.
     pub start: Key,
     /// The most changes that are wanted. A page never has more than [`ScanPage::CHANGES_MAX`].
     pub changes_max: u16,
 }
 call!(129, Scan => Result<ScanPage, ReadError>);
 
-/// Up to [`Scan::changes_max`] changes, in order of id.
+/// Up to [`Scan::changes_max`] changes, in order of key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanPage {
     /// The changes. There may be none even though more follow.

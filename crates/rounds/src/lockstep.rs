@@ -107,8 +107,20 @@ impl Lockstep {
 
     /// Every `(id, value)` of one table of the latest result, cell by cell.
     pub fn table(&self, table: u8) -> impl Iterator<Item = (u64, u64)> {
-        let keys = Key { table, id: 0 }..=Key { table, id: u64::MAX };
-        self.seats.iter().flat_map(move |seat| seat.view.0.range(keys.clone())).map(|(key, &value)| (key.id, value))
+        self.entries(table).map(|(id, _, value)| (id, value))
+    }
+
+    /// The same as `(id, second, value)`.
+    pub fn entries(&self, table: u8) -> impl Iterator<Item = (u64, u64, u64)> {
+        let keys = Key::first(table, 0)..=Key { table, id: u64::MAX, second: u64::MAX };
+        let entries = self.seats.iter().flat_map(move |seat| seat.view.0.range(keys.clone()));
+        entries.map(|(key, &value)| (key.id, key.second, value))
+    }
+
+    /// What [`Cell::edges`] and then [`Cell::results`] yield in all cells: the updates that rebuild them on any grid.
+    pub fn contents(&self) -> Vec<Update> {
+        let cells = || self.seats.iter().map(|seat| &seat.cell);
+        cells().flat_map(|cell| cell.edges()).chain(cells().flat_map(|cell| cell.results())).collect()
     }
 
     /// Replaces a cell by what its checkpoint loads as, like a crash between two jobs. Returns the checkpoint.

@@ -102,8 +102,15 @@ pub trait Cell: Send {
     /// Writes the cell out between two jobs, as a [`Saver`](crate::Saver)'s stream. Equal histories give equal bytes.
     fn save(&self, out: &mut dyn Write) -> io::Result<()>;
 
-    /// The inserts that would make its share of the graph again, between two jobs. Backups are made of them.
+    /// The inserts and capacities that would make its share of the graph again, between two jobs. Backups are made of them.
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_>;
+
+    /// The updates that would make its share of the result again, where that does not follow from the graph alone.
+    ///
+    /// Fresh cells of any grid keep all of it if one job gives them these and [`Cell::edges`], in any order.
+    fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        Box::new(std::iter::empty())
+    }
 }
 
 /// Which step of which job.

@@ -12,6 +12,15 @@ pub struct Key {
     pub table: u8,
     /// Which entry of that map.
     pub id: u64,
+    /// Which of the entries that share an id, such as the partners of one vertex; 0 where an id has only one.
+    pub second: u64,
+}
+
+impl Key {
+    /// The first key that `id` can have in `table`.
+    pub const fn first(table: u8, id: u64) -> Self {
+        Self { table, id, second: 0 }
+    }
 }
 
 /// One entry's value before and after. `None` means that there is no entry.

@@ -1,11 +1,9 @@
 //! From an [`Ask`] to an HTTP request, and from the response to an [`Answer`]. One that breaks the format panics.
 
-use std::fmt::Write;
-
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
-use roundhouse_model::{Op, Update};
+use roundhouse_model::Update;
 use roundhouse_workload::Edge;
 use serde_json::Value;
 use tower::ServiceExt;
@@ -31,18 +29,7 @@ pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
 }
 
 fn csv(updates: &[Update]) -> String {
-    let mut text = String::new();
-    for &Update { op, src, dst, weight } in updates {
-        let written = match op {
-            Op::Insert => writeln!(text, "insert,{src},{dst},{weight}"),
-            Op::Delete => writeln!(text, "delete,{src},{dst}"),
-            Op::DeleteLeft => writeln!(text, "delete_left,{src}"),
-            Op::DeleteRight => writeln!(text, "delete_right,{src}"),
-            Op::DeleteVertex => writeln!(text, "delete_vertex,{src}"),
-        };
-        written.expect("a string takes any text");
-    }
-    text
+    updates.iter().map(|update| format!("{update}\n")).collect()
 }
 
 fn matching_route(what: What) -> String {

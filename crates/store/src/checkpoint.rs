@@ -15,7 +15,7 @@ use roundhouse_rounds::{Cell, Measure};
 
 use crate::{History, Results, damaged};
 
-const FORMAT: &str = "roundhouse checkpoint 2";
+const FORMAT: &str = "roundhouse checkpoint 3";
 const SUFFIX: &str = ".checkpoint";
 const BUFFER_BYTES: usize = 96 << 10;
 const CHECKSUM_BYTES: u64 = 4;

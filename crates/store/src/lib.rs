@@ -14,7 +14,7 @@
 //! use roundhouse_store::History;
 //!
 //! // Load 12 goes with carrier 40 from batch 1 on, and with carrier 41 from batch 3 on.
-//! let (mut history, load) = (History::new(SimDisk::new(0).mount()), Key { table: 0, id: 12 });
+//! let (mut history, load) = (History::new(SimDisk::new(0).mount()), Key::first(0, 12));
 //! for (batch, old, new) in [(1, None, Some(40)), (3, Some(40), Some(41))] {
 //!     history.begin(Batch(batch));
 //!     history.record(Change { key: load, old, new });

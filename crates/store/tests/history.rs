@@ -27,7 +27,8 @@ fn run_job(histories: &mut [&mut History], maps: &mut Vec<Map>, coin: Coin, coun
     let (mut map, coin) = (maps[maps.len() - 1].clone(), coin.with(maps.len() as u64));
     histories.iter_mut().for_each(|history| history.begin(Batch(maps.len() as u64)));
     for item in 0..count {
-        let key = Key { table: coin.with(1).below(item, 2) as u8, id: u64::MAX - coin.with(2).below(item, ids) };
+        let (table, place) = (coin.with(1).below(item, 2) as u8, coin.with(2).below(item, ids));
+        let key = Key { table, id: u64::MAX - place / 4, second: (place % 4) << (place % 61) };
         let new = coin.with(3).below(item, 4).checked_sub(1).map(|value| value << coin.with(4).below(item, 63));
         let old = match new {
             Some(value) => map.insert(key, value),
@@ -42,7 +43,7 @@ fn run_job(histories: &mut [&mut History], maps: &mut Vec<Map>, coin: Coin, coun
 fn assert_reads_right(results: &Results, maps: &[Map], since: usize, batch: usize) {
     let (mut scanned, old, new) = (Vec::new(), &maps[since], &maps[batch]);
     for table in 0..2 {
-        let mut start = Some(Key { table, id: 0 });
+        let mut start = Some(Key::first(table, 0));
         while let Some(key) = start {
             let page = results.scan(Batch(since as u64), Batch(batch as u64), key, 1 + 500 * batch).unwrap();
             scanned.extend(page.changes.iter());
@@ -54,6 +55,10 @@ fn assert_reads_right(results: &Results, maps: &[Map], since: usize, batch: usiz
     assert_eq!(scanned, all.values().copied().filter(|change| change.old != change.new).collect::<Vec<_>>());
     for change in all.values().step_by(all.len() / 20 + 1) {
         assert_eq!(results.lookup(Batch(batch as u64), change.key).unwrap(), change.new);
+        let start = Key { second: 0, ..change.key };
+        let page = results.entries_of(Batch(batch as u64), start, 2).unwrap();
+        let entries = new.range(start..=Key { second: u64::MAX, ..start }).take(2);
+        assert!(page.changes.iter().map(|it| (it.key, it.new)).eq(entries.map(|(&key, &value)| (key, Some(value)))));
     }
 }
 
@@ -120,9 +125,9 @@ fn a_history_stays_the_same_size_when_ids_never_repeat() {
     // From here on, all batch numbers take the same number of bytes.
     for batch in 300..700 {
         history.begin(Batch(batch));
-        history.record(Change { key: Key { table: 0, id: batch }, old: None, new: Some(1) });
+        history.record(Change { key: Key::first(0, batch), old: None, new: Some(1) });
         if batch > 300 {
-            history.record(Change { key: Key { table: 0, id: batch - 1 }, old: Some(1), new: None });
+            history.record(Change { key: Key::first(0, batch - 1), old: Some(1), new: None });
         }
         history.commit().unwrap();
         history.forget_before(Batch(batch.saturating_sub(10))).unwrap();

@@ -98,12 +98,17 @@ impl Server {
         tokio::time::timeout(READ_WAIT, reached).await.ok()?.ok()?.clone().map(|(_, weight)| weight)
     }
 
-    async fn lookup(self: Arc<Self>, Lookup { view, key }: Lookup) -> Result<Option<u64>, ReadError> {
+    async fn lookup(self: Arc<Self>, Lookup { view, starts, entries_max }: Lookup) -> Result<Vec<ScanPage>, ReadError> {
+        if !(1..=Lookup::STARTS_MAX).contains(&starts.len()) {
+            return Err(ReadError::Unable);
+        }
         let (handle, results) = self.reach(view).await?;
         if !results.remembers(view.batch) {
             return Err(ReadError::Forgotten);
         }
-        results.lookup(view.batch, key).map_err(|error| self.ask_for_restart(&handle, &error))
+        let entries_max = usize::from(entries_max).min(ScanPage::CHANGES_MAX / starts.len());
+        let pages = starts.into_iter().map(|start| results.entries_of(view.batch, start, entries_max));
+        pages.collect::<io::Result<_>>().map_err(|error| self.ask_for_restart(&handle, &error))
     }
 
     async fn scan(self: Arc<Self>, Scan { view, since, start, changes_max }: Scan) -> Result<ScanPage, ReadError> {

@@ -29,7 +29,7 @@ proptest! {
         let (mut graph, mut list) = (Graph::default(), Vec::new());
         for (code, src, dst) in steps {
             let op = Op::ALL[code.saturating_sub(3)];
-            graph.apply(Update { op, src, dst, weight: 1 });
+            graph.apply(Update { op, src, dst, weight: 1, owner: 0 });
             list.retain(|&(left, right)| match op {
                 Op::DeleteLeft => left != src,
                 Op::DeleteRight => right != src,

@@ -97,7 +97,7 @@ pub(super) fn letters(id: MeasureId) -> Target {
 /// An input is a checkpoint's file without its checksum, which is added, so that the damage gets past it.
 pub(super) fn checkpoints(id: MeasureId) -> Target {
     let ((measure, jobs), disk) = (record(id), SimDisk::new(0).mount());
-    let (which, key) = (Holding { measure: id, cell: VICTIM, batch: Batch(1) }, Key { table: 0, id: 0 });
+    let (which, key) = (Holding { measure: id, cell: VICTIM, batch: Batch(1) }, Key::first(0, 0));
     let mut history = History::new(disk.clone());
     history.begin(which.batch);
     (0..3).for_each(|id| history.record(Change { key: Key { id, ..key }, old: None, new: Some(id) }));

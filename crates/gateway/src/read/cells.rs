@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roundhouse_host::{Call, Host};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, Holding, Lookup, ReadError};
+use roundhouse_protocol::{Board, Holding, Lookup, ReadError, ScanPage};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -52,9 +52,11 @@ impl Cells {
         self.board.borrow().clone()
     }
 
-    /// One entry of a view.
-    pub async fn look_up(&self, lookup: Lookup, patience: Patience) -> Result<Option<u64>, Error> {
-        Ok(self.ask(lookup.view, &lookup, HEDGE_AFTER, patience).await?.0)
+    /// A few entries of a view, as a page for each of the lookup's `starts`.
+    pub async fn look_up(&self, lookup: &Lookup, patience: Patience) -> Result<Vec<ScanPage>, Error> {
+        let (pages, _) = self.ask(lookup.view, lookup, HEDGE_AFTER, patience).await?;
+        let is_whole = pages.len() == lookup.starts.len();
+        is_whole.then_some(pages).ok_or_else(|| Error::unavailable("a cell answered only part of a lookup"))
     }
 
     /// The answer to `call` from some copy of `view`'s cell, and how long that copy took.

@@ -46,7 +46,7 @@ impl Pager {
 
     /// How many changes from `since` each of `cell_count` cells can be asked for at the same time.
     pub fn changes_for_each(&self, cell_count: usize, since: Batch) -> usize {
-        (self.memory_bytes / cell_count.max(1)).saturating_sub(CALL_BYTES) / change_bytes(since)
+        (self.memory_bytes / cell_count.max(1)).saturating_sub(CALL_BYTES) / PackedChanges::allowance_bytes(since)
     }
 
     /// One page, which the caller must be rid of before it waits for anything.
@@ -57,7 +57,8 @@ impl Pager {
 
     /// Waits until there is memory for the largest answer to `scan`.
     pub(super) async fn turn(&self, scan: Scan) -> Turn<'_> {
-        let bytes = (CALL_BYTES + usize::from(scan.changes_max) * change_bytes(scan.since)).min(self.memory_bytes);
+        let bytes = (CALL_BYTES + usize::from(scan.changes_max) * PackedChanges::allowance_bytes(scan.since))
+            .min(self.memory_bytes);
         Turn { pager: self, scan, _memory: self.memory.acquire_many(bytes as u32).await.expect("it is never closed") }
     }
 }
@@ -71,8 +72,4 @@ impl Turn<'_> {
         *usual_time = (7 * *usual_time + time) / 8;
         Ok(page)
     }
-}
-
-fn change_bytes(since: Batch) -> usize {
-    if since == Batch(0) { PackedChanges::ENTRY_BYTES } else { PackedChanges::CHANGE_BYTES_MAX }
 }

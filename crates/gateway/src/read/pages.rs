@@ -52,15 +52,16 @@ struct Fetcher {
     pager: Arc<Pager>,
     span: Span,
     changes_max: u16,
-    /// Each cell that has more and is not being asked, with the id at which it goes on.
-    cursors: VecDeque<(CellId, u64)>,
+    /// Each cell that has more and is not being asked, with the key at which it goes on.
+    cursors: VecDeque<(CellId, Key)>,
     flow: watch::Sender<Flow>,
 }
 
 impl Pages {
     /// Starts to fetch `span` from `sources`.
     pub fn start(pager: Arc<Pager>, shared: Backlogs, span: Span, sources: impl Iterator<Item = CellId>) -> Self {
-        let cursors: VecDeque<_> = sources.filter(|_| span.since < span.batch).map(|cell| (cell, 0)).collect();
+        let cursors: VecDeque<_> =
+            sources.filter(|_| span.since < span.batch).map(|cell| (cell, Key::first(span.table, 0))).collect();
         let changes_max =
             pager.changes_for_each(cursors.len(), span.since).clamp(PAGE_CHANGES_MIN, ScanPage::CHANGES_MAX);
         let flow = watch::Sender::new(Flow { backlog: Backlog::new(shared), end: None });
@@ -119,7 +120,7 @@ impl Fetcher {
         // Replies come in bursts of all that was asked for, and the next calls must not wait for the client to take those.
         let ahead_bytes = pager.memory_bytes().max(HANDFUL_BYTES);
         loop {
-            let next = self.cursors.front().map(|&(cell, id)| self.scan(cell, id));
+            let next = self.cursors.front().map(|&(cell, start)| self.scan(cell, start));
             // A stream waits for one turn at a time, so that streams take turns with each other.
             let turn = async {
                 let scan = next?;
@@ -134,7 +135,7 @@ impl Fetcher {
                 }
                 Some(fetched) = calls.next() => {
                     let (cell, ScanPage { changes, next }) = fetched?;
-                    self.cursors.extend(next.map(|next| (cell, next.id)));
+                    self.cursors.extend(next.map(|next| (cell, next)));
                     let mut kept = Ok(());
                     self.flow.send_modify(|flow| kept = flow.backlog.push(changes));
                     kept.map_err(cannot_keep)?;
@@ -144,9 +145,9 @@ impl Fetcher {
         }
     }
 
-    fn scan(&self, cell: CellId, id: u64) -> Scan {
-        let Span { measure, table, since, batch } = self.span;
-        Scan { view: Holding { measure, cell, batch }, since, start: Key { table, id }, changes_max: self.changes_max }
+    fn scan(&self, cell: CellId, start: Key) -> Scan {
+        let Span { measure, since, batch, .. } = self.span;
+        Scan { view: Holding { measure, cell, batch }, since, start, changes_max: self.changes_max }
     }
 }
 

@@ -91,7 +91,7 @@ pub(super) async fn top(
     let scan = (vertices > 0).then_some(Scan {
         view: Holding { measure: BETWEENNESS, cell: RANKING_CELL, batch: result.batch },
         since: Batch(0),
-        start: Key { table: RANKING_TABLE, id: 0 },
+        start: Key::first(RANKING_TABLE, 0),
         changes_max: ScanPage::CHANGES_MAX as u16,
     });
     let ranking = Ranking { pager: pager.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };

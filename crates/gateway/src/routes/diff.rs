@@ -1,10 +1,10 @@
 //! The pairs in which two results differ.
 
-use roundhouse_matching::{Side, digest_term};
+use roundhouse_matching::{Table, digest_term};
 use roundhouse_model::Batch;
 use roundhouse_plan::MATCHING;
 use roundhouse_protocol::Published;
-use roundhouse_rounds::Measure;
+use roundhouse_rounds::{Key, Measure};
 
 use super::matching::figures;
 use crate::Gateway;
@@ -33,7 +33,7 @@ impl Diff {
         let before = older.map(figures).transpose()?.unwrap_or_default();
         let digest_owed = figures(newer)?.matching_digest.wrapping_sub(before.matching_digest);
         let since = older.map_or(Batch(0), |older| older.batch);
-        let span = Span { measure: MATCHING, table: Side::Left.table(), since, batch: newer.batch };
+        let span = Span { measure: MATCHING, table: Table::PairsByLeft as u8, since, batch: newer.batch };
         let (pager, cells) = (gateway.compat.pager.clone(), gateway.matching.setup().grid.cells());
         Ok(Self { pages: Pages::start(pager, gateway.backlogs.clone(), span, cells), is_finished: false, digest_owed })
     }
@@ -45,14 +45,18 @@ impl Diff {
     /// Hands the next pairs to `sink`. After an error they must not be sent.
     pub async fn fetch(&mut self, patience: Patience, mut sink: impl FnMut(Only, u64, u64)) -> Result<(), Error> {
         let taken = self.pages.take(patience, |change| {
-            let left = change.key.id;
-            if let Some(right) = change.old {
-                sink(Only::Older, left, right);
-                self.digest_owed = self.digest_owed.wrapping_add(digest_term(left, right));
-            }
-            if let Some(right) = change.new {
-                sink(Only::Newer, left, right);
-                self.digest_owed = self.digest_owed.wrapping_sub(digest_term(left, right));
+            let Key { id: left, second: right, .. } = change.key;
+            match (change.old, change.new) {
+                (Some(_), None) => {
+                    sink(Only::Older, left, right);
+                    self.digest_owed = self.digest_owed.wrapping_add(digest_term(left, right));
+                }
+                (None, Some(_)) => {
+                    sink(Only::Newer, left, right);
+                    self.digest_owed = self.digest_owed.wrapping_sub(digest_term(left, right));
+                }
+                // The pair has stayed, with another weight.
+                _ => {}
             }
         });
         self.is_finished = taken.await?;

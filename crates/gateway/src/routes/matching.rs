@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use futures::future::{Either, select};
-use roundhouse_matching::{Side, Summary};
+use roundhouse_matching::{Side, Summary, Table};
 use roundhouse_plan::MATCHING;
 use roundhouse_protocol::{Holding, Lookup, Published};
 use roundhouse_rounds::Key;
@@ -44,7 +44,7 @@ pub(super) struct MatchingSummary {
 
 impl MatchingSummary {
     pub fn of(result: &Published) -> Result<Self, Error> {
-        let Summary { size, upper_bound, edges, graph_digest, matching_digest } = figures(result)?;
+        let Summary { size, upper_bound, edges, graph_digest, matching_digest, .. } = figures(result)?;
         let (graph_digest, matching_digest) = (hex(graph_digest), hex(matching_digest));
         Ok(Self {
             batch: result.batch.0,
@@ -147,10 +147,12 @@ async fn pair_in(
     patience: Patience,
 ) -> Result<Response, Error> {
     let view = Holding { measure: MATCHING, cell: gateway.matching.home(side, id), batch: result.batch };
-    let mate = match figures(result)?.size {
-        0 => None,
-        _ => gateway.cells.look_up(Lookup { view, key: Key { table: side.table(), id } }, patience).await?,
-    };
+    let table = if side == Side::Left { Table::PairsByLeft } else { Table::PairsByRight };
+    let (mut mate, mut next) = (None, (figures(result)?.size > 0).then_some(Key::first(table as u8, id)));
+    while let (None, Some(start)) = (mate, next) {
+        let pages = gateway.cells.look_up(&Lookup { view, starts: vec![start], entries_max: 1 }, patience).await?;
+        (mate, next) = (pages[0].changes.iter().next().map(|entry| entry.key.second), pages[0].next);
+    }
     let batch = result.batch.0;
     let pair = match side {
         Side::Left => Pair { batch, left: Some(id), right: mate },

@@ -118,7 +118,7 @@ impl Shape {
             (_, Op::Insert | Op::Delete, None) => Err("dst is missing"),
             (Self::Undirected, Op::Insert | Op::Delete, Some(dst)) if dst == src => Err("the graph has no self-loops"),
             (_, Op::Insert | Op::Delete, Some(dst)) => match u32::try_from(weight) {
-                Ok(weight @ 1..) => Ok(Update { op, src, dst, weight }),
+                Ok(weight @ 1..) => Ok(Update { op, src, dst, weight, owner: 0 }),
                 _ => Err("a weight is from 1 to 4294967295"),
             },
             (_, _, Some(_)) => Err("the deletion of a vertex has no dst"),

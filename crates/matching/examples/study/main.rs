@@ -100,7 +100,8 @@ impl Study {
             self.compare(summary.size, exchanges);
         }
         let mut unforced = 0;
-        let mut last: HashMap<u64, Option<u64>> = changes.iter().map(|change| (change.key.id, change.new)).collect();
+        let mates = changes.iter().map(|change| (change.key.id, change.new.map(|_| change.key.second)));
+        let mut last: HashMap<u64, Option<u64>> = mates.collect();
         last.retain(|&left, new| self.pairs.right_of(left) != *new);
         let mut last: Vec<_> = last.into_iter().collect();
         last.sort_unstable();

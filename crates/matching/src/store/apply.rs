@@ -77,8 +77,8 @@ impl Store {
                     self.delete_all(side, slot);
                 }
             }
-            // The gateway refuses it on this graph.
-            Op::DeleteVertex => {}
+            // The gateway refuses these on this graph.
+            _ => {}
         }
         false
     }

@@ -48,10 +48,12 @@ impl Checked {
             self.maximum = Indexed::new(self.graph.edges()).maximum() as u64;
         }
         let at = (self.setup, self.batch);
-        let pairs: BTreeSet<Edge> = self.grid.table(Side::Left.table()).collect();
+        let pairs: BTreeSet<Edge> =
+            self.grid.entries(Side::Left.table()).map(|(left, right, _)| (left, right)).collect();
         let mirrored: BTreeSet<Edge> =
-            self.grid.table(Side::Right.table()).map(|(right, left)| (left, right)).collect();
-        // Each table has a vertex once, so if they agree no vertex is used twice.
+            self.grid.entries(Side::Right.table()).map(|(right, left, _)| (left, right)).collect();
+        let (lefts, rights): (BTreeSet<u64>, BTreeSet<u64>) = pairs.iter().copied().unzip();
+        assert_eq!((lefts.len(), rights.len()), (pairs.len(), pairs.len()), "{at:?}");
         assert_eq!(pairs, mirrored, "{at:?}");
         assert!(pairs.iter().all(|&(left, right)| self.graph.contains(left, right)), "{at:?}");
         self.check_only_paths_were_flipped(&pairs);
@@ -59,7 +61,11 @@ impl Checked {
         let summary = Summary::decode(&report.outcome.summary).unwrap();
         let (size, upper_bound, edges) = (pairs.len() as u64, summary.upper_bound, self.graph.edge_count() as u64);
         let (graph_digest, matching_digest) = (self.graph.digest(), digest(pairs.iter().copied()));
-        assert_eq!(summary, Summary { size, upper_bound, edges, graph_digest, matching_digest }, "{at:?}");
+        assert_eq!(
+            summary,
+            Summary { size, weight: size, claimed: 0, upper_bound, edges, graph_digest, matching_digest },
+            "{at:?}"
+        );
         assert!(self.maximum <= upper_bound, "{at:?}: {summary:?} but the maximum is {}", self.maximum);
         assert!(upper_bound * 1000 <= size * u64::from(2000 + self.setup.epsilon_thousandths), "{at:?}: {summary:?}");
         (self.pairs, self.summary, self.unfinished) = (pairs, summary, report.outcome.unfinished);

@@ -1,6 +1,6 @@
 //! What a cluster was sent, kept plainly, to hold its answers against.
 
-use roundhouse_client::{Op, Update};
+use roundhouse_client::Update;
 use roundhouse_workload::Edge;
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
 
@@ -20,14 +20,7 @@ pub struct Model {
 }
 
 pub fn lines(updates: &[Update]) -> String {
-    let line = |&Update { op, src, dst, .. }: &Update| match op {
-        Op::Insert => format!("insert,{src},{dst}\n"),
-        Op::Delete => format!("delete,{src},{dst}\n"),
-        Op::DeleteLeft => format!("delete_left,{src}\n"),
-        Op::DeleteRight => format!("delete_right,{src}\n"),
-        Op::DeleteVertex => format!("delete_vertex,{src}\n"),
-    };
-    updates.iter().map(line).collect()
+    updates.iter().map(|update| format!("{update}\n")).collect()
 }
 
 pub fn edge(line: &str) -> Edge {

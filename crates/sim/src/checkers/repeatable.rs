@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use roundhouse_matching::Side;
+use roundhouse_matching::Table;
 use roundhouse_model::Batch;
 use roundhouse_node::Measures;
 use roundhouse_plan::Plan;
@@ -23,7 +23,7 @@ pub(super) fn check(truth: &Truth, plan: &Plan) -> Verdict {
         if batch.number > 0 {
             outcome = calm.run(Batch(batch.number), &batch.updates).outcome;
         }
-        matchings.push(calm.table(Side::Left.table()).collect());
+        matchings.push(calm.entries(Table::PairsByLeft as u8).map(|(left, right, _)| (left, right)).collect());
         let figures = roundhouse_matching::Summary::decode(&outcome.summary).expect("a summary decodes");
         for &(exchange, content) in &batch.shown {
             let Ask::Read(what, _) = exchange.ask else { continue };

@@ -36,17 +36,17 @@ impl Cursor<'_> {
 
 /// A cursor's turn: its key, and then its place among the cursors.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Turn(u128);
+struct Turn(u128, u128);
 
 impl Turn {
     #[inline]
     fn new(key: Key, place: usize) -> Self {
-        Self((u128::from(key.table) << 96) | (u128::from(key.id) << 32) | place as u128)
+        Self((u128::from(key.table) << 64) | u128::from(key.id), (u128::from(key.second) << 64) | place as u128)
     }
 
     #[inline]
     fn place(self) -> usize {
-        self.0 as u32 as usize
+        self.1 as u64 as usize
     }
 }
 

@@ -124,7 +124,7 @@ mod tests {
 
     #[test]
     fn expired_changes_go_even_if_none_follow_them() {
-        let (mut history, key) = (History::new(SimDisk::new(0).mount()), Key { table: 0, id: 1 });
+        let (mut history, key) = (History::new(SimDisk::new(0).mount()), Key::first(0, 1));
         for job in 1..=1000 {
             history.begin(Batch(job));
             history.record(Change { key, old: (job > 1).then(|| job - 1), new: Some(job) });

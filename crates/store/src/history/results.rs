@@ -41,11 +41,24 @@ impl Results {
         Ok(changes.first().and_then(|change| change.new))
     }
 
+    /// A page of up to `entries_max` of the entries at `batch` that share the table and the id of `start`.
+    pub fn entries_of(&self, batch: Batch, start: Key, entries_max: usize) -> io::Result<ScanPage> {
+        let is_wanted = |key: Key| (key.table, key.id) == (start.table, start.id);
+        let (changes, next) = self.net_changes(Batch(0), batch, start, entries_max.max(1), is_wanted)?;
+        Ok(ScanPage { changes: PackedChanges::new(&changes), next })
+    }
+
     /// A page of up to `changes_max` of the net changes from `since` to `batch` in the table of `start`.
     pub fn scan(&self, since: Batch, batch: Batch, start: Key, changes_max: usize) -> io::Result<ScanPage> {
         let changes_max = changes_max.clamp(1, ScanPage::CHANGES_MAX);
         let (changes, next) = self.net_changes(since, batch, start, changes_max, |key| key.table == start.table)?;
-        Ok(ScanPage { changes: PackedChanges::new(&changes), next })
+        let (allowed_bytes, mut page_bytes) = (changes_max * PackedChanges::allowance_bytes(since), 0);
+        let fitting = changes.iter().take_while(|change| {
+            page_bytes += PackedChanges::bytes_of(change);
+            page_bytes <= allowed_bytes
+        });
+        let (sent, rest) = changes.split_at(fitting.count().max(1).min(changes.len()));
+        Ok(ScanPage { changes: PackedChanges::new(sent), next: rest.first().map(|change| change.key).or(next) })
     }
 
     /// How much its runs take, in memory or on disk.
@@ -107,10 +120,13 @@ impl Results {
         for visited in 0.. {
             let Some(version) = merge.peek().filter(|version| wanted(version.change.key)) else { break };
             let key = version.change.key;
-            let is_full = changes.len() == changes_max || visited >= VERSIONS_PER_PAGE;
-            if previous_key.replace(key) != Some(key) && is_full {
-                next = Some(key);
-                break;
+            if previous_key.replace(key) != Some(key) {
+                // A vertex's former partners must not use up the page that is meant for its present one.
+                changes.pop_if(|net| net.old == net.new);
+                if changes.len() == changes_max || visited >= VERSIONS_PER_PAGE {
+                    next = Some(key);
+                    break;
+                }
             }
             if is_after_since(version.batch) && version.batch <= batch {
                 match changes.last_mut() {
@@ -120,7 +136,7 @@ impl Results {
             }
             merge.advance()?;
         }
-        changes.retain(|Change { old, new, .. }| old != new);
+        changes.pop_if(|net| net.old == net.new);
         Ok((changes, next))
     }
 }

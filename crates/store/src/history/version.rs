@@ -3,9 +3,9 @@
 use roundhouse_model::Batch;
 use roundhouse_rounds::{Change, Key};
 
-/// A table, four lengths and four words.
-pub(super) const BYTES_MAX: usize = HEAD_BYTES + 4 * 8;
-const HEAD_BYTES: usize = 3;
+/// A table, five lengths and five words.
+pub(super) const BYTES_MAX: usize = HEAD_BYTES + 5 * 8;
+const HEAD_BYTES: usize = 4;
 /// In place of a word's length: there is no such word.
 const ABSENT: u8 = 15;
 
@@ -31,25 +31,30 @@ impl Version {
             if word.is_some() { len as u8 } else { ABSENT }
         };
         let Change { key, old, new } = self.change;
-        let lens = [word(Some(key.id)) | (word(Some(self.batch.0)) << 4), word(old) | (word(new) << 4)];
-        bytes[..HEAD_BYTES].copy_from_slice(&[key.table, lens[0], lens[1]]);
+        let lens = [
+            word(Some(key.id)) | (word(Some(self.batch.0)) << 4),
+            word(old) | (word(new) << 4),
+            word(Some(key.second)),
+        ];
+        bytes[..HEAD_BYTES].copy_from_slice(&[key.table, lens[0], lens[1], lens[2]]);
         end
     }
 
     /// Becomes the version at the start of `bytes`, and returns how many of them it takes. Any bytes make some version.
     #[inline]
     pub(super) fn unpack(&mut self, bytes: &[u8; BYTES_MAX]) -> usize {
-        let (lens, mut end) = (u16::from_le_bytes([bytes[1], bytes[2]]), HEAD_BYTES);
+        let (lens, mut end) = (u32::from_le_bytes([bytes[1], bytes[2], bytes[3], 0]), HEAD_BYTES);
         let mut word = |shift: u32| {
-            let len = usize::from((lens >> shift) & 15);
+            let len = (lens >> shift) as usize & 15;
             (len <= 8).then(|| {
-                let whole = u64::from_le_bytes(*bytes[end..].first_chunk().expect("four words fit"));
+                let whole = u64::from_le_bytes(*bytes[end..].first_chunk().expect("five words fit"));
                 end += len;
                 whole & u64::MAX.unbounded_shr(64 - 8 * len as u32)
             })
         };
         let (id, batch, old, new) = (word(0).unwrap_or(0), Batch(word(4).unwrap_or(0)), word(8), word(12));
-        *self = Self { batch, change: Change { key: Key { table: bytes[0], id }, old, new } };
+        let key = Key { table: bytes[0], id, second: word(16).unwrap_or(0) };
+        *self = Self { batch, change: Change { key, old, new } };
         end
     }
 }

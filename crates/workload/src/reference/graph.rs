@@ -34,6 +34,7 @@ impl Graph {
             Op::DeleteLeft => self.by_left.range(of_src).copied().collect(),
             Op::DeleteRight => self.by_right.range(of_src).map(|&(right, left)| (left, right)).collect(),
             Op::DeleteVertex => panic!("a bipartite graph has no delete_vertex"),
+            Op::Capacity | Op::Claim | Op::Release | Op::Pair | Op::ClaimedPair => return,
         };
         for (left, right) in doomed {
             if self.by_left.remove(&(left, right)) {

@@ -16,7 +16,7 @@ pub struct Network {
 
 impl Extend<Update> for Network {
     fn extend<I: IntoIterator<Item = Update>>(&mut self, updates: I) {
-        for Update { op, src, dst, weight } in updates {
+        for Update { op, src, dst, weight, .. } in updates {
             match op {
                 Op::Insert => self.weights.extend([((src, dst), weight), ((dst, src), weight)]),
                 Op::Delete => self.remove(src, dst),
@@ -25,7 +25,7 @@ impl Extend<Update> for Network {
                         self.weights.range((src, 0)..=(src, u64::MAX)).map(|(edge, _)| edge.1).collect();
                     others.into_iter().for_each(|other| self.remove(src, other));
                 }
-                Op::DeleteLeft | Op::DeleteRight => panic!("routes have no sides"),
+                _ => panic!("routes have no sides"),
             }
         }
     }
