@@ -4,13 +4,13 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use roundhouse_model::{CellId, Lane, Op, Update};
-use roundhouse_rounds::{Cell, Measure, Need, Outcome, Setup};
+use roundhouse_rounds::{Cell, Key, Measure, Need, Outcome, Setup};
 
 use crate::cell::RoutesCell;
 use crate::layout::Layout;
 use crate::room::{Room, Shape};
 use crate::share::Share;
-use crate::{Effort, Summary, weight};
+use crate::{Effort, RANKING_CELL, Summary, weight};
 
 /// The measure of the `routes` graph.
 #[derive(Clone, Debug)]
@@ -78,6 +78,10 @@ impl Measure for Betweenness {
     /// All to all: a cluster of N nodes has about 2√N of these cells.
     fn peers(&self, _: CellId) -> Vec<CellId> {
         self.setup.grid.cells().collect()
+    }
+
+    fn home_of(&self, _: Key) -> CellId {
+        RANKING_CELL
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {

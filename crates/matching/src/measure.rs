@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Coin, Lane, Op, Update};
-use roundhouse_rounds::{Cell, Measure, Need, Outcome, Setup};
+use roundhouse_rounds::{Cell, Key, Measure, Need, Outcome, Setup};
 use rustc_hash::FxHashMap;
 
 use crate::budget::{Budget, Contents, EDGE_BYTES};
@@ -88,6 +88,10 @@ impl Measure for Matching {
 
     fn lanes_of(&self, cell: CellId) -> Vec<Lane> {
         vec![Lane(cell.0), self.row_lane(cell), self.column_lane(cell)]
+    }
+
+    fn home_of(&self, key: Key) -> CellId {
+        self.home(if key.table == Side::Right.table() { Side::Right } else { Side::Left }, key.id)
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {

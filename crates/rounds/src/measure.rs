@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeChange, Need, Neighbour, Ramp, Side, View};
+use crate::{EdgeChange, Key, Need, Neighbour, Ramp, Side, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,9 @@ pub trait Measure: Send + Sync {
     fn peers(&self, cell: CellId) -> Vec<CellId> {
         self.setup().grid.cross(cell)
     }
+
+    /// The cell whose view has `key`. A graph that moves to another grid takes the past of its views along by this.
+    fn home_of(&self, key: Key) -> CellId;
 
     /// Whether readers count the milliseconds. If not, its cells give way to other work on their machines.
     fn is_urgent(&self) -> bool {

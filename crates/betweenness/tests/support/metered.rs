@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use roundhouse_betweenness::{ENTRIES_PER_RANK, RANKS_MAX};
 use roundhouse_model::{CellId, Lane, Update};
-use roundhouse_rounds::{Cell, Change, Measure, Moment, Need, Outcome, Setup, Step, View};
+use roundhouse_rounds::{Cell, Change, Key, Measure, Moment, Need, Outcome, Setup, Step, View};
 
 const MESSAGE_BYTES_MAX: usize = 4 << 20;
 
@@ -116,6 +116,10 @@ impl Measure for Metered {
 
     fn peers(&self, cell: CellId) -> Vec<CellId> {
         self.inner.peers(cell)
+    }
+
+    fn home_of(&self, key: Key) -> CellId {
+        self.inner.home_of(key)
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
