@@ -27,7 +27,7 @@ cluster() {
     for rate in "${@:3}"; do (
         program=$2 dir=$(mktemp -d)
         trap '"$program" down --dir "$dir" >/dev/null; rm -rf "$dir"' EXIT
-        "$program" up --nodes "$nodes" --dir "$dir" --seed 1 >/dev/null
+        "$program" up --nodes "$nodes" --dir "$dir" --seed 1 --memory 64MiB >/dev/null
         target/release/roundhouse bench dense --edges "$edges" --rate "$rate" --duration 10s --settle 3s \
             --quality-samples 1 --nice 19 --cluster "$dir" --json | summarise "$rate"
     ) done

@@ -74,7 +74,7 @@ pub fn resident_bytes() -> u64 {
     pages.unwrap_or(0) * rustix::param::page_size() as u64
 }
 
-/// Sixty-four bits from the operating system's randomness. They must never reach a result.
+/// Sixty-four bits from the operating system's randomness. They may reach a result only as a cluster's seed.
 pub fn random() -> u64 {
     RandomState::new().hash_one(())
 }

@@ -30,7 +30,7 @@ enum Command {
     Node(node::Run),
     /// Makes the certificates and tokens of a cluster on several machines.
     Keys(security::MakeKeys),
-    /// Adds a worker to a running cluster. Work moves to it from nodes that have more than their share.
+    /// Adds workers to a running cluster. Work moves to them from nodes that have more than their share.
     Add(members::Add),
     /// Moves all work off a worker, which can then be switched off.
     Drain(members::Drain),

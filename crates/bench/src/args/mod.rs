@@ -65,9 +65,9 @@ pub struct ClusterArgs {
     /// How many nodes to start.
     #[arg(long, default_value_t = 9)]
     pub nodes: usize,
-    /// The cap on each node's memory, such as 64MiB.
-    #[arg(long)]
-    pub memory: Option<String>,
+    /// The cap on each node's memory.
+    #[arg(long, default_value = "64MiB")]
+    pub memory: String,
     /// Holds every message between workers for this long, such as 150ms.
     #[arg(long)]
     pub round_delay: Option<String>,
@@ -103,9 +103,13 @@ const STARTING: [&str; 7] = ["nodes", "memory", "round_delay", "twins", "up_arg"
 impl ClusterArgs {
     /// The flags for `roundhouse up`.
     pub(crate) fn up_flags(&self, seed: u64) -> Vec<String> {
-        let always =
-            [format!("--nodes={}", self.nodes), format!("--seed={seed}"), format!("--epsilon={}", self.epsilon)];
-        let settings = [("memory", &self.memory), ("round-delay", &self.round_delay), ("twins", &self.twins)];
+        let always = [
+            format!("--nodes={}", self.nodes),
+            format!("--seed={seed}"),
+            format!("--epsilon={}", self.epsilon),
+            format!("--memory={}", self.memory),
+        ];
+        let settings = [("round-delay", &self.round_delay), ("twins", &self.twins)];
         let given = settings.into_iter().filter_map(|(name, value)| Some(format!("--{name}={}", value.as_ref()?)));
         always.into_iter().chain(given).chain(self.up_arg.clone()).collect()
     }

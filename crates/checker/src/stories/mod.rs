@@ -173,7 +173,10 @@ impl Run {
         let folder = report.folder.join(name);
         ensure!(!folder.exists(), "{} is left from an earlier run", folder.display());
         fs::create_dir_all(&folder)?;
-        let flags = [&["--seed".to_owned(), self.load.seed.to_string()], self.flags.as_slice()].concat();
+        let mut flags = [&["--seed".to_owned(), self.load.seed.to_string()], self.flags.as_slice()].concat();
+        if !flags.iter().any(|flag| flag == "--memory") {
+            flags.extend(["--memory".to_owned(), format!("{}KiB", Settings::default().memory_kib)]);
+        }
         let mut cluster = Cluster::new(binary, &folder, self.nodes, &flags)?;
         let mut session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
         session.followers = if self.load.followers { FOLLOWERS_HERE } else { &[] };

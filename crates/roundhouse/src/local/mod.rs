@@ -11,6 +11,7 @@ mod addresses;
 mod down;
 mod manifest;
 pub mod members;
+mod memory;
 mod processes;
 mod readiness;
 mod settings;

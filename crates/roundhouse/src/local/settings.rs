@@ -9,10 +9,10 @@ use roundhouse_plan::Cluster;
 /// What is not given keeps its default in a new cluster, and its stored value in an old one.
 #[derive(clap::Args, Clone, Default)]
 pub struct Settings {
-    /// The source of all randomness that reaches a result [default: 1].
+    /// The source of all randomness that reaches a result [default: a secret one].
     #[arg(long)]
     pub seed: Option<u64>,
-    /// The cap on each node's resident memory [default: 64MiB].
+    /// The cap on each node's resident memory [default: a share of the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// Holds every message between workers for this long, such as 150ms, to stand in for a slow network.

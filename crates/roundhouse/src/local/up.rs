@@ -7,11 +7,12 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{ClusterFile, NodeEntry};
 use roundhouse_model::NodeId;
+use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
 
 use super::addresses::{Block, NODES_MAX};
 use super::settings::Settings;
-use super::{manifest, processes, readiness};
+use super::{manifest, memory, processes, readiness};
 use crate::{config, node, system};
 
 /// The flags of `roundhouse up`.
@@ -69,9 +70,13 @@ impl Up {
         let node = |id| NodeConfig::new(NodeId(id), block.address(id).to_string());
         // Tools that read JSON numbers as floats can hold 53 bits.
         let id = roundhouse_machine::random() >> 11;
-        let cluster = Cluster { id, nodes: (0..count).map(node).collect(), ..Cluster::default() };
+        let (seed, memory_bytes) = (roundhouse_machine::random() >> 11, memory::default_bytes(count));
+        let cluster = Cluster { id, seed, memory_bytes, nodes: (0..count).map(node).collect(), ..Cluster::default() };
         let plan = Plan::new(&self.settings.applied_to(cluster))?;
         super::write_json(&super::config_path(dir), plan.cluster())?;
+        if self.settings.memory.is_none() {
+            say!("Each node may take up to {} MiB of memory. `--memory` sets another cap.", memory_bytes / MIB);
+        }
         Ok(plan)
     }
 
@@ -79,8 +84,9 @@ impl Up {
         let path = super::config_path(dir);
         let stored = config::read(&path)?;
         let founder_count = stored.nodes.iter().filter(|node| !node.joined).count();
-        let is_same_size =
-            self.nodes.is_none_or(|count| [founder_count, stored.nodes.len()].contains(&(count as usize)));
+        let is_same_size = self.nodes.is_none_or(|count| {
+            [founder_count, stored.present().count(), stored.nodes.len()].contains(&(count as usize))
+        });
         ensure!(
             is_same_size && self.settings.applied_to(stored.clone()) == stored,
             "the flags differ from the cluster's own settings in {}: leave them out, or use another folder",

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Plan};
-use roundhouse_protocol::{Admin, NodeEntry, Progress, Roles};
+use roundhouse_protocol::{Admin, GetStatus, NodeEntry, Progress, Roles};
 
 use super::Place;
 use crate::connect::{self, Target};
@@ -69,6 +69,20 @@ impl Membership {
         change(&mut cluster);
         self.plan = Plan::new(&cluster)?;
         local::write_json(&self.path, &cluster).with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Waits until the leader hears `nodes`, if they were started here.
+    pub fn await_heartbeats(&self, nodes: &[NodeEntry]) -> Result<()> {
+        let Some(dir) = &self.dir else { return Ok(()) };
+        connect::as_guest(&self.plan, &self.path, async |_, log| {
+            let began = Instant::now();
+            loop {
+                let silent = log.ask(&GetStatus, self.patience).await?.silent;
+                let Some(node) = nodes.iter().find(|node| silent.contains(&node.id)) else { return Ok(()) };
+                ensure!(began.elapsed() < self.patience, "node {} does not run: see {}/output", node.id, dir.display());
+                tokio::time::sleep(ASK_PAUSE).await;
+            }
+        })
     }
 
     /// Repeats `change` until it is done, or has made no progress for too long.

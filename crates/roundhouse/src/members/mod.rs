@@ -15,7 +15,7 @@ use crate::connect::Target;
 pub use force::ForceRecovery;
 
 /// Where a new node runs.
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 struct Place {
     /// The new node's host:port. Giving the same one again takes up an interrupted change.
     #[arg(long, required_unless_present = "dir")]
@@ -32,6 +32,9 @@ pub struct Add {
     target: Target,
     #[command(flatten)]
     place: Place,
+    /// How many workers to add to a cluster on this machine.
+    #[arg(long, default_value_t = 1, conflicts_with = "address", value_parser = clap::value_parser!(u32).range(1..))]
+    count: u32,
 }
 
 /// The flags of `roundhouse drain`.
@@ -57,12 +60,16 @@ pub struct Replace {
 }
 
 impl Add {
-    /// Returns once the worker is a member.
+    /// Returns once the workers are members, and run if they are on this machine.
     pub fn run(self) -> Result<()> {
         let mut members = Membership::open(self.target)?;
-        let new = members.enlist(self.place, Roles { worker: true, ..Roles::default() })?;
-        members.change(&Admin::Add(new.clone()))?;
-        say!("node {} is a worker", new.id);
+        let enlist = |_| members.enlist(self.place.clone(), Roles { worker: true, ..Roles::default() });
+        let workers = (0..self.count).map(enlist).collect::<Result<Vec<_>>>()?;
+        for new in &workers {
+            members.change(&Admin::Add(new.clone()))?;
+        }
+        members.await_heartbeats(&workers)?;
+        workers.iter().for_each(|new| say!("node {} is a worker", new.id));
         Ok(())
     }
 }

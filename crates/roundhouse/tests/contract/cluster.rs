@@ -36,8 +36,9 @@ pub fn roundhouse(words: &str, dir: &Path) -> Output {
 
 impl Cluster {
     pub fn new(node_count: usize, flags: &str) -> Self {
-        let (dir, flags) =
-            (TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), format!("--nodes {node_count} {flags}"));
+        let usual = ["--memory 64MiB", "--seed 1"].into_iter().filter(|usual| !flags.contains(&usual[..6]));
+        let flags = format!("--nodes {node_count} {flags} {}", Vec::from_iter(usual).join(" "));
+        let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let (nodes, gateways, processes, restarted) = Default::default();
         let mut cluster = Self { dir, flags, nodes, gateways, processes, restarted };
         cluster.up();

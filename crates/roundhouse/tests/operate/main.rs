@@ -256,3 +256,24 @@ async fn a_forced_recovery_shuts_out_a_node_from_before_it_and_uses_no_batch_aga
     dir.run("down");
     restarted.iter_mut().for_each(|child| drop(child.wait()));
 }
+
+#[test]
+fn a_new_cluster_draws_its_seed_and_says_how_much_memory_it_takes() {
+    let configs = [Dir::new(), Dir::new()].map(|dir| {
+        let said = String::from_utf8(dir.run("up --nodes 1").stdout).unwrap();
+        let config: Value = serde_json::from_slice(&fs::read(dir.0.path().join("config.json")).unwrap()).unwrap();
+        let memory_mib = config["memory_bytes"].as_u64().unwrap() >> 20;
+        assert!(memory_mib >= 64 && said.contains(&format!("{memory_mib} MiB")), "{said}");
+        config
+    });
+    assert_ne!(configs[0]["seed"], configs[1]["seed"]);
+}
+
+#[test]
+fn several_workers_are_added_at_once() {
+    let dir = Dir::new();
+    dir.up("--nodes 3");
+    assert!(dir.run("add --count 4").status.success());
+    let manifest: Value = serde_json::from_slice(&fs::read(dir.0.path().join("cluster.json")).unwrap()).unwrap();
+    assert_eq!(manifest["nodes"].as_array().unwrap().iter().filter(|node| is_running(node)).count(), 7);
+}
