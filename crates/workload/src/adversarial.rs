@@ -1,9 +1,9 @@
 //! Graphs built to defeat a matcher. Each has about `edges` edges, and lists the misleading ones first.
 //!
-//! In all but the last two, left `i` has an edge to right `i`, so the maximum matches every left vertex.
+//! In all but [`stars`] and [`scattered`], left `i` has an edge to right `i`, so the maximum matches every left vertex.
 
-use crate::Edge;
 use crate::dice::Dice;
+use crate::{Edge, WeightedEdge};
 
 /// Nested classes: left `i` can only take rights from `i` up, so every other choice strands somebody.
 pub fn nested(edges: usize, seed: u64) -> Vec<Edge> {
@@ -58,6 +58,34 @@ pub fn stars(edges: usize, _seed: u64) -> Vec<Edge> {
 pub fn scattered(edges: usize, seed: u64) -> Vec<Edge> {
     let (count, mut dice) = (edges.div_ceil(3), Dice::new(seed, "scattered"));
     (0..edges).map(|_| (dice.below(count) as u64, dice.below(count) as u64)).collect()
+}
+
+/// [`half`] with weights: the core's own edges are 1 to 3% heavier than those to its outsiders, which are worth twice as
+/// much together. Cores of 2 to 2,000 vertices have prices of their own, and light edges join everybody at random.
+pub fn tempting(edges: usize, seed: u64) -> Vec<WeightedEdge> {
+    const CORE_DEGREE: usize = 6;
+    const LIGHT_DEGREE: usize = 2;
+    let (core, mut dice) = (edges.div_ceil(CORE_DEGREE + 2 * LIGHT_DEGREE + 2), Dice::new(seed, "tempting"));
+    let (mut all, mut start) = (Vec::new(), 0);
+    while start < core {
+        let size = ((2.0 * 1_000f64.powf(dice.unit())) as usize).min(core - start);
+        let price = 10_000.0 * (1.0 + 9.0 * dice.unit());
+        let mut add = |left: usize, right: usize, share: f64| all.push((left as u64, right as u64, (price * share) as u32));
+        for left in start..start + size {
+            add(left, core + left, 1.025 + 0.005 * dice.unit());
+            (1..CORE_DEGREE).for_each(|_| add(left, core + start + dice.below(size), 1.01 + 0.01 * dice.unit()));
+            for outsider in [left, core + left] {
+                add(outsider, outsider, 1.0 - 0.005 * dice.unit());
+                (0..LIGHT_DEGREE).for_each(|_| add(outsider, dice.below(2 * core), 0.002 * (1.0 + dice.unit())));
+            }
+        }
+        start += size;
+    }
+    // Of an edge that came up twice, the heavier stays.
+    all.sort_unstable_by_key(|&(left, right, weight)| (left, right, !weight));
+    all.dedup_by_key(|edge| (edge.0, edge.1));
+    all.sort_by_key(|edge| !edge.2);
+    all
 }
 
 /// The decoys, and then the perfect matching of `count` pairs.

@@ -27,7 +27,7 @@ impl Dice {
 
     /// A number in `0.0..1.0`.
     pub fn unit(&mut self) -> f64 {
-        (self.bits() >> 11) as f64 / (1u64 << 53) as f64
+        unit(self.bits())
     }
 
     pub fn chance(&mut self, probability: f64) -> bool {
@@ -46,6 +46,11 @@ impl Dice {
         let stride = (least..).find(|&stride| coprime(stride, count)).expect("count + 1 is coprime to count");
         Tour { at: self.below(count), stride, count, remaining: count }
     }
+}
+
+/// Random bits as a number in `0.0..1.0`.
+pub fn unit(bits: u64) -> f64 {
+    (bits >> 11) as f64 / (1u64 << 53) as f64
 }
 
 /// See [`Dice::tour`].

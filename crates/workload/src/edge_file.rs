@@ -2,8 +2,7 @@
 
 use std::str::FromStr;
 
-use crate::Edge;
-use crate::routes::Route;
+use crate::{Edge, WeightedEdge};
 
 /// A line of an edge file that does not begin with two ids.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,7 +27,7 @@ pub fn parse_edges(text: &str) -> Result<Vec<Edge>, BadLine> {
 /// ```
 /// assert_eq!(roundhouse_workload::routes::parse("u,v,metres\n3,9,250\n9,4"), Ok(vec![(3, 9, 250), (9, 4, 1)]));
 /// ```
-pub fn parse_routes(text: &str) -> Result<Vec<Route>, BadLine> {
+pub fn parse_weighted_edges(text: &str) -> Result<Vec<WeightedEdge>, BadLine> {
     parse_lines(text, |line| {
         let weight = if line.split(',').count() > 2 { column(line, 2)? } else { 1 };
         Some((column(line, 0)?, column(line, 1)?, weight))

@@ -2,7 +2,7 @@
 //!
 //! A [`Workload`] first loads a graph and then changes it for ever, keeping its size steady. It is told which pairs
 //! have been published, and deletes those very pairs, as dispatchers do. What it produces depends only on its seed and
-//! on what it was told. It has no clock, socket or file.
+//! on what it was told. It has no clock, socket or file. [`FAMILIES`] lists those that have a name.
 //!
 //! ```
 //! use roundhouse_workload::{Workload, reference::{Graph, Indexed}};
@@ -22,18 +22,24 @@ pub mod adversarial;
 mod dice;
 mod edge_file;
 mod exchange;
+mod families;
 mod fixed;
 mod hub;
+mod prices;
 pub mod reference;
 pub mod routes;
 mod workload;
 
-pub use edge_file::{BadLine, parse_edges};
+pub use edge_file::{BadLine, parse_edges, parse_weighted_edges};
+pub use families::{FAMILIES, Family};
 pub use hub::HubSide;
 pub use workload::Workload;
 
 /// An edge or a pair, as (left, right).
 pub type Edge = (u64, u64);
+
+/// An edge, as (left, right, weight).
+pub type WeightedEdge = (u64, u64, u32);
 
 /// One half of a bipartite graph: loads are on the left, and carriers on the right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,11 +1,20 @@
-//! A market, with the hub and the storms that can be laid over any market.
+//! A market, with the hub, the prices and the storms that can be laid over any market.
 
 use roundhouse_model::Update;
 
 use crate::exchange::{Exchange, Shape};
 use crate::fixed::Fixed;
 use crate::hub::{Hub, HubSide};
-use crate::{Edge, Side};
+use crate::prices::{Capacities, Prices, Tariff};
+use crate::{Edge, Side, WeightedEdge};
+
+/// A vertex that has given its place to a newcomer.
+#[derive(Clone, Copy)]
+pub struct Departure {
+    pub side: Side,
+    pub place: usize,
+    pub id: u64,
+}
 
 /// A graph that knows how to load itself, and then how to change without growing.
 pub trait Market: Send {
@@ -13,6 +22,12 @@ pub trait Market: Send {
     fn load(&mut self, out: &mut Vec<Update>) -> bool;
     /// Appends the updates of one event.
     fn step(&mut self, out: &mut Vec<Update>);
+    /// Who left in that event.
+    fn departures(&self) -> &[Departure] {
+        &[]
+    }
+    /// Appends the insert of an edge that is there, or of all that one load has. Returns by what factor demand is up there.
+    fn restate(&mut self, whole_load: bool, out: &mut Vec<Update>) -> f64;
     /// Learns that a pair has been published, or has been withdrawn.
     fn note(&mut self, pair: Edge, published: bool);
     /// Deletes the edges of up to `count` published pairs. Later events make up for them.
@@ -30,6 +45,7 @@ const STORM_EDGES_PER_PAIR: [usize; 4] = [100, 50_000, 500, 5_000];
 pub struct Workload {
     market: Box<dyn Market>,
     hub: Option<Hub>,
+    prices: Prices,
     edges: usize,
     seed: u64,
     storms: usize,
@@ -38,7 +54,7 @@ pub struct Workload {
 impl Workload {
     /// The `dense` stand-in: regional and skewed, with a mean degree of 100 from 640,000 edges up.
     pub fn dense(edges: usize, seed: u64) -> Self {
-        Self::new(Exchange::new(Shape::dense(edges), seed), edges, seed)
+        Self::exchange(Shape::dense(edges), seed)
     }
 
     /// The `wide` stand-in: four vertices to five edges, a tenth of which are a hub's.
@@ -55,8 +71,58 @@ impl Workload {
         Self::new(Fixed::new(edges, seed), count, seed)
     }
 
-    fn new(market: impl Market + 'static, edges: usize, seed: u64) -> Self {
-        Self { market: Box::new(market), hub: None, edges, seed, storms: 0 }
+    /// The same for edges with weights, which drift around those that are given.
+    ///
+    /// # Panics
+    /// If there are no edges.
+    pub fn listed(edges: Vec<WeightedEdge>, seed: u64) -> Self {
+        let count = edges.len();
+        Self::new(Fixed::weighted(edges, seed), count, seed).with_tariff(Tariff::Given)
+    }
+
+    pub(crate) fn exchange(shape: Shape, seed: u64) -> Self {
+        Self::new(Exchange::new(shape, seed), shape.edges, seed)
+    }
+
+    pub(crate) fn new(market: impl Market + 'static, edges: usize, seed: u64) -> Self {
+        Self { market: Box::new(market), hub: None, prices: Prices::new(edges, seed), edges, seed, storms: 0 }
+    }
+
+    /// Whether it needs a weighted graph. One that does not may still set capacities.
+    pub fn is_weighted(&self) -> bool {
+        self.prices.tariff != Tariff::None
+    }
+
+    /// Adds the drifting prices of freight, and capacities that average 1, unless it has its own.
+    pub fn weighted(mut self) -> Self {
+        if !self.is_weighted() {
+            self.prices.tariff = Tariff::Freight;
+            if self.prices.capacities == Capacities::One {
+                self.prices.capacities = Capacities::Trucks;
+            }
+        }
+        self
+    }
+
+    /// Adds one carrier that has an edge to half of the loads, and can take a fifth of them or 100,000.
+    pub fn with_giant(mut self) -> Self {
+        self.prices.has_giant = true;
+        self
+    }
+
+    pub(crate) fn with_tariff(mut self, tariff: Tariff) -> Self {
+        self.prices.tariff = tariff;
+        self
+    }
+
+    pub(crate) fn with_capacities(mut self, capacities: Capacities) -> Self {
+        self.prices.capacities = capacities;
+        self
+    }
+
+    pub(crate) fn with_volatility(mut self, volatility: f64) -> Self {
+        self.prices.volatility = volatility;
+        self
     }
 
     /// Sets the hub: a vertex with a tenth as many edges as the graph, or one to every vertex if there are fewer.
@@ -67,15 +133,19 @@ impl Workload {
         self
     }
 
-    /// The next `count` or slightly more inserts of the first load; none once it is complete.
+    /// The next `count` or slightly more updates of the first load; none once it is complete.
     pub fn load(&mut self, count: usize) -> Vec<Update> {
         let mut out = Vec::new();
         while out.len() < count {
             let market = &mut *self.market;
-            if !(market.load(&mut out) || self.hub.as_mut().is_some_and(|hub| hub.arrive(market, &mut out))) {
+            let has_more = self.prices.load(market, &mut out)
+                || market.load(&mut out)
+                || self.hub.as_mut().is_some_and(|hub| hub.arrive(market, &mut out));
+            if !has_more {
                 break;
             }
         }
+        self.prices.price_load(&mut out);
         out
     }
 
@@ -88,6 +158,7 @@ impl Workload {
             if let Some(hub) = &mut self.hub {
                 hub.step(out.len() - before, &*self.market, &mut out);
             }
+            self.prices.step(before, &mut *self.market, &mut out);
         }
         out
     }

@@ -1,4 +1,4 @@
-//! A freight exchange: the market behind the `dense` and `wide` stand-ins.
+//! A freight exchange: the market behind `dense`, `wide` and most other families.
 //!
 //! Three things happen in it:
 //! - **A booking** takes a published pair, and both its load and its carrier leave.
@@ -13,11 +13,13 @@ mod roster;
 mod shape;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use roundhouse_model::Update;
+use rustc_hash::FxHashSet;
 
 use crate::dice::{Dice, Tour};
-use crate::workload::Market;
+use crate::workload::{Departure, Market};
 use crate::{Edge, Side};
 use roster::{Occupant, Roster};
 use shape::Geography;
@@ -29,6 +31,10 @@ const UPDATES_PER_REQUOTE: usize = 5;
 const WITHDRAWAL_CHANCE: f64 = 0.25;
 /// How often a newcomer draws again for neighbours that came up twice.
 const DRAW_ATTEMPTS: usize = 3;
+/// The busy stretch of an uneven exchange is one place in this many. It moves after two events for each of its places.
+const PLACES_PER_BUSY: usize = 100;
+/// Loads that are repriced there are this much dearer.
+const SURGE: f64 = 2.0;
 
 pub struct Exchange {
     geography: Geography,
@@ -37,11 +43,17 @@ pub struct Exchange {
     partners: Vec<Option<Occupant>>,
     /// Edges that a storm has deleted, but that are still on the rosters.
     severed: VecDeque<(Occupant, Occupant)>,
+    /// The same edges, for looking up.
+    is_severed: FxHashSet<(Occupant, Occupant)>,
     unloaded: Tour,
     /// The edges that are asked for, less those on the rosters.
     edges_owed: usize,
     /// Updates of requotes that are due, times [`UPDATES_PER_REQUOTE`].
     requotes_due: usize,
+    departures: Vec<Departure>,
+    /// The busy stretch, and how many more events it will have.
+    busy: Range<usize>,
+    busy_events: usize,
     dice: Dice,
 }
 
@@ -54,12 +66,31 @@ impl Exchange {
             rosters: [Side::Left, Side::Right].map(|side| Roster::new(geography.place_count(side), dice.bits())),
             partners: vec![None; loads],
             severed: VecDeque::new(),
+            is_severed: FxHashSet::default(),
             unloaded: dice.tour(loads, true),
             edges_owed: shape.edges,
             requotes_due: 0,
+            departures: Vec::new(),
+            busy: 0..0,
+            busy_events: 0,
             geography,
             dice,
         }
+    }
+
+    /// The place of the load that the next event happens to.
+    fn pick_load(&mut self) -> usize {
+        let loads = self.partners.len();
+        if !self.geography.shape.is_uneven || self.dice.chance(0.5) {
+            return self.dice.below(loads);
+        }
+        if self.busy_events == 0 {
+            let length = loads.div_ceil(PLACES_PER_BUSY);
+            let start = self.dice.below(loads - length + 1);
+            (self.busy, self.busy_events) = (start..start + length, 2 * length);
+        }
+        self.busy_events -= 1;
+        self.busy.start + self.dice.below(self.busy.len())
     }
 
     fn ids(&self, (load, carrier): (Occupant, Occupant)) -> Edge {
@@ -121,7 +152,7 @@ impl Exchange {
 
     /// Tries to swap one edge of a random load for another.
     fn requote(&mut self, out: &mut Vec<Update>) {
-        let place = self.dice.below(self.partners.len());
+        let place = self.pick_load();
         let load = self.rosters[0].occupant(place);
         let links = self.rosters[0].links(load);
         if let Some(&carrier) = links.get(self.dice.below(links.len())).filter(|&&c| self.rosters[1].is_present(c)) {
@@ -136,6 +167,7 @@ impl Exchange {
         let [loads, carriers] = &mut self.rosters;
         let (own, others) = side.edge(loads, carriers);
         let leaver = own.occupant(place);
+        self.departures.push(Departure { side, place, id: own.id(leaver) });
         let neighbours = own.replace(place, others);
         if self.dice.chance(0.5) {
             out.push(side.deletion(own.id(leaver)));
@@ -153,14 +185,17 @@ impl Exchange {
 
     /// A dispatcher looks at a random load, and books it if it has a partner.
     fn dispatch(&mut self, out: &mut Vec<Update>) {
-        let load = self.dice.below(self.partners.len());
+        let load = self.pick_load();
         let carrier = match self.take_pair(load) {
             Some((_, carrier)) => carrier.place as usize,
             None if self.dice.chance(WITHDRAWAL_CHANCE) => self.dice.below(self.place_count(Side::Right)),
             None => return,
         };
         self.turn_over(Side::Left, load, out);
-        self.turn_over(Side::Right, carrier, out);
+        let loads_per_carrier = self.geography.shape.loads_per_carrier;
+        if loads_per_carrier == 1 || self.dice.below(loads_per_carrier) == 0 {
+            self.turn_over(Side::Right, carrier, out);
+        }
     }
 }
 
@@ -179,10 +214,12 @@ impl Market for Exchange {
 
     fn step(&mut self, out: &mut Vec<Update>) {
         let before = out.len();
+        self.departures.clear();
         let requoting = self.requotes_due >= 2 * UPDATES_PER_REQUOTE;
         if !requoting {
             self.dispatch(out);
         } else if let Some(edge) = self.severed.pop_front() {
+            self.is_severed.remove(&edge);
             self.forget(edge);
             if self.edges_owed > 0 {
                 self.quote(edge.0.place as usize, out);
@@ -199,6 +236,21 @@ impl Market for Exchange {
         self.requotes_due = (self.requotes_due + updates).saturating_sub(if requoting { updates * cost } else { 0 });
     }
 
+    fn departures(&self) -> &[Departure] {
+        &self.departures
+    }
+
+    fn restate(&mut self, whole_load: bool, out: &mut Vec<Update>) -> f64 {
+        let place = self.pick_load();
+        let load = self.rosters[0].occupant(place);
+        let links = self.rosters[0].links(load);
+        let (skipped, count) = if whole_load { (0, links.len()) } else { (self.dice.below(links.len()), 1) };
+        let carriers = links.iter().skip(skipped).take(count).filter(|&&carrier| self.rosters[1].is_present(carrier));
+        let carriers = carriers.filter(|&&carrier| !self.is_severed.contains(&(load, carrier)));
+        out.extend(carriers.map(|&carrier| Update::insert(self.rosters[0].id(load), self.rosters[1].id(carrier))));
+        if self.busy.contains(&place) { SURGE } else { 1.0 }
+    }
+
     fn note(&mut self, (left, right): Edge, published: bool) {
         let (Some(load), Some(carrier)) = (self.rosters[0].find(left), self.rosters[1].find(right)) else { return };
         let partner = &mut self.partners[load.place as usize];
@@ -211,6 +263,7 @@ impl Market for Exchange {
         let places = self.dice.tour(self.partners.len(), scattered);
         let pairs: Vec<_> = places.filter_map(|place| self.take_pair(place)).take(count).collect();
         self.severed.extend(&pairs);
+        self.is_severed.extend(&pairs);
         pairs.into_iter().map(|pair| self.deletion(pair)).collect()
     }
 

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 /// A vertex: the `generation`th occupant of a place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Occupant {
     pub place: u32,
     generation: u32,

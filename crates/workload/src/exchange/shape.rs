@@ -22,28 +22,64 @@ const REGIONS_MAX: usize = 64;
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     pub edges: usize,
-    /// On each side, roughly.
+    /// For loads, roughly.
     places: usize,
     classes: usize,
     /// How steeply popularity falls with rank; 1 leaves only the heavy tail.
     skew: f64,
+    /// Whether all ranks are equally popular after all, and the sides equally large.
+    is_uniform: bool,
+    regions_max: usize,
+    pub loads_per_carrier: usize,
+    /// Whether half of the events happen in one busy stretch.
+    pub is_uneven: bool,
 }
 
 impl Shape {
     pub fn dense(edges: usize) -> Self {
         // A small graph of degree 100 would be complete.
         let degree = (edges.isqrt() / 8).clamp(1, 100);
-        Self { edges, places: edges / degree, classes: 8, skew: 3.0 }
+        Self {
+            edges,
+            places: edges / degree,
+            classes: 8,
+            skew: 3.0,
+            is_uniform: false,
+            regions_max: REGIONS_MAX,
+            loads_per_carrier: 1,
+            is_uneven: false,
+        }
     }
 
     pub fn wide(edges: usize) -> Self {
-        Self { edges, places: edges / 2, classes: 2, skew: 1.0 }
+        Self { places: edges / 2, classes: 2, skew: 1.0, ..Self::dense(edges) }
+    }
+
+    /// Mean degree 20, in one region and one class.
+    pub fn flat(edges: usize) -> Self {
+        let dense = Self::dense(edges);
+        Self { places: dense.places.max(edges / 20), classes: 1, regions_max: 1, is_uneven: true, ..dense }
+    }
+
+    /// Past a mean degree of e, pairing off leaves no longer solves a random graph.
+    pub fn sparse(edges: usize) -> Self {
+        let flat = Self::flat(edges);
+        Self { places: flat.places.max(edges / 4), is_uniform: true, ..flat }
+    }
+
+    pub fn fleets(edges: usize) -> Self {
+        let dense = Self::dense(edges).uneven();
+        Self { places: dense.places * 5, loads_per_carrier: 8, ..dense }
+    }
+
+    pub fn uneven(self) -> Self {
+        Self { is_uneven: true, ..self }
     }
 }
 
 /// The places of both sides, in *groups*: one for each region and class.
 pub struct Geography {
-    shape: Shape,
+    pub shape: Shape,
     regions: usize,
     /// For each side, every group's first place, and then the number of places.
     starts: [Vec<usize>; 2],
@@ -51,14 +87,16 @@ pub struct Geography {
 
 impl Geography {
     pub fn new(shape: Shape, dice: &mut Dice) -> Self {
-        let regions = (shape.places / PLACES_PER_REGION).clamp(1, REGIONS_MAX);
+        let regions = (shape.places / PLACES_PER_REGION).clamp(1, shape.regions_max);
         let harmonic: f64 = (1..=regions).map(|region| 1.0 / region as f64).sum();
         let mut starts = [vec![0], vec![0]];
         for region in 0..regions {
             let mean = shape.places as f64 / harmonic / ((region + 1) * shape.classes) as f64;
             // Surplus and shortage take turns, so that the exchange as a whole is tight.
             let tilt = IMBALANCE_MAX * dice.unit() * if region % 2 == 0 { 0.5 } else { -1.0 };
-            for (starts, size) in starts.iter_mut().zip([mean * (1.0 + tilt), mean * (1.0 - tilt)]) {
+            let tilt = if shape.is_uniform { 0.0 } else { tilt };
+            let sizes = [mean * (1.0 + tilt), mean * (1.0 - tilt) / shape.loads_per_carrier as f64];
+            for (starts, size) in starts.iter_mut().zip(sizes) {
                 for _ in 0..shape.classes {
                     starts.push(starts[starts.len() - 1] + size.ceil().max(1.0) as usize);
                 }
@@ -88,6 +126,9 @@ impl Geography {
         }
         let class = if side == Side::Left { class + dice.below(classes - class) } else { dice.below(class + 1) };
         let places = self.places(side.other(), region * classes + class);
+        if self.shape.is_uniform {
+            return places.start + dice.below(places.len());
+        }
         let draw = dice.unit();
         let bent = draw / (draw + skew * (1.0 - draw));
         places.start + ((bent * bent.sqrt() * places.len() as f64) as usize).min(places.len() - 1)
@@ -96,6 +137,10 @@ impl Geography {
     /// How many edges the load at `place` would draw, were edges drawn as in [`Self::draw_neighbour`].
     pub fn expected_degree(&self, place: usize) -> f64 {
         let Shape { classes, skew, edges, .. } = self.shape;
+        if self.shape.is_uniform {
+            // The edges that are left over at the end of the load go anywhere, which is just what is wanted.
+            return 0.0;
+        }
         let group = self.group(Side::Left, place);
         let places = self.places(Side::Left, group);
         let share_before = |place: usize| {

@@ -1,6 +1,6 @@
 //! A matching that refuses to become anything else.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::digest;
 use crate::Edge;
@@ -16,20 +16,27 @@ pub enum Invalid {
     Absent(Edge),
 }
 
-/// A set of pairs in which no vertex is used twice.
+/// A set of pairs in which no vertex is used more often than it may be.
 #[derive(Clone, Debug, Default)]
 pub struct Pairs {
     right_of: FxHashMap<u64, u64>,
-    rights: FxHashSet<u64>,
+    /// How many pairs each right vertex is in, if any.
+    uses: FxHashMap<u64, u32>,
     digest: u64,
 }
 
 impl Pairs {
     /// Adds a pair of two free vertices.
-    pub fn add(&mut self, (left, right): Edge) -> Result<(), Invalid> {
-        if self.right_of.contains_key(&left) || !self.rights.insert(right) {
+    pub fn add(&mut self, pair: Edge) -> Result<(), Invalid> {
+        self.add_within(pair, 1)
+    }
+
+    /// Adds a pair of a free left vertex, and a right one that is in fewer than `capacity` pairs.
+    pub fn add_within(&mut self, (left, right): Edge, capacity: u32) -> Result<(), Invalid> {
+        if self.right_of.contains_key(&left) || self.uses(right) >= capacity {
             return Err(Invalid::UsedTwice((left, right)));
         }
+        *self.uses.entry(right).or_default() += 1;
         self.right_of.insert(left, right);
         self.digest = self.digest.wrapping_add(digest([(left, right)]));
         Ok(())
@@ -41,7 +48,10 @@ impl Pairs {
             return Err(Invalid::Absent((left, right)));
         }
         self.right_of.remove(&left);
-        self.rights.remove(&right);
+        match self.uses(right) {
+            1 => self.uses.remove(&right),
+            uses => self.uses.insert(right, uses - 1),
+        };
         self.digest = self.digest.wrapping_sub(digest([(left, right)]));
         Ok(())
     }
@@ -49,6 +59,11 @@ impl Pairs {
     /// The partner of a left vertex.
     pub fn right_of(&self, left: u64) -> Option<u64> {
         self.right_of.get(&left).copied()
+    }
+
+    /// How many pairs a right vertex is in.
+    pub fn uses(&self, right: u64) -> u32 {
+        self.uses.get(&right).copied().unwrap_or(0)
     }
 
     /// How many pairs there are.

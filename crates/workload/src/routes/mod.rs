@@ -19,7 +19,7 @@ use roundhouse_model::{Coin, Op, Update};
 pub use shapes::{grid, hub_and_spoke, ring, roads, roads_and_airports, small_world};
 
 use crate::dice::{Dice, Tour};
-pub use crate::edge_file::parse_routes as parse;
+pub use crate::edge_file::parse_weighted_edges as parse;
 
 /// An edge, as (one end, the other, weight).
 pub type Route = (u64, u64, u32);

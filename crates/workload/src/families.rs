@@ -1,0 +1,123 @@
+//! Every workload of a matching, by name.
+
+use crate::exchange::Shape;
+use crate::prices::{Capacities, Tariff};
+use crate::{Edge, Workload, adversarial};
+
+/// A kind of workload that can be made at any size.
+#[derive(Clone, Copy, Debug)]
+pub struct Family {
+    /// What it is called on the command line.
+    pub name: &'static str,
+    /// One line for people.
+    pub about: &'static str,
+    /// Makes it, with about so many edges, from a seed.
+    pub make: fn(usize, u64) -> Workload,
+}
+
+/// The families without weights, and then those with.
+pub const FAMILIES: &[Family] = &[
+    Family {
+        name: "dense",
+        about: "Mean degree 100, regional and skewed; bookings take published pairs",
+        make: Workload::dense,
+    },
+    Family { name: "wide", about: "Four vertices to five edges, with a hub", make: Workload::wide },
+    Family {
+        name: "nested",
+        about: "Nested classes, in which almost every edge is a mistake",
+        make: |edges, seed| trap(adversarial::nested, edges, seed),
+    },
+    Family {
+        name: "half",
+        about: "A trap in which a maximal matching is half the maximum",
+        make: |edges, seed| trap(adversarial::half, edges, seed),
+    },
+    Family {
+        name: "paths",
+        about: "Long paths in their worst order of arrival",
+        make: |edges, seed| trap(adversarial::paths, edges, seed),
+    },
+    Family {
+        name: "layers",
+        about: "Layers that need augmenting paths of 11 edges",
+        make: |edges, seed| trap(adversarial::layers, edges, seed),
+    },
+    Family {
+        name: "sparse",
+        about: "A random graph of mean degree 4 with equal sides, in which augmenting paths are long",
+        make: |edges, seed| Workload::exchange(Shape::sparse(edges), seed),
+    },
+    Family {
+        name: "rush",
+        about: "Dense, with half of the traffic in one busy stretch that moves",
+        make: |edges, seed| Workload::exchange(Shape::dense(edges).uneven(), seed),
+    },
+    Family {
+        name: "fleets",
+        about: "Eight loads to a carrier, capacities with a long tail, and uneven traffic",
+        make: |edges, seed| Workload::exchange(Shape::fleets(edges), seed).with_capacities(Capacities::Fleets),
+    },
+    Family {
+        name: "weighted-dense",
+        about: "Dense, with drifting prices and capacities",
+        make: |edges, seed| Workload::dense(edges, seed).weighted(),
+    },
+    Family {
+        name: "weighted-giant",
+        about: "The same, with one carrier that can take a fifth of the loads, up to 100,000",
+        make: |edges, seed| Workload::dense(edges, seed).weighted().with_giant(),
+    },
+    Family {
+        name: "weighted-wide",
+        about: "Wide, with drifting prices and capacities",
+        make: |edges, seed| Workload::wide(edges, seed).weighted(),
+    },
+    Family {
+        name: "weighted-sparse",
+        about: "Sparse, with drifting prices and capacities",
+        make: |edges, seed| Workload::exchange(Shape::sparse(edges), seed).weighted(),
+    },
+    Family {
+        name: "weighted-fleets",
+        about: "Fleets, with drifting prices that surge where the traffic is",
+        make: |edges, seed| Workload::exchange(Shape::fleets(edges), seed).with_capacities(Capacities::Fleets).weighted(),
+    },
+    Family {
+        name: "no-geometry",
+        about: "No regions or classes, skewed degrees, and a weight for each edge by itself",
+        make: |edges, seed| Workload::exchange(Shape::flat(edges), seed).with_tariff(Tariff::Independent),
+    },
+    Family {
+        name: "magnitudes",
+        about: "Dense, with weights over six orders of magnitude and uneven traffic",
+        make: |edges, seed| Workload::exchange(Shape::dense(edges).uneven(), seed).with_tariff(Tariff::Magnitudes),
+    },
+    Family {
+        name: "greedy-trap",
+        about: "Weights on which taking the heaviest edge first gets half the optimum",
+        make: |edges, seed| Workload::listed(adversarial::tempting(edges, seed), seed).with_volatility(0.001),
+    },
+];
+
+fn trap(edges_of: fn(usize, u64) -> Vec<Edge>, edges: usize, seed: u64) -> Workload {
+    Workload::fixed(edges_of(edges, seed), seed)
+}
+
+impl Workload {
+    /// The workload of the [`Family`] that has this name.
+    ///
+    /// ```
+    /// use roundhouse_workload::{FAMILIES, Workload, reference::Graph};
+    ///
+    /// for family in FAMILIES {
+    ///     let mut workload = Workload::named(family.name, 2_000, 1).unwrap();
+    ///     let mut graph = Graph::new(workload.is_weighted());
+    ///     graph.extend(workload.load(usize::MAX));
+    ///     assert!(graph.problem().greedy().weight <= graph.problem().optimum().weight);
+    /// }
+    /// ```
+    pub fn named(name: &str, edges: usize, seed: u64) -> Option<Self> {
+        FAMILIES.iter().find(|family| family.name == name).map(|family| (family.make)(edges, seed))
+    }
+}
