@@ -70,7 +70,8 @@ pub fn tempting(edges: usize, seed: u64) -> Vec<WeightedEdge> {
     while start < core {
         let size = ((2.0 * 1_000f64.powf(dice.unit())) as usize).min(core - start);
         let price = 10_000.0 * (1.0 + 9.0 * dice.unit());
-        let mut add = |left: usize, right: usize, share: f64| all.push((left as u64, right as u64, (price * share) as u32));
+        let mut add =
+            |left: usize, right: usize, share: f64| all.push((left as u64, right as u64, (price * share) as u32));
         for left in start..start + size {
             add(left, core + left, 1.025 + 0.005 * dice.unit());
             (1..CORE_DEGREE).for_each(|_| add(left, core + start + dice.below(size), 1.01 + 0.01 * dice.unit()));

@@ -81,7 +81,9 @@ pub const FAMILIES: &[Family] = &[
     Family {
         name: "weighted-fleets",
         about: "Fleets, with drifting prices that surge where the traffic is",
-        make: |edges, seed| Workload::exchange(Shape::fleets(edges), seed).with_capacities(Capacities::Fleets).weighted(),
+        make: |edges, seed| {
+            Workload::exchange(Shape::fleets(edges), seed).with_capacities(Capacities::Fleets).weighted()
+        },
     },
     Family {
         name: "no-geometry",

@@ -84,7 +84,8 @@ impl Market for Fixed {
     fn restate(&mut self, whole_load: bool, out: &mut Vec<Update>) -> f64 {
         let (left, right) = self.edges[self.dice.below(self.edges.len())];
         let siblings = if whole_load { self.from((left, 0)) } else { &[] };
-        let others = siblings.iter().take_while(|edge| edge.0 == left).map(|edge| edge.1).filter(|&other| other != right);
+        let others =
+            siblings.iter().take_while(|edge| edge.0 == left).map(|edge| edge.1).filter(|&other| other != right);
         let edges = others.chain([right]).map(|right| (left, right));
         out.extend(edges.filter(|edge| !self.is_absent.contains(edge)).map(|edge| self.insertion(edge)));
         1.0

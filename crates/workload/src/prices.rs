@@ -5,7 +5,7 @@
 //! the market's own events:
 //! - **A load is repriced**: all its edges move by one factor.
 //! - **A carrier quotes again**: one edge moves.
-//! - **A carrier's capacity changes.**
+//! - **A carrier's capacity changes**, to within one of its usual.
 
 use std::f64::consts::TAU;
 
@@ -107,7 +107,9 @@ impl Prices {
         }
     }
 
-    fn capacity(&self, draw: f64) -> u32 {
+    /// It goes with the place. Were it drawn afresh, bookings would leave only those who are off duty.
+    fn usual_capacity(&self, place: usize) -> u32 {
+        let draw = unit(self.coin.with(place as u64).toss(2));
         match self.capacities {
             Capacities::Trucks if draw < 0.1 => 0,
             Capacities::Trucks if draw >= 0.95 => 2 + ((draw - 0.95) * 60.0) as u32,
@@ -116,8 +118,8 @@ impl Prices {
         }
     }
 
-    fn announce(&mut self, carrier: u64, out: &mut Vec<Update>) {
-        let capacity = self.capacity(unit(self.coin.with(carrier).toss(2)));
+    fn announce(&self, place: usize, market: &dyn Market, out: &mut Vec<Update>) {
+        let (carrier, capacity) = (market.vertex_at(Side::Right, place), self.usual_capacity(place));
         out.extend((capacity != 1).then(|| Update::capacity(carrier, capacity)));
     }
 
@@ -133,7 +135,7 @@ impl Prices {
     pub fn load(&mut self, market: &dyn Market, out: &mut Vec<Update>) -> bool {
         let [loads, carriers] = [Side::Left, Side::Right].map(|side| market.place_count(side));
         match self.loaded.checked_sub(carriers) {
-            None => self.announce(market.vertex_at(Side::Right, self.loaded), out),
+            None => self.announce(self.loaded, market, out),
             Some(place) if place >= loads || !self.has_giant => return false,
             Some(place) => {
                 if place == 0 {
@@ -160,7 +162,7 @@ impl Prices {
             if side == Side::Right && self.capacities != Capacities::One {
                 // A capacity outlives its vertex's edges, so a careful client takes it back.
                 out.push(Update::capacity(id, 1));
-                self.announce(newcomer, out);
+                self.announce(place, market, out);
             } else if side == Side::Left && self.giant_serves(place) {
                 out.extend([Update::delete(id, self.giant()), Update::insert(newcomer, self.giant())]);
             }
@@ -169,9 +171,9 @@ impl Prices {
         let (before, count) = (self.elapsed, out.len() - start);
         self.elapsed += count;
         if self.capacities != Capacities::One && before / UPDATES_PER_CAPACITY < self.elapsed / UPDATES_PER_CAPACITY {
-            let carrier = market.vertex_at(Side::Right, self.dice.below(market.place_count(Side::Right)));
-            let draw = self.dice.unit();
-            out.push(Update::capacity(carrier, self.capacity(draw)));
+            let place = self.dice.below(market.place_count(Side::Right));
+            let capacity = (self.usual_capacity(place) + self.dice.below(3) as u32).saturating_sub(1);
+            out.push(Update::capacity(market.vertex_at(Side::Right, place), capacity));
         }
         if self.tariff != Tariff::None {
             self.prices_due += count as isize;

@@ -8,32 +8,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
+use super::lists::Lists;
+
 /// Each phase divides ε by this.
 const SCALING: i64 = 6;
-
-/// For each vertex of one side, its edges as (other end, weight).
-struct Lists {
-    starts: Vec<usize>,
-    edges: Vec<(u32, u32)>,
-}
-
-impl Lists {
-    fn new(vertex_count: usize, all: impl Iterator<Item = (u32, u32, u32)> + Clone) -> Self {
-        let mut starts = vec![0; vertex_count + 1];
-        all.clone().for_each(|(own, ..)| starts[own as usize] += 1);
-        (1..=vertex_count).for_each(|vertex| starts[vertex] += starts[vertex - 1]);
-        let mut edges = vec![(0, 0); starts[vertex_count]];
-        for (own, other, weight) in all {
-            starts[own as usize] -= 1;
-            edges[starts[own as usize]] = (other, weight);
-        }
-        Self { starts, edges }
-    }
-
-    fn of(&self, vertex: u32) -> &[(u32, u32)] {
-        &self.edges[self.starts[vertex as usize]..self.starts[vertex as usize + 1]]
-    }
-}
 
 pub struct Auction<'a> {
     lefts: Lists,
@@ -65,7 +43,7 @@ impl<'a> Auction<'a> {
 
     /// The partner of each left vertex, and the price of each right one.
     pub fn run(mut self) -> (Vec<Option<u32>>, Vec<i64>) {
-        let heaviest = self.lefts.edges.iter().map(|edge| i64::from(edge.1)).max().unwrap_or(1);
+        let heaviest = self.lefts.all().iter().map(|edge| i64::from(edge.1)).max().unwrap_or(1);
         let mut epsilon = (heaviest * self.scale).max(2);
         while epsilon > 1 {
             epsilon = (epsilon / SCALING).max(1);
@@ -91,7 +69,6 @@ impl<'a> Auction<'a> {
                 }
             }
             self.partners[left as usize] = best;
-            self.profits[left as usize] = if best.is_some() { second_profit - epsilon } else { 0 };
             let Some(right) = best.map(|right| right as usize) else { continue };
             bids[right].push(Reverse((self.prices[right] + best_profit - second_profit + epsilon, left)));
             match self.empty[right] {
@@ -104,11 +81,25 @@ impl<'a> Auction<'a> {
         }
     }
 
+    /// All who have a slot of `right` pay its price, whatever they bid.
+    fn charge(&mut self, right: u32) {
+        for &(left, weight) in self.rights.of(right).iter().filter(|edge| self.partners[edge.0 as usize] == Some(right))
+        {
+            self.profits[left as usize] = i64::from(weight) * self.scale - self.prices[right as usize];
+        }
+    }
+
+    /// A hub's turn to cut its price is dear and fills all its slots at once, so those with few edges go first.
+    fn turn(&self, right: u32) -> (usize, u32) {
+        (self.rights.of(right).len(), right)
+    }
+
     fn cut_prices(&mut self, epsilon: i64) {
-        // A hub's turn is dear and fills all its slots at once, so those with few edges go first.
-        let turn = |right: u32| (self.rights.of(right).len(), right);
+        self.profits.fill(0);
+        (0..self.prices.len() as u32).for_each(|right| self.charge(right));
         let with_room = (0..self.empty.len() as u32).filter(|&right| self.empty[right as usize] > 0);
-        let (mut sellers, mut offers): (BTreeSet<_>, _) = (with_room.map(turn).collect(), Vec::new());
+        let (mut sellers, mut offers): (BTreeSet<_>, _) =
+            (with_room.map(|right| self.turn(right)).collect(), Vec::new());
         while let Some((_, right)) = sellers.pop_first() {
             let (price, empty) = (&mut self.prices[right as usize], self.empty[right as usize] as usize);
             if *price == 0 {
@@ -116,20 +107,21 @@ impl<'a> Auction<'a> {
             }
             // An offer is the price at which a left vertex would do as well here as where it is.
             let others = self.rights.of(right).iter().filter(|edge| self.partners[edge.0 as usize] != Some(right));
-            let all = others.map(|&(left, weight)| (i64::from(weight) * self.scale - self.profits[left as usize], left));
+            let all =
+                others.map(|&(left, weight)| (i64::from(weight) * self.scale - self.profits[left as usize], left));
             offers.clear();
             offers.extend(all.filter(|offer| offer.0 > epsilon));
             let first_refused =
                 (offers.len() > empty).then(|| offers.select_nth_unstable_by_key(empty, |offer| Reverse(offer.0)).1.0);
             *price = first_refused.map_or(0, |offer| offer - epsilon);
-            for &(offer, left) in offers.iter().take(empty) {
-                self.profits[left as usize] += offer - *price;
+            for &(_, left) in offers.iter().take(empty) {
                 self.empty[right as usize] -= 1;
                 if let Some(former) = self.partners[left as usize].replace(right) {
                     self.empty[former as usize] += 1;
-                    sellers.insert(turn(former));
+                    sellers.insert(self.turn(former));
                 }
             }
+            self.charge(right);
         }
     }
 }

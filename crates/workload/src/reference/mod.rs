@@ -1,13 +1,16 @@
 //! Slow, obvious answers to compare the engine's with. Nothing here shares logic with the engine, not even the hash.
 
 mod auction;
+mod estimate;
 mod exact;
 mod graph;
 mod indexed;
+mod lists;
 mod network;
 mod pairs;
 mod problem;
 
+pub use estimate::Estimate;
 pub use graph::Graph;
 pub use indexed::Indexed;
 pub use network::{Network, recall};

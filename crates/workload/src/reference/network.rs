@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use roundhouse_model::{Op, Update};
 
-use super::splitmix64;
+use super::{Estimate, splitmix64};
 
 /// An undirected graph with weights.
 #[derive(Clone, Debug, Default)]
@@ -68,6 +68,13 @@ impl Network {
     /// Every vertex's exact score, by Brandes's algorithm.
     pub fn betweenness(&self) -> BTreeMap<u64, f64> {
         self.betweenness_from(&self.vertices())
+    }
+
+    /// Every vertex's score, estimated from so many random `sources` on so many `threads`, for a graph too large for
+    /// [`Self::betweenness`]. A source costs one search of the whole graph.
+    pub fn estimate(&self, sources: usize, seed: u64, threads: usize) -> Estimate {
+        let edges = self.weights.iter().map(|(&(a, b), &weight)| (a, b, weight));
+        Estimate::new(&self.vertices(), edges, sources, seed, threads)
     }
 
     /// Every vertex's score, as the mean over the paths from `sources` alone.

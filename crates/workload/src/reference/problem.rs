@@ -50,7 +50,8 @@ impl Problem {
                 ids[side].len() as u32 - 1
             })
         };
-        let edges = edges.into_iter().map(|(left, right, weight)| (number(0, left), number(1, right), weight)).collect();
+        let edges =
+            edges.into_iter().map(|(left, right, weight)| (number(0, left), number(1, right), weight)).collect();
         let given: FxHashMap<u64, u32> = capacities.into_iter().collect();
         let capacities = ids[1].iter().map(|right| given.get(right).copied().unwrap_or(1)).collect();
         Self { ids, edges, capacities, kept: Solution::default() }

@@ -10,12 +10,16 @@
 //! assert_ne!(network.digest(), before);
 //! ```
 
+mod families;
+mod freight;
 mod shapes;
 
 use std::collections::VecDeque;
 
 use roundhouse_model::{Coin, Op, Update};
 
+pub use families::{FAMILIES, Family};
+pub use freight::{Tiers, islands, nearest_neighbours, tiered};
 pub use shapes::{grid, hub_and_spoke, ring, roads, roads_and_airports, small_world};
 
 use crate::dice::{Dice, Tour};
@@ -28,6 +32,8 @@ pub type Route = (u64, u64, u32);
 const ROUTES_PER_CLOSURE: usize = 200;
 /// Half of the events happen in one of this many busy stretches, each a thousandth of the routes.
 const BUSY_STRETCHES: u64 = 20;
+/// A hub that closes is open, and then closed, for one event to so many routes: 20 s at 4M routes and 5,000 a second.
+const ROUTES_PER_HUB_EVENT: usize = 40;
 
 /// A route graph to load, and an endless stream of changes that keeps its size steady.
 ///
@@ -41,6 +47,14 @@ pub struct Traffic {
     closed: VecDeque<usize>,
     /// The temporary depots are numbered downwards from the greatest number.
     opened: u64,
+    hub: Option<ClosingHub>,
+}
+
+struct ClosingHub {
+    vertex: u64,
+    is_open: bool,
+    /// Since it last opened or closed.
+    events: usize,
 }
 
 impl Traffic {
@@ -51,7 +65,17 @@ impl Traffic {
     pub fn new(routes: Vec<Route>, seed: u64) -> Self {
         let mut dice = Dice::new(seed, "traffic");
         let (ids, unloaded) = (Coin::new(dice.bits()), dice.tour(routes.len(), true));
-        Self { routes, ids, dice, unloaded, closed: VecDeque::new(), opened: 0 }
+        Self { routes, ids, dice, unloaded, closed: VecDeque::new(), opened: 0, hub: None }
+    }
+
+    /// Has `vertex` close with all its routes, and reopen, again and again.
+    pub fn with_closing_hub(self, vertex: u64) -> Self {
+        Self { hub: Some(ClosingHub { vertex, is_open: true, events: 0 }), ..self }
+    }
+
+    /// The routes that it began with, before their ids are scrambled.
+    pub fn routes(&self) -> &[Route] {
+        &self.routes
     }
 
     /// The id under which a vertex of the routes is sent.
@@ -73,9 +97,32 @@ impl Traffic {
     pub fn stream(&mut self, count: usize) -> Vec<Update> {
         let mut out = Vec::with_capacity(count + 2);
         while out.len() < count {
+            let before = out.len();
             self.step(&mut out);
+            self.step_hub(before, &mut out);
         }
         out
+    }
+
+    /// Keeps the event that begins at `out[start]` away from a hub that is closed, and opens or closes it when due.
+    fn step_hub(&mut self, start: usize, out: &mut Vec<Update>) {
+        let Some(mut hub) = self.hub.take() else { return };
+        let id = self.id(hub.vertex);
+        if !hub.is_open {
+            let event = out.split_off(start);
+            out.extend(event.into_iter().filter(|update| update.src != id && update.dst != id));
+        }
+        hub.events += 1;
+        if hub.events > self.routes.len() / ROUTES_PER_HUB_EVENT {
+            (hub.is_open, hub.events) = (!hub.is_open, 0);
+            if hub.is_open {
+                let own = self.routes.iter().filter(|&&(a, b, _)| a == hub.vertex || b == hub.vertex);
+                out.extend(own.map(|&route| self.insert(route)));
+            } else {
+                out.push(Update::on_vertex(Op::DeleteVertex, id));
+            }
+        }
+        self.hub = Some(hub);
     }
 
     fn pick(&mut self) -> usize {
