@@ -25,6 +25,8 @@ mod exchange;
 mod families;
 mod fixed;
 mod hub;
+mod ids;
+pub mod planted;
 mod prices;
 pub mod reference;
 pub mod routes;

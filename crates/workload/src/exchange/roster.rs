@@ -2,6 +2,8 @@
 
 use smallvec::SmallVec;
 
+use crate::ids::{scramble, unscramble};
+
 /// A vertex: the `generation`th occupant of a place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Occupant {
@@ -19,16 +21,6 @@ pub struct Roster {
     links: Vec<Links>,
 }
 
-/// An odd multiplier, and its inverse modulo 2^64.
-const SCRAMBLE: u64 = 0xd6e8_feb8_6659_fd93;
-const UNSCRAMBLE: u64 = 0xcfee_444d_8b59_a89b;
-
-/// A bijection. So ids look random and never repeat, and yet a published id leads back to its place with no table.
-fn scramble(x: u64, multiplier: u64) -> u64 {
-    let fold = |x: u64| x ^ (x >> 32);
-    fold(fold(fold(x).wrapping_mul(multiplier)).wrapping_mul(multiplier))
-}
-
 impl Roster {
     pub fn new(place_count: usize, key: u64) -> Self {
         Self { key, generations: vec![0; place_count], links: vec![Links::new(); place_count] }
@@ -43,12 +35,12 @@ impl Roster {
     }
 
     pub fn id(&self, vertex: Occupant) -> u64 {
-        scramble(self.key ^ ((u64::from(vertex.generation) << 32) | u64::from(vertex.place)), SCRAMBLE)
+        scramble(self.key ^ ((u64::from(vertex.generation) << 32) | u64::from(vertex.place)))
     }
 
     /// The vertex with this id, unless it has left.
     pub fn find(&self, id: u64) -> Option<Occupant> {
-        let plain = scramble(id, UNSCRAMBLE) ^ self.key;
+        let plain = unscramble(id) ^ self.key;
         Some(Occupant { place: plain as u32, generation: (plain >> 32) as u32 }).filter(|&v| self.is_present(v))
     }
 

@@ -1,0 +1,63 @@
+//! The planted workload knows its digest and its optimum, which the plain reference confirms.
+
+use roundhouse_workload::planted::{Part, Planted, Totals};
+use roundhouse_workload::reference::Graph;
+
+fn check(graph: &Graph, totals: Totals) {
+    assert_eq!((graph.edge_count() as u64, graph.digest()), (totals.edges, totals.digest));
+    let optimum = graph.problem().optimum().weight;
+    assert!((totals.optimum - totals.cut_weight..=totals.optimum).contains(&optimum));
+}
+
+/// Applies the parts in an order that only just respects `after`: each as early as it may.
+fn apply(mut parts: Vec<Part>, graph: &mut Graph, totals: &mut Totals) {
+    let mut saved = parts.first().map_or(0, |part| part.number - 1);
+    while !parts.is_empty() {
+        let part = parts.remove(parts.iter().rposition(|part| part.after <= saved).unwrap());
+        saved = parts.first().map_or(u32::MAX, |first| first.number - 1);
+        graph.extend(part.updates);
+        *totals += part.change;
+    }
+}
+
+#[test]
+fn the_totals_are_true_through_a_stream_with_storms_and_another_process_finds_its_end() {
+    for is_weighted in [false, true] {
+        let fresh = Planted::new(30_000, is_weighted, 1);
+        let (mut planted, mut graph, places) = (fresh.clone(), Graph::new(is_weighted), 0..fresh.place_count());
+        graph.extend(planted.inserts(places.clone()));
+        let mut totals = planted.totals(places.clone());
+        assert!(totals.edges.abs_diff(30_000) < 6_000);
+        assert!((graph.problem().greedy().weight as f64) < 0.97 * totals.optimum as f64);
+        for _ in 0..5 {
+            check(&graph, totals);
+            graph.problem().optimum().pairs.into_iter().for_each(|pair| planted.note(pair, true));
+            let mut parts = planted.storm(100, 30);
+            parts.extend((0..70).map(|_| planted.stream(50)));
+            apply(parts, &mut graph, &mut totals);
+            assert!(totals.cut_weight > 0);
+        }
+        apply(planted.finish(30), &mut graph, &mut totals);
+        check(&graph, totals);
+        assert_eq!(totals, planted.totals(places.clone()));
+
+        let start = fresh.totals(places);
+        assert_eq!(fresh.clone().seek(start, totals.digest, 10_000), Some(totals));
+        assert_eq!(fresh.clone().seek(start, totals.digest ^ 1, 10_000), None);
+    }
+}
+
+#[test]
+fn the_abridged_stream_keeps_the_followed_loads_whole() {
+    let is_followed = |left| left % 4 == 0;
+    let mut planted = Planted::new(30_000, true, 2).following(is_followed);
+    let (mut whole, mut followed) = (Graph::new(true), Graph::new(true));
+    whole.extend(planted.inserts(0..planted.place_count()));
+    followed.extend(planted.followed_inserts());
+    whole.problem().optimum().pairs.into_iter().for_each(|pair| planted.note(pair, true));
+    for part in (0..300).map(|_| planted.stream(50)) {
+        whole.extend(part.updates);
+        followed.extend(part.abridged);
+    }
+    assert!(whole.weighted_edges().filter(|edge| is_followed(edge.0)).eq(followed.weighted_edges()));
+}
