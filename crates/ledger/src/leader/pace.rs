@@ -18,7 +18,7 @@ const CLOSE_PAUSE_MS: u64 = 100;
 /// What an operator may set it to. A minute's results must fit their cap, and a second leaves time for a fault.
 const CLOSE_PAUSE_MS_MIN: u64 = 20;
 const CLOSE_PAUSE_MS_MAX: u64 = 1_000;
-/// The least pause while the log cannot be cut and is running out of entries, as on three nodes with one down.
+/// The least pause while the log cannot be cut and is running out of entries.
 const SPARING_PAUSE_MS: u64 = 500;
 /// While a straggler is helped, the cells get as long to rest as they worked, but closes are no further apart than this.
 const SLACK_PAUSE_MS_MAX: u64 = 1_200;

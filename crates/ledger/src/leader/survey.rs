@@ -37,12 +37,14 @@ pub struct Survey<'a> {
     slack_ms: u64,
     /// On how many machines each checkpoint should be.
     machine_count: usize,
+    /// How many workers can be expected to keep checkpoints.
+    keeper_count: usize,
 }
 
 impl<'a> Survey<'a> {
     /// Looks at the cluster at `now_ms`.
     pub fn new(ledger: &'a Ledger, roll: &'a Roll, now_ms: u64) -> Self {
-        let mut survey = Self { ledger, roll, now_ms, slack_ms: 0, machine_count: 0 };
+        let mut survey = Self { ledger, roll, now_ms, slack_ms: 0, machine_count: 0, keeper_count: 0 };
         let busy = || ledger.seats.members.iter().filter(|(_, member)| !member.duties.is_empty());
         let is_missing = |node| !survey.is_live_within(node, WAITING_PATIENCE_MS) || survey.is_ailing(node);
         let missing_count = busy().filter(|&(&node, _)| is_missing(node)).count();
@@ -50,7 +52,8 @@ impl<'a> Survey<'a> {
         // Pulses take longer, and come less evenly, in a large cluster.
         survey.slack_ms = 2 * ledger.seats.members.len() as u64 + if is_upheaval { UPHEAVAL_PATIENCE_MS } else { 0 };
         let workers = ledger.seats.members.keys().filter(|&&node| survey.is_trusted(node, Task::Keep));
-        survey.machine_count = survey.machines(workers.copied()).min(ledger.seats.replicas);
+        (survey.keeper_count, survey.machine_count) =
+            (workers.clone().count(), survey.machines(workers.copied()).min(ledger.seats.replicas));
         survey
     }
 
@@ -80,9 +83,28 @@ impl<'a> Survey<'a> {
     fn whole_checkpoint(&self, measure: MeasureId) -> Option<Batch> {
         let batch = self.ledger.pending(measure).filter(|&batch| batch <= self.ledger.newest(measure))?;
         let mut keeps = self.ledger.seats.duties().filter(|duty| (duty.measure, duty.task) == (measure, Task::Keep));
-        keeps
-            .all(|duty| self.is_enough(&self.holders_where(duty, |node| self.keeps(node, duty, batch))))
-            .then_some(batch)
+        let is_saved = |duty| {
+            let copies = self.holders_where(duty, |node| self.keeps(node, duty, batch));
+            self.is_enough(&copies) || self.is_majority_of_too_few(&copies)
+        };
+        keeps.all(is_saved).then_some(batch)
+    }
+
+    /// Whether too few workers are left for all of a checkpoint's replicas, and `copies` are a majority of those.
+    ///
+    /// That is as safe as an entry of the log: the cluster is not healthy before the last copy is made, and until then
+    /// only a minority may lose their disks. There is no copy to spare, so only those count that have just been confirmed.
+    fn is_majority_of_too_few(&self, copies: &[NodeId]) -> bool {
+        let replicas = self.ledger.seats.replicas;
+        let confirmed = copies.iter().copied().filter(|&node| self.is_fresh(node));
+        self.keeper_count < replicas
+            && 2 * confirmed.clone().count() > replicas
+            && self.machines(confirmed) >= self.machine_count
+    }
+
+    /// Whether `node` is alive, and its last pulse was surely made lately.
+    fn is_fresh(&self, node: NodeId) -> bool {
+        self.roll.heard(node).is_some_and(|heard| heard.is_live(self.now_ms) && heard.is_recent(self.now_ms))
     }
 
     pub(super) fn is_live(&self, node: NodeId) -> bool {
@@ -142,8 +164,7 @@ impl<'a> Survey<'a> {
 
     /// Whether `node` is alive and doing `duty` in full: it has caught up, or it has the stable checkpoint.
     pub(super) fn is_doing(&self, node: NodeId, duty: Duty) -> bool {
-        let is_fresh = |heard: &&Heard| self.is_live(node) && heard.is_recent(self.now_ms);
-        let Some(heard) = self.current(node, duty).filter(is_fresh) else { return false };
+        let Some(heard) = self.current(node, duty).filter(|_| self.is_fresh(node)) else { return false };
         let stable = self.ledger.stable(duty.measure);
         match duty.task {
             Task::Relay => true,

@@ -297,3 +297,19 @@ fn news_brings_any_earlier_board_up_to_date_and_no_other() {
         }
     }
 }
+
+#[test]
+fn a_checkpoint_is_stable_on_two_workers_only_if_there_is_no_third_and_never_on_one() {
+    for (node_count, down, copy_count) in [(3, 2..3, Some(2)), (3, 1..3, None), (4, 3..4, Some(3))] {
+        let mut crew = Crew::new(Cluster::of_size(node_count), MIB);
+        down.for_each(|node| crew.kill(NodeId(node)));
+        crew.bench.save(crate::bench::delete(roundhouse_plan::MATCHING)).unwrap();
+        let batch = crew.bench.run(false, [MIB, 0]);
+        let stabilizes = (0..300).any(|_| {
+            crew.run_ms(100);
+            crew.bench.ledger.board().measures[0].stable.batch == batch
+        });
+        let copies = crew.holders().into_iter().filter(|(held, _)| held.batch == batch).map(|(_, nodes)| nodes.len());
+        assert_eq!(copies.min().filter(|_| stabilizes), copy_count);
+    }
+}
