@@ -120,6 +120,11 @@ impl Ledger {
         (self.is_checkpointing() && is_waiting) || (!self.is_manual && self.log_entries() >= ENTRIES_MAX / 2)
     }
 
+    /// Whether so many results are readable that clients' closes must be spaced out. At the cap none would close for a minute.
+    pub fn is_short_of_results(&self) -> bool {
+        self.tracks.iter().any(|track| track.results.count() + track.in_flight.len() >= RESULTS_MAX / 4 * 3)
+    }
+
     /// About what one copy of every cell takes.
     pub(crate) fn state_bytes(&self) -> u64 {
         self.tracks.iter().map(|track| track.needs.settled_bytes() * track.policy.grid.cell_count() as u64).sum()

@@ -46,7 +46,8 @@ async fn close_batches(log_node: Arc<LogNode>) {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
             let (pause_ms, wants_slack) = (log_node.plan.cluster().batch_pause_ms, tenure.roll.wants_slack());
-            (Pace { wants_room, pause_ms, wants_slack }.turn(ledger, now_ms), now_ms)
+            let is_asked = tenure.asked_batch == Some(ledger.open_batch());
+            (Pace { wants_room, pause_ms, wants_slack, is_asked }.turn(ledger, now_ms), now_ms)
         });
         let pause = match turn {
             Ok((Turn::Close(closing), _)) => {
@@ -58,7 +59,11 @@ async fn close_batches(log_node: Arc<LogNode>) {
             Ok((Turn::WaitUntil(at_ms), now_ms)) => Duration::from_millis(at_ms - now_ms),
             Ok((Turn::Rest, _)) | Err(_) => Duration::from_millis(WANTS_ROOM_MS / 4),
         };
-        news.wait(Instant::now() + pause).await;
+        tokio::select! {
+            biased;
+            _ = news.wait(Instant::now() + pause) => {}
+            () = log_node.close_asked.notified() => {}
+        }
     }
 }
 

@@ -14,6 +14,7 @@
 
 mod admin;
 mod bundler;
+mod closes;
 mod entries;
 mod feed;
 mod leader;
@@ -64,6 +65,7 @@ impl Sequencer {
         let log = Log::start(host.clone(), settings, Replicated(ledger));
         let log_node = Arc::new(LogNode::new(host, plan, log));
         writes::serve(&log_node);
+        closes::serve(&log_node);
         feed::serve(&log_node);
         results::serve(&log_node);
         sources::serve(&log_node);

@@ -8,11 +8,11 @@ use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::{Roll, Waiters};
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
-use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, NotServed};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
 /// The most that the ledger's clock moves between two looks at it, which the leader's loop takes ten times a second.
@@ -50,6 +50,8 @@ pub(crate) struct LogNode {
     pub status: watch::Receiver<Status>,
     /// The latest obstacle that a request has met, and that the ledger has [remedies](Ledger::remedies) for.
     pub unmet: watch::Sender<Option<Obstacle>>,
+    /// Wakes the loop that closes batches, once [`Tenure::asked_batch`] is set.
+    pub close_asked: Notify,
     /// The last other node that this one saw leading, until it leads itself.
     followed: Mutex<Option<NodeId>>,
     tenure: Mutex<Option<Tenure>>,
@@ -66,6 +68,8 @@ pub(crate) struct Tenure {
     pub waiters: Waiters,
     /// When an insert last found room that only a checkpoint can free.
     pub wanted_room_ms: Option<u64>,
+    /// The last batch that a client has asked the leader to close.
+    pub asked_batch: Option<Batch>,
     /// A report that contradicted a published result, in words.
     pub contradiction: Option<String>,
 }
@@ -82,6 +86,7 @@ impl Tenure {
             roll,
             waiters: Waiters::default(),
             wanted_room_ms: None,
+            asked_batch: None,
             contradiction: None,
         }
     }
@@ -98,7 +103,16 @@ impl Tenure {
 impl LogNode {
     pub fn new(host: Host, plan: Arc<Plan>, log: Log<Replicated>) -> Self {
         let (status, unmet) = (log.status(), watch::Sender::new(None));
-        Self { host, plan, status, log, unmet, followed: Mutex::new(None), tenure: Mutex::new(None) }
+        Self {
+            host,
+            plan,
+            status,
+            log,
+            unmet,
+            close_asked: Notify::new(),
+            followed: Mutex::new(None),
+            tenure: Mutex::new(None),
+        }
     }
 
     /// Looks at this node's ledger, which holds only what was committed and may be stale.

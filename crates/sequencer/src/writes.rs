@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::{Answer, Closing, Command, Ledger, Obstacle, Verdict};
-use roundhouse_model::{Batch, Records};
-use roundhouse_protocol::{CloseBatch, FromLeader, Refusal, Request, Submit};
+use roundhouse_ledger::{Command, Ledger, Obstacle, Verdict};
+use roundhouse_model::Records;
+use roundhouse_protocol::{FromLeader, Refusal, Request, Submit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -14,8 +14,6 @@ use crate::log_node::{LogNode, Tenure, ask_again};
 
 /// How long a request may wait for a job to end. A refusal would cost its writer a whole second.
 const HOLD: Duration = Duration::from_millis(700);
-/// How long a client's close may wait for the jobs before it.
-const CLOSE_HOLD: Duration = Duration::from_secs(8);
 /// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
 const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
 
@@ -43,8 +41,6 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         }
         writes.clone().submit(request, memory)
     });
-    let closer = log_node.clone();
-    log_node.serve(ask_again, move |CloseBatch| close(closer.clone()));
 }
 
 impl Writes {
@@ -111,15 +107,4 @@ async fn keep_place(log_node: &LogNode, request: &Request, obstacle: Obstacle) {
 fn is_passing(log_node: &LogNode, request: &Request, verdict: Verdict) -> bool {
     matches!(verdict, Verdict::Refuse(Obstacle::OpenBatch | Obstacle::Reservations | Obstacle::Freeing))
         && log_node.plan.policy(request.measure).every_batch
-}
-
-async fn close(log_node: Arc<LogNode>) -> FromLeader<Result<Batch, Refusal>> {
-    log_node.lead_until(Instant::now() + CLOSE_HOLD, |ledger, _| ledger.closing_obstacle().is_none()).await?;
-    if let Some(obstacle) = log_node.lead(|ledger, _| ledger.closing_obstacle())? {
-        return Ok(Err(obstacle.into()));
-    }
-    match log_node.propose(Command::Close(Closing::default())).await? {
-        Answer::Closed(closed) => Ok(closed),
-        answer => unreachable!("a close was answered with {answer:?}"),
-    }
 }

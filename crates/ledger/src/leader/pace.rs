@@ -34,6 +34,8 @@ pub struct Pace {
     pub pause_ms: Option<u64>,
     /// Whether a copy needs the others to rest, if it is to catch up with them.
     pub wants_slack: bool,
+    /// Whether a client has asked for the open batch to be closed. It closes no sooner than an update would make it.
+    pub is_asked: bool,
 }
 
 /// What to do about the open batch.
@@ -55,6 +57,7 @@ impl Pace {
         }
         let is_bound = |&measure: &MeasureId| ledger.track(measure).policy.every_batch;
         let wanted = ledger.measures().filter_map(|measure| self.wants_job_ms(ledger, measure)).min();
+        let wanted = if self.is_asked { Some(0) } else { wanted };
         let free = ledger
             .measures()
             .filter(is_bound)

@@ -1,0 +1,62 @@
+//! Clients' requests to close the open batch. However many there are, they never keep an update from its result.
+//!
+//! Every close takes a place among the results, which stay readable for a minute and are capped. So where the leader
+//! closes batches, a client only asks it to, and all who ask meanwhile share that close. Where clients do, they are
+//! spaced out before the cap is reached.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_ledger::{Answer, Closing, Command, Obstacle};
+use roundhouse_model::Batch;
+use roundhouse_protocol::{CloseBatch, FromLeader, Refusal};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::log_node::{LogNode, ask_again};
+
+/// How long a close may wait for the jobs before it.
+const HOLD: Duration = Duration::from_secs(8);
+/// The time between two closes while results are short. A minute of them fits the quarter of the cap that is left.
+const SPARING_PAUSE: Duration = Duration::from_millis(100);
+
+type Closed = FromLeader<Result<Batch, Refusal>>;
+
+pub(crate) fn serve(log_node: &Arc<LogNode>) {
+    let (server, queue) = (log_node.clone(), Arc::new(Mutex::new(())));
+    log_node.serve(ask_again, move |CloseBatch| {
+        let (server, queue, deadline) = (server.clone(), queue.clone(), Instant::now() + HOLD);
+        async move {
+            match server.plan.cluster().manual_batches {
+                true => close(&server, &queue, deadline).await,
+                false => await_close(&server, deadline).await,
+            }
+        }
+    });
+}
+
+/// Has the leader's own loop close the open batch.
+async fn await_close(log_node: &LogNode, deadline: Instant) -> Closed {
+    let batch = log_node.lead(|ledger, tenure| *tenure.asked_batch.insert(ledger.open_batch()))?;
+    log_node.close_asked.notify_one();
+    if log_node.lead_until(deadline, |ledger, _| ledger.open_batch() > batch).await? {
+        return Ok(Ok(batch));
+    }
+    log_node.lead(|ledger, _| Err(ledger.closing_obstacle().unwrap_or(Obstacle::Jobs).into()))
+}
+
+/// Closes a manual batch.
+async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Closed {
+    log_node.lead_until(deadline, |ledger, _| ledger.closing_obstacle().is_none()).await?;
+    if log_node.lead(|ledger, _| ledger.is_short_of_results())? {
+        let Ok(_turn) = timeout_at(deadline, queue.lock()).await else { return Ok(Err(Obstacle::Results.into())) };
+        sleep(SPARING_PAUSE).await;
+    }
+    if let Some(obstacle) = log_node.lead(|ledger, _| ledger.closing_obstacle())? {
+        return Ok(Err(obstacle.into()));
+    }
+    match log_node.propose(Command::Close(Closing::default())).await? {
+        Answer::Closed(closed) => Ok(closed),
+        answer => unreachable!("a close was answered with {answer:?}"),
+    }
+}

@@ -1,0 +1,36 @@
+//! Closing batches as fast as one can does not keep updates from their results.
+
+use std::time::Duration;
+
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::Cluster;
+use roundhouse_sim::{Answer, Ask, Simulation, What, When};
+
+/// Both graphs get an update, and then nothing but closes until both are published. That is done again and again.
+#[test]
+fn a_flood_of_closes_starves_neither_graph() {
+    for manual_batches in [false, true] {
+        let mut sim = Simulation::start(&Cluster { manual_batches, ..Cluster::of_size(1) }, 1);
+        sim.await_health();
+        sim.hold_batch_open();
+        while sim.machines.world.now() < Duration::from_secs(75) {
+            let (began, id) = (sim.machines.world.now(), sim.machines.world.now().as_millis() as u64 % 7);
+            let pair = sim.save(vec![Update::insert(id, id)]);
+            let write = sim.draft_routes(vec![Update::insert(id, id + 1)]);
+            let route = sim.resend(write);
+            for read in [Ask::Read(What::Summary, When::AtLeast(pair.batch)), Ask::Top(When::AtLeast(route.batch))] {
+                loop {
+                    sim.ask_all_at_once(NodeId(0), &[Ask::CloseBatch; 8]);
+                    sim.ask(NodeId(0), Ask::CloseBatch);
+                    let is_shown = matches!(sim.ask(NodeId(0), read), Answer::Result(..) | Answer::Top(_));
+                    let waited = sim.machines.world.now() - began;
+                    assert!(waited < Duration::from_secs(10), "{read:?} has waited {waited:?}");
+                    if is_shown {
+                        break;
+                    }
+                }
+            }
+        }
+        sim.finish().unwrap();
+    }
+}
