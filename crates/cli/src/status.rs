@@ -37,6 +37,9 @@ fn describe(out: &mut impl Write, Status { healthy, leader, details }: Status) -
     for problem in details["problems"].as_array().into_iter().flatten().filter_map(|problem| problem.as_str()) {
         writeln!(out, "  - {problem}")?;
     }
+    for warning in details["warnings"].as_array().into_iter().flatten().filter_map(|warning| warning.as_str()) {
+        writeln!(out, "Warning: {warning}")?;
+    }
     // The figures come from the leader.
     let Some(leader) = leader else { return Ok(()) };
     let fullness = details["fullness"].as_f64().unwrap_or_default();

@@ -73,7 +73,7 @@ function showHealth(status) {
   $("#facts").textContent = isKnown
     ? `node ${status.leader} leads a log of ${mebibytes(status.log_bytes)} · ${count(100 * status.fullness)}% full`
     : "";
-  const problems = status.problems ?? [status.error.message];
+  const problems = [...(status.problems ?? [status.error.message]), ...(status.warnings ?? [])];
   $("#problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
   $("#problems").hidden = problems.length === 0;
   for (const [graph, deadlineMs] of Object.entries(DEADLINE_MS)) {

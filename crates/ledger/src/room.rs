@@ -76,7 +76,16 @@ impl Ledger {
 
     /// The share of its room that the fullest node has given out.
     pub fn fullness(&self) -> f64 {
-        let claims = self.claims_bytes(Depth::Past, None);
+        self.fullness_at(Depth::Past)
+    }
+
+    /// The same without the room that comes back by itself.
+    pub fn settled_fullness(&self) -> f64 {
+        self.fullness_at(Depth::Settled)
+    }
+
+    fn fullness_at(&self, depth: Depth) -> f64 {
+        let claims = self.claims_bytes(depth, None);
         let share = |member| sum_on(member, &claims) as f64 / member.room_bytes().max(1) as f64;
         self.seats.members.values().map(share).fold(0.0, f64::max)
     }

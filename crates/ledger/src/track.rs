@@ -129,6 +129,12 @@ impl Track {
         figures.get(figures.len() / 2).copied().unwrap_or(0)
     }
 
+    /// When the oldest update that is in no result began to wait. One in a manual batch does once that is closed.
+    pub fn waiting_since_ms(&self, is_manual: bool) -> Option<u64> {
+        let oldest = self.in_flight.iter().find(|job| job.opened_ms.is_some());
+        if is_manual { oldest.map(|job| job.closed_ms) } else { oldest.map_or(self.opened_ms, |job| job.opened_ms) }
+    }
+
     pub fn status(&self, now_ms: u64) -> MeasureStatus {
         let oldest_ms = self.in_flight.iter().find_map(|job| job.opened_ms).or(self.opened_ms);
         MeasureStatus {

@@ -37,6 +37,8 @@ pub struct Policy {
     pub every_batch: bool,
     /// How long a job may take before the cluster calls itself unhealthy.
     pub overdue_ms: u64,
+    /// The same for the time from an update's being saved to its result, as the contract has it.
+    pub wait_ms_max: u64,
 }
 
 /// A checked [`Cluster`], and what follows from it.
@@ -70,8 +72,20 @@ impl Plan {
         let betweenness = (cluster.betweenness_grid)
             .unwrap_or_else(|| shape::betweenness_grid(worker_count, matching.cell_count() * copies));
         let policies = vec![
-            Policy { grid: matching, copies, every_batch: true, overdue_ms: 5_000 + 10 * cluster.round_delay_ms },
-            Policy { grid: betweenness, copies: 1, every_batch: cluster.manual_batches, overdue_ms: 120_000 },
+            Policy {
+                grid: matching,
+                copies,
+                every_batch: true,
+                overdue_ms: 5_000 + 10 * cluster.round_delay_ms,
+                wait_ms_max: 30_000,
+            },
+            Policy {
+                grid: betweenness,
+                copies: 1,
+                every_batch: cluster.manual_batches,
+                overdue_ms: 120_000,
+                wait_ms_max: 120_000,
+            },
         ];
         let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(node, roles)).collect();
         Ok(Self { cluster: cluster.clone(), founders, policies })

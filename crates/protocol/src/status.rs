@@ -17,6 +17,8 @@ call!(27, GetStatus => FromLeader<Status>);
 pub struct Status {
     /// Why the cluster is not healthy; empty if all saved data has its replicas and results are being published.
     pub problems: Vec<String>,
+    /// What an operator should see to, although the cluster may be healthy.
+    pub warnings: Vec<String>,
     /// The log's leader.
     pub leader: NodeId,
     /// The batch that takes updates now.

@@ -34,10 +34,12 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
     let log = log_node.status.borrow().clone();
     let lagging = log.lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
+    let log_problems = log_problems.chain(log_node.long_waits());
     log_node.lead(|ledger, tenure| {
         let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
         Status {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
+            warnings: survey.warnings(tenure.refused_fullness),
             leader: log_node.host.id(),
             open_batch: ledger.open_batch(),
             measures: survey.measures(),

@@ -78,6 +78,7 @@ async fn do_chores(log_node: Arc<LogNode>) {
                 ledger.board().nodes.iter().for_each(|node| log_node.host.net().learn(node.id, &node.address));
             }
         });
+        log_node.note_time();
         log_node.begin_generation().await;
         if let Ok(Some(command)) = log_node.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
             carry_out(&log_node, command).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
-use roundhouse_ledger::leader::{Roll, Waiters};
+use roundhouse_ledger::leader::{Roll, Waiters, Waits};
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Plan;
@@ -55,6 +55,8 @@ pub(crate) struct LogNode {
     /// The last other node that this one saw leading, until it leads itself.
     followed: Mutex<Option<NodeId>>,
     tenure: Mutex<Option<Tenure>>,
+    waits: Mutex<Waits>,
+    started_at: Instant,
 }
 
 /// What the leader of one term knows beside the ledger.
@@ -68,6 +70,8 @@ pub(crate) struct Tenure {
     pub waiters: Waiters,
     /// When an insert last found room that only a checkpoint can free.
     pub wanted_room_ms: Option<u64>,
+    /// How full the cluster was when an insert last found no room at all.
+    pub refused_fullness: Option<f64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
     /// A report that contradicted a published result, in words.
@@ -86,6 +90,7 @@ impl Tenure {
             roll,
             waiters: Waiters::default(),
             wanted_room_ms: None,
+            refused_fullness: None,
             asked_batch: None,
             contradiction: None,
         }
@@ -112,12 +117,26 @@ impl LogNode {
             close_asked: Notify::new(),
             followed: Mutex::new(None),
             tenure: Mutex::new(None),
+            waits: Mutex::default(),
+            started_at: Instant::now(),
         }
     }
 
     /// Looks at this node's ledger, which holds only what was committed and may be stale.
     pub fn read<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
         self.log.read(|state| look(&state.0))
+    }
+
+    /// Notes how far the log has come by now, if this node knows. A follower does too, as it may lead next.
+    pub fn note_time(&self) {
+        if self.status.borrow().is_caught_up {
+            self.read(|ledger| self.waits.lock().sample(ledger, self.started_at.elapsed().as_millis() as u64));
+        }
+    }
+
+    /// Which updates have waited too long for their results, in words.
+    pub fn long_waits(&self) -> Vec<String> {
+        self.read(|ledger| self.waits.lock().problems(ledger, self.started_at.elapsed().as_millis() as u64))
     }
 
     pub fn has_measure(&self, measure: MeasureId) -> bool {

@@ -85,6 +85,9 @@ fn judge(log_node: &LogNode, ledger: &Ledger, tenure: &mut Tenure, request: &Req
         if obstacle == Obstacle::Past {
             tenure.wanted_room_ms = Some(tenure.now_ms());
         }
+        if obstacle == Obstacle::Full {
+            tenure.refused_fullness = Some(ledger.settled_fullness());
+        }
         if !ledger.remedies(obstacle).is_empty() {
             log_node.unmet.send_replace(Some(obstacle));
         }

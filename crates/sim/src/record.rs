@@ -189,6 +189,8 @@ pub struct Health {
     pub healthy: bool,
     /// Why not, if not.
     pub problems: Vec<String>,
+    /// What an operator should see to.
+    pub warnings: Vec<String>,
     /// The log's leader. This and the rest are known only while it is within reach.
     pub leader: Option<NodeId>,
     /// The share of its room that the fullest node has given out.

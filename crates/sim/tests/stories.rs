@@ -250,9 +250,13 @@ fn a_full_cluster_refuses_inserts_takes_deletes_and_then_has_room_again() {
     };
     let refused = (0..1000).find(is_refused).expect("the cluster never fills");
     assert!(refused > 0);
+    let warns = |sim: &mut Simulation| sim.await_health().warnings.iter().any(|warning| warning.contains("% full"));
+    assert!(warns(&mut sim));
     sim.save((0..refused).map(|id| Update::on_vertex(Op::DeleteRight, id)).collect());
     let receipt = sim.save(carrier(refused));
     assert_eq!(sim.summary_through(receipt.batch).edges, 2000);
+    sim.run_for(5 * SECOND);
+    assert!(!warns(&mut sim));
     sim.finish().unwrap();
 }
 

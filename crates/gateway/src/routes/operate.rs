@@ -30,6 +30,8 @@ pub(super) struct ClusterStatus {
     healthy: bool,
     /// Why not, if not.
     problems: Vec<String>,
+    /// What an operator should see to, although the cluster may be healthy. Each says what would help.
+    warnings: Vec<String>,
     /// The node that leads the log.
     leader: Option<u32>,
     /// The batch that takes updates now.
@@ -56,7 +58,7 @@ pub(super) struct ClusterStatus {
     responses((status = 200, description = "As of less than 2 s ago.", body = ClusterStatus)),
 )]
 pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
-    let Some(Status { mut problems, leader, open_batch, measures, silent, fullness, log_bytes, .. }) =
+    let Some(Status { mut problems, warnings, leader, open_batch, measures, silent, fullness, log_bytes, .. }) =
         gateway.status.ask().await
     else {
         let problems = vec!["this node cannot reach a leader of the log".to_owned()];
@@ -71,6 +73,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
     Json(ClusterStatus {
         healthy: problems.is_empty(),
         problems,
+        warnings,
         leader: Some(leader.0),
         open_batch: Some(open_batch.0),
         published: by_graph(|measure| measure.published.0),

@@ -14,6 +14,8 @@ use crate::{Duty, Task};
 
 /// The most problems that are spelled out. The rest are counted.
 const PROBLEMS_MAX: usize = 12;
+/// Above this share of its room, the cluster warns.
+const NEARLY_FULL: f64 = 0.9;
 
 impl Survey<'_> {
     /// What is wrong with the workers and the results, in words for an operator.
@@ -30,6 +32,23 @@ impl Survey<'_> {
         let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
         problems.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
         problems
+    }
+
+    /// What an operator should see to, although the cluster may be healthy.
+    ///
+    /// A large request is refused well before the cluster is full, so that counts too, for as long as the cluster is
+    /// about as full as it was then, at `refused_fullness`.
+    pub fn warnings(&self, refused_fullness: Option<f64>) -> Vec<String> {
+        let fullness = self.ledger.settled_fullness();
+        let is_refusing = refused_fullness.is_some_and(|refused| fullness > refused * NEARLY_FULL);
+        let full = (fullness > NEARLY_FULL || is_refusing).then(|| {
+            let refusals = if is_refusing { ", and has refused inserts" } else { "" };
+            format!(
+                "the cluster is {:.0}% full{refusals}: add nodes, give them more memory, or delete edges",
+                100. * fullness
+            )
+        });
+        full.into_iter().collect()
     }
 
     /// How each measure is keeping up.

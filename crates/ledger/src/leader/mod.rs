@@ -3,6 +3,7 @@
 //! The [`Roll`] remembers what each node last said, and who has been behind for long. A [`Survey`] lays that beside
 //! the ledger at one moment. From it follow the cluster's health, the checkpoints that are stable, and the moves of work
 //! between nodes. Apart from those, [`Pace`] says when a batch closes, and [`Waiters`] which refused request goes first.
+//! [`Waits`] knows how long updates have waited for their results.
 
 mod health;
 mod pace;
@@ -12,8 +13,10 @@ mod rosters;
 mod stragglers;
 mod survey;
 mod waiters;
+mod waits;
 
 pub use pace::{Pace, Turn};
 pub use roll::Roll;
 pub use survey::Survey;
 pub use waiters::Waiters;
+pub use waits::Waits;

@@ -1,0 +1,50 @@
+//! What the status says of long waits, and of a cluster that is nearly full.
+
+use roundhouse_ledger::Command;
+use roundhouse_ledger::leader::{Roll, Survey, Waits};
+use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+
+use crate::bench::{Bench, delete, report};
+
+/// The log's clock stands still all the while, as it does without a leader.
+#[test]
+fn a_wait_is_a_problem_just_before_the_contracts_limit() {
+    for (measure, limit_ms) in [(MATCHING, 30_000), (BETWEENNESS, 120_000)] {
+        let (mut bench, mut waits) = (Bench::new(Cluster::of_size(3)), Waits::default());
+        waits.sample(&bench.ledger, 0);
+        bench.pass_ms(1);
+        bench.save(delete(measure)).unwrap();
+        let is_late = |&own_ms: &u64| {
+            waits.sample(&bench.ledger, own_ms);
+            !waits.problems(&bench.ledger, own_ms).is_empty()
+        };
+        assert_eq!((0..200_000).step_by(100).find(is_late), Some(limit_ms - 1_900));
+        bench.run(false, [0, 0]);
+        assert_eq!(waits.problems(&bench.ledger, limit_ms), [""; 0]);
+    }
+}
+
+#[test]
+fn a_manual_batch_waits_from_its_close() {
+    let (mut bench, mut waits) =
+        (Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(3) }), Waits::default());
+    bench.save(delete(MATCHING)).unwrap();
+    waits.sample(&bench.ledger, 100_000);
+    assert_eq!(waits.problems(&bench.ledger, 100_000), [""; 0]);
+    bench.pass_ms(100_000);
+    let batch = bench.try_close(false).unwrap();
+    assert_eq!([120_000, 130_000].map(|own_ms| waits.problems(&bench.ledger, own_ms).len()), [0, 1]);
+    assert_eq!(Waits::default().problems(&bench.ledger, 0).len(), 1, "a node that has just started cannot know");
+    bench.commit(Command::Publish(report(MATCHING, batch, 0)));
+    assert_eq!(waits.problems(&bench.ledger, 130_000), [""; 0]);
+}
+
+#[test]
+fn a_cluster_warns_above_nine_tenths_of_its_room() {
+    for (cell_mib, warning_count) in [(17, 0), (19, 1)] {
+        let mut bench = Bench::new(Cluster { room_bytes_max: Some(20 * MIB), ..Cluster::of_size(3) });
+        bench.run(false, [cell_mib * MIB, 0]);
+        assert_eq!(Survey::new(&bench.ledger, &Roll::new(1, None, 0), 0).warnings(None).len(), warning_count);
+    }
+}
