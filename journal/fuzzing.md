@@ -29,5 +29,10 @@ Reading the decoders to write the targets showed one more: a backup's manifest t
 nodes sets aside a frame's stated length, up to 6 MiB, before the bytes have come. That target now has a limit of its own. Over the
 3,000 inputs of `cargo test` it took 4.9 MiB at most, and no other took more than 181 KiB.
 
+That limit could not fail where it mattered, because no input was longer than its sample. An outside test then sent a JSON body with a
+string of 1 MiB, which serde quoted in its error at six times the size. So one input in twenty is now *inflated* to 1 MiB, by repeating a
+few of its bytes, and a body's parser may take only as much as the body. That found one more: a damaged identity file of 1 MiB cost its node
+25 MiB. An operator's own files, and answers in the Rust client, may cost twenty times their length; the most we saw was fifteen.
+
 Not reached: what a node *does* with a well-formed call that is nonsense, and the insides of frames and log entries by way
 of their checksums (those are fed to their decoders directly). The outbox's file has no name, so only its own property test damages it.

@@ -25,3 +25,16 @@ pub fn damage(samples: &[Vec<u8>], rng: &mut Rng) -> Vec<u8> {
     }
     input
 }
+
+/// One of `samples` with a few bytes repeated until it is as long as a request may be. Small inputs hide what grows.
+pub fn inflate(samples: &[Vec<u8>], rng: &mut Rng) -> Vec<u8> {
+    let mut input = if rng.bool() { damage(samples, rng) } else { samples[rng.usize(..samples.len())].clone() };
+    let start = rng.usize(..=input.len());
+    let piece = match rng.choice([&b"\x7f"[..], b"\\n", b"[", b"0", b"", b"", b"", b""]) {
+        Some(piece @ [_, ..]) => piece,
+        _ => &input[start..input.len().min(start + rng.usize(1..40))],
+    };
+    let filling = piece.repeat(roundhouse_gateway::BODY_BYTES_MAX.saturating_sub(input.len()) / piece.len().max(1));
+    input.splice(start..start, filling);
+    input
+}

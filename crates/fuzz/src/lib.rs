@@ -17,7 +17,7 @@ mod targets;
 
 use std::path::Path;
 
-pub use damage::damage;
+pub use damage::{damage, inflate};
 pub use targets::NAMES;
 
 /// The most that one input may cost. serde may believe a length up to 1 MiB before it has seen the items, and lists nest.
@@ -32,7 +32,8 @@ pub struct Target {
     /// Inputs that once caused a finding.
     bad: Vec<Vec<u8>>,
     decode: Decode,
-    heap_bytes_max: u64,
+    /// The most that an input of this length may cost.
+    heap_bytes_max: fn(u64) -> u64,
     /// Whether a panic in this source file counts as a refusal. Each target that allows any says why.
     may_stop: fn(&str) -> bool,
 }
@@ -40,7 +41,18 @@ pub struct Target {
 impl Target {
     fn new(samples: impl IntoIterator<Item: AsRef<[u8]>>, decode: impl FnMut(&[u8]) -> bool + 'static) -> Self {
         let samples = samples.into_iter().map(|sample| sample.as_ref().to_vec()).collect();
-        Self { samples, bad: Vec::new(), decode: Box::new(decode), heap_bytes_max: HEAP_BYTES_MAX, may_stop: |_| false }
+        Self {
+            samples,
+            bad: Vec::new(),
+            decode: Box::new(decode),
+            heap_bytes_max: |_| HEAP_BYTES_MAX,
+            may_stop: |_| false,
+        }
+    }
+
+    /// For what only an operator's own files, or a client's own cluster, can make long: it may cost in proportion.
+    fn of_any_length(self) -> Self {
+        Self { heap_bytes_max: |input_bytes| HEAP_BYTES_MAX.max(20 * input_bytes), ..self }
     }
 
     /// One of [`NAMES`], with the files in its folder of `corpus/`.
@@ -72,7 +84,9 @@ impl Target {
         let heap = allocation_counter::measure(|| (is_accepted, panic) = panics::watch(|| (self.decode)(input)));
         match panic.filter(|panic| !(self.may_stop)(&panic.file)) {
             Some(panic) => Err(panic.message),
-            None if heap.bytes_max > self.heap_bytes_max => Err(format!("it took {} bytes", heap.bytes_max)),
+            None if heap.bytes_max > (self.heap_bytes_max)(input.len() as u64) => {
+                Err(format!("it took {} bytes", heap.bytes_max))
+            }
             None => Ok(is_accepted == Some(true)),
         }
     }

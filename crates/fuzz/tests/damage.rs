@@ -5,9 +5,11 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use fastrand::Rng;
-use roundhouse_fuzz::{NAMES, Target, damage};
+use roundhouse_fuzz::{NAMES, Target, damage, inflate};
 
 const INPUTS: usize = 3_000;
+/// One input in this many is a megabyte long.
+const INFLATED_EVERY: usize = 20;
 const SHOWN_MAX: usize = 10;
 
 /// One input for each kind of finding.
@@ -20,7 +22,8 @@ fn findings(name: &str) -> BTreeMap<String, Vec<u8>> {
         findings.extend((outcome != Ok(true)).then(|| (format!("a sample gives {outcome:?}"), sample.clone())));
     }
     let count = std::env::var("FUZZ_INPUTS").map_or(INPUTS, |count| count.parse().unwrap());
-    for input in target.past_findings().to_vec().into_iter().chain((0..count).map(|_| damage(&samples, &mut rng))) {
+    let make = |number| if number < count { damage(&samples, &mut rng) } else { inflate(&samples, &mut rng) };
+    for input in target.past_findings().to_vec().into_iter().chain((0..count + count / INFLATED_EVERY).map(make)) {
         if let Err(finding) = target.feed(&input) {
             findings.entry(finding).or_insert(input);
         }

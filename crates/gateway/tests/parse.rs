@@ -137,3 +137,27 @@ fn each_kind_of_bad_document_is_refused() {
         assert!(parse(Format::Json, Shape::Bipartite, body).is_err());
     }
 }
+
+#[test]
+fn p7_a_long_string_costs_little_wherever_it_stands() {
+    let long = format!("\"\\n{}\"", "\x7f".repeat(1_000_000));
+    let entry = r#"{"op": "insert", "src": 1, "dst": 2}"#;
+    for (shape, is_sound) in [
+        ("LONG", false),
+        (r#"{"updates": LONG}"#, false),
+        (r#"{"updates": [LONG]}"#, false),
+        (r#"{"updates": [{LONG: 1}]}"#, false),
+        (r#"{"updates": [{"op": LONG, "src": 1}]}"#, false),
+        (r#"{"updates": [{"op": "delete_left", "src": LONG}]}"#, false),
+        (r#"{"updates": [ENTRY], "note": "\"", "more": [LONG]}"#, true),
+        (r#"{LONG: 1, "updates": [ENTRY]}"#, true),
+    ] {
+        let whole = shape.replace("ENTRY", entry).replace("LONG", &long);
+        for (body, is_sound) in [(&whole[..], is_sound), (&whole[..900_000], false)] {
+            let heap = allocation_counter::measure(|| {
+                assert_eq!(parse(Format::Json, Shape::Bipartite, body).is_ok(), is_sound, "{shape}");
+            });
+            assert!(heap.bytes_max < 4096, "{shape}");
+        }
+    }
+}

@@ -6,6 +6,11 @@ use serde::de::DeserializeOwned;
 
 use crate::Target;
 
+/// A gateway sets aside three times a body's size: for the body, for its parser, and for the records.
+fn body_budget(body_bytes: u64) -> u64 {
+    body_bytes + (8 << 10)
+}
+
 fn parses(formats: &[Format], body: &[u8]) -> bool {
     let ways = formats.iter().flat_map(|&format| [(format, Shape::Bipartite), (format, Shape::Undirected)]);
     ways.filter(|&(format, shape)| parse_updates(format, shape, body, drop).is_ok()).count() > 0
@@ -17,12 +22,12 @@ pub(super) fn text_bodies() -> Target {
         "insert,3,9,4294967295\ndelete_vertex,3\n",
         r#"{"updates": [{"op": "insert", "src": 3, "dst": "9", "weight": 250}, {"op": "delete_vertex", "src": 3}]}"#,
     ];
-    Target::new(samples, |body| parses(&[Format::Csv, Format::Json], body))
+    Target { heap_bytes_max: body_budget, ..Target::new(samples, |body| parses(&[Format::Csv, Format::Json], body)) }
 }
 
 /// PyArrow wrote its samples.
 pub(super) fn arrow_bodies() -> Target {
-    Target::new([""; 0], |body| parses(&[Format::Arrow], body))
+    Target { heap_bytes_max: body_budget, ..Target::new([""; 0], |body| parses(&[Format::Arrow], body)) }
 }
 
 pub(super) fn answers() -> Target {

@@ -31,7 +31,7 @@ targets! {
     http => sockets::http(),
     text_bodies => clients::text_bodies(),
     arrow_bodies => clients::arrow_bodies(),
-    answers => clients::answers(),
+    answers => clients::answers().of_any_length(),
     // From other nodes.
     peers => sockets::peers(),
     messages => messages::all(),
@@ -44,9 +44,9 @@ targets! {
     matching_checkpoints => measures::checkpoints(MATCHING),
     betweenness_checkpoints => measures::checkpoints(BETWEENNESS),
     // From an operator.
-    configuration => operators::configuration(),
-    keys => operators::keys(),
-    files => operators::files(),
+    configuration => operators::configuration().of_any_length(),
+    keys => operators::keys().of_any_length(),
+    files => operators::files().of_any_length(),
     backups => operators::backups(),
 }
 

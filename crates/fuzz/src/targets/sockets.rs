@@ -144,7 +144,7 @@ pub(super) fn peers() -> Target {
         std::iter::from_fn(|| heard.try_recv().ok()).count() > 0
     });
     // A frame's length is believed, up to the largest that a node may send. Its memory comes out of the network's budget.
-    Target { heap_bytes_max: FRAME_BYTES_MAX as u64 + (1 << 20), ..target }
+    Target { heap_bytes_max: |_| FRAME_BYTES_MAX as u64 + (1 << 20), ..target }
 }
 
 /// Passes one connection on to `address`, and adds what the caller sends to `wire`.

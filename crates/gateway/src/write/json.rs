@@ -11,7 +11,8 @@ use super::parse::{BAD_NUMBER, Shape, decimal, op_named};
 
 pub(super) fn parse(shape: Shape, body: &[u8], sink: impl FnMut(Update)) -> Result<(), String> {
     let mut list = List { shape, sink, current: None };
-    let mut json = serde_json::Deserializer::from_slice(body);
+    let body = super::json_bounds::shortened(body)?;
+    let mut json = serde_json::Deserializer::from_slice(&body);
     json.deserialize_map(Document(&mut list)).and_then(|()| json.end()).map_err(|error| match list.current {
         // A JSON body is often one long line, so count its updates as well.
         Some(number) => format!("line {}, update {number}: {error}", error.line()),

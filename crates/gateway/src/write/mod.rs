@@ -2,6 +2,7 @@
 
 mod csv;
 mod json;
+mod json_bounds;
 mod pack;
 mod parse;
 

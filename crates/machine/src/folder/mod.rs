@@ -8,7 +8,7 @@ mod janitor;
 mod share;
 
 use std::fs::{self, OpenOptions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -94,9 +94,14 @@ impl Folder {
     }
 }
 
+/// A sound identity file is one short line, and a damaged one must not cost much memory.
+const IDENTITY_BYTES_MAX: u64 = 256;
+
 /// Checks the identity file, or writes it. Damage to it must not keep a node down, as it holds nothing of value.
 fn claim(path: &Path, wanted: Identity) -> Result<(), FolderError> {
-    match fs::read(path).ok().and_then(|bytes| parse_identity(&bytes)) {
+    let mut bytes = Vec::new();
+    let read = fs::File::open(path).and_then(|file| file.take(IDENTITY_BYTES_MAX).read_to_end(&mut bytes));
+    match read.ok().and_then(|_| parse_identity(&bytes)) {
         Some((FORMAT, found)) if found == wanted => Ok(()),
         Some((FORMAT, found)) => Err(FolderError::Foreign { found, wanted }),
         Some((format, _)) => Err(FolderError::Format(format)),
