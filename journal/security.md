@@ -71,3 +71,15 @@ data and a say in the log already, and every `add` would need an issuer's key, w
 
 Writing this showed that `add`, `drain` and `replace` listened on every address, with no check, even for a cluster on
 loopback. They now follow the cluster's own setting.
+
+## What an outside test got past
+
+**Strangers evicted a subscriber.** Every cap gave way to the newest client, and 70 malformed requests without a token were newer than a
+quiet subscriber. Refusing strangers at a full cap would lock everyone out, since each connection is a stranger until its first head has
+arrived. So all caps (idle connections, queues, uploads, downloads, TLS sessions) now share one rule, in `gateway/src/places.rs`: strangers have
+what token holders leave, at least an eighth of the cap, and displace only each other. The TLS front learns of a token by looking at the
+plaintext that it passes on, which needs no state and no channel back from the server.
+
+**A web page could reach the loopback default**, by DNS rebinding. `Host` and `Origin` are now checked where there are no tokens. Names
+without a dot are let through, because scripts that write `Host: x` and containers' service names are common, and nobody can register one.
+Whoever controls name resolution on the local network could still use such a name to read.

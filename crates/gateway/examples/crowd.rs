@@ -59,7 +59,7 @@ fn start(is_hyper: bool, folders: &Path) -> SocketAddr {
             let listener = tokio::net::TcpListener::from_std(listener).unwrap();
             match is_hyper {
                 true => axum::serve(listener, router).await.unwrap(),
-                false => serve(listener, router, Limits::within(8 << 20), folder).await.unwrap(),
+                false => serve(listener, router, None, Limits::within(8 << 20), folder).await.unwrap(),
             }
         })
     });

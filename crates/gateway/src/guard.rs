@@ -13,10 +13,23 @@ use base64::prelude::BASE64_STANDARD;
 use roundhouse_keys::{Right, Tokens};
 
 use crate::error::Error;
+use crate::places::Trust;
 
 /// The same routes, for those who show a token that allows them.
-pub fn guarded(router: Router, tokens: Tokens) -> Router {
-    router.layer(from_fn_with_state(Arc::new(tokens), check))
+pub(crate) fn guarded(router: Router, tokens: Arc<Tokens>) -> Router {
+    router.layer(from_fn_with_state(tokens, check))
+}
+
+/// The trust of a connection that had `trust`, and then sent `bytes`. Any line with a valid token earns it.
+pub(crate) fn trust_after(trust: Trust, tokens: Option<&Tokens>, bytes: &[u8]) -> Trust {
+    let shows_token = |tokens| {
+        bytes.split(|&byte| byte == b'\n').filter_map(|line| str::from_utf8(line).ok()?.split_once(':')).any(
+            |(name, value)| {
+                name.eq_ignore_ascii_case(AUTHORIZATION.as_str()) && granted(tokens, value.trim()).is_some()
+            },
+        )
+    };
+    if trust == Trust::Trusted || tokens.is_none_or(shows_token) { Trust::Trusted } else { Trust::Anonymous }
 }
 
 async fn check(State(tokens): State<Arc<Tokens>>, request: Request, next: Next) -> Response {

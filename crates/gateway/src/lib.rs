@@ -24,6 +24,7 @@ mod error;
 mod gateway;
 mod guard;
 mod limits;
+mod origin;
 mod places;
 mod read;
 mod routes;
@@ -41,8 +42,8 @@ use tokio::sync::watch;
 
 use crate::gateway::Gateway;
 
-pub use guard::guarded;
 pub use limits::{BODY_BYTES_MAX, Limits};
+pub use origin::{Names, same_origin};
 pub use server::{serve, serve_tls};
 pub use write::{Format, Shape, op_named, parse_updates};
 

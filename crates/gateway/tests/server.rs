@@ -43,7 +43,7 @@ fn start() -> SocketAddr {
     let folder = Arc::new(Folder::open(&path, Identity { cluster: 1, node: NodeId(0) }).unwrap());
     std::thread::spawn(move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            serve(listener.try_into().unwrap(), router, limits(), folder).await.unwrap();
+            serve(listener.try_into().unwrap(), router, None, limits(), folder).await.unwrap();
         })
     });
     address
@@ -105,6 +105,14 @@ fn what_cannot_be_read_gets_an_error_body_even_if_the_client_sends_it_all_first(
         (400, post("Content-Length: 1\r\nTransfer-Encoding: chunked", "0\r\n\r\n")),
         (400, post("Transfer-Encoding: gzip, chunked", "0\r\n\r\n")),
         (400, post("Transfer-Encoding: chunked", "1\r\nab\r\n0\r\n\r\n")),
+        (400, post("Transfer-Encoding: chunked", "2;x\nyy\r\nab\r\n0\r\n\r\n")),
+        (400, post("Transfer-Encoding: chunked", "2\r\nab\n0\r\n\r\n")),
+        (400, post("Transfer-Encoding: chunked", "2\r\nab\r\n0\r\n\n")),
+        (400, post("Transfer-Encoding: chunked", "2\r\nab\r\n0\r\nT: 1\n\r\n")),
+        (400, post("Transfer-Encoding: chunked", "2\r\nab\r\n\r\n\r\n")),
+        (400, post("Transfer-Encoding: chunked", "2 \r\nab\r\n0\r\n\r\n")),
+        (400, post("Connection: close\nContent-Length: 2", "ab")),
+        (400, post("Connection: close\r\nHost: a\r\nHost: b", "")),
         (413, post("Transfer-Encoding: chunked", "ffffffffffffffff\r\n")),
         (413, post("Content-Length: 18446744073709551615", "")),
         (413, echo_head(20 * BODY_BYTES_MAX) + &"x".repeat(20 * BODY_BYTES_MAX)),

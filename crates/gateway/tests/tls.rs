@@ -29,17 +29,26 @@ struct Server {
 
 impl Server {
     fn start(limits: Limits) -> Self {
+        Self::start_with(limits, None)
+    }
+
+    fn start_with(limits: Limits, token: Option<&str>) -> Self {
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
         let folder = tempfile::tempdir().unwrap();
         let keys = Keys::at(folder.path());
         keys.make_missing(&["gateway".into()]).unwrap();
+        let tokens = token.map(|token| {
+            std::fs::write(folder.path().join("admin.token"), token).unwrap();
+            Arc::new(keys.tokens().unwrap())
+        });
         let certificate = keys.gateway_tls().unwrap().unwrap();
         let broken = || async { Body::from_stream(stream::iter([Ok("one"), Err(io::Error::other("lost"))])) };
         let router = axum::Router::new()
             .route("/hello", get("hello"))
             .route("/echo", post(|body: Bytes| async { body }))
             .route("/long", get(|| async { vec![7; 20_000_000] }))
+            .route("/quiet", get(|| async { Body::from_stream(stream::pending::<io::Result<Bytes>>()) }))
             .route("/broken", get(broken));
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
@@ -50,7 +59,7 @@ impl Server {
             let heap = allocation_counter::measure(|| {
                 runtime.block_on(async {
                     let disk = SimDisk::new(0).mount();
-                    tokio::spawn(serve_tls(listener.try_into().unwrap(), certificate, router, limits, disk));
+                    tokio::spawn(serve_tls(listener.try_into().unwrap(), certificate, router, tokens, limits, disk));
                     let _ = stopped.await;
                 });
             });
@@ -157,4 +166,28 @@ fn p7_a_full_house_stays_connected_within_its_share_and_the_longest_idle_gives_w
     let heap_bytes = server.heap_bytes_max();
     println!("{} clients took {} bytes each", limits.tls_max, heap_bytes / limits.tls_max as u64);
     assert!(heap_bytes < SHARE_BYTES, "{heap_bytes} bytes");
+}
+
+#[test]
+fn clients_without_a_token_displace_nobody_who_has_one() {
+    const TOKEN: &str = "0123456789abcdef";
+    let large = "POST /echo HTTP/1.1\r\nContent-Length: 9000\r\n\r\nhalf";
+    let with_token = |request: &str| request.replacen("\r\n", &format!("\r\nAuthorization: Bearer {TOKEN}\r\n"), 1);
+    let limits = Limits::within(1 << 20);
+    let server = Server::start_with(limits, Some(TOKEN));
+    let mut holders = ["GET /quiet HTTP/1.1\r\n\r\n", large, GET].map(|request| server.open(with_token(request)));
+    assert!(hears_hello(&mut holders[2]));
+    let mut strangers = Vec::new();
+    for sent in ["\x01\r\n\r\n", large, "GET /hello HTTP/1.1\r\nAuthorization: Bearer guess\r\n\r\n", "GE"] {
+        strangers.extend((0..2 * limits.tls_max).map(|_| server.open(sent)));
+    }
+    for _ in 0..2 * limits.downloads_max {
+        strangers.push(server.open("GE"));
+        strangers.last_mut().unwrap().sock.write_all(&[23, 3, 3, 0x41, 0, 0]).unwrap();
+    }
+    assert!(hears_hello(&mut server.open(with_token(GET))), "a newcomer with a token gets in");
+    for holder in &mut holders {
+        holder.sock.set_nonblocking(true).unwrap();
+        assert!(holder.read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock));
+    }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_gateway::{Limits, guarded, serve, serve_tls};
+use roundhouse_gateway::{Limits, serve, serve_tls};
 use roundhouse_host::{FRAME_BYTES_MAX, Host, Notice};
 use roundhouse_keys::{Keys, client_tls};
 use roundhouse_machine::{Folder, Identity, Port};
@@ -84,7 +84,7 @@ pub(super) fn http() -> Target {
         let (limits, disk, measures) = (Limits::of(&plan, host.id()), host.disk().clone(), Measures::new(&plan));
         let routes = Node { host, plan, measures }.start().routes.expect("a cluster's only node serves clients");
         let tokens = Keys::at(folder.path()).tokens().expect("they were just written");
-        tokio::spawn(serve(listener, guarded(routes, tokens), limits, disk));
+        tokio::spawn(serve(listener, routes, Some(tokens.into()), limits, disk));
         while !exchange(&address, b"GET /healthz HTTP/1.0\r\n\r\n").await.starts_with(b"HTTP/1.1 200") {}
         address
     });
@@ -102,7 +102,7 @@ pub(super) fn tls() -> Target {
     let certificate = keys.make_missing(&["ash".into()]).and_then(|_| keys.gateway_tls()).expect("the disk works");
     let (listener, address) = runtime.block_on(listen());
     let (limits, disk) = (Limits::within(8 << 20), SimDisk::new(0).mount());
-    runtime.spawn(serve_tls(listener, certificate.expect("it was made"), Default::default(), limits, disk));
+    runtime.spawn(serve_tls(listener, certificate.expect("it was made"), Default::default(), None, limits, disk));
     let hello = |record_bytes_max| {
         let (mut config, mut wire) = (client_tls(None).ok()?, Vec::new());
         config.max_fragment_size = record_bytes_max;

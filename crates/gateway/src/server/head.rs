@@ -4,6 +4,7 @@ use axum::body::Body;
 use axum::http::{Request, StatusCode};
 use httparse::{EMPTY_HEADER, Status};
 
+use super::chunks::ends_lines_with_crlf;
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 use crate::write::decimal;
@@ -43,6 +44,7 @@ impl Manners {
 pub(super) enum Malformed {
     Syntax,
     Length,
+    Chunks,
     HeadTooLarge,
     BodyTooLarge,
 }
@@ -52,6 +54,7 @@ impl From<Malformed> for Error {
         match malformed {
             Malformed::Syntax => Self::bad_request("this is not an HTTP/1.1 request"),
             Malformed::Length => Self::bad_request("give one Content-Length, or Transfer-Encoding: chunked"),
+            Malformed::Chunks => Self::bad_request("the body's chunks are malformed"),
             Malformed::HeadTooLarge => {
                 let message = format!("a head has at most {HEADERS_MAX} headers and {HEAD_BYTES_MAX} bytes");
                 Self::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "too_large", message)
@@ -81,6 +84,7 @@ pub(super) fn frame_small(bytes: &[u8]) -> Option<Result<Framing, Malformed>> {
     let mut headers = [EMPTY_HEADER; HEADERS_MAX];
     let mut head = httparse::Request::new(&mut headers);
     let framing = match head.parse(&bytes[..bytes.len().min(HEAD_BYTES_MAX)]) {
+        Ok(Status::Complete(head_bytes)) if !ends_lines_with_crlf(&bytes[..head_bytes]) => Err(Malformed::Syntax),
         Ok(Status::Complete(head_bytes)) => frame(&head, head_bytes),
         Ok(Status::Partial) if bytes.len() < HEAD_BYTES_MAX => return None,
         Ok(Status::Partial) | Err(httparse::Error::TooManyHeaders) => Err(Malformed::HeadTooLarge),
@@ -97,6 +101,9 @@ fn frame(head: &httparse::Request, head_bytes: usize) -> Result<Framing, Malform
     };
     let says = |name, word: &[u8]| values(name).any(|value| value.eq_ignore_ascii_case(word));
     let is_current = head.version == Some(1);
+    if values("host").count() > 1 {
+        return Err(Malformed::Syntax);
+    }
     // Anything but one plain length is refused, so that a proxy in front cannot see another end than this server does.
     let body_bytes = match (values("content-length").count(), values("transfer-encoding").count()) {
         (0, 0) => Some(0),

@@ -6,6 +6,7 @@
 //!
 //! That is why connections are not left to hyper, which gives each its buffers for as long as it is open.
 
+mod chunks;
 mod head;
 mod lobby;
 mod receive;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::response::IntoResponse;
 use roundhouse_host::Disk;
+use roundhouse_keys::Tokens;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -35,11 +37,14 @@ use self::socket::Client;
 use self::spool::Spooler;
 pub use self::tls::serve_tls;
 use crate::Limits;
-use crate::places::Places;
+use crate::guard::{guarded, trust_after};
+use crate::places::{ANONYMOUS_SHARE, Places, Trust};
 
 /// Thousands of clients may connect at once after a restart, and one whose SYN is dropped loses a second.
 const BACKLOG: i32 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// Requests without a token get a refusal or the health check, and neither waits for anything.
+const ANONYMOUS_TURNS: usize = 8;
 
 /// The right to have a request worked on.
 type Turn = OwnedSemaphorePermit;
@@ -49,45 +54,58 @@ struct Server {
     spooler: Spooler,
     uploads: Places,
     downloads: Places,
-    /// Requests with a body and those without take turns apart, so that a flood of one does not hold up the other.
-    reads: Arc<Semaphore>,
-    writes: Arc<Semaphore>,
-    to_lobby: mpsc::UnboundedSender<IdleSocket>,
+    /// For each [`kind`] of request.
+    turns: [Arc<Semaphore>; 3],
+    to_lobby: mpsc::UnboundedSender<(IdleSocket, Trust)>,
+}
+
+/// Reads, writes and anonymous requests take turns apart, so that a flood of one kind does not hold up the others.
+fn kind(trust: Trust, framing: Framing) -> usize {
+    if trust == Trust::Trusted { usize::from(framing.has_body()) } else { 2 }
 }
 
 /// Serves `router` to the clients of `listener`, with scratch files on `disk`. It ends only if it cannot poll sockets.
-pub async fn serve(listener: TcpListener, router: Router, limits: Limits, disk: Arc<dyn Disk>) -> io::Result<()> {
+///
+/// If there are `tokens`, a request needs one that allows it, and a client without one displaces nobody who has one.
+pub async fn serve(
+    listener: TcpListener,
+    router: Router,
+    tokens: Option<Arc<Tokens>>,
+    limits: Limits,
+    disk: Arc<dyn Disk>,
+) -> io::Result<()> {
     rustix::net::listen(&listener, BACKLOG)?;
     let (to_lobby, mut entrants) = mpsc::unbounded_channel();
     let server = Arc::new(Server {
-        router,
+        router: tokens.clone().into_iter().fold(router, guarded),
         spooler: Spooler::new(disk, limits.spool_bytes),
         uploads: Places::new(limits.uploads_max),
         downloads: Places::new(limits.downloads_max),
-        reads: Arc::new(Semaphore::new(limits.reads_max)),
-        writes: Arc::new(Semaphore::new(limits.writes_max)),
+        turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS].map(|count| Arc::new(Semaphore::new(count))),
         to_lobby,
     });
-    tokio::spawn(server.clone().accept(listener));
-    let waiting_max = waiting_max(limits);
-    let queues = [&server.reads, &server.writes].map(|turns| {
-        let (queue, queued) = mpsc::channel(waiting_max);
-        tokio::spawn(server.clone().call_in_turn(queued, turns.clone()));
+    tokio::spawn(server.clone().accept(listener, trust_after(Trust::Anonymous, tokens.as_deref(), &[])));
+    let waiting_max = waiting_max(limits, tokens.is_some());
+    let queue_lengths = [waiting_max, waiting_max, waiting_max.div_ceil(ANONYMOUS_SHARE)];
+    let queues: [_; 3] = std::array::from_fn(|kind| {
+        let (queue, queued) = mpsc::channel(queue_lengths[kind]);
+        tokio::spawn(server.clone().call_in_turn(queued, server.turns[kind].clone()));
         queue
     });
-    let (mut lobby, mut sockets) = (Lobby::new()?, Vec::new());
+    let (mut lobby, mut sockets) = (Lobby::new(tokens)?, Vec::new());
     loop {
         tokio::select! {
             biased;
             _ = entrants.recv_many(&mut sockets, usize::MAX) => {
-                let queued: usize = queues.iter().map(|queue| waiting_max - queue.capacity()).sum();
-                sockets.drain(..).for_each(|socket| lobby.admit(socket, waiting_max.saturating_sub(queued)));
+                let queued: usize = queues[..2].iter().map(|queue| waiting_max - queue.capacity()).sum();
+                let count_max = waiting_max.saturating_sub(queued);
+                sockets.drain(..).for_each(|(socket, trust)| lobby.admit(socket, trust, count_max));
             }
             arrivals = lobby.arrivals() => {
-                for Arrival { socket, framing } in arrivals? {
+                for Arrival { socket, trust, framing } in arrivals? {
                     match framing.ok().filter(Framing::is_small) {
-                        Some(framing) => drop(queues[usize::from(framing.has_body())].try_send((socket, framing))),
-                        None => drop(tokio::spawn(server.clone().attend(socket, Start::Head(framing)))),
+                        Some(framing) => drop(queues[kind(trust, framing)].try_send((socket, trust, framing))),
+                        None => drop(tokio::spawn(server.clone().attend(socket, trust, Start::Head(framing)))),
                     }
                 }
                 // Lets the new tasks take their places, and displace others, before there are more of them.
@@ -98,17 +116,19 @@ pub async fn serve(listener: TcpListener, router: Router, limits: Limits, disk: 
 }
 
 /// Clients must never take the file descriptors that the node needs for its peers and its disk.
-fn waiting_max(limits: Limits) -> usize {
+fn waiting_max(limits: Limits, has_tokens: bool) -> usize {
     let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |count| count as usize);
+    // The anonymous have their share on top, both in the lobby and in their queue.
+    let descriptors = if has_tokens { descriptors / (ANONYMOUS_SHARE + 2) * ANONYMOUS_SHARE } else { descriptors };
     let busy = 2 * (limits.uploads_max + limits.writes_max) + 5 * limits.downloads_max + limits.reads_max;
     limits.waiting_max.min((descriptors - descriptors / 8).saturating_sub(busy).max(descriptors / 4))
 }
 
 impl Server {
-    async fn accept(self: Arc<Self>, listener: TcpListener) {
+    async fn accept(self: Arc<Self>, listener: TcpListener, trust: Trust) {
         loop {
             match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).and(socket.into_std())) {
-                Ok(socket) => drop(self.to_lobby.send(socket)),
+                Ok(socket) => drop(self.to_lobby.send((socket, trust))),
                 Err(error) => {
                     tracing::debug!(%error, "cannot accept a client");
                     tokio::time::sleep(ACCEPT_PAUSE).await;
@@ -118,29 +138,33 @@ impl Server {
     }
 
     /// Small requests wait for their turn in a queue, while their bytes are still the kernel's.
-    async fn call_in_turn(self: Arc<Self>, mut queued: mpsc::Receiver<(IdleSocket, Framing)>, turns: Arc<Semaphore>) {
-        while let Some((socket, framing)) = queued.recv().await
+    async fn call_in_turn(
+        self: Arc<Self>,
+        mut queued: mpsc::Receiver<(IdleSocket, Trust, Framing)>,
+        turns: Arc<Semaphore>,
+    ) {
+        while let Some((socket, trust, framing)) = queued.recv().await
             && let Ok(turn) = turns.clone().acquire_owned().await
         {
-            tokio::spawn(self.clone().attend(socket, Start::Whole(framing, turn)));
+            tokio::spawn(self.clone().attend(socket, trust, Start::Whole(framing, turn)));
         }
     }
 
     /// Answers a request, and sends its connection back to the lobby if it can take another.
-    async fn attend(self: Arc<Self>, socket: IdleSocket, start: Start) -> io::Result<()> {
+    async fn attend(self: Arc<Self>, socket: IdleSocket, trust: Trust, start: Start) -> io::Result<()> {
         let (socket, mut next) = (TcpStream::from_std(socket)?, Some(start));
         while let Some(start) = next {
-            if !self.answer(&socket, start).await?.keeps_alive {
+            if !self.answer(&socket, trust, start).await?.keeps_alive {
                 return Ok(());
             }
             next = Start::left_over(&socket);
         }
-        let _ = self.to_lobby.send(socket.into_std()?);
+        let _ = self.to_lobby.send((socket.into_std()?, trust));
         Ok(())
     }
 
-    async fn answer(&self, socket: &TcpStream, start: Start) -> io::Result<Manners> {
-        let received = self.receive(socket, start).await;
+    async fn answer(&self, socket: &TcpStream, trust: Trust, start: Start) -> io::Result<Manners> {
+        let received = self.receive(socket, trust, start).await;
         let is_refused = received.is_err();
         let (response, manners) = match received {
             Ok(Received { request, manners, turn: _turn }) => {
@@ -150,7 +174,7 @@ impl Server {
             Err(Failure::Refused(error)) => (error.into_response(), Manners::LAST),
             Err(Failure::Disconnected(error)) => return Err(error),
         };
-        let mut client = Client::new(socket, &self.downloads);
+        let mut client = Client::new(socket, trust, &self.downloads);
         send::respond(&mut client, &self.spooler, response, manners).await?;
         if is_refused {
             client.hear_out().await?;

@@ -4,17 +4,18 @@ use std::io::{self, ErrorKind};
 
 use axum::body::Body;
 use axum::http::Request;
-use httparse::{EMPTY_HEADER, Status};
+use httparse::Status;
 use tokio::net::TcpStream;
 
+use super::chunks::{self, Parsed};
 use super::head::{self, Framing, Malformed, Manners};
 use super::socket::{self, Client, PEEK_BYTES};
 use super::spool::Spool;
-use super::{Server, Turn};
+use super::{Server, Turn, kind};
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
+use crate::places::Trust;
 
-const TRAILERS_MAX: usize = 16;
 /// The longest line before a chunk, and the longest trailers.
 const SYNTAX_BYTES_MAX: usize = 1 << 10;
 const SYNTAX_PEEK_BYTES: usize = 256;
@@ -76,8 +77,8 @@ impl Start {
 
 impl Server {
     /// Takes the request that begins with `start`.
-    pub(super) async fn receive(&self, socket: &TcpStream, start: Start) -> Result<Received, Failure> {
-        let mut client = Client::new(socket, &self.uploads);
+    pub(super) async fn receive(&self, socket: &TcpStream, trust: Trust, start: Start) -> Result<Received, Failure> {
+        let mut client = Client::new(socket, trust, &self.uploads);
         match start {
             Start::Whole(framing, turn) => {
                 let head_bytes = framing.head_bytes as usize;
@@ -130,7 +131,7 @@ impl Server {
         if framing.body_bytes.is_none() {
             copy_chunks(&mut client, &mut spool).await?;
         }
-        let turns = if framing.has_body() { &self.writes } else { &self.reads };
+        let turns = &self.turns[kind(client.trust, framing)];
         let turn = client.wait(async { turns.clone().acquire_owned().await.map_err(io::Error::other) }).await?;
         let head = spool.take(head_bytes).map_err(cannot_spool)?;
         Ok(Received { request: head::request(&head, Body::new(spool))?, manners: framing.manners, turn })
@@ -144,30 +145,18 @@ async fn copy(client: &mut Client<'_>, count: usize, spool: &mut Spool) -> Resul
 async fn copy_chunks(client: &mut Client<'_>, spool: &mut Spool) -> Result<(), Failure> {
     let mut room_bytes = BODY_BYTES_MAX as u64;
     loop {
-        let chunk_bytes = consume(client, |bytes| httparse::parse_chunk_size(bytes).ok()).await?;
+        let chunk_bytes = consume(client, chunks::size_line).await?;
         room_bytes = room_bytes.checked_sub(chunk_bytes).ok_or(Malformed::BodyTooLarge)?;
         copy(client, chunk_bytes as usize, spool).await?;
-        // The last chunk may have trailers before its empty line.
-        let trailers_max = if chunk_bytes == 0 { TRAILERS_MAX } else { 0 };
-        consume(client, |bytes| {
-            match httparse::parse_headers(bytes, &mut [EMPTY_HEADER; TRAILERS_MAX][..trailers_max]) {
-                Ok(Status::Complete((count, _))) => Some(Status::Complete((count, ()))),
-                Ok(Status::Partial) => Some(Status::Partial),
-                Err(_) => None,
-            }
-        })
-        .await?;
+        consume(client, |bytes| chunks::ending(bytes, chunk_bytes == 0)).await?;
         if chunk_bytes == 0 {
             return Ok(());
         }
     }
 }
 
-/// Takes one piece of syntax off the socket. `parse` gives its length and its meaning, or `None` if it is wrong.
-async fn consume<T>(
-    client: &mut Client<'_>,
-    parse: impl Fn(&[u8]) -> Option<Status<(usize, T)>>,
-) -> Result<T, Failure> {
+/// Takes one piece of syntax off the socket.
+async fn consume<T>(client: &mut Client<'_>, parse: impl Fn(&[u8]) -> Parsed<T>) -> Result<T, Failure> {
     let mut begun = Vec::new();
     loop {
         let taken_bytes = begun.len();
@@ -177,7 +166,7 @@ async fn consume<T>(
             Some(Status::Complete((end, meaning))) => (end, Some(meaning)),
             // It cannot wait in the kernel, which may take no more until all of a large packet has been read.
             Some(Status::Partial) if begun.len() < SYNTAX_BYTES_MAX => (begun.len(), None),
-            _ => return Err(Malformed::Syntax.into()),
+            _ => return Err(Malformed::Chunks.into()),
         };
         client.read(end - taken_bytes, |_| Ok::<_, Failure>(())).await?;
         if let Some(meaning) = meaning {

@@ -16,7 +16,7 @@ use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use super::head::{HEAD_BYTES_MAX, SMALL_BODY_BYTES_MAX};
-use crate::places::{Place, Places};
+use crate::places::{Place, Places, Trust};
 
 /// The longest small request.
 pub(super) const PEEK_BYTES: usize = HEAD_BYTES_MAX + SMALL_BODY_BYTES_MAX;
@@ -51,19 +51,20 @@ pub(super) async fn peek<T>(socket: &TcpStream, parse: impl Fn(&[u8]) -> Option<
 /// A client in the middle of a message. Every wait ends in [`ErrorKind::TimedOut`] if it loses its place.
 pub(super) struct Client<'a> {
     pub socket: &'a TcpStream,
+    pub trust: Trust,
     places: &'a Places,
     /// Taken at the first wait, so that a client who never holds anything up displaces nobody.
     place: Option<Place>,
 }
 
 impl<'a> Client<'a> {
-    pub fn new(socket: &'a TcpStream, places: &'a Places) -> Self {
-        Self { socket, places, place: None }
+    pub fn new(socket: &'a TcpStream, trust: Trust, places: &'a Places) -> Self {
+        Self { socket, trust, places, place: None }
     }
 
     /// Notes that the client has made progress.
     pub fn renew(&mut self) {
-        self.place.iter_mut().for_each(Place::renew);
+        self.place.iter_mut().for_each(|place| place.renew(self.trust));
     }
 
     /// Waits for something that the message needs.
@@ -72,7 +73,7 @@ impl<'a> Client<'a> {
         if let Some(outcome) = poll_immediate(&mut event).await {
             return outcome;
         }
-        let place = self.place.get_or_insert_with(|| self.places.take());
+        let place = self.place.get_or_insert_with(|| self.places.take_as(self.trust));
         match place.during(timeout(STALL_TIMEOUT, event)).await {
             Some(Ok(outcome)) => outcome,
             _ => Err(ErrorKind::TimedOut.into()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use axum::Router;
-use roundhouse_gateway::{Limits, guarded, serve, serve_tls};
+use roundhouse_gateway::{Limits, Names, same_origin, serve, serve_tls};
 use roundhouse_host::Disk;
 use roundhouse_keys::{Keys, Tokens};
 use roundhouse_machine::Port;
@@ -18,7 +18,8 @@ use crate::security::Security;
 pub(super) struct HttpPort {
     port: Port,
     limits: Limits,
-    tokens: Option<Tokens>,
+    tokens: Option<Arc<Tokens>>,
+    names: Names,
     /// Tokens may come without it on loopback, from a proxy that has ended TLS.
     tls: Option<Arc<ServerConfig>>,
 }
@@ -26,21 +27,22 @@ pub(super) struct HttpPort {
 impl HttpPort {
     /// Reads the keys, so that a node which cannot guard its port never starts.
     pub(super) fn new(port: Port, security: &Security, plan: &Plan, node: NodeId) -> Result<Self> {
-        let tokens = security.keys.as_ref().map(Keys::tokens).transpose()?;
+        let tokens = security.keys.as_ref().map(Keys::tokens).transpose()?.map(Arc::new);
+        let names = if security.is_local() { Names::Local(port.address().to_owned()) } else { Names::Any };
         let tls = security.keys.as_ref().map_or(Ok(None), Keys::gateway_tls)?;
         if tls.is_none() {
             security.allow_plain(&port)?;
         }
-        Ok(Self { port, limits: Limits::of(plan, node), tokens, tls })
+        Ok(Self { port, limits: Limits::of(plan, node), tokens, names, tls })
     }
 
     pub(super) async fn serve(self, mut routes: Router, disk: Arc<dyn Disk>) -> io::Result<()> {
-        if let Some(tokens) = self.tokens {
-            routes = guarded(routes, tokens);
+        if self.tokens.is_none() {
+            routes = same_origin(routes, self.names);
         }
         match self.tls {
-            Some(tls) => serve_tls(self.port.into_listener(), tls, routes, self.limits, disk).await,
-            None => serve(self.port.into_listener(), routes, self.limits, disk).await,
+            Some(tls) => serve_tls(self.port.into_listener(), tls, routes, self.tokens, self.limits, disk).await,
+            None => serve(self.port.into_listener(), routes, self.tokens, self.limits, disk).await,
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustix::net::{Shutdown, shutdown};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
@@ -15,7 +16,8 @@ use tokio::task::yield_now;
 
 use super::Front;
 use super::session::{Opened, Session};
-use crate::places::Place;
+use crate::guard::trust_after;
+use crate::places::{Place, Trust};
 use crate::server::send::send;
 use crate::server::socket::{self, Client};
 
@@ -24,15 +26,16 @@ struct Link {
     client: TcpStream,
     server: TcpStream,
     session: Session,
+    trust: Arc<Mutex<Trust>>,
     /// Held while the session has the first part of a record.
     stalled: Option<Place>,
 }
 
 /// Serves one client. After an error it gets no orderly end, and so can tell that an answer was cut off.
-pub(super) async fn carry(front: Arc<Front>, client: TcpStream) -> io::Result<()> {
+pub(super) async fn carry(front: Arc<Front>, client: TcpStream, trust: Arc<Mutex<Trust>>) -> io::Result<()> {
     let server = TcpStream::connect(front.server).await?;
     client.set_nodelay(true).and(server.set_nodelay(true))?;
-    let mut link = Link { session: Session::new(front.tls.clone())?, front, client, server, stalled: None };
+    let mut link = Link { session: Session::new(front.tls.clone())?, front, client, server, trust, stalled: None };
     loop {
         consume_budget().await;
         let news = poll_fn(|context| match link.server.poll_read_ready(context) {
@@ -46,7 +49,7 @@ pub(super) async fn carry(front: Arc<Front>, client: TcpStream) -> io::Result<()
         if !is_answer {
             Box::pin(link.pass_request()).await?;
         } else if Box::pin(link.pass_answer()).await?.is_break() {
-            return Box::pin(Client::new(&link.client, &link.front.stalled).hear_out()).await;
+            return Box::pin(link.party(&link.client).hear_out()).await;
         }
     }
 }
@@ -59,9 +62,10 @@ impl Link {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
             opened => opened?,
         };
-        self.stalled = None;
+        let trust = trust_after(*self.trust.lock(), self.front.tokens.as_deref(), &plaintext);
+        (*self.trust.lock(), self.stalled) = (trust, None);
         if self.session.has_unopened_bytes() {
-            self.stalled = Some(self.front.stalled.take());
+            self.stalled = Some(self.front.stalled.take_as(trust));
             // Lets the one who was displaced go, before others take more memory.
             yield_now().await;
         }
@@ -87,7 +91,11 @@ impl Link {
     }
 
     async fn send(&self, socket: &TcpStream, bytes: Vec<u8>) -> io::Result<()> {
-        send(&mut Client::new(socket, &self.front.stalled), &self.front.spooler, Bytes::from(bytes)).await
+        send(&mut self.party(socket), &self.front.spooler, Bytes::from(bytes)).await
+    }
+
+    fn party<'a>(&'a self, socket: &'a TcpStream) -> Client<'a> {
+        Client::new(socket, *self.trust.lock(), &self.front.stalled)
     }
 }
 

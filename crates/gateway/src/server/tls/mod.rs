@@ -18,7 +18,9 @@ use std::task::Poll;
 use axum::Router;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use roundhouse_host::Disk;
+use roundhouse_keys::Tokens;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
@@ -28,7 +30,8 @@ use tokio_rustls::rustls::ServerConfig;
 use super::spool::Spooler;
 use super::{ACCEPT_PAUSE, BACKLOG, serve, waiting_max};
 use crate::Limits;
-use crate::places::{Place, Places};
+use crate::guard::trust_after;
+use crate::places::{Place, Places, Trust};
 
 /// The client's socket, and both ends of its connection to the server.
 const DESCRIPTORS_PER_CLIENT: usize = 3;
@@ -40,6 +43,7 @@ const ACCEPTS_PER_TURN: u64 = 32;
 /// What all the clients share.
 struct Front {
     tls: Arc<ServerConfig>,
+    tokens: Option<Arc<Tokens>>,
     server: SocketAddr,
     spooler: Spooler,
     stalled: Places,
@@ -51,6 +55,7 @@ pub async fn serve_tls(
     listener: TcpListener,
     tls: Arc<ServerConfig>,
     router: Router,
+    tokens: Option<Arc<Tokens>>,
     limits: Limits,
     disk: Arc<dyn Disk>,
 ) -> io::Result<()> {
@@ -58,21 +63,24 @@ pub async fn serve_tls(
     let inner = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let front = Front {
         tls,
+        tokens: tokens.clone(),
         server: inner.local_addr()?,
         spooler: Spooler::new(disk.clone(), limits.spool_bytes),
         stalled: Places::new(limits.downloads_max),
         turns_to_read: Semaphore::new(TURNS_TO_READ),
     };
-    let clients = Places::new(limits.tls_max.min(waiting_max(limits) / DESCRIPTORS_PER_CLIENT));
+    let clients = Places::new(limits.tls_max.min(waiting_max(limits, tokens.is_some()) / DESCRIPTORS_PER_CLIENT));
     tokio::spawn(accept(listener, Arc::new(front), clients));
-    serve(inner, router, limits, disk).await
+    serve(inner, router, tokens, limits, disk).await
 }
 
 async fn accept(listener: TcpListener, front: Arc<Front>, clients: Places) {
+    let first_trust = trust_after(Trust::Anonymous, front.tokens.as_deref(), &[]);
     for count in 1.. {
         match listener.accept().await {
             Ok((client, _)) => {
-                drop(tokio::spawn(while_placed(clients.take(), link::carry(front.clone(), client).boxed())))
+                let (place, trust) = (clients.take_as(first_trust), Arc::new(Mutex::new(first_trust)));
+                tokio::spawn(while_placed(place, trust.clone(), link::carry(front.clone(), client, trust).boxed()));
             }
             Err(_out_of_descriptors) => sleep(ACCEPT_PAUSE).await,
         }
@@ -84,10 +92,15 @@ async fn accept(listener: TcpListener, front: Arc<Front>, clients: Places) {
 }
 
 /// Does `work` until the place is lost. Being woken counts as progress.
-async fn while_placed(mut place: Place, mut work: BoxFuture<'static, io::Result<()>>) {
+async fn while_placed(mut place: Place, trust: Arc<Mutex<Trust>>, mut work: BoxFuture<'static, io::Result<()>>) {
     poll_fn(|context| {
-        place.renew();
-        if place.lost().poll_unpin(context).is_ready() { Poll::Ready(()) } else { work.poll_unpin(context).map(drop) }
+        if place.lost().poll_unpin(context).is_ready() {
+            return Poll::Ready(());
+        }
+        let polled = work.poll_unpin(context).map(drop);
+        // Only now, as the work may just have seen a token.
+        place.renew(*trust.lock());
+        polled
     })
     .await;
 }
