@@ -37,7 +37,7 @@ fn output_path(dir: &Path, id: NodeId) -> PathBuf {
 }
 
 /// Waits until no one else holds the folder, and holds it until the result is dropped.
-fn lock(folder: &Path) -> io::Result<File> {
+pub fn lock(folder: &Path) -> io::Result<File> {
     let file = File::open(folder)?;
     flock(&file, FlockOperation::LockExclusive)?;
     Ok(file)

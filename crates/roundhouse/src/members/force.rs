@@ -28,8 +28,11 @@ impl ForceRecovery {
         let cluster = members.plan.cluster();
         let has_survivor = cluster.present().any(|node| members.plan.roles(node.id).log && !lost.contains(&node.id));
         ensure!(has_survivor, "at least one log must be kept");
-        let number = cluster.generation.number.checked_add(1).context("the cluster has had its last generation")?;
-        members.edit(|cluster| cluster.generation = Generation { number, lost })?;
+        let number = members.edit(|cluster| {
+            let number = cluster.generation.number.checked_add(1).context("the cluster has had its last generation")?;
+            cluster.generation = Generation { number, lost };
+            Ok(number)
+        })?;
         say!("generation {number} is in {}: stop every node, copy it to all, and start them", members.path.display());
         remark!("warning: what only the lost nodes had saved will be gone for good");
         Ok(())

@@ -38,19 +38,20 @@ impl Membership {
 
     /// Lists a new node, or finds the one that an interrupted change listed, and sees that it is started.
     pub fn enlist(&mut self, Place { address, machine }: Place, roles: Roles) -> Result<NodeEntry> {
-        let cluster = self.plan.cluster();
-        let id = cluster.nodes.iter().map(|node| node.id.next()).max().unwrap_or_default();
-        let address = address.map_or_else(|| local::members::address(cluster, id), Ok)?;
-        let listed = cluster.present().find(|node| node.address == address).cloned();
-        let node = match listed {
-            Some(node) if node.joined && node.roles == Some(roles) => node,
-            Some(node) => bail!("node {} has the address {address}", node.id),
-            None => {
-                let node = NodeConfig { machine, roles: Some(roles), joined: true, ..NodeConfig::new(id, address) };
-                self.edit(|cluster| cluster.nodes.push(node.clone()))?;
-                node
+        let node = self.edit(|cluster| {
+            let id = cluster.nodes.iter().map(|node| node.id.next()).max().unwrap_or_default();
+            let address = address.map_or_else(|| local::members::address(cluster, id), Ok)?;
+            let listed = cluster.present().find(|node| node.address == address).cloned();
+            match listed {
+                Some(node) if node.joined && node.roles == Some(roles) => Ok(node),
+                Some(node) => bail!("node {} has the address {address}", node.id),
+                None => {
+                    let node = NodeConfig { machine, roles: Some(roles), joined: true, ..NodeConfig::new(id, address) };
+                    cluster.nodes.push(node.clone());
+                    Ok(node)
+                }
             }
-        };
+        })?;
         remark!("the new node is node {}, at {}", node.id, node.address);
         match &self.dir {
             Some(dir) => local::members::start(dir, &self.plan, &node)?,
@@ -60,15 +61,22 @@ impl Membership {
     }
 
     pub fn remove(&mut self, id: NodeId) -> Result<()> {
-        self.edit(|cluster| cluster.nodes.iter_mut().for_each(|node| node.left |= node.id == id))?;
+        self.edit(|cluster| {
+            cluster.nodes.iter_mut().for_each(|node| node.left |= node.id == id);
+            Ok(())
+        })?;
         self.dir.as_deref().map_or(Ok(()), |dir| local::members::stop(dir, id))
     }
 
-    pub fn edit(&mut self, change: impl FnOnce(&mut Cluster)) -> Result<()> {
-        let mut cluster = self.plan.cluster().clone();
-        change(&mut cluster);
+    /// Applies `change` to the file as it is now, which another command may have changed since this one read it.
+    pub fn edit<T>(&mut self, change: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
+        let cannot_write = || format!("cannot write {}", self.path.display());
+        let _lock = local::lock(&self.path.with_file_name(".")).with_context(cannot_write)?;
+        let mut cluster = config::read(&self.path)?;
+        let outcome = change(&mut cluster)?;
         self.plan = Plan::new(&cluster)?;
-        local::write_json(&self.path, &cluster).with_context(|| format!("cannot write {}", self.path.display()))
+        local::write_json(&self.path, &cluster).with_context(cannot_write)?;
+        Ok(outcome)
     }
 
     /// Waits until the leader hears `nodes`, if they were started here.

@@ -199,6 +199,31 @@ fn messages_can_be_json_to_the_last_line() {
     assert!(lines.iter().any(|line| line["level"] == "ERROR") && lines.last().unwrap()["message"] == "stopped");
 }
 
+#[test]
+fn changes_of_members_that_run_at_once_all_take_effect() {
+    let dir = Dir::new();
+    dir.up("--nodes 6");
+    let start = |words| dir.command(words).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    for child in ["drain --id 4", "drain --id 5", "add", "add"].map(start) {
+        let output = child.wait_with_output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    // This starts the nodes that the configuration lists.
+    assert_eq!(Vec::from_iter(dir.up("").iter().map(|node| node["id"].as_u64().unwrap())), [0, 1, 2, 3, 6, 7]);
+}
+
+#[test]
+fn a_web_page_cannot_reach_a_cluster_on_loopback() {
+    let dir = Dir::new();
+    let address = dir.up("--nodes 1")[0]["http"].as_str().unwrap().to_owned();
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build());
+    let status = |name, value: &str| {
+        agent.post(format!("http://{address}/v1/batches")).header(name, value).send_empty().unwrap().status()
+    };
+    assert_eq!([status("Host", "evil.example"), status("Origin", "http://evil.example")], [403, 403]);
+    assert_eq!([status("Host", "localhost"), status("Origin", &format!("http://{address}"))], [200, 200]);
+}
+
 /// In the end none of the first three nodes is left, and nothing that they saved is lost.
 #[tokio::test]
 async fn every_node_can_be_replaced_while_the_graph_stays() {
