@@ -41,6 +41,7 @@
 //! let best = Ranked::from_view(&values).next().unwrap();
 //! assert!(best.vertex == 20 && (best.score - 1.0 / 3.0).abs() < 1e-12);
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod adjacency;
 mod allowance;

@@ -36,6 +36,7 @@
 //!
 //! To read the code, start at `life`, which takes a node from opening its disk (`copy`, on `store`) through `recovery`
 //! to running openraft (`raft`, `serve`, `election`).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod contacts;
 mod copy;

@@ -17,6 +17,7 @@
 //! assert_eq!(error, "line 2: the graph has no self-loops");
 //! # Ok::<(), String>(())
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod arrow;
 mod coalesce;
@@ -28,6 +29,7 @@ mod origin;
 mod places;
 mod read;
 mod routes;
+#[cfg_attr(not(test), expect(clippy::disallowed_types, reason = "it has the real sockets, and is not simulated"))]
 mod server;
 mod write;
 

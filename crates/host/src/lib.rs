@@ -25,6 +25,7 @@
 //! let reply = world.run(NodeId(1), |host| async move { host.call(NodeId(0), &Square(7), Duration::from_secs(1)).await });
 //! assert_eq!(reply, Ok(49));
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod disk;
 mod net;

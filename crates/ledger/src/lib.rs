@@ -19,6 +19,7 @@
 //! assert_eq!(ledger.apply(1, &close), Answer::Closed(Ok(Batch(1))));
 //! # Ok::<(), roundhouse_plan::PlanError>(())
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
 mod batches;

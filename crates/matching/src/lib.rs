@@ -76,6 +76,7 @@
 //! - Planting and harvesting a forest each sweep a cell's share of the graph in one step. `search::pace` makes the
 //!   updates pay for that.
 //! - No path through more than 64 pairs is flipped.
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod budget;
 mod cell;

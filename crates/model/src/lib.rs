@@ -8,6 +8,7 @@
 //! let records: Records = request.finish();
 //! assert_eq!(records.updates().collect::<Vec<_>>(), [Update::insert(12, 40)]);
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod generation;
 mod grid;

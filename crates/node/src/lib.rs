@@ -14,6 +14,7 @@
 //! assert!(routes.is_some(), "a cluster's only node serves clients");
 //! # Ok::<(), roundhouse_plan::PlanError>(())
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -12,6 +12,7 @@
 //! assert_eq!(plan.log_nodes().len(), 3);
 //! # Ok::<(), roundhouse_plan::PlanError>(())
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod budget;
 mod cluster;

@@ -19,6 +19,7 @@
 //! let closed = world.run(caller, |_| async move { log.ask_once(&CloseBatch, Duration::from_secs(5)).await });
 //! assert_eq!(closed, Ok(Ok(Batch(7))));
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 /// Declares the kind of a call and the type of its answer.
 macro_rules! call {

@@ -37,6 +37,7 @@
 //! world.run_for(Duration::from_secs(1));
 //! assert_eq!(hearing.try_recv(), Ok(member));
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod clerk;
 mod deputy;

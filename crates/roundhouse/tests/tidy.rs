@@ -7,13 +7,8 @@ use std::path::{Path, PathBuf};
 const PURE: &[&str] = &["betweenness", "ledger", "matching", "model", "plan", "rounds", "workload"];
 /// The crates that reach the outside only through a `Host` and tokio's clock, so that the simulation can run them.
 const HOSTED: &[&str] = &["consensus", "gateway", "host", "node", "protocol", "pulse", "sequencer", "store", "worker"];
-/// The parts of those that the simulation does not run.
-const REAL_ONLY: &[&str] = &["gateway/src/server"];
-
-const OUTSIDE: &[&str] =
-    &["std::fs", "std::net", "std::thread", "std::process", "std::env", "tokio::net", "tokio::fs", "SystemTime"];
-/// Their order differs from run to run.
-const UNSEEDED: &[&str] = &["RandomState", "collections::HashMap", "collections::HashSet", "thread_rng()"];
+/// Has clippy refuse what `clippy.toml` lists. The gateway's sockets *expect* that, so the lint fails if it goes blind.
+const SWITCH: &str = "#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]";
 const FILE_LINES_MAX: usize = 800;
 
 fn crates() -> &'static Path {
@@ -28,34 +23,21 @@ fn sources(path: &Path) -> Vec<PathBuf> {
     }
 }
 
-/// Where the named crates use any of `words`, outside comments and tests.
-fn uses(names: &[&str], words: &[&str]) -> Vec<String> {
-    let files = names.iter().flat_map(|name| sources(&crates().join(name).join("src")));
-    let mut found = Vec::new();
-    for file in files.filter(|file| !REAL_ONLY.iter().any(|part| file.to_string_lossy().contains(part))) {
-        let text = fs::read_to_string(&file).unwrap();
-        let code =
-            text.lines().take_while(|&line| line != "#[cfg(test)]").filter(|line| !line.trim().starts_with("//"));
-        let guilty = code.filter(|line| words.iter().any(|word| line.contains(word)));
-        found.extend(guilty.map(|line| format!("{}: {line}", file.display())));
+fn text(name: &str, file: &str) -> String {
+    fs::read_to_string(crates().join(name).join(file)).unwrap()
+}
+
+#[test]
+fn clippy_keeps_clocks_sockets_files_and_threads_out_of_the_simulated_crates() {
+    for name in [PURE, HOSTED].concat() {
+        assert!(text(name, "src/lib.rs").lines().any(|line| line == SWITCH), "{name} does not turn the lints on");
     }
-    found
 }
 
 #[test]
-fn pure_crates_have_no_clock_socket_file_or_thread() {
-    assert_eq!(uses(PURE, &[OUTSIDE, UNSEEDED, &["Instant", "tokio"]].concat()), [""; 0]);
-}
-
-#[test]
-fn hosted_crates_reach_the_outside_only_through_their_host() {
-    let clocks = ["std::time::Instant", "std::time::{Duration, Instant"];
-    assert_eq!(uses(HOSTED, &[OUTSIDE, UNSEEDED, &clocks].concat()), [""; 0]);
-}
-
-#[test]
-fn the_search_finds_what_is_there() {
-    assert!(!uses(&["machine"], OUTSIDE).is_empty());
+fn pure_crates_have_no_runtime() {
+    let has_tokio = |name: &str| text(name, "Cargo.toml").lines().any(|line| line.starts_with("tokio"));
+    assert!(has_tokio("worker") && !PURE.iter().any(|name| has_tokio(name)));
 }
 
 #[test]

@@ -23,6 +23,7 @@
 //!     troubled.reload(CellId(0));
 //! }
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod edges;
 mod lockstep;

@@ -11,6 +11,7 @@
 //! assert!(!sequencer.is_caught_up());
 //! # }
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admin;
 mod bundler;

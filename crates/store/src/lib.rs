@@ -25,6 +25,7 @@
 //! assert_eq!(results.lookup(Batch(3), load)?, Some(41));
 //! # std::io::Result::Ok(())
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod buffered;
 pub mod checkpoint;

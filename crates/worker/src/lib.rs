@@ -26,6 +26,7 @@
 //! world.run_for(Duration::from_secs(1));
 //! assert!(!worker.is_ready() && worker.pulse().running.is_empty(), "it runs nothing until it has a board");
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod ailments;
 mod cell;

@@ -17,6 +17,7 @@
 //! assert_eq!(graph.edge_count(), 20_000);
 //! assert!(pairs.iter().any(|&(left, right)| !graph.contains(left, right)));
 //! ```
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod adversarial;
 mod dice;
