@@ -27,19 +27,6 @@ fn and_while_it_goes_the_long_way_of_a_large_graph() {
     assert_pass_as(Scenario::with_long_jobs, 0..20);
 }
 
-/// Betweenness once took ten rounds for each of its 227 manual batches, and so was too late.
-#[test]
-fn a_small_route_graph_keeps_up_with_manual_batches_under_a_delay() {
-    assert_pass([304_973].into_iter());
-    assert_pass_as(Scenario::with_many_routes, [304_973].into_iter());
-}
-
-/// Its replay once went on asking, for ever, for letters that it had passed and that their sender had dropped.
-#[test]
-fn a_replay_that_overtakes_its_own_fetching_catches_up() {
-    assert_pass([303_450].into_iter());
-}
-
 #[test]
 fn one_seed_gives_one_trace() {
     let traces = |thread_count| {

@@ -300,3 +300,20 @@ fn three_nodes_publish_again_within_a_second_of_their_leaders_failure() {
     gaps_ms.sort();
     assert!(gaps_ms.iter().all(|&gap_ms| gap_ms < 1_000), "{gaps_ms:?}");
 }
+
+/// Betweenness once took ten rounds for each of them, and so fell further and further behind.
+#[test]
+fn a_small_route_graph_keeps_up_with_manual_batches_under_a_delay() {
+    let mut sim = start(Cluster { manual_batches: true, round_delay_ms: 150, ..Cluster::of_size(9) });
+    let mut newest = 0;
+    for depot in 0..60 {
+        let write = sim.draft_routes(vec![Update::insert(depot, depot + 1)]);
+        sim.resend(write);
+        let Answer::Closed(batch) = sim.ask(NodeId(0), Ask::CloseBatch) else { panic!("the batch stays open") };
+        newest = batch;
+        sim.run_for(SECOND / 2);
+    }
+    sim.run_for(2 * SECOND);
+    assert_eq!(status(sim.ask(NodeId(0), Ask::Top(When::AtLeast(newest)))), 200);
+    sim.finish().unwrap();
+}

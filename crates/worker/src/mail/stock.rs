@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::CellId;
-use roundhouse_protocol::{Letter, Sender};
+use roundhouse_protocol::{Letter, Resent, Sender};
 use roundhouse_store::Outbox;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
+use super::Inbox;
 use super::chase::Ask;
 use super::collect::ask_copy;
 use crate::handle::CopyHandle;
@@ -38,7 +39,7 @@ impl Stocks {
     /// Answers `ask` from its sender's stock, at once or when the letters come. Says whether there is such a stock.
     pub(super) fn answer(&self, handle: &CopyHandle, ask: &Ask) -> bool {
         let stock = self.0.get(&ask.from).filter(|stock| !stock.filling.is_finished());
-        stock.is_some_and(|stock| hand_over(&stock.letters, handle, ask).is_ok())
+        stock.is_some_and(|stock| hand_over(&stock.letters, &handle.inbox, ask).is_ok())
     }
 
     /// Begins a stock with the letters that `ask` is for, in place of any earlier one from that sender.
@@ -47,7 +48,17 @@ impl Stocks {
             (shared.clone(), handle.clone(), Arc::new(Outbox::new(shared.host.disk().clone())));
         let stock = letters.clone();
         let filling = tokio::spawn(async move {
-            if let Err(error) = fill(&stock, &shared, &handle, to, ask).await {
+            let bytes_max = match ask.from {
+                Sender::Relay(_) => FETCH_BYTES / 3,
+                Sender::Cell(_) => FETCH_BYTES * 2 / 3 / handle.receivers.len(),
+            };
+            let (shared, handle) = (&shared, &handle);
+            let fetch = |ask| async move {
+                let resent = ask_copy(shared, handle, to, Ask { bytes_max: bytes_max as u32, ..ask }).await;
+                shared.hold().await;
+                resent.unwrap_or_default()
+            };
+            if let Err(error) = fill(&stock, &handle.inbox, ask, fetch).await {
                 shared.ailments.note_disk_error("stocking up for a replay", &error);
             }
         });
@@ -67,28 +78,26 @@ impl Drop for Stock {
 }
 
 /// Fetches letters into `stock` until the replay has used all of them, and is close behind their sender.
-async fn fill(stock: &Outbox, shared: &Shared, handle: &CopyHandle, to: CellId, ask: Ask) -> io::Result<()> {
-    let bytes_max = match ask.from {
-        Sender::Relay(_) => FETCH_BYTES / 3,
-        Sender::Cell(_) => FETCH_BYTES * 2 / 3 / handle.receivers.len(),
-    };
-    let mut next = Ask { bytes_max: bytes_max as u32, ..ask };
+async fn fill<F>(stock: &Outbox, inbox: &Inbox, ask: Ask, fetch: impl Fn(Ask) -> F) -> io::Result<()>
+where
+    F: Future<Output = Resent>,
+{
+    let mut next = ask;
     loop {
         // Posted letters may have taken the copy further meanwhile, and the sender may have dropped the older ones.
-        next.start = next.start.max(handle.inbox.wanted());
-        let resent = ask_copy(shared, handle, to, next).await.unwrap_or_default();
-        shared.hold().await;
+        next.start = next.start.max(inbox.wanted());
+        let resent = fetch(next).await;
         let last = resent.letters.last().map(|letter| letter.stamp);
-        let is_used_up = stock.newest() < Some(handle.inbox.wanted());
-        if is_used_up && !handle.inbox.is_far_behind(ask.from) && (last.is_none() || last >= resent.newest) {
-            handle.inbox.put(ask.from, resent.newest, resent.letters, Instant::now());
+        let is_used_up = stock.newest() < Some(inbox.wanted());
+        if is_used_up && !inbox.is_far_behind(ask.from) && (last.is_none() || last >= resent.newest) {
+            inbox.put(ask.from, resent.newest, resent.letters, Instant::now());
             return Ok(());
         }
         for Letter { stamp, body, .. } in resent.letters.into_iter().filter(|it| Some(it.stamp) > stock.newest()) {
             stock.append(stamp, vec![body])?;
         }
-        if handle.inbox.is_missing(ask.from) {
-            hand_over(stock, handle, &ask)?;
+        if inbox.is_missing(ask.from) {
+            hand_over(stock, inbox, &ask)?;
         }
         match last {
             Some(last) => next.start = last.next(),
@@ -101,8 +110,32 @@ async fn fill(stock: &Outbox, shared: &Shared, handle: &CopyHandle, to: CellId, 
 }
 
 /// Puts as many of the next letters in the mailbox as `ask` has room for.
-fn hand_over(stock: &Outbox, handle: &CopyHandle, ask: &Ask) -> io::Result<()> {
-    let letters = stock.read(0, handle.inbox.wanted(), ask.bytes_max as usize)?.letters;
-    handle.inbox.put(ask.from, None, letters, Instant::now());
+fn hand_over(stock: &Outbox, inbox: &Inbox, ask: &Ask) -> io::Result<()> {
+    let letters = stock.read(0, inbox.wanted(), ask.bytes_max as usize)?.letters;
+    inbox.put(ask.from, None, letters, Instant::now());
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use roundhouse_sim_machine::SimDisk;
+
+    use super::super::mailbox::tests::{PEERS, stamp};
+    use super::*;
+
+    /// The fetching began at job 1, posted letters have since taken the copy to job 5, and the sender has dropped the rest.
+    #[tokio::test(start_paused = true)]
+    async fn a_replay_that_overtakes_its_own_fetching_gets_the_letters_that_it_wants_now() {
+        let (stock, inbox) = (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5)));
+        inbox.put(PEERS[0], Some(stamp(9)), [], Instant::now());
+        let sender = |ask: Ask| async move {
+            let letter = |after| Letter { stamp: stamp(after), checksum: 0, body: Bytes::new() };
+            let kept = (5..=9).filter(|&after| (stamp(5)..=stamp(after)).contains(&ask.start));
+            Resent { letters: kept.map(letter).collect(), newest: Some(stamp(9)) }
+        };
+        let filling = fill(&stock, &inbox, Ask { from: PEERS[0], turn: 0, start: stamp(1), bytes_max: 1000 }, sender);
+        let _goes_on = tokio::time::timeout(10 * RETRY_PAUSE, filling).await;
+        assert_eq!(stock.newest(), Some(stamp(9)));
+    }
 }
