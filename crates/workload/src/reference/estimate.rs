@@ -43,6 +43,7 @@ impl Estimate {
                 }
                 sums
             };
+            #[allow(clippy::disallowed_methods, reason = "the parts are summed as integers, so threads change nothing")]
             let parts: Vec<Vec<i64>> = std::thread::scope(|scope| {
                 let threads: Vec<_> = (0..threads).map(|first| scope.spawn(move || sum_from(first))).collect();
                 threads.into_iter().map(|thread| thread.join().expect("a search does not panic")).collect()
