@@ -21,3 +21,14 @@ Restoring the last into 12 nodes took 10.5 s. We have not tried 50M edges, nor A
 server, over HTTPS and with signatures checked. It took the place of a stand-in of our own, and needed no change to the code.
 
 The price is that a batch can be named only as far back as the newest checkpoint.
+
+## Only the graph, and room to restore it
+
+At first a backup was the checkpoints' edges and then the log's updates as they stood. An outside test broke that twice.
+
+- A backup of one edge, taken just after a mass delete, carried the million deleted ones, and did not fit a small cluster. The command now nets
+  the log against each cell's checkpoint, one cell at a time. Running the cells' own jobs would have done the same with no new logic,
+  but needs the whole grid in memory at once.
+- A full cluster's backup did not fit an equal one: 5.10M of 5.13M edges went in, and 699,000 of 720,000 routes. A request must fit at its
+  worst case, and the restore's were larger than those that had filled the source. It now halves a request that gets 507. That is not a
+  guarantee, since a graph's need also depends on the seed and on the order of its updates. So ordinary inserts leave 3% of the room.

@@ -1,8 +1,8 @@
 //! Copies both graphs out of a running cluster as of one batch, and into an empty one.
 //!
-//! A backup is what a replay would start from: the edges in the stable checkpoints, and the log's updates from there to
+//! A backup is made from what a replay would start from: the stable checkpoints, and the log's updates from there to
 //! the batch. It is taken with the calls that workers use, so a node does nothing special for it. It is kept as plain
-//! updates, so it fits a cluster of any size, seed or version, and the graphs' digests prove a restore.
+//! inserts, so it fits a cluster of any size, seed or version, and the graphs' digests prove a restore.
 //!
 //! ```no_run
 //! use roundhouse_backup::{Archive, Restore};
@@ -16,7 +16,10 @@
 
 mod archive;
 mod checkpoints;
+mod graph;
+mod net;
 mod restore;
+mod runs;
 mod tail;
 mod take;
 

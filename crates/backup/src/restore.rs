@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_client::{At, Client, Graph};
+use roundhouse_client::{At, Body, Client, Error, Graph, Producer};
+use roundhouse_protocol::RESTORE_PREFIX;
 
 use crate::{Archive, Manifest};
 
@@ -27,12 +28,13 @@ impl Restore {
             let (edges, _) = figures(client, graph, At::Latest).await?;
             ensure!(edges == 0 || self.is_repeat, "the cluster is not empty: {} has {edges} edges", graph.name());
         }
-        let (mut producer, mut at) = (client.producer(), At::Latest);
+        let name = format!("{RESTORE_PREFIX}{}", client.producer().name());
+        let (mut producer, mut at) = (client.resume_producer(&name, 1)?, At::Latest);
         for (graph, contents) in Graph::ALL.into_iter().zip(&manifest.graphs) {
             let part = async |number: u64| archive.part(graph, number).await.map(|body| (number + 1, body));
             let mut parts = stream::iter(0..contents.parts).map(part).buffered(PARTS_AHEAD);
             while let Some((count, body)) = parts.try_next().await? {
-                at = At::showing(producer.send_body(graph, body).await?);
+                at = send_in_pieces(&mut producer, graph, body.as_ref()).await?;
                 if self.closes_batches && (count % PARTS_PER_BATCH == 0 || count == contents.parts) {
                     client.close_batch().await?;
                 }
@@ -43,6 +45,20 @@ impl Restore {
         }
         Ok(manifest)
     }
+}
+
+/// Sends lines in order, and says when they show. A request must fit at its worst, so a nearly full cluster gets small ones.
+async fn send_in_pieces(producer: &mut Producer, graph: Graph, csv: &[u8]) -> Result<At> {
+    let lines = Vec::from_iter(csv.split_inclusive(|&byte| byte == b'\n'));
+    let (mut unsent, mut count_max, mut at) = (&lines[..], lines.len(), At::Latest);
+    while !unsent.is_empty() {
+        let (piece, rest) = unsent.split_at(count_max.min(unsent.len()));
+        match producer.send_body(graph, Body::of_csv(piece.concat().into())).await {
+            Err(Error::Refused { status: 507, .. }) if piece.len() > 1 => count_max = piece.len() / 2,
+            sent => (unsent, at) = (rest, At::showing(sent?)),
+        }
+    }
+    Ok(at)
 }
 
 async fn figures(client: &Client, graph: Graph, at: At) -> Result<(u64, String)> {

@@ -1,15 +1,13 @@
 //! One measure's updates since its stable checkpoint, copied to this machine as fast as the log gives them.
 
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use roundhouse_host::File;
-use roundhouse_model::{Batch, MeasureId, NodeId, Records};
+use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_protocol::{Board, FeedError, FeedItem, Follow};
 use tokio::time::sleep;
 
+use crate::runs::Runs;
 use crate::{Missed, Source};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -19,9 +17,7 @@ pub(crate) struct Tail<'a> {
     source: &'a Source,
     log_nodes: Vec<NodeId>,
     call: Follow,
-    file: Arc<dyn File>,
-    /// Where each run of updates lies in the file.
-    runs: Vec<Range<u64>>,
+    runs: Runs,
     /// The checkpoint's batch and then each job's, with how many runs there were at its end.
     jobs: Vec<(Batch, usize)>,
 }
@@ -34,8 +30,7 @@ impl<'a> Tail<'a> {
             source,
             log_nodes: board.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect(),
             call: Follow { measure, lanes, after: stable.closed_at, pipe: None },
-            file: source.host.disk().scratch()?,
-            runs: Vec::new(),
+            runs: Runs::new(&**source.host.disk())?,
             jobs: vec![(stable.batch, 0)],
         })
     }
@@ -64,16 +59,14 @@ impl<'a> Tail<'a> {
     /// The updates through `batch`, which must have been reached.
     ///
     /// A measure that skipped it cannot tell where it ended. That does not matter if the job around it had no updates.
-    pub fn through(&self, batch: Batch) -> Result<impl Iterator<Item = Result<Records>>> {
+    pub fn through(&self, batch: Batch) -> Result<Runs> {
         let place = self.place_of(batch);
         let (job, run_count) = self.jobs[place];
         let is_exact = job == batch || self.jobs[place - 1].1 == run_count;
         ensure!(is_exact, "a measure skipped batch {batch}; the next one that it has is {job}");
-        Ok(self.runs[..run_count].iter().map(|run| {
-            let mut bytes = vec![0; (run.end - run.start) as usize];
-            self.file.read_at(run.start, &mut bytes)?;
-            Ok(postcard::from_bytes(&bytes)?)
-        }))
+        let mut runs = self.runs.clone();
+        runs.places.truncate(run_count);
+        Ok(runs)
     }
 
     fn place_of(&self, batch: Batch) -> usize {
@@ -82,13 +75,9 @@ impl<'a> Tail<'a> {
 
     fn keep(&mut self, item: FeedItem) -> Result<()> {
         match item {
-            FeedItem::Close(job) => self.jobs.push((job.batch, self.runs.len())),
+            FeedItem::Close(job) => self.jobs.push((job.batch, self.runs.places.len())),
             FeedItem::Weigh(_) => {}
-            FeedItem::Updates(records) => {
-                let start = self.file.len_bytes()?;
-                self.file.append(&postcard::to_stdvec(&records)?)?;
-                self.runs.push(start..self.file.len_bytes()?);
-            }
+            FeedItem::Updates(records) => self.runs.push(&records)?,
         }
         Ok(())
     }

@@ -14,10 +14,10 @@ use roundhouse_host::Host;
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{GetStatus, Heartbeats, LogClient, Newest};
 use roundhouse_rounds::Measure;
-use roundhouse_store::checkpoint;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::Parts;
+use crate::graph::Makings;
 use crate::tail::Tail;
 use crate::{Archive, Contents, Manifest, Missed};
 
@@ -73,13 +73,8 @@ impl Source {
         let updates = tails.iter().map(|tail| tail.through(batch)).collect::<Result<Vec<_>>>()?;
         for (index, (checkpoints, updates)) in checkpoints.into_iter().zip(updates).enumerate() {
             let mut parts = Parts::new(archive, Graph::ALL[index]);
-            for (which, file) in checkpoints {
-                let (cell, _) = checkpoint::read(&file, which, &*self.measures[index], self.host.disk().clone())?;
-                parts.extend(cell.edges()).await?;
-            }
-            for records in updates {
-                parts.extend(records?.updates()).await?;
-            }
+            let (measure, is_undirected) = (&*self.measures[index], Graph::ALL[index] == Graph::Routes);
+            Makings { measure, is_undirected, checkpoints, updates }.write(&mut parts, self.host.disk()).await?;
             graphs[index].parts = parts.finish().await?;
         }
         let manifest = Manifest::new(batch, graphs);

@@ -61,6 +61,9 @@ impl Request {
     }
 }
 
+/// A producer whose name begins so is restoring a backup, and may use the room that is kept for that.
+pub const RESTORE_PREFIX: &str = "restore.";
+
 /// Which of a producer's requests this is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Producer {

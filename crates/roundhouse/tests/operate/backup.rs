@@ -3,11 +3,13 @@
 //! Backups to S3 are tested in `python/tests/test_backups.py`, as pip brings a server for it.
 
 use std::fs;
+use std::io::BufRead;
 use std::process::Output;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use roundhouse_client::{At, Batch, Client, Graph, Op, Update};
+use roundhouse_backup::Archive;
+use roundhouse_client::{At, Batch, Client, Error, Graph, Op, Update};
 use roundhouse_model::mix;
 use serde_json::Value;
 
@@ -132,4 +134,33 @@ async fn a_named_batch_is_restored_and_another_format_is_refused() {
     }
     succeeded(target.run(&format!("restore {place}/past")));
     assert_eq!(digests(&restored, At::Latest).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_full_cluster_restores_into_its_equal_and_an_emptied_one_keeps_nothing_deleted() {
+    let (source, target, folder) = (Dir::new(), Dir::new(), tempfile::tempdir().unwrap());
+    let (writer, place) = (client(&source.up("--nodes 1 --memory 32MiB --seed 1")), folder.path().display());
+    let (mut producer, mut count) = (writer.producer(), 0);
+    for size in [5_000, 300, 20] {
+        let edges = |first| Vec::from_iter((first..first + size).map(|at| Update::insert(at / 20, mix(at) % 5_000)));
+        loop {
+            match producer.send(Graph::Compat, &edges(count)).await {
+                Ok(_) => count += size,
+                Err(Error::Refused { status: 507, .. }) => break,
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+    writer.matching(At::AtLeast(writer.close_batch().await.unwrap())).await.unwrap();
+    succeeded(source.run(&format!("backup {place}/full")));
+    target.up("--nodes 1 --memory 32MiB --seed 2");
+    succeeded(target.run(&format!("restore {place}/full")));
+
+    let all_but_one = Vec::from_iter((1..5_000).map(|right| Update::on_vertex(Op::DeleteRight, right)));
+    let deleted = producer.send(Graph::Compat, &all_but_one).await.unwrap();
+    let edges = writer.matching(At::showing(deleted)).await.unwrap().edges;
+    succeeded(source.run(&format!("backup {place}/emptied")));
+    let archive = Archive::at(&format!("{place}/emptied")).unwrap();
+    assert!(archive.part(Graph::Compat, 1).await.is_err());
+    assert_eq!(archive.part(Graph::Compat, 0).await.unwrap().as_ref().lines().count() as u64, edges);
 }

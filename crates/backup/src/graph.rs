@@ -1,0 +1,51 @@
+//! From one measure's checkpoints and the log after them to its graph, with one cell in memory at a time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::Result;
+use roundhouse_host::Disk;
+use roundhouse_model::LaneSet;
+use roundhouse_rounds::Measure;
+use roundhouse_store::checkpoint;
+
+use crate::archive::Parts;
+use crate::checkpoints::Copied;
+use crate::net::Net;
+use crate::runs::Runs;
+
+/// All that a graph is made from.
+pub(crate) struct Makings<'a> {
+    pub measure: &'a dyn Measure,
+    pub is_undirected: bool,
+    /// In the order of the cells, or none.
+    pub checkpoints: Vec<Copied>,
+    pub updates: Runs,
+}
+
+impl Makings<'_> {
+    /// Writes each edge and each capacity once.
+    pub async fn write(self, parts: &mut Parts<'_>, disk: &Arc<dyn Disk>) -> Result<()> {
+        let (grid, mut heard_lanes) = (self.measure.setup().grid, BTreeSet::new());
+        // Sorting the updates by diagonal first, as the relays do, reads each of them 2√N times and not N times.
+        for diagonal in 0..grid.diagonal_count() {
+            let lanes = grid.cells_on(diagonal).flat_map(|cell| self.measure.lanes_of(cell)).collect();
+            let updates = self.updates.only(&lanes, &**disk)?;
+            for cell in grid.cells_on(diagonal) {
+                let (lanes, mut net) = (LaneSet::from_iter(self.measure.lanes_of(cell)), Net::new(self.is_undirected));
+                for records in updates.iter() {
+                    records?.iter().filter(|it| lanes.contains(it.lane)).for_each(|it| net.apply(it.update));
+                }
+                if let Some((which, file)) = self.checkpoints.get(cell.index()) {
+                    let (saved, _) = checkpoint::read(file, *which, self.measure, disk.clone())?;
+                    parts.extend(saved.edges().filter(|update| net.spares(update))).await?;
+                }
+                // A whole column hears of a capacity.
+                let capacities = net.capacities().filter(|update| !heard_lanes.contains(&self.measure.lane(update)));
+                parts.extend(net.inserts().chain(capacities)).await?;
+                heard_lanes.extend(self.measure.lanes_of(cell));
+            }
+        }
+        Ok(())
+    }
+}
