@@ -62,8 +62,7 @@ impl Draft {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, self.out);
         self.results.save(&mut out)?;
         out.write_all(&history_start.to_le_bytes())?;
-        let Summing { out: FileWriter(file), sum, .. } = out.into_inner()?;
-        file.append(&sum.finalize().to_le_bytes()).map(|()| file)
+        out.into_inner()?.seal()
     }
 }
 
@@ -99,7 +98,7 @@ pub fn read(
     Ok((measure.load_cell(which.cell, &mut stretch(file, start..history_start))?, history))
 }
 
-fn label(which: Holding) -> String {
+pub(crate) fn label(which: Holding) -> String {
     format!("{FORMAT} {}\n", name(which))
 }
 
@@ -107,15 +106,23 @@ fn stretch(file: &Arc<dyn File>, unread: Range<u64>) -> impl Read + use<> {
     BufReader::with_capacity(BUFFER_BYTES, FileReader { file: file.clone(), unread })
 }
 
-struct Summing<W> {
+pub(crate) struct Summing<W> {
     out: W,
     sum: crc32fast::Hasher,
     len_bytes: u64,
 }
 
 impl<W> Summing<W> {
-    fn new(out: W) -> Self {
+    pub(crate) fn new(out: W) -> Self {
         Self { out, sum: crc32fast::Hasher::new(), len_bytes: 0 }
+    }
+}
+
+impl Summing<FileWriter> {
+    /// Ends the file with its checksum.
+    pub(crate) fn seal(self) -> io::Result<Arc<dyn File>> {
+        let Self { out: FileWriter(file), sum, .. } = self;
+        file.append(&sum.finalize().to_le_bytes()).map(|()| file)
     }
 }
 

@@ -3,8 +3,9 @@
 //! - The [`Outbox`] has the letters that the cell sent since the stable checkpoint, so that a peer can replay alone.
 //! - The [`History`] has the cell's view at every readable batch.
 //! - A [`checkpoint`] has the cell and its history between two jobs.
+//! - An [`export`] has the same, split up for the cells of another grid.
 //!
-//! The first two are never synced and do not outlive the process, because a replay makes them again. All three check
+//! The first two are never synced and do not outlive the process, because a replay makes them again. All of them check
 //! what they read back, and give an error in place of a wrong byte.
 //!
 //! ```
@@ -29,6 +30,7 @@
 
 mod buffered;
 pub mod checkpoint;
+pub mod export;
 mod history;
 mod outbox;
 

@@ -5,6 +5,7 @@
 //! small runs. Merging also forgets what lies before the horizon. Runs never change, so readers need no lock.
 
 mod block;
+mod handover;
 mod merge;
 mod results;
 mod run;
@@ -17,6 +18,7 @@ use roundhouse_host::Disk;
 use roundhouse_model::Batch;
 use roundhouse_rounds::{Change, View};
 
+pub(crate) use handover::PackedVersions;
 use merge::condense;
 pub use results::Results;
 use run::Run;
@@ -86,11 +88,17 @@ impl History {
         }
         // Stable, because a key's changes must stay in order.
         changes.sort_by_key(|change| change.key);
-        let Results { runs, horizon, .. } = &mut self.results;
-        let mut versions = changes.into_iter().map(|change| Version { batch: self.job, change });
-        runs.push(Arc::new(Run::write(&*self.disk, |push| versions.try_for_each(|version| push(&version)))?));
+        // A job that runs a batch again must not change what readers have seen of it.
+        let batch = self.job.max(self.results.through.next());
+        let mut versions = changes.into_iter().map(|change| Version { batch, change });
+        let run = Run::write(&*self.disk, |push| versions.try_for_each(|version| push(&version)))?;
         drop(versions);
+        self.add_run(run)
+    }
 
+    fn add_run(&mut self, run: Run) -> io::Result<()> {
+        let Results { runs, horizon, .. } = &mut self.results;
+        runs.push(Arc::new(run));
         let (mut first, mut merged_bytes) = (runs.len() - 1, runs[runs.len() - 1].len_bytes());
         while first > 0 && runs[first - 1].len_bytes() <= merged_bytes + merged_bytes / 4 {
             first -= 1;

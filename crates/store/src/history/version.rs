@@ -10,9 +10,9 @@ const HEAD_BYTES: usize = 4;
 const ABSENT: u8 = 15;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Version {
+pub(crate) struct Version {
     pub(super) batch: Batch,
-    pub(super) change: Change,
+    pub(crate) change: Change,
 }
 
 impl Version {

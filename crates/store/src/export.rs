@@ -1,0 +1,165 @@
+//! A cell's contents, split up for the cells of another grid.
+//!
+//! An export is named, labelled and checksummed like a [checkpoint](crate::checkpoint), so it is kept, copied and checked
+//! as one. In between it has *stripes*, each with a *slice* for every new cell. So it is written in one pass and in little
+//! memory, and one new cell's slices are read without touching the others'. Every replica of a cell writes the same bytes.
+//!
+//! A stripe is the length and the checksum of its head, the head, and the slices. The head lists their lengths and
+//! checksums. An empty head ends the file.
+
+use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roundhouse_host::{File, FileWriter};
+use roundhouse_model::{CellId, Lane, Records, RecordsBuilder, Update};
+use roundhouse_protocol::{ExportPart, Holding};
+use roundhouse_rounds::{Cell, Measure};
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::{Summing, label};
+use crate::history::PackedVersions;
+use crate::{History, damaged};
+
+/// A stripe ends once its slices have this much together, and so does a part.
+const STRIPE_BYTES: usize = 112 << 10;
+/// Nothing longer is read, so that a damaged length cannot take a node past its cap.
+const READ_BYTES_MAX: u32 = 1 << 20;
+/// A part also ends after this many stripes, so that a cell with little in them does not hold up other readers.
+const STRIPES_PER_PART_MAX: usize = 1024;
+const PREFIX_BYTES: u64 = 8;
+const UPDATES_PER_APPLY: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+struct Slice {
+    records: Records,
+    versions: PackedVersions,
+}
+
+/// The length of some bytes, and their CRC-32.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Extent(u32, u32);
+
+struct Splitter {
+    out: BufWriter<Summing<FileWriter>>,
+    slices: Vec<(RecordsBuilder, PackedVersions)>,
+    pending_bytes: usize,
+}
+
+/// Writes `cell` and its `history` to an empty file, for the cells of `successor`. The file is not synced.
+pub fn write(
+    file: Arc<dyn File>,
+    which: Holding,
+    cell: &dyn Cell,
+    history: &History,
+    successor: &dyn Measure,
+) -> io::Result<Arc<dyn File>> {
+    let grid = successor.setup().grid;
+    let mut audiences: Vec<Vec<CellId>> = Vec::new();
+    for (to, Lane(lane)) in grid.cells().flat_map(|to| successor.lanes_of(to).into_iter().map(move |lane| (to, lane))) {
+        audiences.resize(audiences.len().max(usize::from(lane) + 1), Vec::new());
+        audiences[usize::from(lane)].push(to);
+    }
+    let out = BufWriter::with_capacity(STRIPE_BYTES, Summing::new(FileWriter(file)));
+    let mut splitter = Splitter { out, slices: grid.cells().map(|_| Default::default()).collect(), pending_bytes: 0 };
+    splitter.out.write_all(label(which).as_bytes())?;
+    history.hand_over(|version| splitter.add(successor.home_of(version.change.key), |slice| slice.1.push(version)))?;
+    for update in cell.edges().chain(cell.results()) {
+        let lane = successor.lane(&update);
+        for &to in &audiences[usize::from(lane.0)] {
+            splitter.add(to, |slice| slice.0.push(lane, update))?;
+        }
+    }
+    splitter.end_stripe()?;
+    splitter.write_head(&[])?;
+    splitter.out.into_inner()?.seal()
+}
+
+/// The next slices for the cell `to`: from the stripe at the offset `start`, or from the first if that is 0.
+pub fn read_part(file: &dyn File, which: Holding, to: CellId, start: u64) -> io::Result<ExportPart> {
+    let mut at = start.max(label(which).len() as u64);
+    let (mut slices, mut part_bytes) = (Vec::new(), 0);
+    for _ in 0..STRIPES_PER_PART_MAX {
+        let mut prefix = [[0; 4]; 2];
+        file.read_at(at, prefix.as_flattened_mut())?;
+        let extent = Extent(u32::from_le_bytes(prefix[0]), u32::from_le_bytes(prefix[1]));
+        let head: Vec<Extent> = decode(&extent.read(file, at + PREFIX_BYTES)?)?;
+        if head.is_empty() {
+            return Ok(ExportPart { slices, next: None });
+        }
+        let own = *head.get(to.index()).ok_or_else(|| damaged("an export"))?;
+        let len_bytes = |extents: &[Extent]| extents.iter().map(|extent| u64::from(extent.0)).sum::<u64>();
+        at += PREFIX_BYTES + u64::from(extent.0);
+        if own.0 > 0 {
+            slices.push(own.read(file, at + len_bytes(&head[..to.index()]))?);
+            part_bytes += own.0 as usize;
+        }
+        at += len_bytes(&head);
+        if part_bytes >= STRIPE_BYTES {
+            break;
+        }
+    }
+    Ok(ExportPart { slices, next: Some(at) })
+}
+
+/// Adds `part` to a new cell and its history. The parts of one export must come in order.
+pub fn import(part: &ExportPart, cell: &mut dyn Cell, history: &mut History) -> io::Result<()> {
+    let mut piece: Vec<Update> = Vec::new();
+    for slice in &part.slices {
+        let Slice { records, versions } = decode(slice)?;
+        history.take_over(&versions)?;
+        let mut updates = records.updates().peekable();
+        while updates.peek().is_some() {
+            piece.clear();
+            piece.extend(updates.by_ref().take(UPDATES_PER_APPLY));
+            cell.apply(&piece);
+        }
+    }
+    Ok(())
+}
+
+impl Splitter {
+    fn add(&mut self, to: CellId, push: impl FnOnce(&mut (RecordsBuilder, PackedVersions))) -> io::Result<()> {
+        let len_bytes = |slice: &(RecordsBuilder, PackedVersions)| slice.0.len_bytes() + slice.1.len_bytes();
+        let slice = &mut self.slices[to.index()];
+        self.pending_bytes -= len_bytes(slice);
+        push(slice);
+        self.pending_bytes += len_bytes(slice);
+        if self.pending_bytes >= STRIPE_BYTES { self.end_stripe() } else { Ok(()) }
+    }
+
+    fn end_stripe(&mut self) -> io::Result<()> {
+        let encode =
+            |(records, versions): (RecordsBuilder, PackedVersions)| match records.len_bytes() + versions.len_bytes() {
+                0 => Ok(Vec::new()),
+                _ => postcard::to_stdvec(&Slice { records: records.finish(), versions }).map_err(io::Error::other),
+            };
+        let slices = self.slices.iter_mut().map(std::mem::take).map(encode).collect::<io::Result<Vec<_>>>()?;
+        self.pending_bytes = 0;
+        self.write_head(&Vec::from_iter(slices.iter().map(|slice| Extent::of(slice))))?;
+        slices.iter().try_for_each(|slice| self.out.write_all(slice))
+    }
+
+    fn write_head(&mut self, extents: &[Extent]) -> io::Result<()> {
+        let head = postcard::to_stdvec(extents).map_err(io::Error::other)?;
+        let Extent(len, checksum) = Extent::of(&head);
+        self.out.write_all([len, checksum].map(u32::to_le_bytes).as_flattened())?;
+        self.out.write_all(&head)
+    }
+}
+
+impl Extent {
+    fn of(bytes: &[u8]) -> Self {
+        Self(bytes.len() as u32, crc32fast::hash(bytes))
+    }
+
+    fn read(self, file: &dyn File, offset: u64) -> io::Result<Bytes> {
+        let mut bytes = vec![0; self.0.min(READ_BYTES_MAX) as usize];
+        file.read_at(offset, &mut bytes)?;
+        if crc32fast::hash(&bytes) == self.1 { Ok(bytes.into()) } else { Err(damaged("an export")) }
+    }
+}
+
+fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(|_| damaged("an export"))
+}
