@@ -48,7 +48,11 @@ impl Error {
     }
 
     pub fn too_large() -> Self {
-        let message = format!("a body has at most {BODY_BYTES_MAX} bytes");
+        Self::larger_than(BODY_BYTES_MAX)
+    }
+
+    pub fn larger_than(bytes_max: usize) -> Self {
+        let message = format!("this route's body has at most {bytes_max} bytes");
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
     }
 

@@ -13,7 +13,7 @@ use roundhouse_protocol::{FromLeader, GetStatus, GetVitals, LogClient, Status, V
 use crate::coalesce::Coalesced;
 use crate::places::Places;
 use crate::read::{Backlogs, Cells, Pager, Results};
-use crate::routes::Traffic;
+use crate::routes::{Traffic, WaitingClaims};
 use crate::write::{Packer, Writer};
 use crate::{Limits, Parts, Shape};
 
@@ -30,6 +30,7 @@ pub(crate) struct Gateway {
     pub cells: Arc<Cells>,
     pub backlogs: Backlogs,
     pub writer: Writer,
+    pub claims: WaitingClaims,
     /// `None` while the leader is out of reach, as is `vitals`.
     pub status: Coalesced<Option<Status>>,
     pub vitals: Coalesced<Option<BTreeMap<NodeId, Vitals>>>,
@@ -64,6 +65,7 @@ impl Gateway {
             vitals: ask_leader(&log, GetVitals),
             backlogs: Backlogs::new(host.disk().clone(), limits.backlog_bytes, limits.fetching_bytes),
             writer: Writer::new(host, log.clone(), limits.packing_bytes),
+            claims: WaitingClaims::within(limits),
             traffic: Traffic::default(),
             plan,
             log,

@@ -47,13 +47,18 @@ async fn check(State(tokens): State<Arc<Tokens>>, request: Request, next: Next) 
     }
 }
 
+/// How the routes end that a token for writing may post to.
+const WRITES: [&str; 3] = ["/updates", "/matching/claims", "/matching/claims/import"];
+
 /// A new route that changes anything is for administrators until it is listed here.
 fn needed(method: &Method, path: &str) -> Option<Right> {
     match *method {
         // Load balancers ask for it, and it tells nothing of the data.
         Method::GET | Method::HEAD if path == "/healthz" => None,
         Method::GET | Method::HEAD => Some(Right::Read),
-        Method::POST if path.starts_with("/v1/graphs/") && path.ends_with("/updates") => Some(Right::Write),
+        Method::POST if path.starts_with("/v1/graphs/") && WRITES.iter().any(|end| path.ends_with(end)) => {
+            Some(Right::Write)
+        }
         _ => Some(Right::Admin),
     }
 }

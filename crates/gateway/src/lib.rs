@@ -47,7 +47,7 @@ use crate::gateway::Gateway;
 pub use limits::{BODY_BYTES_MAX, Limits};
 pub use origin::{Names, same_origin};
 pub use server::{serve, serve_tls};
-pub use write::{Format, Shape, op_named, parse_updates};
+pub use write::{Fields, Format, Shape, op_named, parse_updates};
 
 /// What a gateway needs from the rest of its node.
 pub struct Parts {

@@ -52,6 +52,21 @@ fn columns_are_read_in_any_order_and_only_the_needed_ones_must_be_there() {
 }
 
 #[test]
+fn capacities_and_owners_have_columns_and_numbers_may_be_strings() {
+    let body = stream([
+        ("op", Arc::new(StringArray::from(vec!["insert", "capacity", "release"]))),
+        ("src", ids(&[12, 40, 12])),
+        ("dst", Arc::new(Int64Array::from(vec![Some(40), None, Some(40)]))),
+        ("weight", Arc::new(Int32Array::from(vec![Some(950), None, None]))),
+        ("capacity", Arc::new(Int32Array::from(vec![None, Some(3), None]))),
+        ("owner", Arc::new(StringArray::from(vec![None, None, Some("18446744073709551615")]))),
+    ]);
+    let mut updates = Vec::new();
+    parse_updates(Format::Arrow, Shape::WeightedBipartite, &body, |update| updates.push(update)).unwrap();
+    assert_eq!(updates, [Update::weighted(12, 40, 950), Update::capacity(40, 3), Update::release(12, 40, u64::MAX)]);
+}
+
+#[test]
 fn what_is_wrong_is_named() {
     let whole = all_columns(false);
     for (body, named) in [

@@ -102,10 +102,19 @@ fn each_kind_of_bad_line_is_refused() {
         "delete,1",
         "delete,1,2,3",
         "op,src,dst",
+        "capacity,1",
+        "capacity,1,1000001",
+        "capacity,1,4294967297",
+        "capacity,1,2,1",
+        "release,1,2",
+        "claim,1,2,3",
+        "pair,1,2",
+        "claimed_pair,1,2,3",
     ];
     let bipartite =
         ["insert,1,2,2", "delete_vertex,1", "delete_left", "delete_left,1,2"].map(|line| (Shape::Bipartite, line));
-    let undirected = ["insert,7,7", "delete_left,1", "delete_right,1"].map(|line| (Shape::Undirected, line));
+    let undirected = ["insert,7,7", "delete_left,1", "delete_right,1", "capacity,1,2", "release,1,2,3"]
+        .map(|line| (Shape::Undirected, line));
     let cases = on_both.into_iter().flat_map(|line| [(Shape::Bipartite, line), (Shape::Undirected, line)]);
     for (shape, line) in cases.chain(bipartite).chain(undirected) {
         let error = parse(Format::Csv, shape, format!("insert,1,2,1\r\n\n{line}\ninsert,3,4")).expect_err(line);
@@ -123,6 +132,8 @@ fn each_kind_of_bad_document_is_refused() {
         r#"{"op": "insert", "src": "+1", "dst": 2}"#,
         r#"{"op": "insert", "src": 18446744073709551616, "dst": 2}"#,
         r#"{"op": "insert", "src": 1, "dst": 2, "wieght": 3}"#,
+        r#"{"op": "insert", "src": 1, "dst": 2, "capacity": 3}"#,
+        r#"{"op": "delete", "src": 1, "dst": 2, "owner": 3}"#,
         r#"{"src": 1, "dst": 2}"#,
         "7",
     ] {
@@ -160,4 +171,24 @@ fn p7_a_long_string_costs_little_wherever_it_stands() {
             assert!(heap.bytes_max < 4096, "{shape}");
         }
     }
+}
+
+#[test]
+fn a_matching_takes_weights_capacities_and_releases() {
+    let updates = [
+        Update::weighted(12, 40, u32::MAX),
+        Update::capacity(40, 0),
+        Update::capacity(41, 1_000_000),
+        Update::release(12, 40, u64::MAX),
+    ];
+    let csv = "insert,12,40,4294967295\ncapacity,40,0\ncapacity,41,1000000\nrelease,12,40,18446744073709551615";
+    let json = json!({"updates": [
+        {"op": "insert", "src": 12, "dst": 40, "weight": "4294967295"},
+        {"op": "capacity", "src": 40, "capacity": 0},
+        {"op": "capacity", "src": "41", "capacity": "1000000"},
+        {"op": "release", "src": 12, "dst": 40, "owner": "18446744073709551615"},
+    ]});
+    assert_eq!(updates.map(|update| update.to_string()).join("\n"), csv);
+    assert_eq!(parse(Format::Csv, Shape::WeightedBipartite, csv), Ok(updates.to_vec()));
+    assert_eq!(parse(Format::Json, Shape::WeightedBipartite, json.to_string()), Ok(updates.to_vec()));
 }

@@ -146,7 +146,8 @@ impl Ledger {
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
         let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);
         let mut diagonals = track.open_updates.iter().zip(&request.diagonal_updates);
-        let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > updates_max);
+        let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > updates_max)
+            || (request.job_share > 0 && track.open_share.saturating_add(request.job_share) > Request::WHOLE_JOB);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
         let can_wait = !self.is_manual || self.is_checkpointing();
         let is_long = self.log_bytes() >= self.log_bytes_max() || track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;

@@ -23,13 +23,15 @@ pub(crate) struct Track {
     pub policy: Policy,
     /// How many updates each diagonal has for the next job.
     pub open_updates: Vec<u32>,
+    /// The sum of its requests' [`Request::job_share`]s.
+    pub open_share: u32,
     /// Whether the next job has any request.
     pub has_updates: bool,
     /// The jobs that are closed and not published, oldest first.
     pub in_flight: VecDeque<InFlight>,
     /// Whether the newest result's cells had work left over.
     pub is_unfinished: bool,
-    /// Whether the last request had no inserts.
+    /// Whether the last request, claims aside, had no inserts.
     was_deleting: bool,
     /// When the newest job was closed, and the newest that had updates.
     pub closed_ms: Option<u64>,
@@ -82,6 +84,7 @@ impl Track {
         Self {
             policy,
             open_updates: vec![0; policy.grid.diagonal_count().into()],
+            open_share: 0,
             has_updates: false,
             in_flight: VecDeque::new(),
             is_unfinished: false,
@@ -151,7 +154,10 @@ impl Track {
             *open = open.saturating_add(*more);
         }
         self.has_updates = true;
-        self.was_deleting = request.reserve_bytes.is_empty();
+        self.open_share = self.open_share.saturating_add(request.job_share);
+        if request.job_share == 0 {
+            self.was_deleting = request.reserve_bytes.is_empty();
+        }
         self.opened_ms.get_or_insert(now_ms);
         self.saved_updates += u64::from(request.update_count);
         self.needs.reserve(request);
@@ -165,6 +171,7 @@ impl Track {
         self.trail.close(index, job);
         self.needs.close();
         self.open_updates.fill(0);
+        self.open_share = 0;
         self.closed_ms = Some(now_ms);
         if std::mem::take(&mut self.has_updates) {
             self.closed_updates_ms = Some(now_ms);

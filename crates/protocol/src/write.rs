@@ -29,9 +29,14 @@ pub struct Request {
     pub reserve_bytes: Vec<(CellId, u64)>,
     /// How many of the updates each diagonal of the grid is handed.
     pub diagonal_updates: Vec<u32>,
+    /// How much of [`Request::WHOLE_JOB`] it takes. This bounds work that reserves no room, such as judging claims.
+    pub job_share: u32,
 }
 
 impl Request {
+    /// What the `job_share`s of one job's requests may add up to.
+    pub const WHOLE_JOB: u32 = 1 << 30;
+
     /// A request that moves a source on, and has no updates.
     pub fn of_source(measure: MeasureId, step: SourceStep) -> Self {
         Self {
@@ -43,6 +48,7 @@ impl Request {
             has_deletes: false,
             reserve_bytes: Vec::new(),
             diagonal_updates: Vec::new(),
+            job_share: 0,
         }
     }
 

@@ -12,7 +12,7 @@ fn body_budget(body_bytes: u64) -> u64 {
 }
 
 fn parses(formats: &[Format], body: &[u8]) -> bool {
-    let ways = formats.iter().flat_map(|&format| [(format, Shape::Bipartite), (format, Shape::Undirected)]);
+    let ways = formats.iter().flat_map(|&format| [(format, Shape::WeightedBipartite), (format, Shape::Undirected)]);
     ways.filter(|&(format, shape)| parse_updates(format, shape, body, drop).is_ok()).count() > 0
 }
 

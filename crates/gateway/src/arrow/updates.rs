@@ -1,14 +1,14 @@
-//! Updates as the columns `src`, and where needed `op` (else all are inserts), `dst` and `weight`.
+//! Updates as the columns `src`, and where needed `op` (else all are inserts), `dst`, `weight`, `capacity` and `owner`.
 
 use arrow_ipc::{Endianness, Field, Message, RecordBatch, Type, root_as_message_with_opts};
 use flatbuffers::VerifierOptions;
 use roundhouse_model::{Op, Update};
 
 use super::CONTINUATION;
-use crate::Shape;
-use crate::write::{Fault, op_named};
+use crate::write::{BAD_NUMBER, Fault, decimal, op_named};
+use crate::{Fields, Shape};
 
-const NAMES: [&str; 4] = ["op", "src", "dst", "weight"];
+const NAMES: [&str; 6] = ["op", "src", "dst", "weight", "capacity", "owner"];
 const DAMAGED: Fault = "this is not a whole, sound Arrow IPC stream";
 /// About as many as the densest CSV has, so that a request is no larger in the log for being written in Arrow.
 const ROWS_MAX: usize = 100_000;
@@ -26,6 +26,9 @@ struct Column<'a> {
     offsets: &'a [u8],
     values: &'a [u8],
 }
+
+/// In the order of [`NAMES`].
+type Columns<'a> = [Option<Column<'a>>; NAMES.len()];
 
 pub(crate) fn parse(shape: Shape, mut stream: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
     // A sound row takes eight bytes at least. Columns that overlap must not make a small body into a large request.
@@ -67,20 +70,19 @@ fn next_message<'a>(stream: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u
 /// A field's place in [`NAMES`], and its kind.
 fn describe(field: Field) -> Result<(usize, Kind), Fault> {
     let place = NAMES.iter().position(|&name| field.name() == Some(name));
-    let place = place.ok_or("the columns are op, src, dst and weight")?;
+    let place = place.ok_or("the columns are op, src, dst, weight, capacity and owner")?;
     let kind = match (NAMES[place], field.type_type(), field.type_as_int()) {
         _ if field.dictionary().is_some() => None,
-        ("op", Type::Utf8, _) => Some(Kind::Text { offset_width: 4 }),
-        ("op", Type::LargeUtf8, _) => Some(Kind::Text { offset_width: 8 }),
+        (_, Type::Utf8, _) => Some(Kind::Text { offset_width: 4 }),
+        (_, Type::LargeUtf8, _) => Some(Kind::Text { offset_width: 8 }),
         ("op", ..) | (.., None) => None,
         (.., Some(int)) => matches!(int.bitWidth(), 32 | 64)
             .then(|| Kind::Integer { width: int.bitWidth() as usize / 8, is_signed: int.is_signed() }),
     };
-    Ok((place, kind.ok_or("op is a string or a large string, and the other columns are integers of 32 or 64 bits")?))
+    Ok((place, kind.ok_or("a column has strings or large strings or, unless it is op, integers of 32 or 64 bits")?))
 }
 
-/// A batch's columns, in the order of [`NAMES`].
-fn columns<'a>(fields: &[(usize, Kind)], batch: RecordBatch, body: &'a [u8]) -> Result<[Option<Column<'a>>; 4], Fault> {
+fn columns<'a>(fields: &[(usize, Kind)], batch: RecordBatch, body: &'a [u8]) -> Result<Columns<'a>, Fault> {
     if batch.compression().is_some() {
         return Err("the stream must not be compressed");
     }
@@ -89,7 +91,7 @@ fn columns<'a>(fields: &[(usize, Kind)], batch: RecordBatch, body: &'a [u8]) -> 
         let buffer = buffers.next()?;
         body.get(usize::try_from(buffer.offset()).ok()?..)?.get(..usize::try_from(buffer.length()).ok()?)
     };
-    let mut columns = [const { None }; 4];
+    let mut columns = [const { None }; NAMES.len()];
     for &(place, kind) in fields {
         let node = nodes.next().filter(|node| node.length() == batch.length()).ok_or(DAMAGED)?;
         let present = Some(next_buffer().ok_or(DAMAGED)?).filter(|_| node.null_count() != 0);
@@ -102,10 +104,13 @@ fn columns<'a>(fields: &[(usize, Kind)], batch: RecordBatch, body: &'a [u8]) -> 
     Ok(columns)
 }
 
-fn update(shape: Shape, [op, src, dst, weight]: &[Option<Column>; 4], row: usize) -> Result<Update, Fault> {
+fn update(shape: Shape, columns: &Columns, row: usize) -> Result<Update, Fault> {
+    let [op, src, dst, weight, capacity, owner] = columns;
     let op = op.as_ref().map_or(Ok(Op::Insert), |op| op_named(op.bytes(row)?.ok_or("op is missing")?))?;
     let number = |column: &Option<Column>| column.as_ref().map_or(Ok(None), |column| column.number(row));
-    shape.update(op, number(src)?.ok_or("src is missing")?, number(dst)?, number(weight)?)
+    let fields =
+        Fields { dst: number(dst)?, weight: number(weight)?, capacity: number(capacity)?, owner: number(owner)? };
+    shape.update_of(op, number(src)?.ok_or("src is missing")?, fields)
 }
 
 impl Column<'_> {
@@ -129,6 +134,7 @@ impl Column<'_> {
     fn number(&self, row: usize) -> Result<Option<u64>, Fault> {
         match (self.kind, self.bytes(row)?) {
             (Kind::Integer { is_signed: true, .. }, Some([.., 0x80..=0xff])) => Err("a number is negative"),
+            (Kind::Text { .. }, Some(digits)) => decimal(digits).map(Some).ok_or(BAD_NUMBER),
             (_, bytes) => Ok(bytes.and_then(|bytes| word(bytes, bytes.len(), 0))),
         }
     }

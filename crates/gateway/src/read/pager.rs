@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_model::Batch;
-use roundhouse_protocol::{PackedChanges, Scan, ScanPage};
+use roundhouse_protocol::{Lookup, PackedChanges, Scan, ScanPage};
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 use super::{Cells, Patience};
@@ -52,7 +53,16 @@ impl Pager {
     /// One page, which the caller must be rid of before it waits for anything.
     pub async fn fetch(&self, scan: Scan, patience: Patience) -> Result<ScanPage, Error> {
         let turn = timeout(TURN_TIMEOUT, self.turn(scan)).await;
-        turn.map_err(|_| Error::unavailable("this gateway has too many pages in hand"))?.fetch(patience).await
+        turn.map_err(crowded)?.fetch(patience).await
+    }
+
+    /// The same for a lookup that may have more than a few entries.
+    pub async fn look_up(&self, lookup: &Lookup, patience: Patience) -> Result<Vec<ScanPage>, Error> {
+        let entries_max = usize::from(lookup.entries_max) * lookup.starts.len();
+        // The entries, and the text that is made of them.
+        let bytes = (CALL_BYTES + 2 * entries_max * PackedChanges::allowance_bytes(Batch(1))).min(self.memory_bytes);
+        let _memory = timeout(TURN_TIMEOUT, self.memory.acquire_many(bytes as u32)).await.map_err(crowded)?;
+        self.cells.look_up(lookup, patience).await
     }
 
     /// Waits until there is memory for the largest answer to `scan`.
@@ -72,4 +82,8 @@ impl Turn<'_> {
         *usual_time = (7 * *usual_time + time) / 8;
         Ok(page)
     }
+}
+
+fn crowded(_: Elapsed) -> Error {
+    Error::unavailable("this gateway has too many pages in hand")
 }

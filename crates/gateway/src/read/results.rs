@@ -89,6 +89,13 @@ impl Results {
         catalog.back_to(batch.next()).last().filter(|_| catalog.standing(batch) != Standing::Expired).cloned()
     }
 
+    /// Waits for the first result that reflects `batch`: that of the job with its updates. `None` if that may have expired.
+    pub async fn first_from(&self, batch: Batch) -> Option<Published> {
+        let mut news = self.follower.catalog.subscribe();
+        let catalog = news.wait_for(|catalog| catalog.back_to(batch).next().is_some()).await.ok()?;
+        catalog.back_to(batch).last().filter(|_| catalog.standing(batch) != Standing::Expired).cloned()
+    }
+
     /// The result that answers a client who wants `wanted`.
     pub async fn choose(&self, wanted: Wanted) -> Result<Published, Error> {
         match wanted {

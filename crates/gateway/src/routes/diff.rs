@@ -1,17 +1,37 @@
-//! The pairs in which two results differ.
+//! The pairs, or the claims, in which two results differ.
 
-use roundhouse_matching::{Table, digest_term};
+use roundhouse_matching::{Summary, Table, digest_term};
 use roundhouse_model::Batch;
 use roundhouse_plan::MATCHING;
 use roundhouse_protocol::Published;
-use roundhouse_rounds::{Key, Measure};
+use roundhouse_rounds::{Change, Key, Measure};
 
 use super::matching::figures;
 use crate::Gateway;
 use crate::error::Error;
 use crate::read::{Pages, Patience, Span};
 
-/// Which of the two results has a pair.
+/// What is compared.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Subject {
+    /// Rows `left,right`.
+    Pairs,
+    /// Rows `left,right,owner`.
+    Claims,
+}
+
+impl Subject {
+    /// The figure of a summary to which all rows add up.
+    fn total(self, summary: Summary) -> u64 {
+        if self == Self::Pairs { summary.matching_digest } else { summary.claimed }
+    }
+
+    fn term(self, Key { id: left, second: right, .. }: Key) -> u64 {
+        if self == Self::Pairs { digest_term(left, right) } else { 1 }
+    }
+}
+
+/// Which of the two results has a row.
 #[derive(Clone, Copy)]
 pub(super) enum Only {
     Older,
@@ -20,62 +40,75 @@ pub(super) enum Only {
 
 /// The differences that are still to come.
 pub(super) struct Diff {
+    subject: Subject,
     pages: Pages,
     is_finished: bool,
-    /// What they must add to the matching's digest. Checking it means that no fault of a cell's disk, and no bug, can
-    /// end a wrong stream as if it were whole.
-    digest_owed: u64,
+    /// What they must add to the [total](Subject::total). Checking it means that no fault of a cell's disk, and no bug,
+    /// can end a wrong stream as if it were whole.
+    total_owed: u64,
 }
 
 impl Diff {
-    /// What leads from `older`, or from no pairs at all, to `newer`.
-    pub fn between(gateway: &Gateway, older: Option<&Published>, newer: &Published) -> Result<Self, Error> {
-        let before = older.map(figures).transpose()?.unwrap_or_default();
-        let digest_owed = figures(newer)?.matching_digest.wrapping_sub(before.matching_digest);
+    /// What leads from `older`, or from no rows at all, to `newer`.
+    pub fn between(
+        gateway: &Gateway,
+        subject: Subject,
+        older: Option<&Published>,
+        newer: &Published,
+    ) -> Result<Self, Error> {
+        let (before, after) = (older.map(figures).transpose()?.unwrap_or_default(), figures(newer)?);
+        let total_owed = subject.total(after).wrapping_sub(subject.total(before));
         let since = older.map_or(Batch(0), |older| older.batch);
-        let span = Span { measure: MATCHING, table: Table::PairsByLeft as u8, since, batch: newer.batch };
-        let (pager, cells) = (gateway.compat.pager.clone(), gateway.matching.setup().grid.cells());
-        Ok(Self { pages: Pages::start(pager, gateway.backlogs.clone(), span, cells), is_finished: false, digest_owed })
+        let table = if subject == Subject::Pairs { Table::PairsByLeft } else { Table::Claims };
+        let span = Span { measure: MATCHING, table: table as u8, since, batch: newer.batch };
+        let may_differ = subject == Subject::Pairs || before.claimed > 0 || after.claimed > 0;
+        let cells = gateway.matching.setup().grid.cells().filter(|_| may_differ);
+        let pages = Pages::start(gateway.compat.pager.clone(), gateway.backlogs.clone(), span, cells);
+        Ok(Self { subject, pages, is_finished: false, total_owed })
+    }
+
+    pub fn subject(&self) -> Subject {
+        self.subject
     }
 
     pub fn is_finished(&self) -> bool {
         self.is_finished
     }
 
-    /// Hands the next pairs to `sink`. After an error they must not be sent.
-    pub async fn fetch(&mut self, patience: Patience, mut sink: impl FnMut(Only, u64, u64)) -> Result<(), Error> {
-        let taken = self.pages.take(patience, |change| {
-            let Key { id: left, second: right, .. } = change.key;
-            match (change.old, change.new) {
-                (Some(_), None) => {
-                    sink(Only::Older, left, right);
-                    self.digest_owed = self.digest_owed.wrapping_add(digest_term(left, right));
-                }
-                (None, Some(_)) => {
-                    sink(Only::Newer, left, right);
-                    self.digest_owed = self.digest_owed.wrapping_sub(digest_term(left, right));
-                }
-                // The pair has stayed, with another weight.
-                _ => {}
+    /// Hands the next rows to `sink`. After an error they must not be sent.
+    pub async fn fetch(&mut self, patience: Patience, mut sink: impl FnMut(Only, &[u64])) -> Result<(), Error> {
+        let width = if self.subject == Subject::Pairs { 2 } else { 3 };
+        let taken = self.pages.take(patience, |Change { key, old, new }| {
+            // A pair that has stayed, with another weight, is the same row.
+            if self.subject == Subject::Pairs && old.is_some() && new.is_some() {
+                return;
+            }
+            if let Some(value) = old {
+                sink(Only::Older, &[key.id, key.second, value][..width]);
+                self.total_owed = self.total_owed.wrapping_add(self.subject.term(key));
+            }
+            if let Some(value) = new {
+                sink(Only::Newer, &[key.id, key.second, value][..width]);
+                self.total_owed = self.total_owed.wrapping_sub(self.subject.term(key));
             }
         });
         self.is_finished = taken.await?;
-        if self.is_finished && self.digest_owed != 0 {
-            tracing::error!("the cells' pairs do not add up to the published digest");
-            return Err(Error::unavailable("the pairs within reach do not add up to the published digest"));
+        if self.is_finished && self.total_owed != 0 {
+            tracing::error!("the cells' pairs do not add up to the published summary");
+            return Err(Error::unavailable("the pairs within reach do not add up to the published summary"));
         }
         Ok(())
     }
 
-    /// The next pairs as lines `left,right`, each after the first mark if it is the older result's, else the second.
+    /// The next rows as lines, each after the first mark if it is the older result's, else the second.
     pub async fn fetch_lines(&mut self, patience: Patience, marks: [&str; 2]) -> Result<Vec<u8>, Error> {
         let (mut text, mut digits) = (Vec::new(), itoa::Buffer::new());
-        let push_line = |only, left, right| {
+        let push_line = |only, row: &[u64]| {
             text.extend_from_slice(marks[only as usize].as_bytes());
-            text.extend_from_slice(digits.format(left).as_bytes());
-            text.push(b',');
-            text.extend_from_slice(digits.format(right).as_bytes());
-            text.push(b'\n');
+            for (place, &number) in row.iter().enumerate() {
+                text.extend_from_slice(digits.format(number).as_bytes());
+                text.push(if place + 1 < row.len() { b',' } else { b'\n' });
+            }
         };
         self.fetch(patience, push_line).await.map(|()| text)
     }

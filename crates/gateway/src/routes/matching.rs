@@ -6,14 +6,13 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use futures::future::{Either, select};
-use roundhouse_matching::{Side, Summary, Table};
-use roundhouse_plan::MATCHING;
-use roundhouse_protocol::{Holding, Lookup, Published};
-use roundhouse_rounds::Key;
+use roundhouse_matching::{Side, Summary};
+use roundhouse_protocol::Published;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::extract::{ReadErrors, Segment, Which};
+use super::partners::{LeftVertex, RightVertex, pair_in};
 use super::{Shared, hex, labelled};
 use crate::Gateway;
 use crate::error::Error;
@@ -30,7 +29,11 @@ pub(super) struct MatchingSummary {
     batch: u64,
     /// How many pairs the matching has.
     size: u64,
-    /// No matching of that graph is larger. It is proved, and at most (2+ε) × `size`.
+    /// Their total weight, which is `size` in a graph without weights.
+    weight: u64,
+    /// How many of them are claimed.
+    claimed: u64,
+    /// No matching of that graph that keeps the claimed pairs weighs more. It is proved, and at most (2+ε) × `weight`.
     upper_bound: u64,
     /// How many edges the graph has.
     edges: u64,
@@ -44,11 +47,13 @@ pub(super) struct MatchingSummary {
 
 impl MatchingSummary {
     pub fn of(result: &Published) -> Result<Self, Error> {
-        let Summary { size, upper_bound, edges, graph_digest, matching_digest, .. } = figures(result)?;
+        let Summary { size, weight, claimed, upper_bound, edges, graph_digest, matching_digest, .. } = figures(result)?;
         let (graph_digest, matching_digest) = (hex(graph_digest), hex(matching_digest));
         Ok(Self {
             batch: result.batch.0,
             size,
+            weight,
+            claimed,
             upper_bound,
             edges,
             graph_digest,
@@ -72,30 +77,19 @@ pub(super) async fn summary(State(gateway): Shared, wanted: Wanted) -> Result<Re
     Ok(labelled(result.batch, Json(MatchingSummary::of(&result)?)))
 }
 
-/// A vertex and its mate.
-#[derive(Serialize, ToSchema)]
-struct Pair {
-    /// The batch of the matching.
-    batch: u64,
-    /// `null` if the right vertex is unmatched.
-    left: Option<u64>,
-    /// `null` if the left vertex is unmatched.
-    right: Option<u64>,
-}
-
 /// The mate of a left vertex, such as a load.
 #[utoipa::path(
     get, path = "/v1/graphs/compat/matching/left/{id}", tag = "matching", params(("id" = u64, Path), Which),
-    responses((status = 200, description = "The pair.", body = Pair), ReadErrors),
+    responses((status = 200, description = "The pair.", body = LeftVertex), ReadErrors),
 )]
 pub(super) async fn left(State(gateway): Shared, Segment(id): Segment, wanted: Wanted) -> Result<Response, Error> {
     pair(&gateway, Side::Left, &id, wanted).await
 }
 
-/// The mate of a right vertex, such as a carrier.
+/// The partners of a right vertex, such as a carrier.
 #[utoipa::path(
     get, path = "/v1/graphs/compat/matching/right/{id}", tag = "matching", params(("id" = u64, Path), Which),
-    responses((status = 200, description = "The pair.", body = Pair), ReadErrors),
+    responses((status = 200, description = "The pair.", body = RightVertex), ReadErrors),
 )]
 pub(super) async fn right(State(gateway): Shared, Segment(id): Segment, wanted: Wanted) -> Result<Response, Error> {
     pair(&gateway, Side::Right, &id, wanted).await
@@ -107,17 +101,18 @@ async fn pair(gateway: &Gateway, side: Side, id: &str, wanted: Wanted) -> Result
     match wanted {
         Wanted::Newest => newest_pair(gateway, side, id).await,
         Wanted::Exactly(batch) => {
-            let answer = pair_in(gateway, &results.choose(wanted).await?, side, id, Patience::USUAL).await;
+            let answer =
+                pair_in(gateway, &gateway.compat, &results.choose(wanted).await?, (side, id), Patience::USUAL).await;
             answer.map_err(|error| results.explain(batch, error))
         }
         Wanted::AtLeast(oldest, _) => {
             let result = results.choose(wanted).await?;
-            let mut answer = pair_in(gateway, &result, side, id, Patience::USUAL).await;
+            let mut answer = pair_in(gateway, &gateway.compat, &result, (side, id), Patience::USUAL).await;
             if answer.is_err() {
                 // In a partition, the copies within reach may have stopped just short of the newest result.
                 let mut older = results.before(result.batch, oldest, SECOND_CHOICES_MAX).into_iter();
                 while let Some(older) = older.next().filter(|_| answer.is_err()) {
-                    answer = pair_in(gateway, &older, side, id, Patience::BRIEF).await;
+                    answer = pair_in(gateway, &gateway.compat, &older, (side, id), Patience::BRIEF).await;
                 }
             }
             answer
@@ -128,7 +123,7 @@ async fn pair(gateway: &Gateway, side: Side, id: &str, wanted: Wanted) -> Result
 /// Asks the cell while the leader is asked: the result at hand nearly always turns out to be the newest.
 async fn newest_pair(gateway: &Gateway, side: Side, id: u64) -> Result<Response, Error> {
     let results = &gateway.compat.results;
-    let ask = async |result| pair_in(gateway, &result, side, id, Patience::USUAL).await;
+    let ask = async |result| pair_in(gateway, &gateway.compat, &result, (side, id), Patience::USUAL).await;
     let Some(guess) = results.at_hand() else { return ask(results.choose(Wanted::Newest).await?).await };
     let guessed_batch = guess.batch;
     let (choosing, guessing) = (pin!(results.choose(Wanted::Newest)), pin!(ask(guess)));
@@ -137,26 +132,4 @@ async fn newest_pair(gateway: &Gateway, side: Side, id: u64) -> Result<Response,
         Either::Right((answer, choosing)) => (choosing.await?, Either::Right(std::future::ready(answer))),
     };
     if result.batch == guessed_batch { guessing.await } else { ask(result).await }
-}
-
-async fn pair_in(
-    gateway: &Gateway,
-    result: &Published,
-    side: Side,
-    id: u64,
-    patience: Patience,
-) -> Result<Response, Error> {
-    let view = Holding { measure: MATCHING, cell: gateway.matching.home(side, id), batch: result.batch };
-    let table = if side == Side::Left { Table::PairsByLeft } else { Table::PairsByRight };
-    let (mut mate, mut next) = (None, (figures(result)?.size > 0).then_some(Key::first(table as u8, id)));
-    while let (None, Some(start)) = (mate, next) {
-        let pages = gateway.cells.look_up(&Lookup { view, starts: vec![start], entries_max: 1 }, patience).await?;
-        (mate, next) = (pages[0].changes.iter().next().map(|entry| entry.key.second), pages[0].next);
-    }
-    let batch = result.batch.0;
-    let pair = match side {
-        Side::Left => Pair { batch, left: Some(id), right: mate },
-        Side::Right => Pair { batch, left: mate, right: Some(id) },
-    };
-    Ok(labelled(result.batch, Json(pair)))
 }

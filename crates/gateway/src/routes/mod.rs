@@ -1,6 +1,7 @@
 //! The routes, each with the description that `/openapi.json` is made from.
 
 mod betweenness;
+mod claims;
 mod console;
 mod diff;
 mod extract;
@@ -8,6 +9,7 @@ mod matching;
 mod metrics;
 mod nodes;
 mod operate;
+mod partners;
 mod sources;
 mod streams;
 mod subscribe;
@@ -30,6 +32,7 @@ use utoipa_axum::routes;
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 
+pub(crate) use claims::WaitingClaims;
 pub(crate) use metrics::Traffic;
 
 type Shared = axum::extract::State<Arc<Gateway>>;
@@ -52,6 +55,9 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(matching::right))
         .routes(routes!(streams::pairs))
         .routes(routes!(streams::changes))
+        .routes(routes!(claims::claim, streams::claims))
+        .routes(routes!(streams::claim_changes))
+        .routes(routes!(claims::import))
         .routes(routes!(subscribe::subscribe))
         .routes(routes!(betweenness::top))
         .routes(routes!(operate::healthz))

@@ -1,4 +1,4 @@
-//! The whole matching, and the change between two of them, as streams.
+//! The whole matching or all its claims, and the change between two batches, as streams.
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, State};
@@ -10,12 +10,12 @@ use roundhouse_model::Batch;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::diff::Diff;
+use super::diff::{Diff, Subject};
 use super::extract::{Params, ReadErrors, Which};
 use super::{Shared, labelled};
-use crate::arrow;
 use crate::error::Error;
 use crate::read::{Patience, Wanted};
+use crate::{Gateway, arrow};
 
 /// How pairs are written.
 #[derive(Clone, Copy)]
@@ -49,9 +49,25 @@ impl<S: Sync> FromRequestParts<S> for Style {
     ),
 )]
 pub(super) async fn pairs(State(gateway): Shared, wanted: Wanted, style: Style) -> Result<Response, Error> {
+    whole(&gateway, Subject::Pairs, wanted, style).await
+}
+
+/// All claims.
+#[utoipa::path(
+    get, path = "/v1/graphs/compat/matching/claims", tag = "matching", params(Which),
+    responses(
+        (status = 200, description = "Lines `left,right,owner`, in any order.", content_type = "text/csv", body = String),
+        ReadErrors,
+    ),
+)]
+pub(super) async fn claims(State(gateway): Shared, wanted: Wanted) -> Result<Response, Error> {
+    whole(&gateway, Subject::Claims, wanted, Style::Lines(["", ""])).await
+}
+
+async fn whole(gateway: &Gateway, subject: Subject, wanted: Wanted, style: Style) -> Result<Response, Error> {
     let results = &gateway.compat.results;
     let result = results.choose(wanted).await?;
-    let answer = style.respond(result.batch, Diff::between(&gateway, None, &result)?).await;
+    let answer = style.respond(result.batch, Diff::between(gateway, subject, None, &result)?).await;
     answer.map_err(|error| results.explain(result.batch, error))
 }
 
@@ -78,13 +94,36 @@ pub(super) async fn changes(
     Params(Origin { from }): Params<Origin>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
+    since(&gateway, Subject::Pairs, from, wanted).await
+}
+
+/// The claims that have ended or begun since a published batch.
+#[utoipa::path(
+    get, path = "/v1/graphs/compat/matching/claims/changes", tag = "matching", params(Origin, Which),
+    responses(
+        (
+            status = 200, description = "Lines `-,left,right,owner` and `+,left,right,owner`, in any order.",
+            content_type = "text/csv", body = String,
+        ),
+        ReadErrors,
+    ),
+)]
+pub(super) async fn claim_changes(
+    State(gateway): Shared,
+    Params(Origin { from }): Params<Origin>,
+    wanted: Wanted,
+) -> Result<Response, Error> {
+    since(&gateway, Subject::Claims, from, wanted).await
+}
+
+async fn since(gateway: &Gateway, subject: Subject, from: u64, wanted: Wanted) -> Result<Response, Error> {
     let results = &gateway.compat.results;
     // In this order, only `batch=` can give a result that is older than `from`.
     let from = results.choose(Wanted::Exactly(Batch(from))).await?;
     let to = results.choose(wanted).await?;
     let (older, newer, marks) =
         if from.batch <= to.batch { (&from, &to, ["-,", "+,"]) } else { (&to, &from, ["+,", "-,"]) };
-    let answer = Style::Lines(marks).respond(to.batch, Diff::between(&gateway, Some(older), newer)?).await;
+    let answer = Style::Lines(marks).respond(to.batch, Diff::between(gateway, subject, Some(older), newer)?).await;
     answer.map_err(|error| results.explain(older.batch, error))
 }
 
@@ -111,7 +150,7 @@ impl Style {
             return diff.fetch_lines(patience, marks).await;
         }
         let mut columns = (Vec::new(), Vec::new());
-        diff.fetch(patience, |_, left, right| columns.extend([(left, right)])).await?;
+        diff.fetch(patience, |_, pair| columns.extend([(pair[0], pair[1])])).await?;
         let mut bytes = arrow::pairs_batch(&columns.0, &columns.1);
         if diff.is_finished() {
             bytes.extend(arrow::END_OF_STREAM);

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
-use super::diff::Diff;
+use super::diff::{Diff, Subject};
 use super::extract::{Params, ReadErrors, Which};
 use super::matching::MatchingSummary;
 use super::{Shared, labelled};
@@ -36,6 +36,9 @@ const QUIET_MAX: Duration = Duration::from_secs(10);
 pub(super) struct Resume {
     /// The published batch whose matching the client has, so that it needs no snapshot. `Last-Event-ID` overrides it.
     from: Option<u64>,
+    /// Whether to be told of claims too.
+    #[serde(default)]
+    claims: bool,
 }
 
 /// Follow the matching.
@@ -43,13 +46,16 @@ pub(super) struct Resume {
 /// The events are `snapshot` (start from no pairs), `changes` (lines `-,left,right` and `+,left,right`), `batch` and
 /// `dropped`. A `batch` has that result's summary, and its number as the event's id. It says that the `changes` since
 /// the last one are complete: apply them then, removals first. A `dropped` has an error, and is the last event.
+///
+/// With `claims=true` there are also `claims` events, of lines `-,left,right,owner` for claims that have ended and
+/// `+,left,right,owner` for those that have begun. They are applied as `changes` are.
 #[utoipa::path(
     get, path = "/v1/graphs/compat/matching/subscribe", tag = "matching", params(Resume, Which),
     responses((status = 200, description = "Events.", content_type = "text/event-stream", body = String), ReadErrors),
 )]
 pub(super) async fn subscribe(
     State(gateway): Shared,
-    Params(Resume { from }): Params<Resume>,
+    Params(Resume { from, claims }): Params<Resume>,
     wanted: Wanted,
     headers: HeaderMap,
 ) -> Result<Response, Error> {
@@ -59,7 +65,8 @@ pub(super) async fn subscribe(
     let wanted = from.map_or(wanted, |from| Wanted::Exactly(Batch(from)));
     let result = gateway.compat.results.choose(wanted).await?;
     let (label, step) = (result.batch, if from.is_some() { Step::Conclude } else { Step::Snapshot });
-    let events = stream::unfold(Some(Subscriber { gateway, result, step }), |subscriber| async move {
+    let subscriber = Subscriber { gateway, wants_claims: claims, previous: None, result, step };
+    let events = stream::unfold(Some(subscriber), |subscriber| async move {
         let mut subscriber = subscriber?;
         Some(match subscriber.next().await {
             Ok(text) => (Ok::<_, Infallible>(text), Some(subscriber)),
@@ -71,6 +78,9 @@ pub(super) async fn subscribe(
 
 struct Subscriber {
     gateway: Arc<Gateway>,
+    wants_claims: bool,
+    /// The result that it had before `result`.
+    previous: Option<Published>,
     /// The result that it has, or is being sent.
     result: Published,
     step: Step,
@@ -84,20 +94,27 @@ enum Step {
 }
 
 impl Subscriber {
+    fn diff(&self, subject: Subject) -> Result<Diff, Error> {
+        Diff::between(&self.gateway, subject, self.previous.as_ref(), &self.result)
+    }
+
     /// The next text to send, which may be empty.
     async fn next(&mut self) -> Result<Vec<u8>, Error> {
         let results = &self.gateway.compat.results;
         match &mut self.step {
             Step::Snapshot => {
-                self.step = Step::Send(Diff::between(&self.gateway, None, &self.result)?);
+                self.step = Step::Send(self.diff(Subject::Pairs)?);
                 Ok(event("snapshot", None, &MatchingSummary::of(&self.result)?))
             }
             Step::Send(diff) => {
                 let lines = diff.fetch_lines(Patience::LONG, ["data: -,", "data: +,"]).await?;
+                let is_of_pairs = diff.subject() == Subject::Pairs;
                 if diff.is_finished() {
-                    self.step = Step::Conclude;
+                    let has_more = is_of_pairs && self.wants_claims;
+                    self.step = if has_more { Step::Send(self.diff(Subject::Claims)?) } else { Step::Conclude };
                 }
-                Ok(if lines.is_empty() { lines } else { [b"event: changes\n", &lines[..], b"\n"].concat() })
+                let head = if is_of_pairs { "event: changes\n" } else { "event: claims\n" };
+                Ok(if lines.is_empty() { lines } else { [head.as_bytes(), &lines, b"\n"].concat() })
             }
             Step::Conclude => {
                 self.step = Step::Wait;
@@ -108,8 +125,8 @@ impl Subscriber {
                     return Ok(b": no news\n\n".into());
                 };
                 let next = next.ok_or_else(|| Error::gone("too slow: your batch has expired, so subscribe afresh"))?;
-                self.step = Step::Send(Diff::between(&self.gateway, Some(&self.result), &next)?);
-                self.result = next;
+                self.previous = Some(std::mem::replace(&mut self.result, next));
+                self.step = Step::Send(self.diff(Subject::Pairs)?);
                 Ok(Vec::new())
             }
         }

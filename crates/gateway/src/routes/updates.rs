@@ -27,7 +27,7 @@ pub(super) struct Sender {
     /// The sender's name for itself. With `seq`, it makes retries safe.
     #[param(pattern = "^[A-Za-z0-9._-]{1,64}$")]
     producer: Option<String>,
-    /// Counts the producer's requests from 1, across both graphs.
+    /// Counts the producer's requests from 1, across all graphs and claims.
     #[param(minimum = 1)]
     seq: Option<u64>,
 }
@@ -39,7 +39,7 @@ pub(super) fn is_name(name: &str) -> bool {
 }
 
 impl Sender {
-    fn checked(self) -> Result<Option<(String, u64)>, Error> {
+    pub fn checked(self) -> Result<Option<(String, u64)>, Error> {
         match (self.producer, self.seq) {
             (None, None) => Ok(None),
             (Some(name), _) if !is_name(&name) => Err(Error::bad_request("producer is 1 to 64 of A-Za-z0-9._-")),
@@ -52,6 +52,15 @@ impl Sender {
 
 /// The format that the request's `Content-Type` names, if it is a known one.
 pub(super) struct Declared(Option<Format>);
+
+impl Declared {
+    /// Fails unless it is `format`, whose media type is `name`.
+    pub fn must_be(self, format: Format, name: &str) -> Result<(), Error> {
+        let message = || format!("the Content-Type must be {name}");
+        let wrong = || Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message());
+        (self.0 == Some(format)).then_some(()).ok_or_else(wrong)
+    }
+}
 
 impl<S: Sync> FromRequestParts<S> for Declared {
     type Rejection = Error;
@@ -70,10 +79,16 @@ pub(super) struct Receipt {
     position: u64,
 }
 
+impl From<roundhouse_protocol::Receipt> for Receipt {
+    fn from(receipt: roundhouse_protocol::Receipt) -> Self {
+        Self { batch: receipt.batch.0, position: receipt.position }
+    }
+}
+
 /// Save updates.
 ///
 /// All of a request is applied, in one batch, or none of it. The ops are `insert` and `delete` on both graphs,
-/// `delete_left` and `delete_right` on `compat`, and `delete_vertex` on `routes`.
+/// `delete_left`, `delete_right`, `capacity` and `release` on `compat`, and `delete_vertex` on `routes`.
 #[utoipa::path(
     post, path = "/v1/graphs/{graph}/updates", tag = "write",
     params(("graph" = String, Path, description = "`compat` or `routes`"), Sender, Step),
@@ -113,7 +128,7 @@ pub(super) async fn post_updates(
         Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
     })?;
     let receipt = gateway.writer.write(&graph.packer, format, sender, source, body).await?;
-    Ok(Json(Receipt { batch: receipt.batch.0, position: receipt.position }))
+    Ok(Json(receipt.into()))
 }
 
 /// The batch that was closed.

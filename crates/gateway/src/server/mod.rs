@@ -21,7 +21,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::Method;
 use axum::response::IntoResponse;
+use parking_lot::Mutex;
 use roundhouse_host::Disk;
 use roundhouse_keys::Tokens;
 use rustix::process::{Resource, getrlimit};
@@ -48,6 +50,17 @@ const ANONYMOUS_TURNS: usize = 8;
 
 /// The right to have a request worked on.
 type Turn = OwnedSemaphorePermit;
+
+/// A request's turn, for a route that has a cap of its own on a long wait. It comes as an extension of a POST.
+#[derive(Clone)]
+pub(crate) struct HeldTurn(Arc<Mutex<Option<Turn>>>);
+
+impl HeldTurn {
+    /// Lets the next request be worked on.
+    pub fn give_up(&self) {
+        self.0.lock().take();
+    }
+}
 
 struct Server {
     router: Router,
@@ -120,7 +133,8 @@ fn waiting_max(limits: Limits, has_tokens: bool) -> usize {
     let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |count| count as usize);
     // The anonymous have their share on top, both in the lobby and in their queue.
     let descriptors = if has_tokens { descriptors / (ANONYMOUS_SHARE + 2) * ANONYMOUS_SHARE } else { descriptors };
-    let busy = 2 * (limits.uploads_max + limits.writes_max) + 5 * limits.downloads_max + limits.reads_max;
+    let busy =
+        2 * (limits.uploads_max + limits.writes_max) + 5 * limits.downloads_max + limits.reads_max + limits.claims_max;
     limits.waiting_max.min((descriptors - descriptors / 8).saturating_sub(busy).max(descriptors / 4))
 }
 
@@ -167,7 +181,11 @@ impl Server {
         let received = self.receive(socket, trust, start).await;
         let is_refused = received.is_err();
         let (response, manners) = match received {
-            Ok(Received { request, manners, turn: _turn }) => {
+            Ok(Received { mut request, manners, turn }) => {
+                let turn = HeldTurn(Arc::new(Mutex::new(Some(turn))));
+                if request.method() == Method::POST {
+                    request.extensions_mut().insert(turn.clone());
+                }
                 let Ok(response) = Box::pin(self.router.clone().oneshot(request)).await;
                 (response, manners)
             }

@@ -1,8 +1,9 @@
-//! Updates as lines of `op,src[,dst[,weight]]`. Empty lines are skipped.
+//! Updates as lines of an op and up to three numbers. Empty lines are skipped.
 
 use roundhouse_model::Update;
 
-use super::parse::{BAD_NUMBER, Fault, Shape, leading_decimal, op_named};
+use super::Shape;
+use super::parse::{BAD_NUMBER, Fault, leading_decimal, op_named};
 
 pub(super) fn parse(shape: Shape, body: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
     let mut start = 0;
@@ -27,9 +28,9 @@ fn parse_line(shape: Shape, line: &[u8]) -> Result<Update, Fault> {
         (number, rest) = leading_decimal(field).ok_or(BAD_NUMBER)?;
         if matches!(rest, [] | [b',', ..]) { Ok(Some(number)) } else { Err(BAD_NUMBER) }
     };
-    let (src, dst, weight) = (next_number()?.ok_or("src is missing")?, next_number()?, next_number()?);
+    let (src, second, third) = (next_number()?.ok_or("src is missing")?, next_number()?, next_number()?);
     if !rest.is_empty() {
         return Err("there are too many fields");
     }
-    shape.update(op, src, dst, weight)
+    shape.update(op, src, second, third)
 }

@@ -7,7 +7,8 @@ use roundhouse_model::Update;
 use serde::de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
-use super::parse::{BAD_NUMBER, Shape, decimal, op_named};
+use super::parse::{BAD_NUMBER, decimal, op_named};
+use super::{Fields, Shape};
 
 pub(super) fn parse(shape: Shape, body: &[u8], sink: impl FnMut(Update)) -> Result<(), String> {
     let mut list = List { shape, sink, current: None };
@@ -71,9 +72,10 @@ impl<'de, F: FnMut(Update)> Visitor<'de> for &mut List<F> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
         for number in 1.. {
             self.current = Some(number);
-            let Some(Entry { op, src, dst, weight }) = entries.next_element()? else { break };
-            let update = op_named(op.as_bytes())
-                .and_then(|op| self.shape.update(op, src.0, dst.map(|dst| dst.0), weight.map(|weight| weight.0)));
+            let Some(Entry { op, src, dst, weight, capacity, owner }) = entries.next_element()? else { break };
+            let [dst, weight, capacity, owner] = [dst, weight, capacity, owner].map(|field| field.map(|it| it.0));
+            let fields = Fields { dst, weight, capacity, owner };
+            let update = op_named(op.as_bytes()).and_then(|op| self.shape.update_of(op, src.0, fields));
             (self.sink)(update.map_err(A::Error::custom)?);
         }
         self.current = None;
@@ -90,10 +92,12 @@ struct Entry<'a> {
     src: Number,
     dst: Option<Number>,
     weight: Option<Number>,
+    capacity: Option<Number>,
+    owner: Option<Number>,
 }
 
 /// A number, or a string of digits for the sake of languages whose numbers stop at 2^53.
-struct Number(u64);
+pub(crate) struct Number(pub u64);
 
 impl<'de> Deserialize<'de> for Number {
     fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {

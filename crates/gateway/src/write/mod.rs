@@ -5,6 +5,7 @@ mod json;
 mod json_bounds;
 mod pack;
 mod parse;
+mod shape;
 
 use std::time::Duration;
 
@@ -19,9 +20,11 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 
+pub(crate) use json::Number;
 pub(crate) use pack::Packer;
-pub(crate) use parse::{Fault, decimal};
-pub use parse::{Format, Shape, op_named, parse_updates};
+pub(crate) use parse::{BAD_NUMBER, Fault, decimal};
+pub use parse::{Format, op_named, parse_updates};
+pub use shape::{Fields, Shape};
 
 /// How long a request waits for memory before it is sent away.
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,7 +64,7 @@ impl Writer {
             return Err(Error::too_large());
         }
         let overhead_bytes = packer.overhead_bytes();
-        // The body, and records of up to 1.8 times its size. The server has all of the body, so this is never held
+        // The body, and records of up to twice its size. The server has all of the body, so this is never held
         // while a client dawdles.
         let charge_bytes = (3 * body_bytes + overhead_bytes).min(self.memory_bytes);
         let Ok(Ok(mut memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await else {

@@ -1,5 +1,6 @@
 //! From a body to the log's form of it. The gateway does all that needs the measure, so the log only moves bytes.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use roundhouse_model::{CellId, MeasureId, Op, RecordsBuilder, Update};
@@ -7,7 +8,7 @@ use roundhouse_protocol::{Producer, Request};
 use roundhouse_rounds::Measure;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::parse::{Format, Shape, parse_updates};
+use super::{Format, Shape, parse_updates};
 
 /// Room is reserved for this many updates at a time, as if they were a request of their own, because a whole body of
 /// unpacked updates would be twice its size.
@@ -48,13 +49,36 @@ impl Packer {
 
     /// The request that `body` makes, or what is wrong with it.
     pub fn pack(&self, format: Format, body: &[u8], producer: Option<Producer>) -> Result<Request, String> {
+        self.pack_each(producer, |sink| parse_updates(format, self.shape, body, sink))
+    }
+
+    /// The request that makes `claims`, of which a job takes `claims_per_job_max`.
+    pub fn pack_claims(&self, claims: &[Update], claims_per_job_max: u32, sender: Option<(String, u64)>) -> Request {
+        // No body of updates has such lines, so a claim is never taken for the repeat of a write.
+        let lines = String::from_iter(claims.iter().map(|claim| format!("{claim}\n")));
+        let producer =
+            sender.map(|(name, seq)| Producer { name, seq, fingerprint: self.fingerprint(lines.as_bytes()) });
+        let Ok(request) = self.pack_each(producer, |sink| {
+            claims.iter().copied().for_each(sink);
+            Ok::<_, Infallible>(())
+        });
+        let job_share = (Request::WHOLE_JOB.div_ceil(claims_per_job_max)).saturating_mul(request.update_count);
+        Request { job_share, ..request }
+    }
+
+    /// The request of the updates that `fill` hands to its sink.
+    fn pack_each<E>(
+        &self,
+        producer: Option<Producer>,
+        fill: impl FnOnce(&mut dyn FnMut(Update)) -> Result<(), E>,
+    ) -> Result<Request, E> {
         let grid = self.measure.setup().grid;
         let mut records = RecordsBuilder::default();
         let mut lane_updates = vec![0u32; self.diagonals.len()];
         let mut cell_bytes = vec![0u64; grid.cell_count()];
         let mut slice: Vec<Update> = Vec::new();
         let mut has_deletes = false;
-        parse_updates(format, self.shape, body, |update| {
+        fill(&mut |update| {
             let lane = self.measure.lane(&update);
             records.push(lane, update);
             lane_updates[usize::from(lane.0)] += 1;
@@ -78,6 +102,7 @@ impl Packer {
             records: records.finish(),
             update_count: lane_updates.iter().sum(),
             has_deletes,
+            job_share: 0,
             reserve_bytes: grid.cells().zip(cell_bytes).filter(|&(_, bytes)| bytes > 0).collect(),
             diagonal_updates: (0..grid.diagonal_count()).map(handed_to).collect(),
         })

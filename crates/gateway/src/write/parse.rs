@@ -2,7 +2,7 @@
 
 use roundhouse_model::{Op, Update};
 
-use super::{csv, json};
+use super::{Shape, csv, json};
 use crate::arrow;
 
 /// How a body is written.
@@ -10,7 +10,7 @@ use crate::arrow;
 pub enum Format {
     /// `text/csv`: a line for each update, and no header.
     Csv,
-    /// `application/json`: `{"updates": [{"op", "src", "dst", "weight"}]}`.
+    /// `application/json`: `{"updates": [{"op", "src", "dst", "weight", "capacity", "owner"}]}`.
     Json,
     /// `application/vnd.apache.arrow.stream`: columns named as those fields. Without `op`, every row is an insert.
     Arrow,
@@ -23,15 +23,6 @@ impl Format {
         let known = [("text/csv", Self::Csv), ("application/json", Self::Json), (arrow::MEDIA_TYPE, Self::Arrow)];
         known.into_iter().find(|(name, _)| essence.eq_ignore_ascii_case(name)).map(|(_, format)| format)
     }
-}
-
-/// What kind of graph the updates are for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shape {
-    /// Edges go from a left vertex to a right one, and have no weights.
-    Bipartite,
-    /// Edges have weights, and two different ends.
-    Undirected,
 }
 
 /// Hands each update of `body` to `sink`, in order, and stops with a message that names the first bad line.
@@ -52,7 +43,7 @@ pub fn parse_updates(format: Format, shape: Shape, body: &[u8], mut sink: impl F
 /// What is wrong with one update.
 pub(crate) type Fault = &'static str;
 
-pub(super) const BAD_NUMBER: Fault = "ids and weights are whole decimal numbers from 0 to 18446744073709551615";
+pub(crate) const BAD_NUMBER: Fault = "ids and weights are whole decimal numbers from 0 to 18446744073709551615";
 
 /// The operation called `name`.
 #[inline]
@@ -63,7 +54,9 @@ pub fn op_named(name: &[u8]) -> Result<Op, Fault> {
         b"delete_left" => Ok(Op::DeleteLeft),
         b"delete_right" => Ok(Op::DeleteRight),
         b"delete_vertex" => Ok(Op::DeleteVertex),
-        _ => Err("the op is not insert, delete, delete_left, delete_right or delete_vertex"),
+        b"capacity" => Ok(Op::Capacity),
+        b"release" => Ok(Op::Release),
+        _ => Err("the op is not insert, delete, delete_left, delete_right, delete_vertex, capacity or release"),
     }
 }
 
@@ -103,28 +96,6 @@ fn eight_digits(text: [u8; 8]) -> Option<u64> {
     let twos = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
     let fours = (twos * 100 + (twos >> 16)) & 0x0000_ffff_0000_ffff;
     Some((fours * 10_000 + (fours >> 32)) & 0xffff_ffff)
-}
-
-impl Shape {
-    /// The update with these fields, if this kind of graph takes it.
-    #[inline]
-    pub fn update(self, op: Op, src: u64, dst: Option<u64>, weight: Option<u64>) -> Result<Update, Fault> {
-        let weight = weight.unwrap_or(1);
-        match (self, op, dst) {
-            (Self::Bipartite, Op::DeleteVertex, _) => Err("this graph takes delete_left and delete_right instead"),
-            (Self::Undirected, Op::DeleteLeft | Op::DeleteRight, _) => Err("this graph takes delete_vertex instead"),
-            (Self::Bipartite, ..) if weight != 1 => Err("this graph has no weights other than 1"),
-            _ if weight != 1 && op != Op::Insert => Err("only an insert has a weight"),
-            (_, Op::Insert | Op::Delete, None) => Err("dst is missing"),
-            (Self::Undirected, Op::Insert | Op::Delete, Some(dst)) if dst == src => Err("the graph has no self-loops"),
-            (_, Op::Insert | Op::Delete, Some(dst)) => match u32::try_from(weight) {
-                Ok(weight @ 1..) => Ok(Update { op, src, dst, weight, owner: 0 }),
-                _ => Err("a weight is from 1 to 4294967295"),
-            },
-            (_, _, Some(_)) => Err("the deletion of a vertex has no dst"),
-            (_, _, None) => Ok(Update::on_vertex(op, src)),
-        }
-    }
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@
 //! come by then. Both times are measured, so the one rule serves a fast network, a slow one and busy cells.
 
 use roundhouse_model::MeasureId;
+use roundhouse_protocol::Request;
 
 use crate::limits::CHECKPOINT_EVERY_JOBS;
 use crate::track::Track;
@@ -123,4 +124,5 @@ fn free_ms(track: &Track, pause_ms: u64) -> u64 {
 /// Whether the open batch is about to turn requests away. Only then is a job that has to queue the lesser evil.
 fn is_filling(track: &Track) -> bool {
     track.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
+        || track.open_share >= Request::WHOLE_JOB / 8 * 7
 }

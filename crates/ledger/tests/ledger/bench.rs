@@ -84,6 +84,7 @@ pub fn delete(measure: MeasureId) -> Request {
         records: Records::default(),
         update_count: 1,
         has_deletes: true,
+        job_share: 0,
         reserve_bytes: vec![],
         diagonal_updates: vec![1],
     }

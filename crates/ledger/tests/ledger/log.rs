@@ -220,3 +220,13 @@ fn a_long_job_of_betweenness_leaves_the_matching_four_times_the_log() {
     bench.pass_ms(31_000);
     assert!((190..=192).contains(&taken(&mut bench)));
 }
+
+#[test]
+fn a_job_takes_only_so_many_claims_and_goes_on_taking_updates() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    let claim = || Request { job_share: Request::WHOLE_JOB.div_ceil(4), ..delete(MATCHING) };
+    assert_eq!([(); 5].map(|()| bench.status(claim())), [200, 200, 200, 200, 429]);
+    assert_eq!(bench.status(delete(MATCHING)), 200);
+    bench.try_close(false).unwrap();
+    assert_eq!(bench.status(claim()), 200);
+}

@@ -1,0 +1,236 @@
+//! Booking a pair.
+//!
+//! A claim is an update in the log, and the cells judge it. So the gateway saves it like any write, waits for the result
+//! of its job, and reads the outcome there. It decides nothing and remembers nothing: a repeat gets the first receipt from
+//! the log, and so the first answer from the same result.
+
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::State;
+use axum::response::Response;
+use axum::{Extension, Json};
+use roundhouse_matching::{Side, Table};
+use roundhouse_model::{Batch, Update};
+use roundhouse_protocol::Published;
+use roundhouse_rounds::Key;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+use utoipa::ToSchema;
+
+use super::extract::Params;
+use super::partners::first_entries;
+use super::updates::{Declared, Receipt, Sender};
+use super::{Shared, labelled};
+use crate::error::{Error, ErrorBody};
+use crate::gateway::Graph;
+use crate::read::{Patience, Wanted};
+use crate::server::HeldTurn;
+use crate::write::{Number, decimal};
+use crate::{Format, Gateway, Limits};
+
+/// The contract's time for an outcome.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
+const CLAIM_BYTES_MAX: usize = 4 << 10;
+/// The most claims in one request of [`import`], and the most that its body can then take.
+const IMPORTED_MAX: usize = 256;
+const IMPORT_BYTES_MAX: usize = IMPORTED_MAX * 64;
+
+/// The memory for claims that are saved and not yet answered.
+pub(crate) struct WaitingClaims {
+    places: Semaphore,
+    /// A result wakes all of its claims at once, and one that asks a cell takes more memory than one that waits.
+    lookups: Semaphore,
+}
+
+impl WaitingClaims {
+    pub fn within(Limits { claims_max, .. }: Limits) -> Self {
+        Self { places: Semaphore::new(claims_max), lookups: Semaphore::new(claims_max.div_ceil(6)) }
+    }
+}
+
+/// A pair, and who wants it.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Claim {
+    /// The left vertex, such as a load.
+    #[schema(value_type = u64)]
+    left: Number,
+    /// The right vertex, such as a carrier.
+    #[schema(value_type = u64)]
+    right: Number,
+    /// Any number that names the claimant.
+    #[schema(value_type = u64)]
+    owner: Number,
+}
+
+/// What became of a claim.
+#[derive(Serialize, ToSchema)]
+struct Outcome {
+    /// The published batch that this is true of.
+    batch: u64,
+    /// Whether that owner holds that pair.
+    granted: bool,
+    /// Why not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<Reason>,
+}
+
+/// Why an owner does not hold a pair.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Reason {
+    /// The edge does not exist.
+    NoEdge,
+    /// The left vertex has another claim.
+    LeftTaken,
+    /// The right vertex has at least as many claims as its capacity.
+    RightFull,
+    /// Earlier claims of the same batch were in the way. Try again.
+    Contended,
+    /// This is a repeat whose first answer has expired.
+    NotHeld,
+}
+
+/// In the order of their codes in [`Table::Refusals`].
+const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::RightFull, Reason::Contended];
+
+/// Claim a pair.
+///
+/// It answers once the outcome is published. A granted pair is in every result until it is released or its edge is deleted.
+#[utoipa::path(
+    post, path = "/v1/graphs/compat/matching/claims", tag = "matching", params(Sender), request_body = Claim,
+    responses(
+        (status = 200, description = "It was judged, and has used up `seq`.", body = Outcome),
+        (status = 400, description = "The body or a parameter is wrong. Not judged.", body = ErrorBody),
+        (status = 409, description = "`seq` is old, skips ahead, or repeats with another body.", body = ErrorBody),
+        (status = 429, description = "The cluster is behind. Not judged: retry after `Retry-After`.", body = ErrorBody),
+        (status = 503, description = "The outcome is unknown: repeat it until it gets 200.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn claim(
+    State(gateway): Shared,
+    Params(sender): Params<Sender>,
+    format: Declared,
+    turn: Option<Extension<HeldTurn>>,
+    body: Body,
+) -> Result<Response, Error> {
+    let (graph, deadline) = (&gateway.compat, Instant::now() + OUTCOME_TIMEOUT);
+    // The steps are boxed so that a claim that waits does not keep their memory.
+    let (claim, saved_in) = Box::pin(async {
+        let sender = sender.checked()?;
+        format.must_be(Format::Json, "application/json")?;
+        let body = to_bytes(body, CLAIM_BYTES_MAX).await.map_err(|_| Error::larger_than(CLAIM_BYTES_MAX))?;
+        let claim = parse_claim(&body)?;
+        Ok::<_, Error>((claim, save(&gateway, graph, sender, &[claim]).await?.batch))
+    })
+    .await?;
+
+    let _place = match graph.results.at_hand() {
+        Some(newest) if newest.batch >= saved_in => None,
+        _ => {
+            let crowded =
+                |_| Error::unavailable("the claim is saved, but too many are waiting: repeat it to hear how it went");
+            let place = gateway.claims.places.try_acquire().map_err(crowded)?;
+            // Or updates would queue behind claims that are only waiting.
+            turn.inspect(|turn| turn.give_up());
+            Some(place)
+        }
+    };
+    let outcome = async {
+        let judging = graph.results.first_from(saved_in).await;
+        let _lookup = gateway.claims.lookups.acquire().await;
+        Box::pin(outcome(&gateway, graph, claim, judging)).await
+    };
+    let late = |_| Error::unavailable("the claim is saved, and its outcome is not published yet: repeat it");
+    let outcome = timeout_at(deadline, outcome).await.map_err(late)??;
+    Ok(labelled(Batch(outcome.batch), Json(outcome)))
+}
+
+fn parse_claim(body: &[u8]) -> Result<Update, Error> {
+    // Serde would take a list of three numbers too.
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(Error::bad_request("a claim is an object with left, right and owner"));
+    }
+    let claim: Claim = serde_json::from_slice(body).map_err(|error| Error::bad_request(error.to_string()))?;
+    Ok(Update::claim(claim.left.0, claim.right.0, claim.owner.0))
+}
+
+async fn save(
+    gateway: &Gateway,
+    graph: &Graph,
+    sender: Option<(String, u64)>,
+    claims: &[Update],
+) -> Result<roundhouse_protocol::Receipt, Error> {
+    gateway.writer.submit(graph.packer.pack_claims(claims, gateway.matching.claims_per_job_max(), sender)).await
+}
+
+/// What the result that judged `claim` says of it, or else, if that has expired, what the newest says.
+async fn outcome(
+    gateway: &Gateway,
+    graph: &Graph,
+    claim: Update,
+    judging: Option<Published>,
+) -> Result<Outcome, Error> {
+    let is_first_answer = judging.is_some();
+    let result = match judging {
+        Some(result) => result,
+        None => graph.results.choose(Wanted::Newest).await?,
+    };
+    let Update { src: left, dst: right, owner, .. } = claim;
+    let starts = [Key::first(Table::Claims as u8, left), Key { table: Table::Refusals as u8, id: left, second: right }];
+    let [held, refusal] = first_entries(gateway, graph, result.batch, Side::Left, starts, Patience::LONG).await?;
+    let reason = match (held, refusal) {
+        (Some(held), _) if held == (right, owner) => None,
+        _ if !is_first_answer => Some(Reason::NotHeld),
+        (Some(_), _) => Some(Reason::LeftTaken),
+        (None, Some((refused, code))) if refused == right && code < 4 => Some(JUDGED_REASONS[code as usize]),
+        (None, _) => Some(Reason::NotHeld),
+    };
+    Ok(Outcome { batch: result.batch.0, granted: reason.is_none(), reason })
+}
+
+/// Make many claims, and do not wait for their outcomes.
+///
+/// They are judged like any others, in their order. This is for bringing bookings over from a backup or another system.
+/// Read the claims from the receipt's batch on, to see which were granted.
+#[utoipa::path(
+    post, path = "/v1/graphs/compat/matching/claims/import", tag = "matching", params(Sender),
+    request_body(description = "Up to 256 lines `left,right,owner`", content_type = "text/csv", content = String),
+    responses(
+        (status = 200, description = "They are on the disks of a majority.", body = Receipt),
+        (status = 400, description = "A line or a parameter is wrong. None is judged.", body = ErrorBody),
+        (status = 409, description = "`seq` is old, skips ahead, or repeats with another body.", body = ErrorBody),
+        (status = 429, description = "The cluster is behind. None is judged: retry after `Retry-After`.", body = ErrorBody),
+        (status = 503, description = "Whether they are saved is unknown: retry with the same `seq`.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn import(
+    State(gateway): Shared,
+    Params(sender): Params<Sender>,
+    format: Declared,
+    body: Body,
+) -> Result<Json<Receipt>, Error> {
+    let (graph, sender) = (&gateway.compat, sender.checked()?);
+    format.must_be(Format::Csv, "text/csv")?;
+    let body = to_bytes(body, IMPORT_BYTES_MAX).await.map_err(|_| Error::larger_than(IMPORT_BYTES_MAX))?;
+    let claims = parse_lines(&body)?;
+    drop(body);
+    Ok(Json(save(&gateway, graph, sender, &claims).await?.into()))
+}
+
+fn parse_lines(body: &[u8]) -> Result<Vec<Update>, Error> {
+    let lines = body.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end).zip(1..);
+    let parse = |(line, number): (&[u8], usize)| {
+        let fields: Vec<_> = line.splitn(3, |&byte| byte == b',').map(decimal).collect();
+        match fields[..] {
+            [Some(left), Some(right), Some(owner)] => Ok(Update::claim(left, right, owner)),
+            _ => Err(Error::bad_request(format!("line {number}: a claim is three numbers, left,right,owner"))),
+        }
+    };
+    let claims = lines.filter(|(line, _)| !line.is_empty()).take(IMPORTED_MAX + 1).map(parse);
+    let claims = claims.collect::<Result<Vec<_>, _>>()?;
+    let is_allowed = (1..=IMPORTED_MAX).contains(&claims.len());
+    is_allowed.then_some(claims).ok_or_else(|| Error::bad_request(format!("a request has 1 to {IMPORTED_MAX} claims")))
+}

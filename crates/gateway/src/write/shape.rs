@@ -1,0 +1,82 @@
+//! Which updates each kind of graph takes.
+
+use roundhouse_model::{Op, Update};
+
+use super::parse::Fault;
+
+/// What kind of graph the updates are for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shape {
+    /// Edges go from a left vertex to a right one, and have no weights.
+    Bipartite,
+    /// The same, with weights.
+    WeightedBipartite,
+    /// Edges have weights, and two different ends.
+    Undirected,
+}
+
+/// An update's numbers after `src`, in a format that names them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fields {
+    /// The other end of an edge.
+    pub dst: Option<u64>,
+    /// An inserted edge's weight.
+    pub weight: Option<u64>,
+    /// The capacity that is set.
+    pub capacity: Option<u64>,
+    /// Whose claim is released.
+    pub owner: Option<u64>,
+}
+
+impl Shape {
+    /// The shape of a graph with two sides or one, and with weights or none.
+    pub fn of(is_bipartite: bool, is_weighted: bool) -> Self {
+        match (is_bipartite, is_weighted) {
+            (true, false) => Self::Bipartite,
+            (true, true) => Self::WeightedBipartite,
+            (false, _) => Self::Undirected,
+        }
+    }
+
+    /// The update whose line of CSV has these numbers, if this kind of graph takes it.
+    #[inline]
+    pub fn update(self, op: Op, src: u64, second: Option<u64>, third: Option<u64>) -> Result<Update, Fault> {
+        let fields = match op {
+            Op::Capacity if third.is_some() => return Err("there are too many fields"),
+            Op::Capacity => Fields { capacity: second, ..Fields::default() },
+            Op::Release => Fields { dst: second, owner: third, ..Fields::default() },
+            _ => Fields { dst: second, weight: third, ..Fields::default() },
+        };
+        self.update_of(op, src, fields)
+    }
+
+    /// The update with these fields, if this kind of graph takes it.
+    #[inline]
+    pub fn update_of(self, op: Op, src: u64, fields: Fields) -> Result<Update, Fault> {
+        let (Fields { dst, capacity, owner, .. }, weight) = (fields, fields.weight.unwrap_or(1));
+        let is_undirected = self == Self::Undirected;
+        match (op, dst) {
+            (Op::Claim | Op::Pair | Op::ClaimedPair, _) => Err("a pair is claimed by the route matching/claims"),
+            (Op::DeleteVertex, _) if !is_undirected => Err("this graph takes delete_left and delete_right instead"),
+            (Op::DeleteLeft | Op::DeleteRight, _) if is_undirected => Err("this graph takes delete_vertex instead"),
+            (Op::Capacity | Op::Release, _) if is_undirected => Err("only a matching has capacities and claims"),
+            _ if weight != 1 && self == Self::Bipartite => Err("this graph has no weights other than 1"),
+            _ if weight != 1 && op != Op::Insert => Err("only an insert has a weight"),
+            _ if capacity.is_some() && op != Op::Capacity => Err("only the op capacity has a capacity"),
+            _ if owner.is_some() && op != Op::Release => Err("only a release has an owner"),
+            (Op::Insert | Op::Delete | Op::Release, None) => Err("dst is missing"),
+            (Op::Insert | Op::Delete, Some(dst)) if is_undirected && dst == src => Err("the graph has no self-loops"),
+            (Op::Insert | Op::Delete, Some(dst)) => match u32::try_from(weight) {
+                Ok(weight @ 1..) => Ok(Update { op, ..Update::weighted(src, dst, weight) }),
+                _ => Err("a weight is from 1 to 4294967295"),
+            },
+            (Op::Release, Some(dst)) => Ok(Update::release(src, dst, owner.ok_or("owner is missing")?)),
+            (_, Some(_)) => Err("an op on a vertex has no dst"),
+            (Op::Capacity, None) => match u32::try_from(capacity.ok_or("capacity is missing")?) {
+                Ok(capacity @ ..=Update::CAPACITY_MAX) => Ok(Update::capacity(src, capacity)),
+                _ => Err("a capacity is from 0 to 1000000"),
+            },
+            (_, None) => Ok(Update::on_vertex(op, src)),
+        }
+    }
+}
