@@ -73,7 +73,7 @@ impl ShowMatching {
         while let Some(pairs) = rows.next().await? {
             for (left, right) in pairs {
                 if self.json {
-                    write_json(out, &Lookup { batch, left: Some(left), right: Some(right) })?;
+                    write_json(out, &Lookup { batch, left: Some(left), right: Some(right), ..Lookup::default() })?;
                 } else {
                     writeln!(out, "{left},{right}")?;
                 }
@@ -88,14 +88,34 @@ pub fn write_summary(out: &mut impl Write, matching: &Matching, json: bool) -> i
         return write_json(out, matching);
     }
     let [size, edges, bound] = [matching.size, matching.edges, matching.upper_bound].map(HumanCount);
-    writeln!(out, "Batch {}: {size} pairs among {edges} edges. No matching has more than {bound}.", matching.batch)
+    let claimed =
+        if matching.claimed > 0 { format!(", {} of them claimed,", HumanCount(matching.claimed)) } else { "".into() };
+    write!(out, "Batch {}: {size} pairs{claimed} among {edges} edges. ", matching.batch)?;
+    let rival = if matching.claimed > 0 { "matching that keeps the claims" } else { "matching" };
+    match matching.weight {
+        weight if weight == matching.size => writeln!(out, "No {rival} has more than {bound}."),
+        weight => writeln!(out, "They weigh {}, and no {rival} more than {bound}.", HumanCount(weight)),
+    }
 }
 
-fn describe_lookup(out: &mut impl Write, Lookup { batch, left, right }: Lookup) -> io::Result<()> {
+fn describe_lookup(
+    out: &mut impl Write,
+    Lookup { batch, left, right, weight, owner, lefts }: Lookup,
+) -> io::Result<()> {
+    let weight = weight.filter(|&weight| weight != 1).map(|weight| format!(", at weight {weight}")).unwrap_or_default();
+    let owner = owner.map(|owner| format!(" Owner {owner} has claimed the pair.")).unwrap_or_default();
+    write!(out, "Batch {batch}: ")?;
     match (left, right) {
-        (Some(left), Some(right)) => writeln!(out, "Batch {batch}: left {left} is matched with right {right}."),
-        (Some(left), None) => writeln!(out, "Batch {batch}: left {left} is unmatched."),
-        (None, right) => writeln!(out, "Batch {batch}: right {} is unmatched.", right.unwrap_or_default()),
+        (_, Some(right)) if lefts.len() > 1 => {
+            writeln!(
+                out,
+                "right {right} is matched with lefts {}.",
+                Vec::from_iter(lefts.iter().map(u64::to_string)).join(", ")
+            )
+        }
+        (Some(left), Some(right)) => writeln!(out, "left {left} is matched with right {right}{weight}.{owner}"),
+        (Some(left), None) => writeln!(out, "left {left} is unmatched."),
+        (None, right) => writeln!(out, "right {} is unmatched.", right.unwrap_or_default()),
     }
 }
 

@@ -19,7 +19,11 @@ pub struct Matching {
     pub batch: Batch,
     /// How many pairs it has.
     pub size: u64,
-    /// No matching of this graph is larger.
+    /// Their total weight, which is `size` in a graph without weights.
+    pub weight: u64,
+    /// How many of them are claimed.
+    pub claimed: u64,
+    /// No matching of this graph that keeps the claimed pairs weighs more.
     pub upper_bound: u64,
     /// How many edges the graph has.
     pub edges: u64,
@@ -36,17 +40,17 @@ pub struct Matching {
 /// A matched (left, right).
 pub type Pair = (u64, u64);
 
-/// One difference between two matchings.
+/// One difference between two matchings, or between their claims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Change {
-    /// Only the older one has this pair. Removals sort first, which is the order to apply changes in.
-    Removed(Pair),
+pub enum Change<T = Pair> {
+    /// Only the older one has this. Removals sort first, which is the order to apply changes in.
+    Removed(T),
     /// Only the newer one has it.
-    Added(Pair),
+    Added(T),
 }
 
-/// One vertex and its partner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One vertex and its partners.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lookup {
     /// The batch that answered.
     pub batch: Batch,
@@ -54,6 +58,15 @@ pub struct Lookup {
     pub left: Option<u64>,
     /// The right vertex; none if a left one was asked about and is unmatched.
     pub right: Option<u64>,
+    /// The pair's weight, if a left vertex was asked about and is matched.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weight: Option<u32>,
+    /// Who holds the pair, if a left vertex was asked about and is claimed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<u64>,
+    /// If a right vertex was asked about: its partners by ascending id, up to 10,000. `left` is the first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lefts: Vec<u64>,
 }
 
 /// The most central vertices of `routes`.

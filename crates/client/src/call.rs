@@ -37,7 +37,7 @@ pub enum Repeat {
 pub struct Call {
     /// The path and the query.
     pub target: String,
-    /// CSV to post. Without any, the call is a GET.
+    /// CSV, or an object of JSON, to post. Without any, the call is a GET.
     pub body: Option<Bytes>,
     pub repeat: Repeat,
 }
@@ -147,7 +147,7 @@ impl Client {
     {
         let url = format!("{}{}", self.shared.base_urls[gateway], call.target);
         let request = match &call.body {
-            Some(body) => self.shared.http.post(url).header(CONTENT_TYPE, "text/csv").body(body.clone()),
+            Some(body) => self.shared.http.post(url).header(CONTENT_TYPE, media_type(body)).body(body.clone()),
             None => self.shared.http.get(url),
         };
         let response = request.send().await?;
@@ -169,6 +169,10 @@ impl Client {
             _ => Setback::Refused(error),
         })
     }
+}
+
+fn media_type(body: &[u8]) -> &'static str {
+    if body.starts_with(b"{") { "application/json" } else { "text/csv" }
 }
 
 /// Waits for an attempt to end, and takes it off the list. With no attempts, it waits for ever.

@@ -16,6 +16,7 @@
 mod access;
 mod answers;
 mod call;
+mod claims;
 mod client;
 mod cluster_file;
 mod error;
@@ -26,6 +27,7 @@ mod rows;
 
 pub use access::Access;
 pub use answers::{Betweenness, Change, Lookup, Matching, Member, Pair, Receipt, Score, Status, Vitals};
+pub use claims::{Claim, ClaimOutcome, Reason};
 pub use client::{Client, Options};
 pub use cluster_file::{ClusterFile, NodeEntry};
 pub use error::Error;

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use roundhouse_model::Update;
+use serde::de::DeserializeOwned;
 
 use crate::call::{Call, Repeat};
 use crate::{Client, Error, Receipt};
@@ -71,13 +72,26 @@ impl Body {
     }
 }
 
+/// One request, but for its number.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Post {
+    path: String,
+    body: Bytes,
+}
+
+impl Post {
+    pub fn new(graph: Graph, route: &str, body: Bytes) -> Self {
+        Self { path: format!("/v1/graphs/{}/{route}", graph.name()), body }
+    }
+}
+
 /// A sender of numbered requests, one at a time. To send in parallel, use several.
 pub struct Producer {
     client: Client,
     name: String,
     next_seq: u64,
     /// The request that has `next_seq`, from when it is first sent until its outcome is known.
-    unsettled: Option<(Graph, Body)>,
+    unsettled: Option<Post>,
     /// When it was made or last began a request that was saved, unless its name is the user's. This is the wall clock,
     /// which goes on while a machine sleeps.
     last_used: Option<SystemTime>,
@@ -122,6 +136,11 @@ impl Producer {
 
     /// As [`Self::send`], for updates that are written out already.
     pub async fn send_body(&mut self, graph: Graph, body: Body) -> Result<Receipt, Error> {
+        self.begin(Post::new(graph, "updates", body.0)).await
+    }
+
+    /// Sends a new request.
+    pub(crate) async fn begin<T: DeserializeOwned>(&mut self, post: Post) -> Result<T, Error> {
         if self.unsettled.is_some() {
             // Its number would be the earlier request's, and only one of the two could be applied.
             return Err(Error::BadInput(
@@ -132,21 +151,31 @@ impl Producer {
         if self.last_used.is_some_and(|then| then + IDLE_MAX < now) {
             *self = self.client.producer();
         }
-        self.unsettled = Some((graph, body.clone()));
-        let receipt = self.post(graph, body, Repeat::Safe).await?;
+        self.unsettled = Some(post.clone());
+        let answer = self.post(post, Repeat::Safe).await?;
         self.last_used = self.last_used.and(Some(now));
-        Ok(receipt)
+        Ok(answer)
     }
 
-    /// Repeats the request whose outcome is unknown, if there is one, and returns its receipt.
+    /// Repeats the request whose outcome is unknown, if there is one, and returns its receipt. A claim has none.
     pub async fn settle(&mut self) -> Result<Option<Receipt>, Error> {
-        let Some((graph, body)) = self.unsettled.clone() else { return Ok(None) };
-        self.post(graph, body, Repeat::Owed).await.map(Some)
+        let Some(post) = self.unsettled.clone() else { return Ok(None) };
+        Ok(serde_json::from_value(self.repeat(post).await?).ok())
     }
 
-    async fn post(&mut self, graph: Graph, Body(csv): Body, repeat: Repeat) -> Result<Receipt, Error> {
-        let target = format!("/v1/graphs/{}/updates?producer={}&seq={}", graph.name(), self.name, self.next_seq);
-        let outcome = self.client.json(Call { target, body: Some(csv), repeat }).await;
+    /// Whether `post` is the request whose outcome is unknown.
+    pub(crate) fn is_owing(&self, post: &Post) -> bool {
+        self.unsettled.as_ref() == Some(post)
+    }
+
+    /// Sends that request again.
+    pub(crate) async fn repeat<T: DeserializeOwned>(&mut self, post: Post) -> Result<T, Error> {
+        self.post(post, Repeat::Owed).await
+    }
+
+    async fn post<T: DeserializeOwned>(&mut self, Post { path, body }: Post, repeat: Repeat) -> Result<T, Error> {
+        let target = format!("{path}?producer={}&seq={}", self.name, self.next_seq);
+        let outcome = self.client.json(Call { target, body: Some(body), repeat }).await;
         if matches!(outcome, Ok(_) | Err(Error::Refused { .. })) {
             self.unsettled = None;
             self.next_seq += u64::from(outcome.is_ok());

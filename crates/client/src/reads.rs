@@ -8,7 +8,7 @@ use roundhouse_model::Batch;
 use serde::de::DeserializeOwned;
 
 use crate::call::Call;
-use crate::{Betweenness, Change, Client, Error, Graph, Lookup, Matching, Pair, Receipt, Row, Rows};
+use crate::{Betweenness, Change, Claim, Client, Error, Graph, Lookup, Matching, Pair, Receipt, Row, Rows};
 
 /// How often a stream that is cut off is fetched from its start.
 const STREAM_ATTEMPTS: usize = 5;
@@ -45,7 +45,7 @@ impl Client {
         self.read(Graph::Compat, &format!("matching/left/{id}?"), at).await
     }
 
-    /// The partner of a right vertex.
+    /// The partners of a right vertex.
     pub async fn right(&self, id: u64, at: At) -> Result<Lookup, Error> {
         self.read(Graph::Compat, &format!("matching/right/{id}?"), at).await
     }
@@ -74,6 +74,24 @@ impl Client {
     pub async fn all_changes(&self, from: Batch, at: At) -> Result<(Batch, Vec<Change>), Error> {
         let (batch, mut changes) = whole(|| self.changes(from, at)).await?;
         changes.sort_unstable_by_key(|change| matches!(change, Change::Added(_)));
+        Ok((batch, changes))
+    }
+
+    /// All claims, as a stream.
+    pub async fn claims(&self, at: At) -> Result<Rows<Claim>, Error> {
+        self.rows("matching/claims?", at).await
+    }
+
+    /// As [`Self::all_pairs`], for claims.
+    pub async fn all_claims(&self, at: At) -> Result<(Batch, Vec<Claim>), Error> {
+        whole(|| self.claims(at)).await
+    }
+
+    /// The claims that have ended since the published batch `from`, and then those that have begun.
+    pub async fn all_claim_changes(&self, from: Batch, at: At) -> Result<(Batch, Vec<Change<Claim>>), Error> {
+        let route = format!("matching/claims/changes?from={from}&");
+        let (batch, mut changes) = whole(|| self.rows(&route, at)).await?;
+        changes.sort_unstable();
         Ok((batch, changes))
     }
 

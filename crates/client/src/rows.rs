@@ -24,11 +24,11 @@ impl Row for Pair {
     }
 }
 
-impl Row for Change {
+impl<T: Row> Row for Change<T> {
     fn parse(line: &str) -> Option<Self> {
         match line.split_at_checked(2)? {
-            ("+,", pair) => Pair::parse(pair).map(Self::Added),
-            ("-,", pair) => Pair::parse(pair).map(Self::Removed),
+            ("+,", row) => T::parse(row).map(Self::Added),
+            ("-,", row) => T::parse(row).map(Self::Removed),
             _ => None,
         }
     }

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use axum::http::{Response, Uri};
 use parking_lot::Mutex;
-use roundhouse_client::{At, Batch, Body, Change, Client, Error, Graph, Op, Options, Receipt, Update};
+use roundhouse_client::{
+    At, Batch, Body, Change, Claim, ClaimOutcome, Client, Error, Graph, Op, Options, Receipt, Update,
+};
 
 const SAVED: Reply = Reply::Chunks(&[r#"{"batch": 41, "position": 7}"#]);
 const RECEIPT: Receipt = Receipt { batch: Batch(41), position: 7 };
@@ -177,4 +179,31 @@ async fn the_longest_request_fits_a_mebibyte() {
     let longest = Update::release(u64::MAX, u64::MAX, u64::MAX);
     client.producer().send(Graph::Routes, &vec![longest; Body::UPDATES_MAX]).await.unwrap();
     assert!(script.requests.lock()[0].2.len() <= 1 << 20);
+}
+
+#[tokio::test]
+async fn a_booking_repeats_what_is_unknown_and_tries_anew_what_is_contended() {
+    let contended = Reply::Chunks(&[r#"{"batch": 41, "granted": false, "reason": "contended"}"#]);
+    let granted = Reply::Chunks(&[r#"{"batch": 42, "granted": true}"#]);
+    let (script, client) = Script::serve(&[Reply::Status(503), contended, granted, SAVED], unhurried()).await;
+    let (mut producer, claim) = (client.resume_producer("p", 1).unwrap(), Claim { left: 12, right: 40, owner: 7 });
+    let outcome = producer.book(Graph::Compat, claim).await.unwrap();
+    assert_eq!(outcome, ClaimOutcome { batch: Batch(42), granted: true, reason: None });
+    producer.send(Graph::Compat, &[claim.release()]).await.unwrap();
+
+    assert_eq!(script.seqs(), ["1", "1", "2", "3"]);
+    let requests = script.requests.lock();
+    assert_eq!([&requests[0].2, &requests[3].2], [r#"{"left":12,"right":40,"owner":7}"#, "release,12,40,7\n"]);
+}
+
+#[tokio::test]
+async fn a_claim_of_unknown_outcome_cannot_be_released_until_it_is_repeated() {
+    let options = Options { patience: Duration::from_secs(2), ..unhurried() };
+    let (script, client) =
+        Script::serve(&[Reply::Silence, Reply::Chunks(&[r#"{"batch": 4, "granted": true}"#])], options).await;
+    let (mut producer, claim) = (client.resume_producer("p", 1).unwrap(), Claim { left: 12, right: 40, owner: 7 });
+    assert!(matches!(producer.claim(Graph::Compat, claim).await, Err(Error::Unavailable(_))));
+    assert!(matches!(producer.send(Graph::Compat, &[claim.release()]).await, Err(Error::BadInput(_))));
+    assert!(producer.claim(Graph::Compat, claim).await.unwrap().granted);
+    assert_eq!((script.seqs(), producer.next_seq()), (vec!["1".into(); 2], 2));
 }

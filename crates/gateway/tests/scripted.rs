@@ -7,13 +7,14 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use parking_lot::Mutex;
-use roundhouse_gateway::{Parts, router};
+use roundhouse_gateway::{Limits, Parts, router};
 use roundhouse_matching::{Matching, Summary, Table, digest_term};
 use roundhouse_model::{Batch, Grid, NodeId};
 use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::*;
 use roundhouse_rounds::{Change, Key, Setup};
 use roundhouse_sim_machine::{Task, World};
+use serde_json::{Value, json};
 use tower::ServiceExt;
 
 const GATEWAY: NodeId = NodeId(0);
@@ -37,6 +38,8 @@ struct Script {
     /// The copies leave out this vertex.
     dropped: Option<u64>,
     scans: usize,
+    /// Entries beside the pairs, by batch.
+    entries: Vec<(u64, Key, u64)>,
 }
 
 struct Stage {
@@ -73,11 +76,20 @@ fn play_leader(host: &roundhouse_host::Host, script: Arc<Mutex<Script>>) {
 
 fn play_copy(host: &roundhouse_host::Host, cell_count: usize, script: Arc<Mutex<Script>>) {
     let lookups = script.clone();
-    host.serve(move |_, Lookup { view, starts, .. }| {
-        let is_reached = lookups.lock().unreached != Some(view.batch.0);
+    host.serve(move |_, Lookup { view, starts, entries_max }| {
+        let script = lookups.lock();
+        let is_reached = script.unreached != Some(view.batch.0);
         let page = |start: Key| {
+            if start.table != Table::PairsByLeft as u8 {
+                let wanted = start..=Key { second: u64::MAX, ..start };
+                let found =
+                    script.entries.iter().filter(|(batch, key, _)| *batch == view.batch.0 && wanted.contains(key));
+                let mut found = found.map(|&(_, key, value)| Change { key, old: None, new: Some(value) });
+                let changes = PackedChanges::new(&Vec::from_iter(found.by_ref().take(entries_max.into())));
+                return ScanPage { changes, next: found.next().map(|change| change.key) };
+            }
             let pair = Change { key: Key { second: view.batch.0, ..start }, old: None, new: Some(1) };
-            let is_there = start.table == Table::PairsByLeft as u8 && start.id < view.batch.0;
+            let is_there = start.id < view.batch.0;
             ScanPage { changes: PackedChanges::new(is_there.then_some(pair).as_slice()), next: None }
         };
         std::future::ready(is_reached.then(|| starts.into_iter().map(page).collect()).ok_or(ReadError::Unable))
@@ -162,9 +174,30 @@ impl Stage {
     }
 }
 
-fn label((status, body): Answer) -> u64 {
+impl Stage {
+    /// Claims (1, 40) for owner 7, and has the log answer with [`RECEIPT`].
+    fn begin_claim(&self) -> Task<Answer> {
+        self.script.lock().verdicts.push_back(Ok(Ok(RECEIPT)));
+        let request = Request::post(format!("{SUMMARY}/claims")).header("content-type", "application/json");
+        self.begin(request.body(r#"{"left": 1, "right": "40", "owner": 7}"#.into()).unwrap())
+    }
+
+    fn claim(&mut self) -> Value {
+        value(self.finish(self.begin_claim()))
+    }
+}
+
+fn key(table: Table, id: u64, second: u64) -> Key {
+    Key { table: table as u8, id, second }
+}
+
+fn value((status, body): Answer) -> Value {
     assert_eq!(status, 200, "{body:?}");
-    serde_json::from_str::<serde_json::Value>(&body.unwrap()).unwrap()["batch"].as_u64().unwrap()
+    serde_json::from_str(&body.unwrap()).unwrap()
+}
+
+fn label(answer: Answer) -> u64 {
+    value(answer)["batch"].as_u64().unwrap()
 }
 
 #[test]
@@ -233,7 +266,10 @@ fn a_paused_copy_costs_one_hedge_and_is_then_asked_last() {
     stage.world.set_paused(COPIES[0], true);
     let waits_ms = [(); 2].map(|()| {
         let start = stage.world.now();
-        assert_eq!(stage.get("/left/1?batch=2"), (200, Some(r#"{"batch":2,"left":1,"right":2}"#.into())));
+        assert_eq!(
+            stage.get("/left/1?batch=2"),
+            (200, Some(r#"{"batch":2,"left":1,"right":2,"weight":1,"owner":null}"#.into()))
+        );
         (stage.world.now() - start).as_millis()
     });
     assert!((10..20).contains(&waits_ms[0]) && waits_ms[1] < 10, "{waits_ms:?}");
@@ -315,4 +351,61 @@ fn a_subscriber_whose_batch_expires_is_dropped_with_the_reason() {
     let names: Vec<_> = events.lines().filter_map(|line| line.strip_prefix("event: ")).collect();
     assert_eq!(names, ["batch", "changes", "batch", "dropped"]);
     assert!(events.contains("data: +,0,1\n\n") && events.contains(r#""code":"gone","message":"too slow"#), "{events}");
+}
+
+#[test]
+fn p9_a_claim_is_answered_from_the_result_that_judged_it_for_as_long_as_that_is_readable() {
+    let mut stage = Stage::new(&[0, 2]);
+    let (ours, refusal) = (key(Table::Claims, 1, 40), key(Table::Refusals, 1, 40));
+    stage.script.lock().entries = vec![(5, refusal, 3), (6, ours, 7), (7, ours, 8)];
+    let first = stage.begin_claim();
+    stage.world.run_for(Duration::from_secs(2));
+    stage.script.lock().published.extend([5, 6]);
+    let contended = json!({"batch": 5, "granted": false, "reason": "contended"});
+    assert_eq!([value(stage.finish(first)), stage.claim()], [contended.clone(), contended]);
+
+    stage.script.lock().oldest = 6;
+    stage.world.run_for(Duration::from_secs(1));
+    assert_eq!(stage.claim(), json!({"batch": 6, "granted": true}));
+    stage.script.lock().published.push(7);
+    assert_eq!(stage.claim(), json!({"batch": 7, "granted": false, "reason": "not_held"}));
+}
+
+#[test]
+fn a_refused_claim_is_given_the_reason_that_is_true_of_its_result() {
+    let mut stage = Stage::new(&[0, 4]);
+    let refusal = |right, code| (4, key(Table::Refusals, 1, right), code);
+    for (entries, reason) in [
+        (vec![refusal(39, 2), refusal(40, 0)], "no_edge"),
+        (vec![refusal(40, 2)], "right_full"),
+        (vec![refusal(40, 3), (4, key(Table::Claims, 1, 41), 7)], "left_taken"),
+        (vec![(4, key(Table::Claims, 1, 40), 8)], "left_taken"),
+    ] {
+        stage.script.lock().entries = entries;
+        assert_eq!(stage.claim(), json!({"batch": 4, "granted": false, "reason": reason}));
+    }
+}
+
+#[test]
+fn p7_only_so_many_claims_wait_and_none_for_over_thirty_seconds() {
+    let mut stage = Stage::new(&[0]);
+    let mut claims: Vec<_> = (0..500).map(|_| stage.begin_claim()).collect();
+    for (wait_s, waiting_count) in [(29, Limits::within(8 << 20).claims_max), (2, 0)] {
+        stage.world.run_for(Duration::from_secs(wait_s));
+        claims.retain_mut(|claim| claim.poll().inspect(|answer| assert_eq!(answer.as_ref().unwrap().0, 503)).is_none());
+        assert_eq!(claims.len(), waiting_count);
+    }
+}
+
+#[test]
+fn a_right_vertex_lists_its_first_ten_thousand_partners() {
+    let mut stage = Stage::new(&[0, 1]);
+    for count in [0, 1, 32, 33, 2_080, 12_000] {
+        stage.script.lock().entries = (0..count).map(|left| (1, key(Table::PairsByRight, 40, left), 0)).collect();
+        let lefts = Vec::from_iter(0..count.min(10_000));
+        assert_eq!(
+            value(stage.get("/right/40")),
+            json!({"batch": 1, "left": lefts.first(), "right": 40, "lefts": lefts})
+        );
+    }
 }

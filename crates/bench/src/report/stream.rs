@@ -194,8 +194,17 @@ mod tests {
         };
         let seen = |(ms, batch)| {
             let (batch, rounds) = (Batch(batch), 4);
-            let matching =
-                Matching { batch, size: 1, upper_bound: 1, edges: 1, graph_digest: 0, matching_digest: 0, rounds };
+            let matching = Matching {
+                batch,
+                size: 1,
+                weight: 1,
+                claimed: 0,
+                upper_bound: 1,
+                edges: 1,
+                graph_digest: 0,
+                matching_digest: 0,
+                rounds,
+            };
             Seen { at: at(ms), matching }
         };
         let failure =

@@ -15,8 +15,17 @@ const SECOND_PAIRS: [Pair; 2] = [(1, 20), (2, 10)];
 fn seen(batch: u64, edges: &[Pair], pairs: &[Pair]) -> Seen {
     let (graph_digest, matching_digest) = (digest(edges.iter().copied()), digest(pairs.iter().copied()));
     let (edges, size) = (edges.len() as u64, pairs.len() as u64);
-    let matching =
-        Matching { batch: Batch(batch), size, upper_bound: 2 * size, edges, graph_digest, matching_digest, rounds: 4 };
+    let matching = Matching {
+        batch: Batch(batch),
+        size,
+        weight: size,
+        claimed: 0,
+        upper_bound: 2 * size,
+        edges,
+        graph_digest,
+        matching_digest,
+        rounds: 4,
+    };
     Seen { at: Instant::now(), matching }
 }
 
@@ -40,7 +49,7 @@ fn true_record() -> Record {
     };
     let edges = [(1, 10), (1, 20), (2, 10), (3, 30)];
     let step = |batch, changes| Step { batch: Batch(batch), changes: Arc::new(changes) };
-    let answer = Lookup { batch: Batch(3), left: Some(2), right: Some(10) };
+    let answer = Lookup { batch: Batch(3), left: Some(2), right: Some(10), ..Lookup::default() };
     let digest_change = digest(SECOND_PAIRS).wrapping_sub(digest(FIRST_PAIRS));
     Record {
         sent: vec![

@@ -45,6 +45,6 @@ pub(super) fn answers() -> Target {
     Target::new(samples, |answer| {
         let text = String::from_utf8_lossy(answer);
         let kinds = [is::<Receipt>, is::<Lookup>, is::<Status>, is::<Matching>, is::<Betweenness>];
-        kinds.map(|is| is(&text)).contains(&true) | Pair::parse(&text).is_some() | Change::parse(&text).is_some()
+        kinds.map(|is| is(&text)).contains(&true) | Pair::parse(&text).is_some() | <Change>::parse(&text).is_some()
     })
 }

@@ -28,8 +28,14 @@ fn check_lookups(gateway: &Gateway, (batch, pairs): &(u64, Vec<Edge>), edges: im
         let right_mate = pairs.iter().find(|pair| pair.0 == left).map(|pair| pair.1);
         let left_mate = pairs.iter().find(|pair| pair.1 == right).map(|pair| pair.0);
         for (tail, expected) in [
-            (format!("/left/{left}"), json!({"batch": batch, "left": left, "right": right_mate})),
-            (format!("/right/{right}"), json!({"batch": batch, "left": left_mate, "right": right})),
+            (
+                format!("/left/{left}"),
+                json!({"batch": batch, "left": left, "right": right_mate, "weight": right_mate.map(|_| 1), "owner": null}),
+            ),
+            (
+                format!("/right/{right}"),
+                json!({"batch": batch, "left": left_mate, "right": right, "lefts": left_mate.as_slice()}),
+            ),
         ] {
             let answer = gateway.matching(&format!("{tail}?batch={batch}"));
             assert_eq!((answer.json(), answer.label), (expected, Some(*batch)));

@@ -1,0 +1,98 @@
+//! Booking pairs.
+
+use bytes::Bytes;
+use roundhouse_model::{Batch, Update};
+use serde::{Deserialize, Serialize};
+
+use crate::producer::Post;
+use crate::{Error, Graph, Pair, Producer, Receipt, Row};
+
+/// How often [`Producer::book`] is judged at most. Each time, an earlier claim on the same vertex has had its turn.
+const BOOKING_ATTEMPTS_MAX: usize = 20;
+
+/// A pair, and who holds it or wants to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    /// The left vertex, such as a load.
+    pub left: u64,
+    /// The right vertex, such as a carrier.
+    pub right: u64,
+    /// Any number that names the claimant.
+    pub owner: u64,
+}
+
+impl Claim {
+    /// The most that [`Producer::import_claims`] takes at once.
+    pub const IMPORTED_MAX: usize = 256;
+
+    /// The update that ends it.
+    pub fn release(self) -> Update {
+        Update::release(self.left, self.right, self.owner)
+    }
+}
+
+impl Row for Claim {
+    fn parse(line: &str) -> Option<Self> {
+        let (left, rest) = line.split_once(',')?;
+        let (right, owner) = Pair::parse(rest)?;
+        Some(Self { left: left.parse().ok()?, right, owner })
+    }
+}
+
+/// What became of a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimOutcome {
+    /// The published batch that this is true of.
+    pub batch: Batch,
+    /// Whether the owner holds the pair.
+    pub granted: bool,
+    /// Why not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+}
+
+/// Why a claim was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's message says what it is")]
+pub enum Reason {
+    #[error("the edge does not exist")]
+    NoEdge,
+    #[error("the left vertex has another claim")]
+    LeftTaken,
+    #[error("the right vertex has as many claims as its capacity")]
+    RightFull,
+    #[error("earlier claims of the same batch were in the way; try again")]
+    Contended,
+    #[error("the first answer has expired, and the owner does not hold the pair now")]
+    NotHeld,
+}
+
+impl Producer {
+    /// Has `claim` judged once, and waits for the outcome.
+    ///
+    /// After [`Error::Unavailable`], or if the future is dropped, the pair may be held. Make the same claim again to learn
+    /// whether it is: that is a repeat, and is not judged twice.
+    pub async fn claim(&mut self, graph: Graph, claim: Claim) -> Result<ClaimOutcome, Error> {
+        let body = serde_json::to_vec(&claim).expect("a claim is plain data").into();
+        let post = Post::new(graph, "matching/claims", body);
+        if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }
+    }
+
+    /// As [`Self::claim`], but it tries again for as long as the claim is only [contended](Reason::Contended).
+    pub async fn book(&mut self, graph: Graph, claim: Claim) -> Result<ClaimOutcome, Error> {
+        for _ in 1..BOOKING_ATTEMPTS_MAX {
+            let outcome = self.claim(graph, claim).await?;
+            if outcome.reason != Some(Reason::Contended) {
+                return Ok(outcome);
+            }
+        }
+        self.claim(graph, claim).await
+    }
+
+    /// Saves up to [`Claim::IMPORTED_MAX`] claims. The result that shows the receipt says which of them were granted.
+    pub async fn import_claims(&mut self, graph: Graph, claims: &[Claim]) -> Result<Receipt, Error> {
+        let lines = claims.iter().map(|Claim { left, right, owner }| format!("{left},{right},{owner}\n"));
+        self.begin(Post::new(graph, "matching/claims/import", Bytes::from(String::from_iter(lines)))).await
+    }
+}
