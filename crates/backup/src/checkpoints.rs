@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_host::File;
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_model::{CellId, MeasureId, NodeId};
 use roundhouse_protocol::{FetchPiece, Holding, MeasureBoard};
 use roundhouse_store::checkpoint;
 
@@ -23,7 +23,7 @@ impl Source {
     /// The stable checkpoint of every cell of a measure. The empty graph has none.
     pub(crate) async fn copy_checkpoints(&self, measure: MeasureId, board: &MeasureBoard) -> Result<Vec<Copied>> {
         let batch = board.stable.batch;
-        let cells = (0..).map(CellId).zip(&board.keepers).filter(|_| batch > Batch(0));
+        let cells = (0..).map(CellId).zip(&board.keepers).filter(|_| board.has_checkpoint());
         let copies = cells.map(|(cell, keepers)| self.copy_from_any(Holding { measure, cell, batch }, keepers));
         stream::iter(copies).buffered(CELLS_AT_ONCE).try_collect().await
     }

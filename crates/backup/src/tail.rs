@@ -24,7 +24,7 @@ pub(crate) struct Tail<'a> {
 
 impl<'a> Tail<'a> {
     pub fn new(source: &'a Source, measure: MeasureId, board: &Board) -> Result<Self> {
-        let (rules, stable) = (&source.measures[measure.index()], board.measures[measure.index()].stable);
+        let (rules, stable) = (source.measure(&board.measures[&measure].graph)?, board.measures[&measure].stable);
         let lanes = rules.setup().grid.cells().flat_map(|cell| rules.lanes_of(cell)).collect();
         Ok(Self {
             source,

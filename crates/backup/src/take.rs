@@ -12,8 +12,8 @@ use futures::future::{try_join, try_join_all};
 use roundhouse_client::Graph;
 use roundhouse_host::Host;
 use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{GetStatus, Heartbeats, LogClient, Newest};
-use roundhouse_rounds::Measure;
+use roundhouse_protocol::{GetStatus, GraphEntry, Heartbeats, LogClient, Newest};
+use roundhouse_rounds::{Kinds, Measure};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::Parts;
@@ -32,8 +32,8 @@ pub struct Source {
     pub host: Host,
     /// The way to its leader.
     pub log: LogClient,
-    /// Its measures, in the order of their ids.
-    pub measures: Vec<Arc<dyn Measure>>,
+    /// The kinds of measure that its graphs can have.
+    pub kinds: Kinds,
     /// How long to wait for a leader, for the batch, and for a checkpoint that lasts until it is copied.
     pub patience: Duration,
 }
@@ -54,16 +54,21 @@ impl Source {
         }
     }
 
+    pub(crate) fn measure(&self, graph: &GraphEntry) -> Result<Arc<dyn Measure>> {
+        graph.measure(&self.kinds).with_context(|| format!("this program lacks the measure of {}", graph.name))
+    }
+
     async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
         let bulletin = self.log.ask(&Heartbeats::default(), self.patience).await?;
         let board = bulletin.news.and_then(|news| news.update(None)).context("the leader has no board")?;
         board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
         let status = self.log.ask(&GetStatus, self.patience).await?;
-        let wanted = named.or(status.measures.iter().map(|measure| measure.published).max()).unwrap_or_default();
-        let oldest = board.measures.iter().map(|measure| measure.stable.batch).max().unwrap_or_default();
+        let wanted = named.or(status.measures.values().map(|measure| measure.published).max()).unwrap_or_default();
+        let oldest = board.measures.values().map(|measure| measure.stable.batch).max().unwrap_or_default();
         ensure!(wanted >= oldest, "batch {wanted} is before the newest checkpoint, which is at batch {oldest}");
 
-        let measures = || (0..).map(MeasureId).zip(&board.measures);
+        let measures = || board.measures.iter().map(|(&id, part)| (id, part));
+        ensure!(board.measures.keys().eq(&[MeasureId(0), MeasureId(1)]), "only compat and routes can be backed up");
         let mut tails = measures().map(|(id, _)| Tail::new(self, id, &board)).collect::<Result<Vec<_>>>()?;
         let copying = try_join_all(measures().map(|(id, part)| self.copy_checkpoints(id, part)));
         let following = timeout(self.patience, self.follow(&mut tails, wanted, named));
@@ -73,7 +78,8 @@ impl Source {
         let updates = tails.iter().map(|tail| tail.through(batch)).collect::<Result<Vec<_>>>()?;
         for (index, (checkpoints, updates)) in checkpoints.into_iter().zip(updates).enumerate() {
             let mut parts = Parts::new(archive, Graph::ALL[index]);
-            let (measure, is_undirected) = (&*self.measures[index], Graph::ALL[index] == Graph::Routes);
+            let (measure, is_undirected) =
+                (&*self.measure(&board.measures[&MeasureId(index as u32)].graph)?, Graph::ALL[index] == Graph::Routes);
             Makings { measure, is_undirected, checkpoints, updates }.write(&mut parts, self.host.disk()).await?;
             graphs[index].parts = parts.finish().await?;
         }
@@ -116,7 +122,9 @@ impl Source {
     async fn describe(&self, measure: MeasureId, job: Batch) -> Result<Contents> {
         let call = Newest { measure, after: job.0.checked_sub(1).map(Batch), wait_ms: WAIT_MS };
         let result = loop {
-            if let Some(first) = self.log.ask(&call, self.patience).await?.results.into_iter().next() {
+            if let Some(first) =
+                self.log.ask(&call, self.patience).await?.ok_or(Missed("a graph".into()))?.results.into_iter().next()
+            {
                 break first;
             }
         };

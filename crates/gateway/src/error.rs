@@ -43,6 +43,16 @@ impl Error {
         Self::new(StatusCode::NOT_FOUND, "not_found", message)
     }
 
+    pub fn no_graph(name: &str) -> Self {
+        Self::not_found(format!(
+            "there is no graph {name}: GET /v1/graphs lists them, and PUT /v1/graphs/{name} makes one"
+        ))
+    }
+
+    pub fn status(&self) -> StatusCode {
+        self.status
+    }
+
     pub fn gone(message: impl AsRef<str>) -> Self {
         Self::new(StatusCode::GONE, "gone", message)
     }
@@ -75,6 +85,7 @@ impl From<Refusal> for Error {
             Refusal::Conflict { .. } | Refusal::SourceMoved { .. } => (StatusCode::CONFLICT, "conflict"),
             Refusal::Busy | Refusal::Behind(_) => (StatusCode::TOO_MANY_REQUESTS, "behind"),
             Refusal::TooManySources => (StatusCode::INSUFFICIENT_STORAGE, "too_many_sources"),
+            Refusal::NoGraph => (StatusCode::NOT_FOUND, "not_found"),
             Refusal::Full => (StatusCode::INSUFFICIENT_STORAGE, "full"),
         };
         Self::new(status, code, refusal.to_string())

@@ -23,6 +23,7 @@ mod arrow;
 mod coalesce;
 mod error;
 mod gateway;
+mod graphs;
 mod guard;
 mod limits;
 mod origin;
@@ -36,10 +37,9 @@ mod write;
 use std::sync::Arc;
 
 use roundhouse_host::Host;
-use roundhouse_matching::Matching;
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{Board, LogClient};
-use roundhouse_rounds::Measure;
+use roundhouse_rounds::Kinds;
 use tokio::sync::watch;
 
 use crate::gateway::Gateway;
@@ -61,10 +61,8 @@ pub struct Parts {
     pub board: watch::Receiver<Option<Arc<Board>>>,
     /// Whether the node's other parts have caught up since it started.
     pub caught_up: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// The measure of the `compat` graph.
-    pub matching: Arc<Matching>,
-    /// The measure of the `routes` graph. Without it, the cluster has no such graph.
-    pub betweenness: Option<Arc<dyn Measure>>,
+    /// The kinds of measure that graphs can have.
+    pub kinds: Kinds,
 }
 
 /// All the routes. It starts the tasks that follow the log, so it must be called on the node's runtime.

@@ -8,11 +8,11 @@ use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use parking_lot::Mutex;
 use roundhouse_gateway::{Limits, Parts, router};
-use roundhouse_matching::{Matching, Summary, Table, digest_term};
+use roundhouse_matching::{Summary, Table, digest_term};
 use roundhouse_model::{Batch, Grid, NodeId};
 use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::*;
-use roundhouse_rounds::{Change, Key, Setup};
+use roundhouse_rounds::{Change, Key};
 use roundhouse_sim_machine::{Task, World};
 use serde_json::{Value, json};
 use tower::ServiceExt;
@@ -57,15 +57,22 @@ fn published(batch: u64) -> Published {
     Published { batch: Batch(batch), summary: summary.encode(), rounds: 4 }
 }
 
-fn play_leader(host: &roundhouse_host::Host, script: Arc<Mutex<Script>>) {
+fn play_leader(host: &roundhouse_host::Host, graph: Arc<GraphEntry>, script: Arc<Mutex<Script>>) {
     host.serve(|_, WhoLeads| async { Some(Leadership { term: 1, node: LEADER }) });
     let verdicts = script.clone();
     host.serve(move |_, Submit(_)| std::future::ready(verdicts.lock().verdicts.pop_front().expect("one too many")));
-    host.serve(move |_, Newest { after, wait_ms, .. }| {
+    host.serve(move |_, Watch { after, version, wait_ms, .. }| {
         let mut script = script.lock();
         script.confirmations += usize::from(wait_ms == 0);
-        let fresh = script.published.iter().filter(|&&batch| batch >= script.oldest && Some(Batch(batch)) > after);
-        let news = Publishing { oldest: Batch(script.oldest), results: fresh.copied().map(published).collect() };
+        // Each batch is published by the entry of the same number.
+        let fresh = script.published.iter().filter(|&&batch| batch >= script.oldest && Some(LogIndex(batch)) > after);
+        let results = Publishing { oldest: Batch(script.oldest), results: fresh.copied().map(published).collect() };
+        let news = Watched {
+            through: script.published.last().copied().map(LogIndex).max(after).unwrap_or_default(),
+            version: 1,
+            graphs: (version != 1).then(|| [(MATCHING, graph.clone())].into()),
+            results: vec![(MATCHING, results)],
+        };
         // The answer is fixed now and comes later, so it can be out of date on arrival.
         async move {
             tokio::time::sleep(Duration::from_millis(u64::from(wait_ms) + 30)).await;
@@ -121,22 +128,23 @@ impl Stage {
         let cell_count = grid.cells().count();
         let script = Arc::new(Mutex::new(Script { published: published.to_vec(), ..Script::default() }));
         let mut world = World::new(1);
-        world.start(LEADER, |host| play_leader(&host, script.clone()));
         for copy in COPIES {
             world.start(copy, |host| play_copy(&host, cell_count, script.clone()));
         }
         let plan =
             Arc::new(Plan::new(&Cluster { matching_grid: Some(Grid::new(1, 1)), ..Cluster::of_size(4) }).unwrap());
         let mut board = plan.first_board(1);
-        board.measures[0].runners = vec![COPIES.to_vec(); cell_count];
+        let part = board.measures.get_mut(&MATCHING).unwrap();
+        part.runners = vec![COPIES.to_vec(); cell_count];
+        Arc::make_mut(&mut part.graph).layout.setup.grid = grid;
+        world.start(LEADER, |host| play_leader(&host, part.graph.clone(), script.clone()));
         let router = world.start(GATEWAY, |host| {
             router(Parts {
                 log: LogClient::start(host.clone(), vec![LEADER]),
                 host,
                 board: tokio::sync::watch::channel(Some(Arc::new(board))).1,
                 caught_up: Arc::new(|| true),
-                matching: Arc::new(Matching::new(Setup { grid, ..plan.setup(MATCHING) })),
-                betweenness: None,
+                kinds: roundhouse_node::kinds(plan.cluster()),
                 plan,
             })
         });

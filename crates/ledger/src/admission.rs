@@ -2,6 +2,8 @@
 //!
 //! The producer's history is asked first, so that a repeat gets its receipt however full or far behind the cluster is.
 
+use std::collections::BTreeMap;
+
 use roundhouse_protocol::{Receipt, Refusal, Request};
 
 use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, RUNS_MAX};
@@ -41,8 +43,8 @@ pub enum Obstacle {
     Results,
     #[error("too many producers were seen in the last hour: use an existing name")]
     Producers,
-    #[error("this cluster does not run that graph's measure")]
-    NoMeasure,
+    #[error("the graph has been dropped")]
+    NoGraph,
     #[error("there is no room")]
     Full,
     #[error("the producer's latest seq is {latest}")]
@@ -60,6 +62,7 @@ impl From<Obstacle> for Refusal {
             Obstacle::SourceMoved { version } => Self::SourceMoved { version },
             Obstacle::Sources => Self::TooManySources,
             Obstacle::Full => Self::Full,
+            Obstacle::NoGraph => Self::NoGraph,
             passing => Self::Behind(passing.to_string()),
         }
     }
@@ -69,6 +72,7 @@ impl Ledger {
     /// What would become of `request` if it were the next to be applied. It does not look at the records.
     pub fn judge(&self, request: &Request, now_ms: u64) -> Verdict {
         let by_history = match (&request.source, &request.producer) {
+            (Some(_), _) if !self.has(request.measure) => Verdict::Refuse(Obstacle::NoGraph),
             (Some(step), _) => self.judge_source(request.measure, step),
             (None, Some(producer)) => self.producers.judge(producer),
             (None, None) => Verdict::Accept,
@@ -89,9 +93,9 @@ impl Ledger {
     /// Judges the requests of the entry `index`, and applies those that pass.
     pub(crate) fn save(&mut self, requests: &[Request], index: u64) -> Vec<Result<Receipt, Refusal>> {
         assert!(requests.len() <= REQUESTS_PER_ENTRY_MAX, "the leader packed too many requests");
-        let (mut named, mut applied) = ([0_u64; 1 << u8::BITS], 0_u64);
+        let (mut named, mut applied) = (BTreeMap::<_, u64>::new(), 0_u64);
         let save = |(slot, request): (usize, &Request)| {
-            named[request.measure.index()] |= 1 << slot;
+            *named.entry(request.measure).or_default() |= 1 << slot;
             let verdict = self.judge(request, self.now_ms);
             if let Some(producer) = &request.producer {
                 self.producers.refresh(producer, self.now_ms);
@@ -106,7 +110,8 @@ impl Ledger {
             }
         };
         let fates = requests.iter().enumerate().map(save).collect();
-        for (track, named) in self.tracks.iter_mut().zip(named).filter(|&(_, named)| named != 0) {
+        for (measure, named) in named {
+            let Some(track) = self.tracks.get_mut(&measure) else { continue };
             match named & applied {
                 0 => track.trail.end_run(),
                 _ => track.trail.save(index, named & !applied),
@@ -119,9 +124,9 @@ impl Ledger {
         self.position += 1;
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
-        let track = &mut self.tracks[request.measure.index()];
+        let (end, now_ms, track) = (self.end, self.now_ms, self.track_mut(request.measure));
         if !request.only_moves_source() {
-            track.take(request, self.end, self.now_ms);
+            track.take(request, end, now_ms);
         }
         if let Some(step) = &request.source {
             track.sources.take(step, receipt);
@@ -133,7 +138,7 @@ impl Ledger {
     }
 
     fn log_bytes_max(&self) -> u64 {
-        if self.tracks.iter().any(|track| !track.policy.every_batch && track.has_long_job(self.now_ms)) {
+        if self.tracks.values().any(|track| !track.policy.every_batch && track.has_long_job(self.now_ms)) {
             self.limits.log_bytes_max_for_long_jobs(self.state_bytes())
         } else {
             self.limits.log_bytes_max(self.state_bytes())
@@ -141,7 +146,7 @@ impl Ledger {
     }
 
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
-        let Some(track) = self.tracks.get(request.measure.index()) else { return Some(Obstacle::NoMeasure) };
+        let Some(track) = self.tracks.get(&request.measure) else { return Some(Obstacle::NoGraph) };
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
         let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);

@@ -4,8 +4,8 @@ use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::Checkpoint;
 
 use crate::limits::{
-    CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX, JOBS_SINCE_STABLE_MAX,
-    MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, RUNS_MAX, checkpoint_every_work_ms,
+    ALL_RESULTS_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
+    JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, RUNS_MAX, checkpoint_every_work_ms,
 };
 use crate::track::Track;
 use crate::{Closing, Ledger, Obstacle};
@@ -13,8 +13,17 @@ use crate::{Closing, Ledger, Obstacle};
 impl Ledger {
     /// What keeps the open batch from being closed, if anything does.
     pub fn closing_obstacle(&self) -> Option<Obstacle> {
-        let bound = self.measures().filter(|&measure| self.track(measure).policy.every_batch);
-        bound.filter_map(|measure| self.job_obstacle(measure)).max()
+        let of_all = (self.result_counts().sum::<usize>() >= ALL_RESULTS_MAX).then_some(Obstacle::Results);
+        self.bound().into_iter().filter_map(|measure| self.job_obstacle(measure)).chain(of_all).max()
+    }
+
+    /// The measures that get a job for every batch, and that a close therefore waits for.
+    ///
+    /// Of several urgent ones none is, unless batches are manual: the slowest would set the pace of all, and an idle one
+    /// would have as many jobs as the busiest.
+    pub(crate) fn bound(&self) -> Vec<MeasureId> {
+        let urgent = Vec::from_iter(self.measures().filter(|&measure| self.is_urgent(measure)));
+        if self.is_manual || urgent.len() == 1 { urgent } else { Vec::new() }
     }
 
     /// What keeps `measure` from taking another job, if anything does.
@@ -37,18 +46,18 @@ impl Ledger {
         if let Some(obstacle) = self.closing_obstacle() {
             return Err(obstacle);
         }
-        let batch = self.open_batch;
+        let (batch, bound, index, now_ms) = (self.open_batch, self.bound(), self.end.index, self.now_ms);
         self.open_batch = batch.next();
         for measure in self.measures() {
             let track = self.track(measure);
             let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
-            if !track.policy.every_batch && !is_joining {
+            if !bound.contains(&measure) && !is_joining {
                 continue;
             }
             let expected_ms = if track.has_updates { track.typical(|timing| timing.ran_ms) } else { 0 };
             let checkpoint =
                 self.is_checkpoint_due(measure, expected_ms) || (closing.frees_room && self.can_free_room(measure));
-            self.tracks[measure.index()].close(batch, checkpoint, self.end.index, self.now_ms);
+            self.track_mut(measure).close(batch, checkpoint, index, now_ms);
             if checkpoint {
                 self.seats.edit(measure).pending = Some(batch);
                 self.cuts.lay(self.end);
@@ -82,7 +91,7 @@ impl Ledger {
     pub(crate) fn stabilize(&mut self, measure: MeasureId, batch: Batch) {
         // If it were not yet published, its outcome would have to be found again by a replay from before it.
         if self.pending(measure) == Some(batch) && self.track(measure).results.newest() >= batch {
-            let closed_at = self.tracks[measure.index()].stabilize(batch);
+            let closed_at = self.track_mut(measure).stabilize(batch);
             let board = self.seats.edit(measure);
             (board.stable, board.pending) = (Checkpoint { batch, closed_at }, None);
         }
@@ -90,7 +99,8 @@ impl Ledger {
 
     /// Moves the cut, and lays a cut point if none has been laid for long, as entries without updates also add up.
     pub(crate) fn cut_what_is_done(&mut self) {
-        let first_needed = self.tracks.iter().filter_map(|track| track.trail.first_needed()).min().unwrap_or(u64::MAX);
+        let first_needed =
+            self.tracks.values().filter_map(|track| track.trail.first_needed()).min().unwrap_or(u64::MAX);
         self.cuts.advance(first_needed);
         let newest = self.cuts.newest();
         if self.end.bytes - newest.bytes >= 2 * self.limits.checkpoint_every_bytes(self.state_bytes())
@@ -102,7 +112,7 @@ impl Ledger {
     }
 
     pub(crate) fn pending(&self, measure: MeasureId) -> Option<Batch> {
-        self.board().measures[measure.index()].pending
+        self.board().measures[&measure].pending
     }
 
     /// Whether some checkpoint is being made.
@@ -115,18 +125,24 @@ impl Ledger {
         let is_long = |track: &Track| {
             track.trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4 || track.trail.run_count() >= RUNS_MAX / 4
         };
-        let is_waiting = self.log_entries() >= ENTRIES_MAX / 4 || self.tracks.iter().any(is_long);
+        let is_waiting = self.log_entries() >= ENTRIES_MAX / 4 || self.tracks.values().any(is_long);
         // A job that began without a checkpoint keeps the next one from even being ordered.
         (self.is_checkpointing() && is_waiting) || (!self.is_manual && self.log_entries() >= ENTRIES_MAX / 2)
     }
 
     /// Whether so many results are readable that clients' closes must be spaced out. At the cap none would close for a minute.
     pub fn is_short_of_results(&self) -> bool {
-        self.tracks.iter().any(|track| track.results.count() + track.in_flight.len() >= RESULTS_MAX / 4 * 3)
+        self.result_counts().any(|count| count >= RESULTS_MAX / 4 * 3)
+            || self.result_counts().sum::<usize>() >= ALL_RESULTS_MAX / 4 * 3
+    }
+
+    /// For each graph, its readable results and those that are on their way.
+    fn result_counts(&self) -> impl Iterator<Item = usize> {
+        self.tracks.values().map(|track| track.results.count() + track.in_flight.len())
     }
 
     /// About what one copy of every cell takes.
     pub(crate) fn state_bytes(&self) -> u64 {
-        self.tracks.iter().map(|track| track.needs.settled_bytes() * track.policy.grid.cell_count() as u64).sum()
+        self.tracks.values().map(|track| track.needs.settled_bytes() * track.policy.grid.cell_count() as u64).sum()
     }
 }

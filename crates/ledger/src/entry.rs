@@ -1,11 +1,11 @@
 //! What the log holds.
 
 use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{AdminError, Finished, LogIndex, Receipt, Refusal, Request};
+use roundhouse_protocol::{AdminError, CreateError, Created, Finished, LogIndex, Receipt, Refusal, Request};
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
-use crate::{Limits, Membership, Move, Precedence};
+use crate::{FirstPlacement, Limits, Membership, Move, NewGraph, Precedence};
 
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +54,10 @@ pub enum Command {
     Weighed(MeasureId, LogIndex, Need),
     /// Orders a checkpoint of a measure's newest published job, which has already run without one.
     Checkpoint(MeasureId),
+    /// Adds a graph to the catalogue.
+    Create(Box<NewGraph>, FirstPlacement),
+    /// Takes the graph of this name out of it.
+    Drop(String),
 }
 
 /// What goes with the end of a batch.
@@ -74,11 +78,28 @@ pub enum Answer {
     Closed(Result<Batch, Refusal>),
     /// Whether a [`Command::Enrol`] was carried out.
     Enrolled(Result<(), AdminError>),
+    /// What became of a [`Command::Create`].
+    Created(Result<Created, CreateError>),
+    /// Whether a [`Command::Drop`] found its graph.
+    Dropped(bool),
     /// Any other command was carried out, as far as it still made sense.
     Noted,
 }
 
 impl Command {
+    /// The one graph that it is about, if it is so.
+    pub(crate) fn measure(&self) -> Option<MeasureId> {
+        match *self {
+            Self::Publish(Finished { measure, .. })
+            | Self::Precede(Precedence { measure, .. })
+            | Self::Stabilize(measure, _)
+            | Self::Weigh(measure)
+            | Self::Weighed(measure, ..)
+            | Self::Checkpoint(measure) => Some(measure),
+            _ => None,
+        }
+    }
+
     /// About how much of the log it takes.
     pub fn weight_bytes(&self) -> u64 {
         match self {

@@ -1,5 +1,7 @@
 //! Carrying on after a forced recovery, without using a batch's number twice.
 
+use std::sync::Arc;
+
 use roundhouse_model::Batch;
 
 use crate::Ledger;
@@ -19,7 +21,10 @@ impl Ledger {
         if generation <= self.generation() {
             return;
         }
-        let proved = self.measures().map(|measure| self.newest(measure)).max().unwrap_or_default();
+        // A graph's first result is the ledger's own, and proves nothing.
+        let reported =
+            self.board().measures.iter().filter(|&(&measure, part)| self.newest(measure) > part.graph.created);
+        let proved = reported.map(|(&measure, _)| self.newest(measure)).max().unwrap_or_default();
         let renumber = |batch: &mut Batch| {
             if *batch > proved {
                 *batch = batch.in_generation(generation);
@@ -27,8 +32,10 @@ impl Ledger {
         };
         renumber(&mut self.open_batch);
         for measure in self.measures() {
-            self.tracks[measure.index()].batches_mut().for_each(renumber);
-            self.seats.edit(measure).pending.iter_mut().for_each(renumber);
+            self.track_mut(measure).batches_mut().for_each(renumber);
+            let part = self.seats.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
+            let created = &mut Arc::make_mut(&mut part.graph).created;
+            part.pending.iter_mut().chain([&mut part.stable.batch, created]).for_each(renumber);
         }
     }
 }

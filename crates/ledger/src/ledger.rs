@@ -1,5 +1,6 @@
 //! The replicated state, and what may be read from it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, MeasureId, NodeId};
@@ -29,7 +30,7 @@ pub struct Ledger {
     pub(crate) position: u64,
     pub(crate) producers: Producers,
     pub(crate) precedence: Option<Precedence>,
-    pub(crate) tracks: Vec<Track>,
+    pub(crate) tracks: BTreeMap<MeasureId, Track>,
     pub(crate) seats: Seats,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
@@ -42,7 +43,7 @@ pub enum Standing {
     Early,
     /// It is the next to be published.
     Next,
-    /// Its batch is published.
+    /// Its batch is published, or its graph is dropped.
     Published,
     /// Its batch is published with another result. Two copies of a cell disagree, which is a bug.
     Contradicted,
@@ -51,6 +52,7 @@ pub enum Standing {
 impl Ledger {
     /// The ledger of a new cluster, whose measures have the given outcomes for the empty graph.
     pub fn new(plan: &Plan, empty: &[Outcome]) -> Self {
+        let track = |(measure, empty)| (measure, Track::new(plan.policy(measure), empty, Batch(0), 0));
         Self {
             is_manual: plan.cluster().manual_batches,
             limits: Limits::default(),
@@ -61,7 +63,7 @@ impl Ledger {
             position: 0,
             producers: Producers::default(),
             precedence: None,
-            tracks: (0..).zip(empty).map(|(id, empty)| Track::new(plan.policy(MeasureId(id)), empty)).collect(),
+            tracks: (0..).map(MeasureId).zip(empty).map(track).collect(),
             seats: Seats::new(plan, empty.len()),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
@@ -79,7 +81,8 @@ impl Ledger {
         assert!(index > self.end.index, "entry {index} comes after entry {}", self.end.index);
         self.now_ms = self.now_ms.max(entry.stamp.at_ms);
         self.producers.sweep(self.now_ms);
-        self.tracks.iter_mut().for_each(|track| track.results.age(Timestamp { at_ms: self.now_ms, ..entry.stamp }));
+        let (now_ms, stamp) = (self.now_ms, Timestamp { at_ms: self.now_ms, ..entry.stamp });
+        self.tracks.values_mut().for_each(|track| track.results.age(stamp, index));
 
         // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
         let mut answer = Answer::Noted;
@@ -88,12 +91,15 @@ impl Ledger {
         }
         self.end = Point { index, bytes: self.end.bytes + entry.command.weight_bytes() };
         match &entry.command {
+            command if command.measure().is_some_and(|measure| !self.has(measure)) => {}
+            Command::Create(new, placement) => answer = Answer::Created(self.create(new, placement)),
+            Command::Drop(name) => answer = Answer::Dropped(self.drop_graph(name)),
             Command::Close(closing) => answer = Answer::Closed(self.close(closing).map_err(Into::into)),
             Command::Enrol(change) => answer = Answer::Enrolled(self.seats.enrol(change)),
-            Command::Publish(report) => self.tracks[report.measure.index()].publish(report, index, self.now_ms),
+            Command::Publish(report) => self.track_mut(report.measure).publish(report, index, now_ms),
             Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
             Command::Weigh(measure) => self.weigh(*measure),
-            Command::Weighed(measure, at, need) => self.tracks[measure.index()].needs.end_weighing(at.0, *need),
+            Command::Weighed(measure, at, need) => self.track_mut(*measure).needs.end_weighing(at.0, *need),
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::Limit(limits) => self.limits = *limits,
@@ -141,7 +147,12 @@ impl Ledger {
 
     /// The measures that the cluster runs. The methods that take a measure take only these.
     pub fn measures(&self) -> impl Iterator<Item = MeasureId> + use<> {
-        (0..self.tracks.len() as u8).map(MeasureId)
+        Vec::from_iter(self.tracks.keys().copied()).into_iter()
+    }
+
+    /// Whether the jobs of `measure` are short, so that a request may wait for one.
+    pub fn is_urgent(&self, measure: MeasureId) -> bool {
+        self.tracks.get(&measure).is_some_and(|track| track.policy.every_batch)
     }
 
     /// The newest published batch of `measure`.
@@ -156,12 +167,16 @@ impl Ledger {
 
     /// The first entries after `after` that matter to `measure`.
     pub fn stretch(&self, measure: MeasureId, after: LogIndex) -> Result<Stretch, FeedError> {
-        self.track(measure).trail.stretch(after, self.end.index)
+        // A ledger that is behind may not have heard of the graph yet.
+        let missing = if measure < self.board().next_measure { FeedError::Cut } else { FeedError::Unable };
+        self.tracks.get(&measure).ok_or(missing)?.trail.stretch(after, self.end.index)
     }
 
     /// How `report` stands.
     pub fn standing(&self, report: &Finished) -> Standing {
-        let track = self.track(report.measure);
+        let Some(track) = self.tracks.get(&report.measure) else {
+            return if report.measure < self.board().next_measure { Standing::Published } else { Standing::Early };
+        };
         match track.results.get(report.batch) {
             Some(result) if result.summary != report.outcome.summary => Standing::Contradicted,
             _ if report.batch <= track.results.newest() => Standing::Published,
@@ -185,10 +200,14 @@ impl Ledger {
 
     /// The batch of the stable checkpoint of `measure`.
     pub(crate) fn stable(&self, measure: MeasureId) -> Batch {
-        self.board().measures[measure.index()].stable.batch
+        self.board().measures[&measure].stable.batch
     }
 
     pub(crate) fn track(&self, measure: MeasureId) -> &Track {
-        &self.tracks[measure.index()]
+        &self.tracks[&measure]
+    }
+
+    pub(crate) fn track_mut(&mut self, measure: MeasureId) -> &mut Track {
+        self.tracks.get_mut(&measure).expect("the graph is in the catalogue")
     }
 }

@@ -23,6 +23,7 @@
 
 mod admission;
 mod batches;
+mod catalogue;
 mod cuts;
 mod entry;
 mod generation;
@@ -41,6 +42,7 @@ mod track;
 mod trail;
 
 pub use admission::{Obstacle, Verdict};
+pub use catalogue::{FirstPlacement, NewGraph};
 pub use entry::{Answer, Closing, Command, Entry, Timestamp};
 pub use ledger::{Ledger, Standing};
 pub use limits::{DIAGONAL_UPDATES_MAX, Limits, REQUESTS_PER_ENTRY_MAX};

@@ -30,6 +30,11 @@ pub(crate) const JOBS_SINCE_STABLE_MAX: usize = 16_384;
 pub(crate) const ENTRIES_MAX: u64 = 400_000;
 /// The most runs in a measure's trail, at 24 bytes each. Requests are told to wait.
 pub(crate) const RUNS_MAX: usize = 32_768;
+/// The most graphs. A node's heartbeat lists its cells and checkpoints of them all. No more can be created.
+pub(crate) const GRAPHS_MAX: usize = 256;
+/// The most readable results of all graphs together, at about 130 bytes each on every log node and gateway. Batches are
+/// spaced out to stay below it, and a client that closes them is told to wait.
+pub(crate) const ALL_RESULTS_MAX: usize = 12_288;
 /// The most members. No more can be added.
 pub(crate) const NODES_MAX: usize = 4_096;
 

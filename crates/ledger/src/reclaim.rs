@@ -27,27 +27,27 @@ impl Ledger {
 
     /// The entry that asked the cells of `measure` for weights which the ledger is still waiting for.
     pub fn weighing(&self, measure: MeasureId) -> Option<LogIndex> {
-        self.track(measure).needs.weighing().map(LogIndex)
+        self.tracks.get(&measure)?.needs.weighing().map(LogIndex)
     }
 
     /// Begins a weighing in the entry that has just been counted, if there is still a use for one.
     pub(crate) fn weigh(&mut self, measure: MeasureId) {
-        let track = &mut self.tracks[measure.index()];
+        let (index, track) = (self.end.index, self.track_mut(measure));
         if track.needs.can_weigh() {
-            track.needs.begin_weighing(self.end.index);
-            track.trail.weigh(self.end.index);
+            track.needs.begin_weighing(index);
+            track.trail.weigh(index);
         }
     }
 
     /// Orders a checkpoint of the newest published job, if there is still a use for one.
     pub(crate) fn checkpoint_late(&mut self, measure: MeasureId) {
         if self.can_checkpoint_late(measure) {
-            self.tracks[measure.index()].needs.checkpoint_newest();
+            self.track_mut(measure).needs.checkpoint_newest();
             self.seats.edit(measure).pending = Some(self.newest(measure));
         }
     }
 
     fn can_checkpoint_late(&self, measure: MeasureId) -> bool {
-        self.can_free_room(measure) && self.newest(measure) > self.board().measures[measure.index()].stable.batch
+        self.can_free_room(measure) && self.newest(measure) > self.stable(measure)
     }
 }

@@ -3,17 +3,21 @@
 use std::collections::VecDeque;
 
 use roundhouse_model::Batch;
-use roundhouse_protocol::{Published, Publishing};
+use roundhouse_protocol::{LogIndex, Published, Publishing};
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
 
 /// The contract's 60 s, and slack for clocks that run at different rates and for news on its way to a gateway.
-const READABLE_MS: u64 = 64_000;
+pub(crate) const READABLE_MS: u64 = 64_000;
 
 /// The results, oldest first. The newest never expires.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Results(VecDeque<Kept>);
+pub(crate) struct Results {
+    kept: VecDeque<Kept>,
+    /// The last entry that added or expired one.
+    changed_index: u64,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Kept {
@@ -27,59 +31,89 @@ struct Kept {
 }
 
 impl Results {
-    pub fn new(first: Published) -> Self {
-        Self([Kept { result: first, index: 0, proposed_ms: 0, committed_ms: Some(0) }].into())
+    pub fn new(first: Published, index: u64) -> Self {
+        Self {
+            kept: [Kept { result: first, index, proposed_ms: 0, committed_ms: Some(0) }].into(),
+            changed_index: index,
+        }
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.kept.len()
     }
 
     pub fn oldest(&self) -> Batch {
-        self.0[0].result.batch
+        self.kept[0].result.batch
     }
 
     pub fn newest(&self) -> Batch {
-        self.0[self.0.len() - 1].result.batch
+        self.kept[self.kept.len() - 1].result.batch
+    }
+
+    /// The entry that published the newest.
+    pub fn newest_index(&self) -> u64 {
+        self.kept[self.kept.len() - 1].index
     }
 
     pub fn newest_ms(&self) -> u64 {
-        self.0[self.0.len() - 1].proposed_ms
+        self.kept[self.kept.len() - 1].proposed_ms
     }
 
     /// The batch that was the newest at `at_ms`, or the oldest that is kept.
     pub fn newest_at(&self, at_ms: u64) -> Batch {
-        self.0[self.0.partition_point(|kept| kept.proposed_ms <= at_ms).saturating_sub(1)].result.batch
+        self.kept[self.kept.partition_point(|kept| kept.proposed_ms <= at_ms).saturating_sub(1)].result.batch
     }
 
     pub fn get(&self, batch: Batch) -> Option<&Published> {
-        self.0.binary_search_by_key(&batch, |kept| kept.result.batch).ok().map(|at| &self.0[at].result)
+        self.kept.binary_search_by_key(&batch, |kept| kept.result.batch).ok().map(|at| &self.kept[at].result)
     }
 
     pub fn after(&self, batch: Option<Batch>) -> Publishing {
-        let start = self.0.partition_point(|kept| Some(kept.result.batch) <= batch);
-        Publishing { oldest: self.oldest(), results: self.0.range(start..).map(|kept| kept.result.clone()).collect() }
+        self.starting_at(self.kept.partition_point(|kept| Some(kept.result.batch) <= batch))
+    }
+
+    /// What the entries after `index` have changed, if anything.
+    pub fn since(&self, index: Option<LogIndex>) -> Option<Publishing> {
+        let is_known = |entry| Some(LogIndex(entry)) <= index;
+        (!is_known(self.changed_index))
+            .then(|| self.starting_at(self.kept.partition_point(|kept| is_known(kept.index))))
+    }
+
+    pub fn batches_mut(&mut self) -> impl Iterator<Item = &mut Batch> {
+        self.kept.iter_mut().map(|kept| &mut kept.result.batch)
+    }
+
+    fn starting_at(&self, start: usize) -> Publishing {
+        Publishing {
+            oldest: self.oldest(),
+            results: self.kept.range(start..).map(|kept| kept.result.clone()).collect(),
+        }
     }
 
     pub fn push(&mut self, result: Published, index: u64, now_ms: u64) {
-        self.0.push_back(Kept { result, index, proposed_ms: now_ms, committed_ms: None });
+        self.kept.push_back(Kept { result, index, proposed_ms: now_ms, committed_ms: None });
+        self.changed_index = index;
     }
 
     /// Whether an entry stamped `now_ms` would start a result's minute, or end one.
     pub fn wants_tick(&self, now_ms: u64) -> bool {
-        self.0[self.0.len() - 1].committed_ms.is_none() || self.has_expired(now_ms)
+        self.kept[self.kept.len() - 1].committed_ms.is_none() || self.has_expired(now_ms)
     }
 
-    /// Lets time pass.
-    pub fn age(&mut self, stamp: Timestamp) {
-        let undated = self.0.iter_mut().rev().take_while(|kept| kept.committed_ms.is_none());
+    /// Lets time pass, in the entry `index`.
+    pub fn age(&mut self, stamp: Timestamp, index: u64) {
+        let undated = self.kept.iter_mut().rev().take_while(|kept| kept.committed_ms.is_none());
         undated.filter(|kept| kept.index <= stamp.committed).for_each(|kept| kept.committed_ms = Some(stamp.at_ms));
         while self.has_expired(stamp.at_ms) {
-            self.0.pop_front();
+            self.kept.pop_front();
+            self.changed_index = index;
+        }
+        if self.kept.len() < self.kept.capacity() / 4 {
+            self.kept.shrink_to_fit();
         }
     }
 
     fn has_expired(&self, now_ms: u64) -> bool {
-        self.0.get(1).and_then(|next| next.committed_ms).is_some_and(|since_ms| since_ms + READABLE_MS <= now_ms)
+        self.kept.get(1).and_then(|next| next.committed_ms).is_some_and(|since_ms| since_ms + READABLE_MS <= now_ms)
     }
 }

@@ -8,7 +8,11 @@
 //! Only the settled part of a claim can make a cluster *full*. The rest comes back without a client's help, so a request
 //! that it keeps out is told to wait: reservations end with their job or a weighing, and the past with a checkpoint.
 
+use std::collections::BTreeMap;
+
+use roundhouse_model::MeasureId;
 use roundhouse_protocol::{RESTORE_PREFIX, Request};
+use roundhouse_rounds::Outcome;
 
 use crate::needs::Depth;
 use crate::seats::Member;
@@ -35,14 +39,14 @@ impl Ledger {
         let depths = [Depth::Settled, Depth::Reserved, Depth::Past];
         let claims = depths.map(|depth| [Some(request), None].map(|request| self.claims_bytes(depth, request)));
         let overflows = |member: &Member, depth: Depth| {
-            let [after_bytes, before_bytes] = claims[depth as usize].each_ref().map(|claims| sum_on(member, claims));
+            let [after_bytes, before_bytes] = claims[depth as usize].each_ref().map(|claims| claims.on(member));
             after_bytes > room_for(member, request) && after_bytes > before_bytes
         };
         // Cells give back the room of deletes in their next jobs, and under manual batches there may be none.
         let is_freeing = !self.is_manual && self.track(request.measure).is_freeing();
         let obstacle = |member: &Member| match member.crowded_since_ms() {
             Some(since_ms) if now_ms < since_ms + CROWDING_EXCUSE_MS => Obstacle::Crowded,
-            _ if overflows(member, Depth::Settled) && is_freeing => Obstacle::Freeing,
+            _ if overflows(member, Depth::Settled) && (is_freeing || member.dropped_bytes > 0) => Obstacle::Freeing,
             _ if overflows(member, Depth::Settled) => Obstacle::Full,
             _ if overflows(member, Depth::Reserved) => Obstacle::Reservations,
             _ => Obstacle::Past,
@@ -63,26 +67,30 @@ impl Ledger {
             let needs = &self.track(measure).needs;
             needs.claim_bytes(needs.reserved_bytes(more_bytes, depth).saturating_add(kept_bytes), depth)
         };
-        let least_bytes: Vec<u64> = self.measures().map(|measure| claim(measure, &[], Depth::Settled)).collect();
-        let more_bytes =
-            claim(request.measure, &request.reserve_bytes, Depth::Past) - least_bytes[request.measure.index()];
+        let least = Claims(self.measures().map(|measure| (measure, claim(measure, &[], Depth::Settled))).collect());
+        let more_bytes = claim(request.measure, &request.reserve_bytes, Depth::Past) - least.of(request.measure);
         let cells =
             |member: &Member, measure| member.tenants(Task::Run).filter(|it| it.measure == measure).count() as u64;
         let mut is_in_the_way = false;
         for member in self.seats.members.values().filter(|member| cells(member, first.measure) > 0) {
             // Then `first` is refused for good, and nobody has to wait for it.
-            let Some(left_bytes) = room_for(member, request).checked_sub(sum_on(member, &least_bytes)) else {
-                return false;
-            };
+            let Some(left_bytes) = room_for(member, request).checked_sub(least.on(member)) else { return false };
             let shares = self.measures().filter(|&measure| cells(member, measure) > 0).count() as u64;
             is_in_the_way |= more_bytes.saturating_mul(cells(member, request.measure)) > left_bytes / shares;
         }
         is_in_the_way
     }
 
-    /// The sum of the claims on `member`.
-    pub(crate) fn claimed_bytes(&self, member: &Member) -> u64 {
-        sum_on(member, &self.claims_bytes(Depth::Past, None))
+    /// The claims as they are.
+    pub(crate) fn claims(&self) -> Claims {
+        self.claims_bytes(Depth::Past, None)
+    }
+
+    /// The same if the next graph were created, and its outcome were `empty`.
+    pub(crate) fn claims_with_next(&self, empty: &Outcome) -> Claims {
+        let mut claims = self.claims();
+        claims.0.insert(self.board().next_measure, empty.cell_bytes);
+        claims
     }
 
     /// The share of its room that the fullest node has given out.
@@ -97,21 +105,31 @@ impl Ledger {
 
     fn fullness_at(&self, depth: Depth) -> f64 {
         let claims = self.claims_bytes(depth, None);
-        let share = |member| sum_on(member, &claims) as f64 / member.room_bytes().max(1) as f64;
+        let share = |member| claims.on(member) as f64 / member.room_bytes().max(1) as f64;
         self.seats.members.values().map(share).fold(0.0, f64::max)
     }
 
     /// For each measure, the claim of one of its cells once `request` is in.
-    fn claims_bytes(&self, depth: Depth, request: Option<&Request>) -> Vec<u64> {
+    fn claims_bytes(&self, depth: Depth, request: Option<&Request>) -> Claims {
         let more_bytes = |measure| request.filter(|request| request.measure == measure).map(|it| &it.reserve_bytes[..]);
         let claim = |measure| {
             let needs = &self.track(measure).needs;
             needs.claim_bytes(needs.reserved_bytes(more_bytes(measure).unwrap_or_default(), depth), depth)
         };
-        self.measures().map(claim).collect()
+        Claims(self.measures().map(|measure| (measure, claim(measure))).collect())
     }
 }
 
-fn sum_on(member: &Member, claims_bytes: &[u64]) -> u64 {
-    member.tenants(Task::Run).map(|duty| claims_bytes[duty.measure.index()]).fold(0, u64::saturating_add)
+/// For each measure, the claim of one of its cells.
+pub(crate) struct Claims(BTreeMap<MeasureId, u64>);
+
+impl Claims {
+    pub fn of(&self, measure: MeasureId) -> u64 {
+        self.0[&measure]
+    }
+
+    /// The sum of the claims on `member`.
+    pub fn on(&self, member: &Member) -> u64 {
+        member.tenants(Task::Run).map(|duty| self.of(duty.measure)).fold(member.dropped_bytes, u64::saturating_add)
+    }
 }

@@ -73,6 +73,8 @@ pub(crate) struct Member {
     pub duties: Vec<Duty>,
     /// Duties that it may still be doing: a node that was cut off goes on with its cells, and they go on growing.
     pub vacated: Vec<Duty>,
+    /// The claims of the cells of dropped graphs that it may still be running.
+    pub dropped_bytes: u64,
     /// The board that last changed its duties.
     pub changed_version: u64,
     /// The duties that it was given after the first board, and by which.
@@ -110,6 +112,7 @@ impl Member {
             budget,
             duties,
             vacated,
+            dropped_bytes: 0,
             changed_version: 0,
             given_versions,
             is_draining: false,
@@ -180,7 +183,7 @@ impl Seats {
 
     /// Every duty: for each measure its cells, its relays and its checkpoints.
     pub fn duties(&self) -> impl Iterator<Item = Duty> {
-        (0..).map(MeasureId).zip(&self.board.measures).flat_map(|(measure, board)| {
+        self.board.measures.iter().flat_map(|(&measure, board)| {
             let tasks = [(Task::Run, &board.runners), (Task::Relay, &board.relays), (Task::Keep, &board.keepers)];
             tasks.into_iter().flat_map(move |(task, lists)| {
                 (0..lists.len() as u16).map(move |number| Duty { measure, task, number })
@@ -190,7 +193,7 @@ impl Seats {
 
     /// The nodes that have `duty`.
     pub fn holders(&self, duty: Duty) -> &[NodeId] {
-        let board = &self.board.measures[duty.measure.index()];
+        let board = &self.board.measures[&duty.measure];
         match duty.task {
             Task::Run => &board.runners[duty.index()],
             Task::Relay => &board.relays[duty.index()],
@@ -214,7 +217,51 @@ impl Seats {
 
     /// One measure's part of the next version of the board.
     pub fn edit(&mut self, measure: MeasureId) -> &mut MeasureBoard {
-        &mut self.next_board().measures[measure.index()]
+        self.next_board().measures.get_mut(&measure).expect("the graph is in the catalogue")
+    }
+
+    /// The catalogue of the next version of the board, which every node is then sent whole.
+    pub fn edit_catalogue(&mut self) -> &mut BTreeMap<MeasureId, MeasureBoard> {
+        let board = self.next_board();
+        board.members_version = board.version;
+        &mut board.measures
+    }
+
+    /// Adds a graph whose `part` of the board names no nodes yet, and gives out its `duties`.
+    pub fn add_graph(&mut self, measure: MeasureId, part: MeasureBoard, duties: impl Iterator<Item = (NodeId, Duty)>) {
+        self.next_board().next_measure = measure.next();
+        self.edit_catalogue().insert(measure, part);
+        for (node, duty) in duties {
+            let mut member = self.members[&node].clone();
+            member.give(duty);
+            member.first_cells.extend((duty.task == Task::Run).then_some(duty));
+            self.reseat(node, member, duty);
+        }
+        self.forget_moves(measure);
+    }
+
+    /// Takes a graph's duties from all. The `claim_bytes` of each of its cells stay taken until a [`Move::Release`].
+    pub fn remove_graph(&mut self, measure: MeasureId, claim_bytes: u64) {
+        self.forget_moves(measure);
+        self.edit_catalogue().remove(&measure);
+        for member in self.members.values_mut() {
+            let cell_count = member.tenants(Task::Run).filter(|duty| duty.measure == measure).count() as u64;
+            if cell_count > 0 {
+                member.dropped_bytes += cell_count * claim_bytes;
+                member.changed_version = self.board.version;
+            }
+            for duties in [&mut member.duties, &mut member.vacated, &mut member.first_cells] {
+                duties.retain(|duty| duty.measure != measure);
+            }
+            member.given_versions.retain(|(duty, _)| duty.measure != measure);
+        }
+    }
+
+    /// No amendment reaches back past a change of the catalogue, so none needs these.
+    fn forget_moves(&mut self, measure: MeasureId) {
+        let board = self.next_board();
+        board.moved_versions.retain(|&(moved, _), _| moved != measure);
+        board.members_version = board.version;
     }
 
     /// The members of the next version of the board.
@@ -235,7 +282,7 @@ impl Seats {
         let board = self.next_board();
         member.changed_version = board.version;
         board.moved_versions.insert((duty.measure, duty.sender()), board.version);
-        let board = &mut board.measures[duty.measure.index()];
+        let board = board.measures.get_mut(&duty.measure).expect("the graph is in the catalogue");
         let lists = match duty.task {
             Task::Relay => vec![(Task::Relay, &mut board.relays)],
             Task::Run | Task::Keep => vec![(Task::Run, &mut board.runners), (Task::Keep, &mut board.keepers)],
@@ -318,12 +365,12 @@ impl Ledger {
         let (Move::Give(node, _) | Move::Take(node, _) | Move::Release(node, _) | Move::Dismiss(node)) = step;
         let Some(mut member) = self.seats.members.get(&node).cloned() else { return };
         match step {
-            Move::Give(_, duty) if self.seats.is_worker(node) => {
+            Move::Give(_, duty) if self.seats.is_worker(node) && self.has(duty.measure) => {
                 member.give(duty);
                 if duty.task == Task::Run {
                     member.given_cell_ms = Some(self.now_ms);
                 }
-                if duty.task == Task::Keep || self.claimed_bytes(&member) <= member.room_bytes() {
+                if duty.task == Task::Keep || self.claims().on(&member) <= member.room_bytes() {
                     self.seats.reseat(node, member, duty);
                 }
             }
@@ -338,7 +385,7 @@ impl Ledger {
                 }
             }
             Move::Release(_, version) if version >= member.changed_version => {
-                self.seats.members.insert(node, Member { vacated: Vec::new(), ..member });
+                self.seats.members.insert(node, Member { vacated: Vec::new(), dropped_bytes: 0, ..member });
             }
             Move::Dismiss(_) if member.is_draining && member.duties.is_empty() => {
                 self.seats.members.insert(node, Member::new(member.budget));

@@ -66,6 +66,6 @@ impl Ledger {
     }
 
     fn sources(&self, measure: MeasureId) -> Option<&Sources> {
-        self.tracks.get(measure.index()).map(|track| &track.sources)
+        self.tracks.get(&measure).map(|track| &track.sources)
     }
 }

@@ -36,6 +36,8 @@ pub(crate) struct Track {
     /// When the newest job was closed, and the newest that had updates.
     pub closed_ms: Option<u64>,
     pub closed_updates_ms: Option<u64>,
+    /// The newest job that had updates.
+    pub touched: Batch,
     /// When the next job was given its first request.
     opened_ms: Option<u64>,
     /// These two are for operators to see.
@@ -80,7 +82,8 @@ pub(crate) struct Wear {
 }
 
 impl Track {
-    pub fn new(policy: Policy, empty: &Outcome) -> Self {
+    /// The track of a graph that is empty at the batch `created`, and was created by the entry `index`.
+    pub fn new(policy: Policy, empty: &Outcome, created: Batch, index: u64) -> Self {
         Self {
             policy,
             open_updates: vec![0; policy.grid.diagonal_count().into()],
@@ -91,6 +94,7 @@ impl Track {
             was_deleting: false,
             closed_ms: None,
             closed_updates_ms: None,
+            touched: Batch(0),
             opened_ms: None,
             saved_updates: 0,
             freshness_ms: 0,
@@ -98,7 +102,7 @@ impl Track {
             travel_ms: 0,
             wear: Wear::default(),
             needs: Needs::new(policy.grid.cell_count(), empty),
-            results: Results::new(Published { batch: Batch(0), summary: empty.summary.clone(), rounds: 0 }),
+            results: Results::new(Published { batch: created, summary: empty.summary.clone(), rounds: 0 }, index),
             trail: Trail::default(),
             sources: Sources::default(),
         }
@@ -138,9 +142,10 @@ impl Track {
         if is_manual { oldest.map(|job| job.closed_ms) } else { oldest.map_or(self.opened_ms, |job| job.opened_ms) }
     }
 
-    pub fn status(&self, now_ms: u64) -> MeasureStatus {
+    pub fn status(&self, name: &str, now_ms: u64) -> MeasureStatus {
         let oldest_ms = self.in_flight.iter().find_map(|job| job.opened_ms).or(self.opened_ms);
         MeasureStatus {
+            name: name.into(),
             published: self.results.newest(),
             saved_updates: self.saved_updates,
             waiting_ms: oldest_ms.map_or(0, |oldest_ms| now_ms.saturating_sub(oldest_ms)),
@@ -174,7 +179,7 @@ impl Track {
         self.open_share = 0;
         self.closed_ms = Some(now_ms);
         if std::mem::take(&mut self.has_updates) {
-            self.closed_updates_ms = Some(now_ms);
+            (self.closed_updates_ms, self.touched) = (Some(now_ms), batch);
         }
         self.wear.jobs += 1;
         if checkpoint {
@@ -210,7 +215,9 @@ impl Track {
     /// Every mention of a batch that may be unpublished.
     pub fn batches_mut(&mut self) -> impl Iterator<Item = &mut Batch> {
         let jobs = self.in_flight.iter_mut().map(|in_flight| &mut in_flight.job).chain(self.trail.jobs_mut());
-        jobs.map(|job| &mut job.batch).chain([&mut self.wear.since])
+        jobs.map(|job| &mut job.batch)
+            .chain([&mut self.wear.since, &mut self.touched])
+            .chain(self.results.batches_mut())
     }
 
     /// Forgets what only a replay from before the checkpoint at `batch` needed. Returns the entry that closed it.

@@ -14,6 +14,9 @@ const STRETCH_MARKS_MAX: usize = 128;
 /// A run goes on over this many entries that have nothing for the measure. Otherwise requests that alternate between
 /// the graphs would each start a run, and fill the trail before a manual batch had taken the 200,000 that it must.
 const GAP_MAX: u64 = 8;
+/// Among many graphs the gaps are longer. So beyond this many runs, each few more allow one more entry.
+const USUAL_RUNS_MAX: usize = 512;
+const RUNS_PER_FURTHER_GAP: usize = 4;
 
 /// What one entry means to a measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,8 +71,9 @@ struct Run {
 impl Trail {
     /// Notes that the measure's requests in entry `index` but the `skipped` were applied.
     pub fn save(&mut self, index: u64, skipped: u64) {
+        let gap_max = GAP_MAX + (self.runs.len().saturating_sub(USUAL_RUNS_MAX) / RUNS_PER_FURTHER_GAP) as u64;
         match self.runs.back_mut() {
-            Some(run) if self.is_running && run.skipped == skipped && index - run.last <= GAP_MAX + 1 => {
+            Some(run) if self.is_running && run.skipped == skipped && index - run.last <= gap_max + 1 => {
                 run.last = index
             }
             _ => self.runs.push_back(Run { first: index, last: index, skipped }),

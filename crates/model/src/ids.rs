@@ -45,6 +45,6 @@ number! {
     CellId(u16)
 }
 number! {
-    /// A measure and the graph under it, as a position in the cluster's list of measures.
-    MeasureId(u8)
+    /// One graph and its measure. No later graph has the same number, even if it has the same name.
+    MeasureId(u32)
 }

@@ -10,7 +10,7 @@
 //!
 //! A log shares its node with cells only in a small cluster, where it has few peers and few relays to feed. That node is
 //! the first to be full, so its log is given little. Out of the work, each relay takes 1, and each copy of a cell 1 for
-//! its view and its kept messages.
+//! its view and its kept messages. Beyond three of each they are those of small graphs, and take an eighth of that.
 //!
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. With more memory only
 //! the room grows; with less, all but the process shrink in proportion.
@@ -26,6 +26,8 @@ pub const MEMORY_BYTES_MIN: u64 = 24 * MIB;
 /// Most of it is the program's own file, whose pages count as resident once they are near code that has run.
 const WORKER_PROCESS_BYTES: u64 = 9 * MIB;
 const SERVER_PROCESS_BYTES: u64 = 12 * MIB;
+/// How many cells, and how many relays, are charged in full. The large buffers of the others are not all in use at once.
+const LARGE_COPIES_MAX: u64 = 3;
 const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
 
 /// One node's memory, by use. A part that the node has no role for is zero.
@@ -78,7 +80,8 @@ impl Budget {
 
     /// What the heaps of a node's cells may add up to, when it runs `cells` of them and `relays` relays.
     pub fn room_bytes(&self, cells: u64, relays: u64) -> u64 {
-        let overhead_bytes = cells * self.cell_overhead_bytes + relays * self.relay_bytes;
+        let eighths = |count: u64| count + 7 * count.min(LARGE_COPIES_MAX);
+        let overhead_bytes = (eighths(cells) * self.cell_overhead_bytes + eighths(relays) * self.relay_bytes) / 8;
         self.work_bytes.saturating_sub(overhead_bytes).min(self.room_bytes_max)
     }
 }

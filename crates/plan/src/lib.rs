@@ -22,4 +22,4 @@ mod seating;
 mod shape;
 
 pub use cluster::{Cluster, NodeConfig, PlanError};
-pub use plan::{BETWEENNESS, MATCHING, Plan, Policy, measure_name};
+pub use plan::{BETWEENNESS, MATCHING, Plan, Policy};

@@ -1,25 +1,23 @@
 //! What every node works out from the configuration.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use roundhouse_model::{Grid, MeasureId, NodeId};
-use roundhouse_protocol::{Board, NodeEntry, Roles};
-use roundhouse_rounds::Setup;
+use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
+use roundhouse_protocol::{Board, GraphEntry, NodeEntry, Roles};
+use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Setup};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
 use crate::seating::Seating;
 use crate::{Cluster, NodeConfig, PlanError, shape};
 
-/// The measure of the `compat` graph.
+/// The `compat` graph that a new cluster has.
 pub const MATCHING: MeasureId = MeasureId(0);
-/// The measure of the `routes` graph.
+/// The `routes` graph that it has.
 pub const BETWEENNESS: MeasureId = MeasureId(1);
-
-/// What an operator calls `measure`.
-pub fn measure_name(measure: MeasureId) -> &'static str {
-    ["the matching", "betweenness"][measure.index()]
-}
+/// The name of each of those, its measure, and whether it has weights.
+const FIRST_GRAPHS: [(&str, &str, bool); 2] = [("compat", "matching", false), ("routes", "betweenness", true)];
 
 const ONLY_WORKER: Roles = Roles { log: false, gateway: false, worker: true };
 const REPLICAS: usize = 3;
@@ -33,7 +31,8 @@ pub struct Policy {
     pub grid: Grid,
     /// How many nodes run each cell and each relay.
     pub copies: usize,
-    /// Whether it has a job for every batch. If not, it takes the newest batch whenever it is free.
+    /// Whether it would have a job for every batch. It does if batches are manual, or if no other graph would too.
+    /// Without this, it has a job about once a second.
     pub every_batch: bool,
     /// How long a job may take before the cluster calls itself unhealthy.
     pub overdue_ms: u64,
@@ -128,7 +127,7 @@ impl Plan {
         Budget::new(self.cluster.memory_bytes, self.cluster.room_bytes_max, roles)
     }
 
-    /// How `measure` is run.
+    /// How one of the first two graphs is run.
     pub fn policy(&self, measure: MeasureId) -> Policy {
         self.policies[measure.index()]
     }
@@ -162,7 +161,35 @@ impl Plan {
         self.founders.iter().filter(|node| node.roles.worker).map(|node| self.budget(node.roles).room_bytes(1, 0))
     }
 
-    /// What `measure` is built from.
+    /// The layout and the policy of a new graph, by whether its kind of measure is urgent.
+    pub fn first_shape(&self, is_urgent: bool) -> (Layout, Policy) {
+        let like = if is_urgent { MATCHING } else { BETWEENNESS };
+        (self.layout(like), self.policy(like))
+    }
+
+    /// One of the first two graphs.
+    pub fn first_graph(&self, measure: MeasureId) -> GraphEntry {
+        let (name, kind, is_weighted) = FIRST_GRAPHS[measure.index()];
+        let definition = Definition { measure: kind.into(), is_weighted };
+        GraphEntry { name: name.into(), definition, layout: self.layout(measure), created: Batch(0) }
+    }
+
+    /// The measures of the first two graphs, in the order of their ids.
+    pub fn first_measures(&self, kinds: &Kinds) -> [Arc<dyn Measure>; 2] {
+        [MATCHING, BETWEENNESS].map(|id| self.first_graph(id).measure(kinds).expect("every program has these kinds"))
+    }
+
+    fn layout(&self, measure: MeasureId) -> Layout {
+        let (working_room_bytes, shared_room_bytes) = (self.working_room_bytes(), self.shared_room_bytes());
+        Layout {
+            setup: self.setup(measure),
+            working_room_bytes,
+            shared_room_bytes,
+            urgent_grid: self.policy(MATCHING).grid,
+        }
+    }
+
+    /// What the measure of one of the first two graphs is built from.
     pub fn setup(&self, measure: MeasureId) -> Setup {
         Setup {
             seed: self.cluster.seed,
@@ -172,15 +199,16 @@ impl Plan {
         }
     }
 
-    /// The board of a new cluster that is wired with the first `measure_count` measures.
+    /// The board of a new cluster that has the first `measure_count` of its two graphs.
     pub fn first_board(&self, measure_count: usize) -> Board {
         let mut seating = Seating::new(&self.founders);
-        let place = |policy: &Policy| seating.place(policy.grid, policy.copies, self.replicas());
-        let measures = self.policies[..measure_count].iter().map(place).collect();
+        let place = |id| (id, seating.place(Arc::new(self.first_graph(id)), self.policy(id).copies, self.replicas()));
+        let measures = (0..).map(MeasureId).take(measure_count).map(place).collect();
         Board {
             version: 1,
             nodes: self.founders.clone(),
             measures,
+            next_measure: MeasureId(measure_count as u32),
             members_version: 1,
             moved_versions: BTreeMap::new(),
         }

@@ -1,9 +1,10 @@
 //! The first placement of cells, relays and checkpoints. The ledger makes all later ones.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use roundhouse_model::{Grid, NodeId};
-use roundhouse_protocol::{Checkpoint, MeasureBoard, NodeEntry};
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{Checkpoint, GraphEntry, MeasureBoard, NodeEntry};
 
 /// The workers, and what each has been given so far.
 pub(crate) struct Seating(Vec<Seat>);
@@ -43,7 +44,8 @@ impl Seating {
     }
 
     /// Places one measure, with `copies` runners and `replicas` keepers of each cell.
-    pub fn place(&mut self, grid: Grid, copies: usize, replicas: usize) -> MeasureBoard {
+    pub fn place(&mut self, graph: Arc<GraphEntry>, copies: usize, replicas: usize) -> MeasureBoard {
+        let grid = graph.layout.setup.grid;
         self.0.iter_mut().for_each(|seat| seat.other_cells += std::mem::take(&mut seat.cells));
         let mut seats = vec![Vec::new(); grid.cell_count()];
         for chosen in &mut seats {
@@ -61,7 +63,14 @@ impl Seating {
                 runners[cells[usize::from(diagonal) % cells.len()].index()].clone()
             })
             .collect();
-        MeasureBoard { runners, keepers: self.nodes(&seats), relays, stable: Checkpoint::default(), pending: None }
+        MeasureBoard {
+            graph,
+            runners,
+            keepers: self.nodes(&seats),
+            relays,
+            stable: Checkpoint::default(),
+            pending: None,
+        }
     }
 
     /// Adds the seats of least `load` to `chosen`, on different machines if it can, until there are `count`.

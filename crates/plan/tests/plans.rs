@@ -35,13 +35,13 @@ fn copies_are_on_different_machines_and_no_node_has_two_matching_cells() {
         let per_machine = (nodes / 12).max(1);
         cluster.nodes.iter_mut().for_each(|node| node.machine = Some((node.id.0 / per_machine).to_string()));
         let board = Plan::new(&cluster).unwrap().first_board(2);
-        for measure in &board.measures {
+        for measure in board.measures.values() {
             for (runners, keepers) in measure.runners.iter().zip(&measure.keepers) {
                 assert!(runners.iter().all(|runner| keepers.contains(runner)));
                 assert_eq!(keepers.iter().map(|node| node.0 / per_machine).collect::<BTreeSet<_>>().len(), 3);
             }
         }
-        let runners = board.measures[0].runners.concat();
+        let runners = board.measures[&MATCHING].runners.concat();
         assert_eq!(runners.iter().collect::<BTreeSet<_>>().len(), runners.len(), "{nodes} nodes");
     }
 }

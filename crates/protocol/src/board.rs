@@ -1,11 +1,12 @@
 //! Who does what. It goes down from the log to every node.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{LogIndex, Sender};
+use crate::{GraphEntry, LogIndex, Sender};
 
 /// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,9 +15,11 @@ pub struct Board {
     pub version: u64,
     /// The members, in order of id.
     pub nodes: Vec<NodeEntry>,
-    /// One for each measure.
-    pub measures: Vec<MeasureBoard>,
-    /// The version that last changed `nodes`.
+    /// The catalogue: one for each graph.
+    pub measures: BTreeMap<MeasureId, MeasureBoard>,
+    /// The number of the next graph to be created. Any lower one that the catalogue lacks has been dropped.
+    pub next_measure: MeasureId,
+    /// The version that last changed `nodes`, or which graphs there are.
     pub members_version: u64,
     /// For each cell and relay that has ever been moved, the version that last changed its runners or keepers.
     pub moved_versions: BTreeMap<(MeasureId, Sender), u64>,
@@ -63,19 +66,26 @@ impl Roles {
 /// Where one measure's work is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MeasureBoard {
+    /// Its graph.
+    pub graph: Arc<GraphEntry>,
     /// For each cell, the nodes that run a copy of it.
     pub runners: Vec<Vec<NodeId>>,
     /// For each cell, the nodes that must hold its checkpoints.
     pub keepers: Vec<Vec<NodeId>>,
     /// For each diagonal, the nodes that run a copy of its relay.
     pub relays: Vec<Vec<NodeId>>,
-    /// The newest checkpoint that was whole on enough disks. Every new copy starts from it. Batch 0 needs no files.
+    /// The newest checkpoint that was whole on enough disks. Every new copy starts from it.
     pub stable: Checkpoint,
     /// The checkpoint that is being made, if any. There is one at a time, and it is never given up.
     pub pending: Option<Batch>,
 }
 
 impl MeasureBoard {
+    /// Whether `stable` has files. Until it has, a new copy starts from the empty graph.
+    pub fn has_checkpoint(&self) -> bool {
+        self.stable.batch > self.graph.created
+    }
+
     /// The nodes that run a copy of `sender`.
     pub fn copies(&self, sender: Sender) -> &[NodeId] {
         match sender {

@@ -34,6 +34,7 @@ macro_rules! call {
 mod abridged;
 mod admin;
 mod board;
+mod catalogue;
 mod changes;
 mod feed;
 mod forward;
@@ -50,6 +51,7 @@ mod write;
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use board::{Board, Checkpoint, Holding, MeasureBoard, NodeEntry, Roles};
+pub use catalogue::{CreateError, CreateGraph, Created, DropGraph, GraphEntry, Watch, Watched};
 pub use changes::PackedChanges;
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;

@@ -1,7 +1,7 @@
 //! What a node is told when its board is out of date.
 //!
 //! A board grows with the cluster, and changes twice for every checkpoint. Sent whole to the √N nodes that each sender
-//! serves, it would cost N^1.5 bytes each time. So only a node that starts, or a change of members, needs all of it.
+//! serves, it would cost N^1.5 bytes each time. So only a node that starts, or a change of members or graphs, needs all of it.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ impl roundhouse_host::Notice for BoardNews {
     const KIND: u8 = 61;
 }
 
-/// All that has changed between two versions of the board, which have the same members.
+/// All that has changed between two versions of the board, which have the same members and graphs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
     since_version: u64,
@@ -65,7 +65,7 @@ impl BoardNews {
 impl Amendment {
     fn new(board: &Board, since_version: u64) -> Self {
         let moved = |(&(measure, sender), &version): (&(MeasureId, Sender), &u64)| {
-            let part = &board.measures[measure.index()];
+            let part = &board.measures[&measure];
             let (runners, keepers) = match sender {
                 Sender::Cell(cell) => (part.runners[cell.index()].clone(), part.keepers[cell.index()].clone()),
                 Sender::Relay(diagonal) => (part.relays[usize::from(diagonal)].clone(), Vec::new()),
@@ -75,7 +75,7 @@ impl Amendment {
         Self {
             since_version,
             version: board.version,
-            checkpoints: board.measures.iter().map(|part| (part.stable, part.pending)).collect(),
+            checkpoints: board.measures.values().map(|part| (part.stable, part.pending)).collect(),
             moved: board.moved_versions.iter().filter(|&(_, &version)| version > since_version).map(moved).collect(),
         }
     }
@@ -84,11 +84,11 @@ impl Amendment {
     fn apply_to(self, known: &Board) -> Option<Board> {
         let mut board = (self.since_version..self.version).contains(&known.version).then(|| known.clone())?;
         board.version = self.version;
-        for (part, checkpoints) in board.measures.iter_mut().zip(self.checkpoints) {
+        for (part, checkpoints) in board.measures.values_mut().zip(self.checkpoints) {
             (part.stable, part.pending) = checkpoints;
         }
         for Moved { what: (measure, sender), version, runners, keepers } in self.moved {
-            let part = board.measures.get_mut(measure.index())?;
+            let part = board.measures.get_mut(&measure)?;
             match sender {
                 Sender::Cell(cell) => {
                     *part.runners.get_mut(cell.index())? = runners;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Holding, PackedChanges};
 
-/// Asks the leader for a measure's newest results.
+/// Asks the leader for one measure's newest results. The answer is `None` if its graph has been dropped.
 ///
 /// The leader first proves to a majority that it still leads, so the answer has all that any gateway was told before.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub struct Newest {
     /// How long the leader may wait for there to be a newer one.
     pub wait_ms: u32,
 }
-call!(26, Newest => FromLeader<Publishing>);
+call!(26, Newest => FromLeader<Option<Publishing>>);
 
 /// What a measure has published.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::{Batch, NodeId};
+use roundhouse_model::{Batch, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Vitals};
@@ -23,8 +23,8 @@ pub struct Status {
     pub leader: NodeId,
     /// The batch that takes updates now.
     pub open_batch: Batch,
-    /// One for each measure.
-    pub measures: Vec<MeasureStatus>,
+    /// One for each graph.
+    pub measures: BTreeMap<MeasureId, MeasureStatus>,
     /// The members that have not been heard from lately.
     pub silent: Vec<NodeId>,
     /// The share of its room that the fullest node has given out.
@@ -41,8 +41,10 @@ pub struct GetVitals;
 call!(130, GetVitals => FromLeader<BTreeMap<NodeId, Vitals>>);
 
 /// How one measure is keeping up. Times are by the log's clock, which stands still while there is no leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MeasureStatus {
+    /// The name of its graph.
+    pub name: String,
     /// Its newest result.
     pub published: Batch,
     /// How many updates its graph has ever been given.

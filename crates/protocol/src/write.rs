@@ -39,10 +39,15 @@ impl Request {
 
     /// A request that moves a source on, and has no updates.
     pub fn of_source(measure: MeasureId, step: SourceStep) -> Self {
+        Self { source: Some(step), ..Self::empty(measure) }
+    }
+
+    /// A request with nothing in it.
+    pub fn empty(measure: MeasureId) -> Self {
         Self {
             measure,
             producer: None,
-            source: Some(step),
+            source: None,
             records: Records::default(),
             update_count: 0,
             has_deletes: false,
@@ -117,6 +122,9 @@ pub enum Refusal {
     /// There is no room for its inserts.
     #[error("the cluster is full: it takes deletes, and takes inserts again once there is room")]
     Full,
+    /// The graph that it was packed for has been dropped.
+    #[error("the graph has been dropped")]
+    NoGraph,
 }
 
 /// Asks the leader to close the open batch, even if it is empty. The answer is the batch that it closed.

@@ -82,7 +82,7 @@ mod tests {
         let roll = |which: u64, sides: u64| mix(dice ^ mix(which)) % sides;
         let holdings = |which| {
             let holding = |bit: u8| Holding {
-                measure: MeasureId(bit / 4),
+                measure: MeasureId((bit / 4).into()),
                 cell: CellId((bit / 2 % 2).into()),
                 batch: Batch((bit % 2).into()),
             };

@@ -6,7 +6,7 @@ use anyhow::Result;
 use roundhouse_backup::{Archive, Manifest, Source};
 use roundhouse_client::{Client, Options};
 use roundhouse_model::Batch;
-use roundhouse_node::Measures;
+use roundhouse_node::kinds;
 use roundhouse_plan::{NodeConfig, Plan};
 use roundhouse_protocol::{GetStatus, LogClient};
 
@@ -46,7 +46,7 @@ impl Backup {
         let plan = Plan::new(&config::read(&path)?)?;
         let manifest = connect::as_guest(&plan, &path, async |host, log| {
             tokio::spawn(explain_silent_log(log.clone()));
-            let source = Source { host, log, measures: Measures::new(&plan).all(), patience: self.target.patience };
+            let source = Source { host, log, kinds: kinds(plan.cluster()), patience: self.target.patience };
             source.back_up(self.batch.map(Batch), &Archive::create(&self.to)?).await
         })?;
         report("backed up", &manifest);

@@ -18,7 +18,7 @@ pub fn read(path: &Path) -> Result<Cluster> {
 ///
 /// Nodes and disks that differ in it refuse each other: a slip in one host's file would otherwise mix two computations.
 pub fn fingerprint(plan: &Plan) -> u64 {
-    let measures = roundhouse_node::Measures::new(plan).all();
+    let measures = plan.first_measures(&roundhouse_node::kinds(plan.cluster()));
     let setups = measures.iter().map(|measure| measure.setup());
     let settings = setups.flat_map(|setup| {
         let sides = [setup.grid.rows, setup.grid.columns].map(u64::from);
@@ -26,7 +26,7 @@ pub fn fingerprint(plan: &Plan) -> u64 {
     });
     // The log's nodes must also begin with equal ledgers, or the same entries would have different effects on them.
     let board = plan.first_board(measures.len());
-    let places = board.measures.iter().flat_map(|measure| [&measure.runners, &measure.keepers]).flatten().flatten();
+    let places = board.measures.values().flat_map(|measure| [&measure.runners, &measure.keepers]).flatten().flatten();
     let nodes = plan.log_nodes().into_iter().chain(places.copied()).map(|node| node.0.into());
     let rooms = board.nodes.iter().map(|node| plan.budget(node.roles).work_bytes);
     settings

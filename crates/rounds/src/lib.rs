@@ -26,6 +26,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod edges;
+mod kind;
 mod lockstep;
 mod measure;
 mod need;
@@ -33,6 +34,7 @@ mod saved;
 mod view;
 
 pub use edges::{EdgeChange, Neighbour, Side};
+pub use kind::{Definition, Figures, Kind, Kinds, Layout};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};
 pub use need::{Need, Ramp, Slope};

@@ -1,5 +1,6 @@
 //! The two traits that a measure implements.
 
+use std::any::Any;
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
@@ -34,7 +35,7 @@ pub struct Setup {
 ///
 /// Charges are for the worst case, and most are handed back when the job ends. If the log cannot wait for that, it has
 /// the cells [weigh](Cell::weigh) what they have applied so far. The promise then holds from the [`Need`] that they find.
-pub trait Measure: Send + Sync {
+pub trait Measure: Any + Send + Sync {
     /// What it was built from.
     fn setup(&self) -> Setup;
 

@@ -44,9 +44,6 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 
 impl Feeder {
     async fn follow(self: Arc<Self>, mut call: Follow) -> Result<Feed, FeedError> {
-        if !self.log_node.has_measure(call.measure) {
-            return Err(FeedError::Unable);
-        }
         let (arrived, cursor) = (Instant::now(), self.pipes.cursor(call.pipe));
         let mut cursor = cursor.lock().await;
         call.after = call.after.max(cursor.through);

@@ -6,8 +6,8 @@
 //! ```no_run
 //! # use std::sync::Arc;
 //! # use roundhouse_sequencer::{Parts, Sequencer};
-//! # fn wire(host: roundhouse_host::Host, plan: Arc<roundhouse_plan::Plan>, matching: Arc<dyn roundhouse_rounds::Measure>) {
-//! let sequencer = Sequencer::start(Parts { host, plan, measures: vec![matching] });
+//! # fn wire(host: roundhouse_host::Host, plan: Arc<roundhouse_plan::Plan>, kinds: roundhouse_rounds::Kinds) {
+//! let sequencer = Sequencer::start(Parts { host, plan, kinds });
 //! assert!(!sequencer.is_caught_up());
 //! # }
 //! ```
@@ -15,6 +15,7 @@
 
 mod admin;
 mod bundler;
+mod catalogue;
 mod closes;
 mod entries;
 mod feed;
@@ -34,7 +35,7 @@ use roundhouse_consensus::{Log, Settings};
 use roundhouse_host::Host;
 use roundhouse_ledger::Ledger;
 use roundhouse_plan::Plan;
-use roundhouse_rounds::Measure;
+use roundhouse_rounds::Kinds;
 
 use log_node::{LogNode, Replicated};
 
@@ -44,8 +45,8 @@ pub struct Parts {
     pub host: Host,
     /// Its cluster.
     pub plan: Arc<Plan>,
-    /// The cluster's measures, in the order of their ids.
-    pub measures: Vec<Arc<dyn Measure>>,
+    /// The kinds of measure that graphs can have.
+    pub kinds: Kinds,
 }
 
 /// A running log node.
@@ -54,8 +55,8 @@ pub struct Sequencer(Arc<LogNode>);
 
 impl Sequencer {
     /// Starts the log and its services on the current runtime.
-    pub fn start(Parts { host, plan, measures }: Parts) -> Self {
-        let empty: Vec<_> = measures.iter().map(|measure| measure.empty()).collect();
+    pub fn start(Parts { host, plan, kinds }: Parts) -> Self {
+        let empty = plan.first_measures(&kinds).map(|measure| measure.empty());
         let ledger = Ledger::new(&plan, &empty);
         #[cfg(feature = "planted-bugs")]
         let ledger = planted::plant(ledger);
@@ -64,15 +65,16 @@ impl Sequencer {
         let settings =
             Settings { first_voters: plan.log_nodes(), generation: plan.cluster().generation.clone(), buffer_bytes };
         let log = Log::start(host.clone(), settings, Replicated(ledger));
-        let log_node = Arc::new(LogNode::new(host, plan, log));
+        let log_node = Arc::new(LogNode::new(host, plan, kinds, log));
         writes::serve(&log_node);
         closes::serve(&log_node);
         feed::serve(&log_node);
         results::serve(&log_node);
         sources::serve(&log_node);
+        catalogue::serve(&log_node);
         admin::serve(&log_node);
         leader::start(&log_node);
-        reclaim::start(&log_node, measures);
+        reclaim::start(&log_node);
         Self(log_node)
     }
 

@@ -1,5 +1,6 @@
 //! What the services share: the log, and what only its leader knows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +9,10 @@ use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::{Roll, Waiters, Waits};
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, NotServed};
+use roundhouse_rounds::Kinds;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
@@ -46,6 +48,7 @@ impl StateMachine for Replicated {
 pub(crate) struct LogNode {
     pub host: Host,
     pub plan: Arc<Plan>,
+    pub kinds: Kinds,
     pub log: Log<Replicated>,
     pub status: watch::Receiver<Status>,
     /// The latest obstacle that a request has met, and that the ledger has [remedies](Ledger::remedies) for.
@@ -68,6 +71,8 @@ pub(crate) struct Tenure {
     looked_at: Instant,
     pub roll: Roll,
     pub waiters: Waiters,
+    /// The version of the catalogue that each gateway last had, and when it said so.
+    pub watchers: BTreeMap<NodeId, (u64, Instant)>,
     /// When an insert last found room that only a checkpoint can free.
     pub wanted_room_ms: Option<u64>,
     /// How full the cluster was when an insert last found no room at all.
@@ -89,6 +94,7 @@ impl Tenure {
             looked_at,
             roll,
             waiters: Waiters::default(),
+            watchers: BTreeMap::new(),
             wanted_room_ms: None,
             refused_fullness: None,
             asked_batch: None,
@@ -106,11 +112,12 @@ impl Tenure {
 }
 
 impl LogNode {
-    pub fn new(host: Host, plan: Arc<Plan>, log: Log<Replicated>) -> Self {
+    pub fn new(host: Host, plan: Arc<Plan>, kinds: Kinds, log: Log<Replicated>) -> Self {
         let (status, unmet) = (log.status(), watch::Sender::new(None));
         Self {
             host,
             plan,
+            kinds,
             status,
             log,
             unmet,
@@ -137,10 +144,6 @@ impl LogNode {
     /// Which updates have waited too long for their results, in words.
     pub fn long_waits(&self) -> Vec<String> {
         self.read(|ledger| self.waits.lock().problems(ledger, self.started_at.elapsed().as_millis() as u64))
-    }
-
-    pub fn has_measure(&self, measure: MeasureId) -> bool {
-        self.read(|ledger| ledger.measures().any(|known| known == measure))
     }
 
     /// Acts as the leader, if this node thinks that it is. It may have been deposed without knowing.

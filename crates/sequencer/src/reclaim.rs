@@ -1,14 +1,15 @@
 //! Gets room back for a request that a manual batch keeps waiting: commits the ledger's remedies, and collects weights.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use roundhouse_ledger::{Command, Ledger};
 use roundhouse_model::{CellId, MeasureId, NodeId};
-use roundhouse_protocol::Weigh;
-use roundhouse_rounds::Measure;
+use roundhouse_protocol::{LogIndex, MeasureBoard, Weigh};
 use tokio::time::{Instant, sleep};
 
 use crate::log_node::LogNode;
@@ -21,12 +22,10 @@ const CALLS_MAX: usize = 16;
 /// How long an idle loop waits for news before it starts waiting anew.
 const IDLE_WAIT: Duration = Duration::from_secs(60);
 
-pub(crate) fn start(log_node: &Arc<LogNode>, measures: Vec<Arc<dyn Measure>>) {
+pub(crate) fn start(log_node: &Arc<LogNode>) {
     if log_node.plan.cluster().manual_batches {
         tokio::spawn(commit_remedies(log_node.clone()));
-        for (id, measure) in (0..).map(MeasureId).zip(measures) {
-            tokio::spawn(finish_weighings(log_node.clone(), id, measure));
-        }
+        tokio::spawn(finish_weighings(log_node.clone()));
     }
 }
 
@@ -41,23 +40,34 @@ async fn commit_remedies(log_node: Arc<LogNode>) {
     }
 }
 
-/// Sees each weighing of one measure through while this node leads, whichever leader began it.
-async fn finish_weighings(log_node: Arc<LogNode>, id: MeasureId, measure: Arc<dyn Measure>) {
-    let mut news = log_node.news();
-    let runners = |ledger: &Ledger| ledger.board().measures[id.index()].runners.clone();
+/// Sees each weighing through while this node leads, whichever leader began it.
+async fn finish_weighings(log_node: Arc<LogNode>) {
+    let (mut news, mut attempts, mut attempted) = (log_node.news(), FuturesUnordered::new(), BTreeSet::new());
     loop {
-        let Ok(Some((at, runners))) = log_node.lead(|ledger, _| ledger.weighing(id).map(|at| (at, runners(ledger))))
-        else {
-            news.wait(Instant::now() + IDLE_WAIT).await;
-            continue;
+        let weighings = |ledger: &Ledger| {
+            let unattended = ledger.board().measures.iter().filter(|(id, _)| !attempted.contains(*id));
+            Vec::from_iter(unattended.filter_map(|(&id, part)| Some((id, ledger.weighing(id)?, part.clone()))))
         };
-        let ask = |(cell, nodes)| weight(&log_node, nodes, Weigh { measure: id, cell: CellId(cell), at });
-        let weights: Vec<_> = stream::iter((0..).zip(runners)).map(ask).buffered(CALLS_MAX).collect().await;
-        let need = Option::<Vec<_>>::from_iter(weights).and_then(|weights| measure.weighed(&weights));
-        match need {
-            Some(need) if log_node.propose(Command::Weighed(id, at, need)).await.is_ok() => {}
-            _ => sleep(RETRY_PAUSE).await,
+        for (id, at, part) in log_node.lead(|ledger, _| weighings(ledger)).unwrap_or_default() {
+            attempted.insert(id);
+            attempts.push(weigh(&log_node, id, at, part).map(move |()| id));
         }
+        tokio::select! {
+            biased;
+            Some(id) = attempts.next() => drop(attempted.remove(&id)),
+            _ = news.wait(Instant::now() + IDLE_WAIT) => {}
+        }
+    }
+}
+
+/// Tries once to finish the weighing that the entry `at` asked for.
+async fn weigh(log_node: &LogNode, id: MeasureId, at: LogIndex, part: MeasureBoard) {
+    let ask = |(cell, nodes)| weight(log_node, nodes, Weigh { measure: id, cell: CellId(cell), at });
+    let weights: Vec<_> = stream::iter((0..).zip(part.runners)).map(ask).buffered(CALLS_MAX).collect().await;
+    let weights = Option::<Vec<_>>::from_iter(weights);
+    match weights.and_then(|weights| part.graph.measure(&log_node.kinds)?.weighed(&weights)) {
+        Some(need) if log_node.propose(Command::Weighed(id, at, need)).await.is_ok() => {}
+        _ => sleep(RETRY_PAUSE).await,
     }
 }
 

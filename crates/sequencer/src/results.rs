@@ -1,9 +1,11 @@
-//! Publishing results, and telling the gateways of them.
+//! Publishing results.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_ledger::{Command, Standing};
+use roundhouse_model::MeasureId;
 use roundhouse_protocol::{Finished, FromLeader, Newest, Publishing};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -16,15 +18,27 @@ const NEWEST_WAIT_MAX: Duration = Duration::from_secs(30);
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
-    let turns: Arc<[_]> = log_node.read(|ledger| ledger.measures().map(|_| Mutex::new(())).collect());
+    let turns = Arc::new(Turns::default());
     log_node.serve(ask_again, move |report| publish(server.clone(), turns.clone(), report));
     let server = log_node.clone();
     log_node.serve(ask_again, move |call| newest(server.clone(), call));
 }
 
-/// Publishes a job's result. `turns` has a lock for each measure, so that the reports of twins make one entry.
-async fn publish(log_node: Arc<LogNode>, turns: Arc<[Mutex<()>]>, report: Finished) -> FromLeader<bool> {
-    let Some(turn) = turns.get(report.measure.index()) else { return Ok(false) };
+/// A lock for each measure that is being reported on, so that the reports of twins make one entry.
+#[derive(Default)]
+struct Turns(parking_lot::Mutex<BTreeMap<MeasureId, Arc<Mutex<()>>>>);
+
+impl Turns {
+    fn of(&self, measure: MeasureId) -> Arc<Mutex<()>> {
+        let mut turns = self.0.lock();
+        turns.retain(|_, turn| Arc::strong_count(turn) > 1);
+        turns.entry(measure).or_default().clone()
+    }
+}
+
+/// Publishes a job's result.
+async fn publish(log_node: Arc<LogNode>, turns: Arc<Turns>, report: Finished) -> FromLeader<bool> {
+    let turn = turns.of(report.measure);
     let deadline = Instant::now() + REPORT_WAIT;
     log_node.lead_until(deadline, |ledger, _| ledger.standing(&report) != Standing::Early).await?;
     let Ok(_turn) = tokio::time::timeout_at(deadline, turn.lock()).await else { return Ok(false) };
@@ -44,13 +58,10 @@ async fn publish(log_node: Arc<LogNode>, turns: Arc<[Mutex<()>]>, report: Finish
     })
 }
 
-async fn newest(log_node: Arc<LogNode>, Newest { measure, after, wait_ms }: Newest) -> FromLeader<Publishing> {
-    if !log_node.has_measure(measure) {
-        return ask_again();
-    }
+async fn newest(log_node: Arc<LogNode>, Newest { measure, after, wait_ms }: Newest) -> FromLeader<Option<Publishing>> {
     let deadline = Instant::now() + Duration::from_millis(wait_ms.into()).min(NEWEST_WAIT_MAX);
-    log_node.lead_until(deadline, |ledger, _| Some(ledger.newest(measure)) > after).await?;
+    log_node.lead_until(deadline, |ledger, _| !ledger.has(measure) || Some(ledger.newest(measure)) > after).await?;
     log_node.vouch().await?;
     // Not a plain read: a node whose disk has just failed steps down, and its ledger goes back to the cut.
-    log_node.lead(|ledger, _| ledger.publishing(measure, after))
+    log_node.lead(|ledger, _| ledger.has(measure).then(|| ledger.publishing(measure, after)))
 }

@@ -57,7 +57,7 @@ impl Writes {
 /// Whether `request` is worth an entry, after waiting out an obstacle that is about to pass.
 async fn is_for_the_log(log_node: &LogNode, request: &Request) -> FromLeader<bool> {
     let has_passed =
-        |ledger: &Ledger, tenure: &mut Tenure| !is_passing(log_node, request, judge(log_node, ledger, tenure, request));
+        |ledger: &Ledger, tenure: &mut Tenure| !is_passing(ledger, request, judge(log_node, ledger, tenure, request));
     log_node.lead_until(Instant::now() + HOLD, has_passed).await?;
     log_node.lead(|ledger, tenure| {
         judge(log_node, ledger, tenure, request) == Verdict::Accept || ledger.needs_refresh(request, tenure.now_ms())
@@ -107,7 +107,7 @@ async fn keep_place(log_node: &LogNode, request: &Request, obstacle: Obstacle) {
 }
 
 /// Whether the obstacle is likely to be gone within [`HOLD`]. A slow measure's requests would only crowd out others.
-fn is_passing(log_node: &LogNode, request: &Request, verdict: Verdict) -> bool {
+fn is_passing(ledger: &Ledger, request: &Request, verdict: Verdict) -> bool {
     matches!(verdict, Verdict::Refuse(Obstacle::OpenBatch | Obstacle::Reservations | Obstacle::Freeing))
-        && log_node.plan.policy(request.measure).every_batch
+        && ledger.is_urgent(request.measure)
 }

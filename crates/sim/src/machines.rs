@@ -6,8 +6,9 @@ use std::sync::Arc;
 use axum::Router;
 use roundhouse_betweenness::Effort;
 use roundhouse_model::{Generation, NodeId};
-use roundhouse_node::{Measures, Node};
+use roundhouse_node::{BetweennessKind, MatchingKind, Node, kinds};
 use roundhouse_plan::{Cluster, Plan};
+use roundhouse_rounds::{Figures, Kind, Layout, Measure, Setup};
 use roundhouse_sim_machine::{Task, Weather, World};
 
 use crate::{Answer, Ask, Record, http};
@@ -72,9 +73,11 @@ impl Machines {
         if self.world.is_up(node) || self.lost.contains(&node) {
             return;
         }
-        let (plan, mut measures) = (self.plan.clone(), Measures::new(self.replay_plan.as_ref().unwrap_or(&self.plan)));
-        measures.betweenness = Arc::new(Arc::unwrap_or_clone(measures.betweenness).with_effort(self.effort));
-        let boot = |host| Node { host, plan, measures }.start().routes;
+        let (plan, mut kinds) = (self.plan.clone(), kinds(self.plan.cluster()).with(BetweennessKind(self.effort)));
+        if let Some(other) = &self.replay_plan {
+            kinds = kinds.with(Reseeded(other.cluster().seed));
+        }
+        let boot = |host| Node { host, plan, kinds }.start().routes;
         self.routes.extend(self.world.start(node, boot).map(|routes| (node, routes)));
         self.world.set_slowness(node, self.slowness_ms);
     }
@@ -111,5 +114,34 @@ impl Machines {
     pub(crate) fn send(&self, gateway: NodeId, ask: Ask, record: &Record) -> Option<Task<Answer>> {
         let call = |_| http::call(self.routes[&gateway].clone(), ask, http::request(ask, record));
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
+    }
+}
+
+/// A planted bug: the matching, with this seed in place of its graph's.
+struct Reseeded(u64);
+
+impl Kind for Reseeded {
+    fn name(&self) -> &'static str {
+        MatchingKind.name()
+    }
+
+    fn is_bipartite(&self) -> bool {
+        true
+    }
+
+    fn is_weighted(&self) -> Option<bool> {
+        None
+    }
+
+    fn is_urgent(&self) -> bool {
+        true
+    }
+
+    fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
+        MatchingKind.build(is_weighted, &Layout { setup: Setup { seed: self.0, ..layout.setup }, ..*layout })
+    }
+
+    fn figures(&self, summary: &[u8]) -> Option<Figures> {
+        MatchingKind.figures(summary)
     }
 }

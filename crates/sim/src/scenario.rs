@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use roundhouse_betweenness::Effort;
 use roundhouse_model::mix;
-use roundhouse_node::Measures;
+use roundhouse_node::kinds;
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_protocol::Roles;
 use strum::VariantArray;
@@ -161,9 +161,9 @@ fn cluster(rng: &mut Rng) -> Cluster {
 
 fn holds_empty_cells(cluster: &Cluster) -> bool {
     let plan = Plan::new(cluster).expect("the configuration is sound");
-    let measures = Measures::new(&plan).all();
+    let measures = plan.first_measures(&kinds(cluster));
     let mut needed_bytes = vec![0; cluster.nodes.len()];
-    for (measure, part) in measures.iter().zip(plan.first_board(measures.len()).measures) {
+    for (measure, part) in measures.iter().zip(plan.first_board(measures.len()).measures.into_values()) {
         part.runners.concat().into_iter().for_each(|node| needed_bytes[node.index()] += measure.empty().cell_bytes);
     }
     needed_bytes.into_iter().max() <= cluster.room_bytes_max

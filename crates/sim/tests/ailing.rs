@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use roundhouse_model::{NodeId, Update};
-use roundhouse_plan::Cluster;
+use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Simulation};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -47,7 +47,7 @@ fn assert_is_well(mut sim: Simulation) {
 
 /// The nodes that first run each cell of the matching.
 fn runners(sim: &Simulation) -> Vec<Vec<NodeId>> {
-    sim.machines.plan.first_board(1).measures.remove(0).runners
+    sim.machines.plan.first_board(1).measures[&MATCHING].clone().runners
 }
 
 fn workers(sim: &Simulation) -> Vec<NodeId> {
@@ -127,7 +127,7 @@ fn the_cell_of_a_very_slow_node_is_moved() {
 #[test]
 fn a_keeper_whose_disk_hangs_does_not_keep_the_log_from_being_cut() {
     let mut sim = start(16, true);
-    let board = sim.machines.plan.first_board(1).measures.remove(0);
+    let board = sim.machines.plan.first_board(1).measures[&MATCHING].clone();
     let victim = board.keepers.concat().into_iter().find(|node| !board.runners.concat().contains(node)).unwrap();
     sim.machines.world.set_slowness(victim, 100_000);
     work(&mut sim, 70 * SECOND);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roundhouse_model::{NodeId, Update};
-use roundhouse_plan::Cluster;
+use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Simulation};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -16,8 +16,8 @@ fn resting(seed: u64) -> (Simulation, NodeId) {
     publish(&mut sim, 1);
     sim.run_for(15 * SECOND + Duration::from_millis(97 * seed));
     let board = sim.machines.plan.first_board(2);
-    let is_relay = |node: &NodeId| board.measures.iter().any(|part| part.relays.concat().contains(node));
-    (sim, board.measures[0].runners.concat().into_iter().filter(|node| !is_relay(node)).min().unwrap())
+    let is_relay = |node: &NodeId| board.measures.values().any(|part| part.relays.concat().contains(node));
+    (sim, board.measures[&MATCHING].runners.concat().into_iter().filter(|node| !is_relay(node)).min().unwrap())
 }
 
 fn publish(sim: &mut Simulation, load: u64) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roundhouse_model::{NodeId, Op, Update};
-use roundhouse_plan::Cluster;
+use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, What, When};
 use roundhouse_sim_machine::Trouble;
 
@@ -24,7 +24,7 @@ fn exchange(count: u64) -> Vec<Update> {
 
 /// The node that first runs the matching's last cell.
 fn some_worker(sim: &Simulation) -> NodeId {
-    sim.machines.plan.first_board(1).measures[0].runners.last().unwrap()[0]
+    sim.machines.plan.first_board(1).measures[&MATCHING].runners.last().unwrap()[0]
 }
 
 /// The log's leader, and its two followers.

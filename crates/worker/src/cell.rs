@@ -56,7 +56,7 @@ pub(crate) async fn run(
     mut after: Batch,
     lease: Lease,
 ) -> io::Result<Infallible> {
-    let state = load(shared, Holding { measure: handle.measure, cell: id, batch: after }, lease).await?;
+    let state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: after }, lease).await?;
     handle.results.send_replace(Some(state.history.results()));
     let (poster, collector) = (Poster::new(shared, handle), Collector::new(shared, handle, id));
     let mut copy = RunningCell { shared, handle, id, state: Arc::new(Mutex::new(state)), poster, collector };
@@ -82,10 +82,14 @@ pub(crate) async fn run(
     }
 }
 
-async fn load(shared: &Arc<Shared>, from: Holding, lease: Lease) -> io::Result<State> {
-    let (measure, disk) = (shared.measures[from.measure.index()].clone(), shared.host.disk().clone());
-    if from.batch == Batch(0) {
-        return Ok(State { cell: measure.new_cell(from.cell), history: History::new(disk), _lease: lease });
+async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: Lease) -> io::Result<State> {
+    let (measure, disk) = (handle.definition.clone(), shared.host.disk().clone());
+    if from.batch == handle.graph.created {
+        return Ok(State {
+            cell: measure.new_cell(from.cell),
+            history: History::empty_at(disk, from.batch),
+            _lease: lease,
+        });
     }
     let file = checkpoints::obtain(shared, from).await;
     let read = move || {
@@ -101,7 +105,7 @@ async fn load(shared: &Arc<Shared>, from: Holding, lease: Lease) -> io::Result<S
 
 impl RunningCell<'_> {
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
-        let is_urgent = self.shared.measures[self.handle.measure.index()].is_urgent();
+        let is_urgent = self.handle.definition.is_urgent();
         let (crew, state) = (if is_urgent { Crew::Step } else { Crew::Background }, self.state.clone());
         self.shared.host.blocking_on(crew, move || work(&mut state.lock())).await
     }
@@ -109,7 +113,7 @@ impl RunningCell<'_> {
     /// Applies all but the last of a job's pages. The last is applied together with the first step.
     /// Also says how long it waited for them.
     async fn take_pages(&mut self, after: Batch) -> (Job, Page, Duration) {
-        let grid = self.shared.measures[self.handle.measure.index()].setup().grid;
+        let grid = self.handle.definition.setup().grid;
         let relay = [Sender::Relay(grid.diagonal(self.id))];
         let (mut number, mut idle) = (0, Duration::ZERO);
         loop {

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{LogIndex, Sender, Stamp};
+use roundhouse_protocol::{GraphEntry, LogIndex, MeasureBoard, Sender, Stamp};
+use roundhouse_rounds::Measure;
 use roundhouse_store::{Outbox, Results};
 use tokio::sync::{Notify, watch};
 
@@ -17,6 +18,9 @@ use crate::shared::Shared;
 /// One copy of a cell or a relay, from its start at a checkpoint until it is stopped. A relay only sends.
 pub(crate) struct CopyHandle {
     pub(crate) measure: MeasureId,
+    pub(crate) graph: Arc<GraphEntry>,
+    /// The measure that is built from that.
+    pub(crate) definition: Arc<dyn Measure>,
     pub(crate) sender: Sender,
     /// The cells that it sends to, in order.
     pub(crate) receivers: Vec<CellId>,
@@ -34,14 +38,17 @@ pub(crate) struct CopyHandle {
 }
 
 impl CopyHandle {
-    pub(crate) fn new(shared: &Shared, measure: MeasureId, sender: Sender, start: Batch) -> Self {
-        let definition = &shared.measures[measure.index()];
+    /// A copy that starts from the stable checkpoint of `part`. `None` if this program lacks its kind of measure.
+    pub(crate) fn new(shared: &Shared, measure: MeasureId, sender: Sender, part: &MeasureBoard) -> Option<Self> {
+        let (definition, start) = (part.graph.measure(&shared.kinds)?, part.stable.batch);
         let receivers = match sender {
             Sender::Relay(diagonal) => definition.setup().grid.cells_on(diagonal).collect(),
             Sender::Cell(cell) => definition.peers(cell),
         };
-        Self {
+        Some(Self {
             measure,
+            graph: part.graph.clone(),
+            definition,
             sender,
             receivers,
             outbox: Outbox::new(shared.host.disk().clone()),
@@ -53,7 +60,7 @@ impl CopyHandle {
             reached: AtomicU64::new(start.0),
             needs_restart: AtomicBool::new(false),
             restart_wanted: shared.restart_wanted.clone(),
-        }
+        })
     }
 
     /// The last job that it is wholly through with, checkpoint included.

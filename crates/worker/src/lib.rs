@@ -21,7 +21,7 @@
 //! let (_rests, is_at_rest) = tokio::sync::watch::channel(false);
 //! let worker = world.start(NodeId(1), |host| {
 //!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
-//!     Worker::start(Parts { host, log, board, is_at_rest, measures: Vec::new(), round_delay: Duration::ZERO })
+//!     Worker::start(Parts { host, log, board, is_at_rest, kinds: Default::default(), round_delay: Duration::ZERO })
 //! });
 //! world.run_for(Duration::from_secs(1));
 //! assert!(!worker.is_ready() && worker.pulse().running.is_empty(), "it runs nothing until it has a board");
@@ -46,7 +46,7 @@ use std::time::Duration;
 
 use roundhouse_host::Host;
 use roundhouse_protocol::{Board, LogClient, Pulse};
-use roundhouse_rounds::Measure;
+use roundhouse_rounds::Kinds;
 use tokio::sync::watch;
 
 pub use detour::serve_as_go_between;
@@ -62,8 +62,8 @@ pub struct Parts {
     pub board: watch::Receiver<Option<Arc<Board>>>,
     /// Whether the leader has lately said that no job is under way, and that every cell has finished the last.
     pub is_at_rest: watch::Receiver<bool>,
-    /// The cluster's measures, in order of id.
-    pub measures: Vec<Arc<dyn Measure>>,
+    /// The kinds of measure that graphs can have.
+    pub kinds: Kinds,
     /// How long every message between workers is held, to stand in for a slow network.
     pub round_delay: Duration,
 }

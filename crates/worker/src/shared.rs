@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use roundhouse_host::Host;
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Board, GetStatus, Holding, LogClient, MeasureBoard, Pulse, Sender};
-use roundhouse_rounds::Measure;
+use roundhouse_rounds::Kinds;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
@@ -26,7 +26,7 @@ pub(crate) struct Shared {
     pub(crate) log: LogClient,
     pub(crate) board: watch::Receiver<Option<Arc<Board>>>,
     is_at_rest: watch::Receiver<bool>,
-    pub(crate) measures: Vec<Arc<dyn Measure>>,
+    pub(crate) kinds: Kinds,
     pub(crate) round_delay: Duration,
     pub(crate) checkpoint_files: Arc<CheckpointFiles>,
     /// The copies that run here. Only the supervisor changes it.
@@ -40,7 +40,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub(crate) fn new(Parts { host, log, board, is_at_rest, measures, round_delay }: Parts) -> Self {
+    pub(crate) fn new(Parts { host, log, board, is_at_rest, kinds, round_delay }: Parts) -> Self {
         Self {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
             handles: Mutex::default(),
@@ -52,7 +52,7 @@ impl Shared {
             log,
             board,
             is_at_rest,
-            measures,
+            kinds,
             round_delay,
         }
     }
@@ -65,9 +65,9 @@ impl Shared {
         self.handle(measure, Sender::Cell(cell))
     }
 
-    /// Looks at one measure's part of the board.
-    pub(crate) fn with_board<T>(&self, measure: MeasureId, look: impl FnOnce(&MeasureBoard) -> T) -> T {
-        self.with_whole_board(|board| look(&board.measures[measure.index()]))
+    /// Looks at one measure's part of the board. If its graph has been dropped, whoever asks is about to be stopped.
+    pub(crate) fn with_board<T: Default>(&self, measure: MeasureId, look: impl FnOnce(&MeasureBoard) -> T) -> T {
+        self.with_whole_board(|board| board.measures.get(&measure).map(look).unwrap_or_default())
     }
 
     /// Looks at the board. Nothing that calls this runs before there is one.
@@ -90,7 +90,7 @@ impl Shared {
     /// A batch that `measure` has surely published: the newest, if the log answers promptly.
     pub(crate) async fn published(&self, measure: MeasureId) -> Batch {
         let status = self.log.ask_once(&GetStatus, STATUS_TIMEOUT).await;
-        status.ok().and_then(|status| Some(status.measures.get(measure.index())?.published)).unwrap_or_default()
+        status.ok().and_then(|status| Some(status.measures.get(&measure)?.published)).unwrap_or_default()
     }
 
     pub(crate) fn pulse(&self) -> Pulse {

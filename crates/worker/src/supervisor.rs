@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roundhouse_model::{CellId, MeasureId, NodeId};
-use roundhouse_protocol::{Board, Checkpoint, Sender};
+use roundhouse_protocol::{Board, MeasureBoard, Sender};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -50,7 +50,8 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
     let wanted = assigned(board, shared.host.id());
     // The letters before the stable checkpoint are being dropped, so a copy that has not reached it never would.
     let is_useful = |key: &_, handle: &CopyHandle| {
-        !handle.needs_restart() && wanted.get(key).is_some_and(|stable: &Checkpoint| handle.reached() >= stable.batch)
+        let suits = |part: &&MeasureBoard| part.graph == handle.graph && handle.reached() >= part.stable.batch;
+        !handle.needs_restart() && wanted.get(key).is_some_and(suits)
     };
     let useless: Vec<_> = running.extract_if(.., |key, copy| !is_useful(key, &copy.handle)).collect();
     // Stop first: the new copies may have been given the room of the old ones.
@@ -60,27 +61,33 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
         task.abort();
         leases.recv().await;
     }
-    for (&(measure, sender), &stable) in &wanted {
-        running.entry((measure, sender)).or_insert_with(|| start(shared, measure, sender, stable));
+    for (key @ (measure, sender), part) in wanted {
+        if running.contains_key(&key) {
+            continue;
+        }
+        match start(shared, measure, sender, part) {
+            Some(copy) => drop(running.insert(key, copy)),
+            None => tracing::error!(graph = part.graph.name, "this program lacks the graph's kind of measure"),
+        }
     }
     shared.board_version.store(board.version, Ordering::Relaxed);
 }
 
-/// The copies that `node` should run, each with the checkpoint that it would start from.
-fn assigned(board: &Board, node: NodeId) -> BTreeMap<(MeasureId, Sender), Checkpoint> {
+/// The copies that `node` should run, each with its graph's part of the board.
+fn assigned(board: &Board, node: NodeId) -> BTreeMap<(MeasureId, Sender), &MeasureBoard> {
     let mut wanted = BTreeMap::new();
-    for (measure, part) in (0..).map(MeasureId).zip(&board.measures) {
+    for (&measure, part) in &board.measures {
         let relays = (0..).map(Sender::Relay).zip(&part.relays);
         let cells = (0..).map(|cell| Sender::Cell(CellId(cell))).zip(&part.runners);
         let here = relays.chain(cells).filter(|(_, nodes)| nodes.contains(&node));
-        wanted.extend(here.map(|(sender, _)| ((measure, sender), part.stable)));
+        wanted.extend(here.map(|(sender, _)| ((measure, sender), part)));
     }
     wanted
 }
 
-fn start(shared: &Arc<Shared>, measure: MeasureId, sender: Sender, from: Checkpoint) -> Running {
-    tracing::info!(%measure, copy = ?sender, from = %from.batch, "starting");
-    let handle = Arc::new(CopyHandle::new(shared, measure, sender, from.batch));
+fn start(shared: &Arc<Shared>, measure: MeasureId, sender: Sender, part: &MeasureBoard) -> Option<Running> {
+    let (handle, from) = (Arc::new(CopyHandle::new(shared, measure, sender, part)?), part.stable);
+    tracing::info!(%measure, graph = part.graph.name, copy = ?sender, from = %from.batch, "starting");
     shared.handles.lock().insert((measure, sender), handle.clone());
     let (lease, leases) = mpsc::channel(1);
     let task = tokio::spawn({
@@ -95,5 +102,5 @@ fn start(shared: &Arc<Shared>, measure: MeasureId, sender: Sender, from: Checkpo
             handle.ask_for_restart();
         }
     });
-    Running { handle, task, leases }
+    Some(Running { handle, task, leases })
 }

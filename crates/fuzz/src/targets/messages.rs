@@ -4,7 +4,7 @@ use fastrand::Rng;
 use roundhouse_host::Call;
 use roundhouse_ledger::{Entry, Ledger};
 use roundhouse_model::{Lane, Records, RecordsBuilder, Update};
-use roundhouse_node::Measures;
+use roundhouse_node::kinds;
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_protocol::*;
 use serde::Serialize;
@@ -44,6 +44,7 @@ pub(super) fn all() -> Target {
     let plain = [
         calls![Submit, CloseBatch, Follow, Finished, Heartbeats, Holders, Newest, GetStatus],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
+        calls![CreateGraph, DropGraph, Watch],
         vec![decodes::<Post>, decodes::<Posted>, decodes::<BoardNews>, decodes::<Page>, decodes::<Entry>],
         roundhouse_consensus::decoders(),
     ];
@@ -69,7 +70,7 @@ fn guess(decoder: Decoder, place: usize) -> Vec<Vec<u8>> {
 
 fn a_ledger() -> postcard::Result<Vec<u8>> {
     let plan = Plan::new(&Cluster::of_size(3)).expect("three nodes are a cluster");
-    let empty = Vec::from_iter(Measures::new(&plan).all().iter().map(|measure| measure.empty()));
+    let empty = plan.first_measures(&kinds(plan.cluster())).map(|measure| measure.empty());
     postcard::to_stdvec(&Ledger::new(&plan, &empty))
 }
 

@@ -8,7 +8,7 @@ use roundhouse_backup::Archive;
 use roundhouse_cli::Command;
 use roundhouse_client::Graph;
 use roundhouse_keys::{Keys, client_tls};
-use roundhouse_node::Measures;
+use roundhouse_node::kinds;
 use roundhouse_plan::{Cluster, Plan};
 
 use super::{choose, chosen, folder, runtime};
@@ -27,7 +27,7 @@ pub(super) fn configuration() -> Target {
     Target::new(samples, |text| {
         let cluster = Cluster::from_json(&String::from_utf8_lossy(text));
         let plan = cluster.ok().and_then(|cluster| Plan::new(&cluster).ok());
-        plan.map(|plan| plan.first_board(Measures::new(&plan).all().len())).is_some()
+        plan.map(|plan| plan.first_board(plan.first_measures(&kinds(plan.cluster())).len())).is_some()
     })
 }
 

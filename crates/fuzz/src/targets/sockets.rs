@@ -10,7 +10,7 @@ use roundhouse_host::{FRAME_BYTES_MAX, Host, Notice};
 use roundhouse_keys::{Keys, client_tls};
 use roundhouse_machine::{Folder, Identity, Port};
 use roundhouse_model::NodeId;
-use roundhouse_node::{Measures, Node};
+use roundhouse_node::{Node, kinds};
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_sim_machine::SimDisk;
 use rustls::ClientConnection;
@@ -81,8 +81,8 @@ pub(super) fn http() -> Target {
     let address = runtime.block_on(async {
         let plan = Arc::new(Plan::new(&Cluster::of_size(1)).expect("one node is a cluster"));
         let ((host, _), (listener, address)) = (start_host(&folder, 0).await, listen().await);
-        let (limits, disk, measures) = (Limits::of(&plan, host.id()), host.disk().clone(), Measures::new(&plan));
-        let routes = Node { host, plan, measures }.start().routes.expect("a cluster's only node serves clients");
+        let (limits, disk, kinds) = (Limits::of(&plan, host.id()), host.disk().clone(), kinds(plan.cluster()));
+        let routes = Node { host, plan, kinds }.start().routes.expect("a cluster's only node serves clients");
         let tokens = Keys::at(folder.path()).tokens().expect("they were just written");
         tokio::spawn(serve(listener, routes, Some(tokens.into()), limits, disk));
         while !exchange(&address, b"GET /healthz HTTP/1.0\r\n\r\n").await.starts_with(b"HTTP/1.1 200") {}

@@ -87,7 +87,7 @@ impl Cells {
     fn copies(&self, view: Holding) -> Vec<NodeId> {
         let board = self.board();
         let runners =
-            board.as_ref().and_then(|board| board.measures.get(view.measure.index())?.runners.get(view.cell.index()));
+            board.as_ref().and_then(|board| board.measures.get(&view.measure)?.runners.get(view.cell.index()));
         let mut copies = runners.cloned().unwrap_or_default();
         let first = self.host.id().index() % copies.len().max(1);
         copies.rotate_left(first);

@@ -3,12 +3,14 @@
 mod backlog;
 mod catalog;
 mod cells;
+mod confirm;
 mod pager;
 mod pages;
 mod results;
 
 pub(crate) use backlog::Backlogs;
 pub(crate) use cells::{Cells, Patience};
+pub(crate) use confirm::Confirmer;
 pub(crate) use pager::Pager;
 pub(crate) use pages::{Pages, Span};
 pub(crate) use results::{Results, Wanted};

@@ -3,22 +3,20 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use futures::{StreamExt, stream};
 use roundhouse_betweenness::{ENTRIES_PER_RANK, RANKING_CELL, RANKING_TABLE, RANKS_MAX, Ranked, Summary};
 use roundhouse_model::Batch;
-use roundhouse_plan::BETWEENNESS;
 use roundhouse_protocol::{Holding, Scan, ScanPage};
 use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{Params, ReadErrors, Which};
-use super::{Shared, hex, labelled};
+use super::extract::{GraphName, Named, Params, ReadErrors, Which};
+use super::{hex, labelled};
 use crate::error::Error;
-use crate::gateway::Graph;
+use crate::graphs::Graph;
 use crate::read::{Pager, Patience, Wanted};
 
 const RANKS_USUAL: usize = 1_000;
@@ -67,18 +65,20 @@ struct Scored {
 
 /// The most central vertices.
 #[utoipa::path(
-    get, path = "/v1/graphs/routes/betweenness", tag = "betweenness", operation_id = "betweenness",
-    params(HowMany, Which), responses((status = 200, description = "The result.", body = Betweenness), ReadErrors),
+    get, path = "/v1/graphs/{graph}/betweenness", tag = "betweenness", operation_id = "betweenness",
+    params(GraphName, HowMany, Which), responses((status = 200, description = "The result.", body = Betweenness), ReadErrors),
 )]
 pub(super) async fn top(
-    State(gateway): Shared,
+    Named(graph): Named,
     Params(HowMany { k }): Params<HowMany>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
     let ranks = Some(k.unwrap_or(RANKS_USUAL)).filter(|ranks| (1..=RANKS_MAX).contains(ranks));
     let ranks = ranks.ok_or_else(|| Error::bad_request(format!("k is from 1 to {RANKS_MAX}")))?;
-    let Graph { results, pager, .. } =
-        gateway.routes.as_ref().ok_or_else(|| Error::not_found("there are no routes"))?;
+    if graph.kind.name() != "betweenness" {
+        return Err(graph.has_other_measure());
+    }
+    let Graph { results, pager, .. } = &*graph;
     let result = results.choose(wanted).await?;
     let summary = Summary::decode(&result.summary);
     let Summary { vertices, edges, graph_digest, samples, error_bound, confidence, .. } =
@@ -89,7 +89,7 @@ pub(super) async fn top(
     head.truncate(head.len() - END.len());
 
     let scan = (vertices > 0).then_some(Scan {
-        view: Holding { measure: BETWEENNESS, cell: RANKING_CELL, batch: result.batch },
+        view: Holding { measure: graph.id, cell: RANKING_CELL, batch: result.batch },
         since: Batch(0),
         start: Key::first(RANKING_TABLE, 0),
         changes_max: ScanPage::CHANGES_MAX as u16,

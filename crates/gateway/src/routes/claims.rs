@@ -19,12 +19,12 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
-use super::extract::Params;
+use super::extract::{GraphName, OfMatching, Params};
 use super::partners::first_entries;
-use super::updates::{Declared, Receipt, Sender};
+use super::updates::{Declared, Receipt, Sender, explain};
 use super::{Shared, labelled};
 use crate::error::{Error, ErrorBody};
-use crate::gateway::Graph;
+use crate::graphs::Graph;
 use crate::read::{Patience, Wanted};
 use crate::server::HeldTurn;
 use crate::write::{Number, decimal};
@@ -100,7 +100,7 @@ const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::
 ///
 /// It answers once the outcome is published. A granted pair is in every result until it is released or its edge is deleted.
 #[utoipa::path(
-    post, path = "/v1/graphs/compat/matching/claims", tag = "matching", params(Sender), request_body = Claim,
+    post, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Sender), request_body = Claim,
     responses(
         (status = 200, description = "It was judged, and has used up `seq`.", body = Outcome),
         (status = 400, description = "The body or a parameter is wrong. Not judged.", body = ErrorBody),
@@ -111,12 +111,13 @@ const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::
 )]
 pub(super) async fn claim(
     State(gateway): Shared,
+    OfMatching(graph): OfMatching,
     Params(sender): Params<Sender>,
     format: Declared,
     turn: Option<Extension<HeldTurn>>,
     body: Body,
 ) -> Result<Response, Error> {
-    let (graph, deadline) = (&gateway.compat, Instant::now() + OUTCOME_TIMEOUT);
+    let (graph, deadline) = (&*graph, Instant::now() + OUTCOME_TIMEOUT);
     // The steps are boxed so that a claim that waits does not keep their memory.
     let (claim, saved_in) = Box::pin(async {
         let sender = sender.checked()?;
@@ -163,7 +164,11 @@ async fn save(
     sender: Option<(String, u64)>,
     claims: &[Update],
 ) -> Result<roundhouse_protocol::Receipt, Error> {
-    gateway.writer.submit(graph.packer.pack_claims(claims, gateway.matching.claims_per_job_max(), sender)).await
+    match gateway.writer.submit(graph.packer.pack_claims(claims, graph.matching()?.claims_per_job_max(), sender)).await
+    {
+        Ok(receipt) => Ok(receipt),
+        Err(refusal) => Err(explain(gateway, graph, refusal).await),
+    }
 }
 
 /// What the result that judged `claim` says of it, or else, if that has expired, what the newest says.
@@ -196,7 +201,7 @@ async fn outcome(
 /// They are judged like any others, in their order. This is for bringing bookings over from a backup or another system.
 /// Read the claims from the receipt's batch on, to see which were granted.
 #[utoipa::path(
-    post, path = "/v1/graphs/compat/matching/claims/import", tag = "matching", params(Sender),
+    post, path = "/v1/graphs/{graph}/matching/claims/import", tag = "matching", params(GraphName, Sender),
     request_body(description = "Up to 256 lines `left,right,owner`", content_type = "text/csv", content = String),
     responses(
         (status = 200, description = "They are on the disks of a majority.", body = Receipt),
@@ -208,11 +213,12 @@ async fn outcome(
 )]
 pub(super) async fn import(
     State(gateway): Shared,
+    OfMatching(graph): OfMatching,
     Params(sender): Params<Sender>,
     format: Declared,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let (graph, sender) = (&gateway.compat, sender.checked()?);
+    let (graph, sender) = (&*graph, sender.checked()?);
     format.must_be(Format::Csv, "text/csv")?;
     let body = to_bytes(body, IMPORT_BYTES_MAX).await.map_err(|_| Error::larger_than(IMPORT_BYTES_MAX))?;
     let claims = parse_lines(&body)?;

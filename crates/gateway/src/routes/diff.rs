@@ -2,13 +2,13 @@
 
 use roundhouse_matching::{Summary, Table, digest_term};
 use roundhouse_model::Batch;
-use roundhouse_plan::MATCHING;
 use roundhouse_protocol::Published;
-use roundhouse_rounds::{Change, Key, Measure};
+use roundhouse_rounds::{Change, Key};
 
 use super::matching::figures;
 use crate::Gateway;
 use crate::error::Error;
+use crate::graphs::Graph;
 use crate::read::{Pages, Patience, Span};
 
 /// What is compared.
@@ -52,6 +52,7 @@ impl Diff {
     /// What leads from `older`, or from no rows at all, to `newer`.
     pub fn between(
         gateway: &Gateway,
+        graph: &Graph,
         subject: Subject,
         older: Option<&Published>,
         newer: &Published,
@@ -60,10 +61,10 @@ impl Diff {
         let total_owed = subject.total(after).wrapping_sub(subject.total(before));
         let since = older.map_or(Batch(0), |older| older.batch);
         let table = if subject == Subject::Pairs { Table::PairsByLeft } else { Table::Claims };
-        let span = Span { measure: MATCHING, table: table as u8, since, batch: newer.batch };
+        let span = Span { measure: graph.id, table: table as u8, since, batch: newer.batch };
         let may_differ = subject == Subject::Pairs || before.claimed > 0 || after.claimed > 0;
-        let cells = gateway.matching.setup().grid.cells().filter(|_| may_differ);
-        let pages = Pages::start(gateway.compat.pager.clone(), gateway.backlogs.clone(), span, cells);
+        let cells = graph.measure.setup().grid.cells().filter(|_| may_differ);
+        let pages = Pages::start(graph.pager.clone(), gateway.backlogs.clone(), span, cells);
         Ok(Self { subject, pages, is_finished: false, total_owed })
     }
 

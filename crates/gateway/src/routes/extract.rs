@@ -1,5 +1,6 @@
 //! Paths and queries, with the contract's error body when they are wrong.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query};
@@ -9,7 +10,9 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use utoipa::{IntoParams, IntoResponses};
 
+use crate::Gateway;
 use crate::error::{Error, ErrorBody};
+use crate::graphs::Graph;
 use crate::read::Wanted;
 
 const WAIT_MS_MAX: u64 = 30_000;
@@ -26,16 +29,52 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     }
 }
 
-/// The one variable segment of the path.
+/// The last variable segment of the path.
 pub(super) struct Segment(pub String);
 
 impl<S: Send + Sync> FromRequestParts<S> for Segment {
     type Rejection = Error;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Error> {
-        let path = Path::from_request_parts(parts, state).await;
-        Ok(Self(path.map_err(|error| Error::bad_request(error.body_text()))?.0))
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
+        Ok(Self(segments(parts).await?.pop().unwrap_or_default()))
     }
+}
+
+async fn segments(parts: &mut Parts) -> Result<Vec<String>, Error> {
+    Ok(Path::from_request_parts(parts, &()).await.map_err(|error| Error::bad_request(error.body_text()))?.0)
+}
+
+/// The graph that the first variable segment of the path names.
+pub(super) struct Named(pub Arc<Graph>);
+
+impl FromRequestParts<Arc<Gateway>> for Named {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
+        Ok(Self(gateway.graphs.get(&segments(parts).await?[0]).await?))
+    }
+}
+
+/// The same, if its measure is a matching.
+pub(super) struct OfMatching(pub Arc<Graph>);
+
+impl FromRequestParts<Arc<Gateway>> for OfMatching {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
+        let Named(graph) = Named::from_request_parts(parts, gateway).await?;
+        graph.matching()?;
+        Ok(Self(graph))
+    }
+}
+
+/// The graph in the path of a route.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+#[expect(dead_code, reason = "it only describes")]
+pub(super) struct GraphName {
+    /// The graph's name, such as `compat` or `routes`.
+    graph: String,
 }
 
 /// With none of these, the answer is at least as new as any that has been shown to anyone.
@@ -75,7 +114,7 @@ pub(super) enum ReadErrors {
     /// A parameter is wrong.
     #[response(status = 400)]
     BadRequest(ErrorBody),
-    /// That batch is surely not published.
+    /// There is no such graph with that measure, or that batch is surely not published.
     #[response(status = 404)]
     NotFound(ErrorBody),
     /// That batch is no longer readable.

@@ -11,11 +11,12 @@ use roundhouse_protocol::Published;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::extract::{ReadErrors, Segment, Which};
+use super::extract::{GraphName, OfMatching, ReadErrors, Segment, Which};
 use super::partners::{LeftVertex, RightVertex, pair_in};
 use super::{Shared, hex, labelled};
 use crate::Gateway;
 use crate::error::Error;
+use crate::graphs::Graph;
 use crate::read::{Patience, Wanted};
 use crate::write::decimal;
 
@@ -69,50 +70,59 @@ pub(super) fn figures(result: &Published) -> Result<Summary, Error> {
 
 /// The matching's size, bound and digests.
 #[utoipa::path(
-    get, path = "/v1/graphs/compat/matching", tag = "matching", operation_id = "matching", params(Which),
+    get, path = "/v1/graphs/{graph}/matching", tag = "matching", operation_id = "matching", params(GraphName, Which),
     responses((status = 200, description = "The result.", body = MatchingSummary), ReadErrors),
 )]
-pub(super) async fn summary(State(gateway): Shared, wanted: Wanted) -> Result<Response, Error> {
-    let result = gateway.compat.results.choose(wanted).await?;
+pub(super) async fn summary(OfMatching(graph): OfMatching, wanted: Wanted) -> Result<Response, Error> {
+    let result = graph.results.choose(wanted).await?;
     Ok(labelled(result.batch, Json(MatchingSummary::of(&result)?)))
 }
 
 /// The mate of a left vertex, such as a load.
 #[utoipa::path(
-    get, path = "/v1/graphs/compat/matching/left/{id}", tag = "matching", params(("id" = u64, Path), Which),
+    get, path = "/v1/graphs/{graph}/matching/left/{id}", tag = "matching", params(GraphName, ("id" = u64, Path), Which),
     responses((status = 200, description = "The pair.", body = LeftVertex), ReadErrors),
 )]
-pub(super) async fn left(State(gateway): Shared, Segment(id): Segment, wanted: Wanted) -> Result<Response, Error> {
-    pair(&gateway, Side::Left, &id, wanted).await
+pub(super) async fn left(
+    State(gateway): Shared,
+    OfMatching(graph): OfMatching,
+    Segment(id): Segment,
+    wanted: Wanted,
+) -> Result<Response, Error> {
+    pair(&gateway, &graph, Side::Left, &id, wanted).await
 }
 
 /// The partners of a right vertex, such as a carrier.
 #[utoipa::path(
-    get, path = "/v1/graphs/compat/matching/right/{id}", tag = "matching", params(("id" = u64, Path), Which),
+    get, path = "/v1/graphs/{graph}/matching/right/{id}", tag = "matching", params(GraphName, ("id" = u64, Path), Which),
     responses((status = 200, description = "The pair.", body = RightVertex), ReadErrors),
 )]
-pub(super) async fn right(State(gateway): Shared, Segment(id): Segment, wanted: Wanted) -> Result<Response, Error> {
-    pair(&gateway, Side::Right, &id, wanted).await
+pub(super) async fn right(
+    State(gateway): Shared,
+    OfMatching(graph): OfMatching,
+    Segment(id): Segment,
+    wanted: Wanted,
+) -> Result<Response, Error> {
+    pair(&gateway, &graph, Side::Right, &id, wanted).await
 }
 
-async fn pair(gateway: &Gateway, side: Side, id: &str, wanted: Wanted) -> Result<Response, Error> {
+async fn pair(gateway: &Gateway, graph: &Graph, side: Side, id: &str, wanted: Wanted) -> Result<Response, Error> {
     let id = decimal(id.as_bytes()).ok_or_else(|| Error::bad_request("an id is a decimal number below 2^64"))?;
-    let results = &gateway.compat.results;
+    let results = &graph.results;
     match wanted {
-        Wanted::Newest => newest_pair(gateway, side, id).await,
+        Wanted::Newest => newest_pair(gateway, graph, side, id).await,
         Wanted::Exactly(batch) => {
-            let answer =
-                pair_in(gateway, &gateway.compat, &results.choose(wanted).await?, (side, id), Patience::USUAL).await;
+            let answer = pair_in(gateway, graph, &results.choose(wanted).await?, (side, id), Patience::USUAL).await;
             answer.map_err(|error| results.explain(batch, error))
         }
         Wanted::AtLeast(oldest, _) => {
             let result = results.choose(wanted).await?;
-            let mut answer = pair_in(gateway, &gateway.compat, &result, (side, id), Patience::USUAL).await;
+            let mut answer = pair_in(gateway, graph, &result, (side, id), Patience::USUAL).await;
             if answer.is_err() {
                 // In a partition, the copies within reach may have stopped just short of the newest result.
                 let mut older = results.before(result.batch, oldest, SECOND_CHOICES_MAX).into_iter();
                 while let Some(older) = older.next().filter(|_| answer.is_err()) {
-                    answer = pair_in(gateway, &gateway.compat, &older, (side, id), Patience::BRIEF).await;
+                    answer = pair_in(gateway, graph, &older, (side, id), Patience::BRIEF).await;
                 }
             }
             answer
@@ -121,9 +131,9 @@ async fn pair(gateway: &Gateway, side: Side, id: &str, wanted: Wanted) -> Result
 }
 
 /// Asks the cell while the leader is asked: the result at hand nearly always turns out to be the newest.
-async fn newest_pair(gateway: &Gateway, side: Side, id: u64) -> Result<Response, Error> {
-    let results = &gateway.compat.results;
-    let ask = async |result| pair_in(gateway, &gateway.compat, &result, (side, id), Patience::USUAL).await;
+async fn newest_pair(gateway: &Gateway, graph: &Graph, side: Side, id: u64) -> Result<Response, Error> {
+    let results = &graph.results;
+    let ask = async |result| pair_in(gateway, graph, &result, (side, id), Patience::USUAL).await;
     let Some(guess) = results.at_hand() else { return ask(results.choose(Wanted::Newest).await?).await };
     let guessed_batch = guess.batch;
     let (choosing, guessing) = (pin!(results.choose(Wanted::Newest)), pin!(ask(guess)));

@@ -13,6 +13,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
+use roundhouse_matching::Summary;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Status, Vitals};
 use tokio::time::Instant;
@@ -96,24 +97,29 @@ impl Page {
     }
 
     fn results(&mut self, gateway: &Gateway) {
-        let newest = || {
-            graph_labels(gateway)
-                .zip(gateway.graphs())
-                .filter_map(|(labels, graph)| Some((labels, graph.results.at_hand()?)))
-        };
+        let graphs = gateway.graphs.at_hand();
+        let newest = || graphs.iter().filter_map(|graph| Some((label(&graph.entry.name), graph.results.at_hand()?)));
         let batches = newest().map(|(graph, result)| (graph, result.batch.0 as f64));
         self.gauges("published_batch", "The newest result that this gateway has heard of", batches);
         let rounds = newest().map(|(graph, result)| (graph, result.rounds.into()));
         self.gauges("rounds", "The exchanges between nodes that it waited for", rounds);
-        if let Some(Ok(summary)) = gateway.compat.results.at_hand().as_ref().map(figures) {
-            self.gauge("matching_pairs", "The size of the matching", summary.size as f64);
-            self.gauge("matching_upper_bound_pairs", "No matching is larger than this", summary.upper_bound as f64);
-            self.gauge("matching_edges", "The edges of the graph under the matching", summary.edges as f64);
-        }
+        let matchings = graphs.iter().filter(|graph| graph.matching().is_ok());
+        let summaries =
+            Vec::from_iter(matchings.filter_map(|graph| Some((graph, figures(&graph.results.at_hand()?).ok()?))));
+        let each = |figure: fn(&Summary) -> u64| {
+            summaries.iter().map(move |(graph, it)| (label(&graph.entry.name), figure(it) as f64))
+        };
+        self.gauges("matching_pairs", "The size of the matching", each(|summary| summary.size));
+        self.gauges(
+            "matching_upper_bound_pairs",
+            "No matching is larger than this",
+            each(|summary| summary.upper_bound),
+        );
+        self.gauges("matching_edges", "The edges of the graph under the matching", each(|summary| summary.edges));
     }
 
     fn cluster(&mut self, gateway: &Gateway, status: &Status) {
-        let measures = || graph_labels(gateway).zip(&status.measures);
+        let measures = || status.measures.values().map(|measure| (label(&measure.name), measure));
         let saved = measures().map(|(graph, measure)| (graph, measure.saved_updates));
         self.counters("saved_updates", "Updates that the cluster has saved", saved);
         let waits = measures().map(|(graph, measure)| (graph, measure.waiting_ms as f64 / 1e3));
@@ -141,6 +147,6 @@ impl Page {
     }
 }
 
-fn graph_labels(gateway: &Gateway) -> impl Iterator<Item = Labels<1>> {
-    gateway.graphs().map(|graph| [("graph", graph.name.to_owned())])
+fn label(graph: &str) -> Labels<1> {
+    [("graph", graph.to_owned())]
 }

@@ -5,6 +5,7 @@ mod claims;
 mod console;
 mod diff;
 mod extract;
+mod graphs;
 mod matching;
 mod metrics;
 mod nodes;
@@ -46,6 +47,8 @@ struct Api;
 
 pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
     let (router, api) = OpenApiRouter::with_openapi(Api::openapi())
+        .routes(routes!(graphs::list_graphs))
+        .routes(routes!(graphs::get_graph, graphs::create_graph, graphs::drop_graph))
         .routes(routes!(updates::post_updates))
         .routes(routes!(updates::close_batch))
         .routes(routes!(sources::list_sources))

@@ -18,7 +18,7 @@ pub(super) struct Layout {
     memory_bytes_max: u64,
     nodes: Vec<Member>,
     /// For each graph, its rows of cells, each with the nodes that run a copy of it.
-    grids: BTreeMap<&'static str, Vec<Vec<Vec<u32>>>>,
+    grids: BTreeMap<String, Vec<Vec<Vec<u32>>>>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -67,11 +67,11 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
             received_bytes: vitals.map(|vitals| vitals.received_bytes),
         }
     };
-    let grids = gateway.graphs().zip(&board.measures).map(|(graph, measure)| {
+    let grids = board.measures.values().map(|measure| {
         let cells: Vec<Vec<u32>> =
             measure.runners.iter().map(|nodes| nodes.iter().map(|node| node.0).collect()).collect();
-        let columns = gateway.plan.policy(graph.packer.id).grid.columns;
-        (graph.name, cells.chunks(columns.into()).map(<[_]>::to_vec).collect())
+        let columns = measure.graph.layout.setup.grid.columns;
+        (measure.graph.name.clone(), cells.chunks(columns.into()).map(<[_]>::to_vec).collect())
     });
     let memory_bytes_max = gateway.plan.cluster().memory_bytes;
     Ok(Json(Layout { memory_bytes_max, nodes: board.nodes.iter().map(member).collect(), grids: grids.collect() }))

@@ -37,13 +37,13 @@ pub(super) struct ClusterStatus {
     /// The batch that takes updates now.
     open_batch: Option<u64>,
     /// For each graph, the newest batch that its measure has published.
-    published: BTreeMap<&'static str, u64>,
+    published: BTreeMap<String, u64>,
     /// For each graph, how many updates it has ever been given.
-    saved_updates: BTreeMap<&'static str, u64>,
+    saved_updates: BTreeMap<String, u64>,
     /// For each graph, how long the oldest saved update that is in no result yet has waited; 0 if there is none.
-    waiting_ms: BTreeMap<&'static str, u64>,
+    waiting_ms: BTreeMap<String, u64>,
     /// For each graph, the longest time from saving to publishing in the latest result that had updates.
-    freshness_ms: BTreeMap<&'static str, u64>,
+    freshness_ms: BTreeMap<String, u64>,
     /// The nodes that have not been heard from lately.
     silent: Vec<u32>,
     /// The share of its room that the fullest node has given out.
@@ -68,7 +68,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         problems.push("this node is catching up".to_owned());
     }
     let by_graph = |figure: fn(&MeasureStatus) -> u64| {
-        gateway.graphs().zip(&measures).map(|(graph, measure)| (graph.name, figure(measure))).collect()
+        measures.values().map(|measure| (measure.name.clone(), figure(measure))).collect()
     };
     Json(ClusterStatus {
         healthy: problems.is_empty(),

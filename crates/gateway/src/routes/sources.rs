@@ -81,7 +81,7 @@ impl From<SourceState> for Source {
     ),
 )]
 pub(super) async fn list_sources(State(gateway): Shared, Segment(graph): Segment) -> Result<Json<SourceNames>, Error> {
-    let sources = gateway.log.ask(&ListSources(measure_of(&gateway, &graph)?), LOG_TIMEOUT).await?;
+    let sources = gateway.log.ask(&ListSources(gateway.graphs.get(&graph).await?.id), LOG_TIMEOUT).await?;
     Ok(Json(SourceNames { sources }))
 }
 
@@ -121,7 +121,7 @@ pub(super) async fn forget_source(State(gateway): Shared, names: Names) -> Resul
 
 async fn find(gateway: &Gateway, names: Names) -> Result<(MeasureId, String, SourceState), Error> {
     let Path((graph, name)) = names.map_err(|error| Error::bad_request(error.body_text()))?;
-    let measure = measure_of(gateway, &graph)?;
+    let measure = gateway.graphs.get(&graph).await?.id;
     match gateway.log.ask(&GetSource(measure, name.clone()), LOG_TIMEOUT).await? {
         Some(state) => Ok((measure, name, state)),
         None => {
@@ -129,9 +129,4 @@ async fn find(gateway: &Gateway, names: Names) -> Result<(MeasureId, String, Sou
             Err(Error::new(axum::http::StatusCode::NOT_FOUND, "no_source", message))
         }
     }
-}
-
-fn measure_of(gateway: &Gateway, name: &str) -> Result<MeasureId, Error> {
-    let graph = gateway.graphs().find(|graph| graph.name == name);
-    graph.map(|graph| graph.packer.id).ok_or_else(|| Error::not_found(format!("there is no graph {name}")))
 }

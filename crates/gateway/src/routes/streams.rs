@@ -11,9 +11,10 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
-use super::extract::{Params, ReadErrors, Which};
+use super::extract::{GraphName, OfMatching, Params, ReadErrors, Which};
 use super::{Shared, labelled};
 use crate::error::Error;
+use crate::graphs::Graph;
 use crate::read::{Patience, Wanted};
 use crate::{Gateway, arrow};
 
@@ -39,7 +40,7 @@ impl<S: Sync> FromRequestParts<S> for Style {
 ///
 /// A stream that cannot be finished is cut off, so that the client sees an error.
 #[utoipa::path(
-    get, path = "/v1/graphs/compat/matching/pairs", tag = "matching", params(Which),
+    get, path = "/v1/graphs/{graph}/matching/pairs", tag = "matching", params(GraphName, Which),
     responses(
         (
             status = 200, description = "Lines `left,right` or, if `Accept` names Arrow, those columns. In any order.",
@@ -48,26 +49,41 @@ impl<S: Sync> FromRequestParts<S> for Style {
         ReadErrors,
     ),
 )]
-pub(super) async fn pairs(State(gateway): Shared, wanted: Wanted, style: Style) -> Result<Response, Error> {
-    whole(&gateway, Subject::Pairs, wanted, style).await
+pub(super) async fn pairs(
+    State(gateway): Shared,
+    OfMatching(graph): OfMatching,
+    wanted: Wanted,
+    style: Style,
+) -> Result<Response, Error> {
+    whole(&gateway, &graph, Subject::Pairs, wanted, style).await
 }
 
 /// All claims.
 #[utoipa::path(
-    get, path = "/v1/graphs/compat/matching/claims", tag = "matching", params(Which),
+    get, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Which),
     responses(
         (status = 200, description = "Lines `left,right,owner`, in any order.", content_type = "text/csv", body = String),
         ReadErrors,
     ),
 )]
-pub(super) async fn claims(State(gateway): Shared, wanted: Wanted) -> Result<Response, Error> {
-    whole(&gateway, Subject::Claims, wanted, Style::Lines(["", ""])).await
+pub(super) async fn claims(
+    State(gateway): Shared,
+    OfMatching(graph): OfMatching,
+    wanted: Wanted,
+) -> Result<Response, Error> {
+    whole(&gateway, &graph, Subject::Claims, wanted, Style::Lines(["", ""])).await
 }
 
-async fn whole(gateway: &Gateway, subject: Subject, wanted: Wanted, style: Style) -> Result<Response, Error> {
-    let results = &gateway.compat.results;
+async fn whole(
+    gateway: &Gateway,
+    graph: &Graph,
+    subject: Subject,
+    wanted: Wanted,
+    style: Style,
+) -> Result<Response, Error> {
+    let results = &graph.results;
     let result = results.choose(wanted).await?;
-    let answer = style.respond(result.batch, Diff::between(gateway, subject, None, &result)?).await;
+    let answer = style.respond(result.batch, Diff::between(gateway, graph, subject, None, &result)?).await;
     answer.map_err(|error| results.explain(result.batch, error))
 }
 
@@ -80,7 +96,7 @@ pub(super) struct Origin {
 
 /// The net change of the matching since a published batch.
 #[utoipa::path(
-    get, path = "/v1/graphs/compat/matching/changes", tag = "matching", params(Origin, Which),
+    get, path = "/v1/graphs/{graph}/matching/changes", tag = "matching", params(GraphName, Origin, Which),
     responses(
         (
             status = 200, description = "Lines `-,left,right` and `+,left,right`, in any order.",
@@ -91,15 +107,16 @@ pub(super) struct Origin {
 )]
 pub(super) async fn changes(
     State(gateway): Shared,
+    OfMatching(graph): OfMatching,
     Params(Origin { from }): Params<Origin>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
-    since(&gateway, Subject::Pairs, from, wanted).await
+    since(&gateway, &graph, Subject::Pairs, from, wanted).await
 }
 
 /// The claims that have ended or begun since a published batch.
 #[utoipa::path(
-    get, path = "/v1/graphs/compat/matching/claims/changes", tag = "matching", params(Origin, Which),
+    get, path = "/v1/graphs/{graph}/matching/claims/changes", tag = "matching", params(GraphName, Origin, Which),
     responses(
         (
             status = 200, description = "Lines `-,left,right,owner` and `+,left,right,owner`, in any order.",
@@ -110,20 +127,28 @@ pub(super) async fn changes(
 )]
 pub(super) async fn claim_changes(
     State(gateway): Shared,
+    OfMatching(graph): OfMatching,
     Params(Origin { from }): Params<Origin>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
-    since(&gateway, Subject::Claims, from, wanted).await
+    since(&gateway, &graph, Subject::Claims, from, wanted).await
 }
 
-async fn since(gateway: &Gateway, subject: Subject, from: u64, wanted: Wanted) -> Result<Response, Error> {
-    let results = &gateway.compat.results;
+async fn since(
+    gateway: &Gateway,
+    graph: &Graph,
+    subject: Subject,
+    from: u64,
+    wanted: Wanted,
+) -> Result<Response, Error> {
+    let results = &graph.results;
     // In this order, only `batch=` can give a result that is older than `from`.
     let from = results.choose(Wanted::Exactly(Batch(from))).await?;
     let to = results.choose(wanted).await?;
     let (older, newer, marks) =
         if from.batch <= to.batch { (&from, &to, ["-,", "+,"]) } else { (&to, &from, ["+,", "-,"]) };
-    let answer = Style::Lines(marks).respond(to.batch, Diff::between(gateway, subject, Some(older), newer)?).await;
+    let answer =
+        Style::Lines(marks).respond(to.batch, Diff::between(gateway, graph, subject, Some(older), newer)?).await;
     answer.map_err(|error| results.explain(older.batch, error))
 }
 

@@ -20,11 +20,12 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
-use super::extract::{Params, ReadErrors, Which};
+use super::extract::{GraphName, OfMatching, Params, ReadErrors, Which};
 use super::matching::MatchingSummary;
 use super::{Shared, labelled};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
+use crate::graphs::Graph;
 use crate::read::{Patience, Wanted};
 use crate::write::decimal;
 
@@ -50,11 +51,12 @@ pub(super) struct Resume {
 /// With `claims=true` there are also `claims` events, of lines `-,left,right,owner` for claims that have ended and
 /// `+,left,right,owner` for those that have begun. They are applied as `changes` are.
 #[utoipa::path(
-    get, path = "/v1/graphs/compat/matching/subscribe", tag = "matching", params(Resume, Which),
+    get, path = "/v1/graphs/{graph}/matching/subscribe", tag = "matching", params(GraphName, Resume, Which),
     responses((status = 200, description = "Events.", content_type = "text/event-stream", body = String), ReadErrors),
 )]
 pub(super) async fn subscribe(
     State(gateway): Shared,
+    OfMatching(graph): OfMatching,
     Params(Resume { from, claims }): Params<Resume>,
     wanted: Wanted,
     headers: HeaderMap,
@@ -63,9 +65,9 @@ pub(super) async fn subscribe(
     let from = last_id.map(|id| id.ok_or_else(|| Error::bad_request("Last-Event-ID is a batch"))).transpose()?.or(from);
     drop(headers);
     let wanted = from.map_or(wanted, |from| Wanted::Exactly(Batch(from)));
-    let result = gateway.compat.results.choose(wanted).await?;
+    let result = graph.results.choose(wanted).await?;
     let (label, step) = (result.batch, if from.is_some() { Step::Conclude } else { Step::Snapshot });
-    let subscriber = Subscriber { gateway, wants_claims: claims, previous: None, result, step };
+    let subscriber = Subscriber { gateway, graph, wants_claims: claims, previous: None, result, step };
     let events = stream::unfold(Some(subscriber), |subscriber| async move {
         let mut subscriber = subscriber?;
         Some(match subscriber.next().await {
@@ -78,6 +80,7 @@ pub(super) async fn subscribe(
 
 struct Subscriber {
     gateway: Arc<Gateway>,
+    graph: Arc<Graph>,
     wants_claims: bool,
     /// The result that it had before `result`.
     previous: Option<Published>,
@@ -95,12 +98,12 @@ enum Step {
 
 impl Subscriber {
     fn diff(&self, subject: Subject) -> Result<Diff, Error> {
-        Diff::between(&self.gateway, subject, self.previous.as_ref(), &self.result)
+        Diff::between(&self.gateway, &self.graph, subject, self.previous.as_ref(), &self.result)
     }
 
     /// The next text to send, which may be empty.
     async fn next(&mut self) -> Result<Vec<u8>, Error> {
-        let results = &self.gateway.compat.results;
+        let results = &self.graph.results;
         match &mut self.step {
             Step::Snapshot => {
                 self.step = Step::Send(self.diff(Subject::Pairs)?);
@@ -124,7 +127,11 @@ impl Subscriber {
                 let Ok(next) = timeout(QUIET_MAX, results.after(self.result.batch)).await else {
                     return Ok(b": no news\n\n".into());
                 };
-                let next = next.ok_or_else(|| Error::gone("too slow: your batch has expired, so subscribe afresh"))?;
+                let next = next.ok_or_else(|| {
+                    results
+                        .ending()
+                        .unwrap_or_else(|| Error::gone("too slow: your batch has expired, so subscribe afresh"))
+                })?;
                 self.previous = Some(std::mem::replace(&mut self.result, next));
                 self.step = Step::Send(self.diff(Subject::Pairs)?);
                 Ok(Vec::new())

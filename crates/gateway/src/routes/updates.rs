@@ -8,15 +8,16 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
-use roundhouse_protocol::CloseBatch;
+use roundhouse_protocol::{CloseBatch, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Params, Segment};
+use super::extract::{GraphName, Params, Segment};
 use super::sources::Step;
-use crate::Format;
 use crate::error::{Error, ErrorBody};
+use crate::graphs::Graph;
+use crate::{Format, Gateway};
 
 const NAME_BYTES_MAX: usize = 64;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -87,11 +88,11 @@ impl From<roundhouse_protocol::Receipt> for Receipt {
 
 /// Save updates.
 ///
-/// All of a request is applied, in one batch, or none of it. The ops are `insert` and `delete` on both graphs,
-/// `delete_left`, `delete_right`, `capacity` and `release` on `compat`, and `delete_vertex` on `routes`.
+/// All of a request is applied, in one batch, or none of it. The ops are `insert` and `delete` on every graph,
+/// `delete_left`, `delete_right`, `capacity` and `release` on that of a matching, and `delete_vertex` on an undirected one.
 #[utoipa::path(
     post, path = "/v1/graphs/{graph}/updates", tag = "write",
-    params(("graph" = String, Path, description = "`compat` or `routes`"), Sender, Step),
+    params(GraphName, Sender, Step),
     request_body(description = "Up to 1 MiB of updates", content(
         (String = "text/csv", example = "insert,12,40\ndelete_left,7\n"),
         (Object = "application/json", example = json!({"updates": [{"op": "insert", "src": 12, "dst": 40}]})),
@@ -117,18 +118,36 @@ pub(super) async fn post_updates(
     Declared(format): Declared,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let graph = gateway.graphs().find(|graph| graph.name == name);
-    let graph = graph.ok_or_else(|| Error::not_found(format!("there is no graph {name}")))?;
+    let graph = gateway.graphs.find(&name).await?;
     let (sender, source) = (sender.checked()?, step.checked()?);
     if sender.is_some() && source.is_some() {
         return Err(Error::bad_request("give a producer or a source, not both"));
     }
+    let Some(graph) = graph else {
+        let sender = sender.ok_or_else(|| Error::no_graph(&name))?;
+        return Ok(Json(gateway.writer.recall(&name, sender, body).await?.into()));
+    };
     let format = format.ok_or_else(|| {
         let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";
         Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
     })?;
-    let receipt = gateway.writer.write(&graph.packer, format, sender, source, body).await?;
-    Ok(Json(receipt.into()))
+    match gateway.writer.write(&graph.packer, format, sender, source, body).await {
+        Ok(receipt) => Ok(Json(receipt.into())),
+        Err(refusal) => Err(explain(&gateway, &graph, refusal).await),
+    }
+}
+
+/// What to tell a client whose write to `graph` ended in `refusal`.
+pub(super) async fn explain(gateway: &Gateway, graph: &Graph, refusal: Error) -> Error {
+    let name = &graph.entry.name;
+    match refusal.status() {
+        // This gateway may have missed both a drop and a new graph of the same name.
+        StatusCode::NOT_FOUND => match gateway.graphs.confirm().await.and(gateway.graphs.find(name).await) {
+            Ok(None) => Error::no_graph(name),
+            Ok(Some(_)) | Err(_) => Refusal::Behind(format!("the graph {name} has just been replaced")).into(),
+        },
+        _ => refusal,
+    }
 }
 
 /// The batch that was closed.

@@ -13,6 +13,7 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_host::Host;
+use roundhouse_model::MeasureId;
 use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Request, SourceStep, Submit};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,6 +36,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 /// A smaller body is packed in less time than it takes to hand it to another thread.
 const INLINE_BYTES_MAX: usize = 32 << 10;
+
+/// No cluster comes to create this many graphs.
+const NO_GRAPH: MeasureId = MeasureId(u32::MAX);
 
 /// Packs requests and submits them, within a budget of memory.
 pub(crate) struct Writer {
@@ -86,6 +90,21 @@ impl Writer {
         // What is left is the records, and their copy in a frame.
         drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + overhead_bytes)));
         self.submit(request).await
+    }
+
+    /// The receipt, if `body` repeats the latest request of a producer to the graph `name`, which has been dropped since.
+    ///
+    /// Without it the producer could not tell whether that request had used up its `seq`.
+    pub async fn recall(&self, name: &str, (producer, seq): (String, u64), body: Body) -> Result<Receipt, Error> {
+        let turn = timeout(TURN_TIMEOUT, self.memory.acquire_many(BODY_BYTES_MAX.min(self.memory_bytes) as u32)).await;
+        let memory = turn.map_err(|_| Error::unavailable("this gateway has too many requests in hand"))?;
+        let fingerprint = pack::fingerprint(name, &collect(body, 0).await?);
+        drop(memory);
+        let producer = Some(Producer { name: producer, seq, fingerprint });
+        match self.log.ask(&Submit(Request { producer, ..Request::empty(NO_GRAPH) }), LOG_TIMEOUT).await? {
+            Ok(receipt) => Ok(receipt),
+            Err(_) => Err(Error::no_graph(name)),
+        }
     }
 
     /// Has the log save a request that is packed already.

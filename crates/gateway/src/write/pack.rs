@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roundhouse_model::{CellId, MeasureId, Op, RecordsBuilder, Update};
 use roundhouse_protocol::{Producer, Request};
 use roundhouse_rounds::Measure;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::{Format, Shape, parse_updates};
 
@@ -14,10 +14,16 @@ use super::{Format, Shape, parse_updates};
 /// unpacked updates would be twice its size.
 const SLICE_UPDATES: usize = 4096;
 
+/// Tells a retry of `body` from any other request. It goes by the graph's name, which outlasts a drop.
+pub(super) fn fingerprint(name: &str, body: &[u8]) -> u128 {
+    xxh3_128_with_seed(body, xxh3_64(name.as_bytes()))
+}
+
 /// Packs one graph's updates.
 #[derive(Clone)]
 pub(crate) struct Packer {
     pub id: MeasureId,
+    name: Arc<str>,
     shape: Shape,
     measure: Arc<dyn Measure>,
     /// For each lane, the diagonals that are handed its updates, as a set of bits.
@@ -25,7 +31,7 @@ pub(crate) struct Packer {
 }
 
 impl Packer {
-    pub fn new(shape: Shape, id: MeasureId, measure: Arc<dyn Measure>) -> Self {
+    pub fn new(shape: Shape, id: MeasureId, name: &str, measure: Arc<dyn Measure>) -> Self {
         let grid = measure.setup().grid;
         let mut diagonals = Vec::new();
         for cell in grid.cells() {
@@ -34,7 +40,7 @@ impl Packer {
                 diagonals[lane] |= 1 << grid.diagonal(cell);
             }
         }
-        Self { id, shape, measure, diagonals: diagonals.into() }
+        Self { id, name: name.into(), shape, measure, diagonals: diagonals.into() }
     }
 
     /// The memory that a request needs whatever its size.
@@ -44,7 +50,7 @@ impl Packer {
 
     /// Tells a retry of `body` from any other request.
     pub fn fingerprint(&self, body: &[u8]) -> u128 {
-        xxh3_128_with_seed(body, u64::from(self.id.0))
+        fingerprint(&self.name, body)
     }
 
     /// The request that `body` makes, or what is wrong with it.

@@ -5,8 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::NodeId;
-use roundhouse_plan::measure_name;
+use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_protocol::{MeasureStatus, Vitals};
 
 use super::Survey;
@@ -25,7 +24,7 @@ impl Survey<'_> {
             let (batch, ran_ms) = (track.in_flight.front()?.job.batch, self.now_ms - track.running_since_ms()?);
             let limit_ms = track.policy.overdue_ms.max(4 * track.typical(|timing| timing.ran_ms));
             (ran_ms > limit_ms)
-                .then(|| format!("{} has worked on batch {batch} for {} s", measure_name(measure), ran_ms / 1000))
+                .then(|| format!("{} has worked on batch {batch} for {} s", self.ledger.name(measure), ran_ms / 1000))
         });
         let shortfalls = self.ledger.seats.duties().filter_map(|duty| self.shortfall(duty));
         let mut all = self.strangers().into_iter().chain(stalls).chain(shortfalls);
@@ -52,8 +51,8 @@ impl Survey<'_> {
     }
 
     /// How each measure is keeping up.
-    pub fn measures(&self) -> Vec<MeasureStatus> {
-        self.ledger.tracks.iter().map(|track| track.status(self.now_ms)).collect()
+    pub fn measures(&self) -> BTreeMap<MeasureId, MeasureStatus> {
+        self.ledger.tracks.iter().map(|(&id, track)| (id, track.status(self.ledger.name(id), self.now_ms))).collect()
     }
 
     /// The memory and traffic of each member that has been heard from lately.
@@ -87,6 +86,6 @@ impl Survey<'_> {
         };
         let missing: Vec<u32> = missing.iter().map(|node| node.0).collect();
         let place = if missing.is_empty() { "enough machines".to_owned() } else { format!("nodes {missing:?}") };
-        Some(format!("{what} {} of {} {state} on {place}", duty.number, measure_name(duty.measure)))
+        Some(format!("{what} {} of {} {state} on {place}", duty.number, self.ledger.name(duty.measure)))
     }
 }

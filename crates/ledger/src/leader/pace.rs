@@ -6,11 +6,15 @@
 //! A close takes time to reach the cells, and their report to come back, so waiting for the report would leave them idle
 //! for both. The next batch therefore closes one job's working time after the last one could start, if no report has
 //! come by then. Both times are measured, so the one rule serves a fast network, a slow one and busy cells.
+//!
+//! Where several graphs are urgent, a batch closes when the first of them is ready, and goes to all that are. The others
+//! skip it. So a large graph's long jobs hold up no small one, and a graph without updates has no jobs.
 
-use roundhouse_model::MeasureId;
+use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::Request;
 
-use crate::limits::CHECKPOINT_EVERY_JOBS;
+use crate::limits::{ALL_RESULTS_MAX, CHECKPOINT_EVERY_JOBS};
+use crate::results::READABLE_MS;
 use crate::track::Track;
 use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
 
@@ -25,6 +29,8 @@ const SPARING_PAUSE_MS: u64 = 500;
 const SLACK_PAUSE_MS_MAX: u64 = 1_200;
 /// The least time between two closes for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
+/// A measure counts as busy for this long after a close.
+const BUSY_FOR_MS: u64 = 3_000;
 
 /// What the pace depends on beside the ledger.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,34 +62,52 @@ impl Pace {
         if ledger.is_manual || ledger.closing_obstacle().is_some() {
             return Turn::Rest;
         }
-        let is_bound = |&measure: &MeasureId| ledger.track(measure).policy.every_batch;
-        let wanted = ledger.measures().filter_map(|measure| self.wants_job_ms(ledger, measure)).min();
-        let wanted = if self.is_asked { Some(0) } else { wanted };
-        let free = ledger
-            .measures()
-            .filter(is_bound)
-            .map(|measure| free_ms(ledger.track(measure), self.spacing_ms(ledger, measure)));
-        match wanted.map(|wanted_ms| free.fold(wanted_ms, u64::max)) {
+        let (bound, pause_ms) = (ledger.bound(), self.pause_ms(ledger));
+        // A client's close is for every urgent graph, so it waits for them all.
+        let awaits = |&measure: &MeasureId| bound.contains(&measure) || (self.is_asked && ledger.is_urgent(measure));
+        let reached = |(id, track): (_, &Track)| {
+            if bound.contains(id) && track.closed_ms.is_some() { track.newest_job() } else { track.touched }
+        };
+        let awaited = ledger.tracks.iter().map(reached).max().unwrap_or_default();
+        let wants = ledger.measures().filter_map(|id| Some((id, self.wants_job_ms(ledger, id, pause_ms, awaited)?)));
+        let wants = Vec::from_iter(wants);
+        let free = ledger.measures().filter(awaits).map(|measure| self.free_ms(ledger.track(measure), pause_ms));
+        // Graphs that are ready at about the same time share a close, and from then on keep in step.
+        let last_close_ms =
+            ledger.tracks.values().filter_map(|track| track.closed_ms).max().filter(|_| bound.is_empty());
+        let paced_ms = last_close_ms.map(|closed_ms| closed_ms + pause_ms / 2);
+        let wanted_ms = wants.iter().map(|&(_, at_ms)| at_ms).chain(self.is_asked.then_some(0)).min();
+        match wanted_ms.map(|wanted_ms| free.chain(paced_ms).fold(wanted_ms, u64::max)) {
             None | Some(u64::MAX) => Turn::Rest,
             Some(at_ms) if at_ms > now_ms => Turn::WaitUntil(at_ms),
             Some(_) => {
-                let is_ready = |&measure: &MeasureId| self.wants_job_ms(ledger, measure).is_some_and(|at| at <= now_ms);
-                let joining = ledger.measures().filter(|measure| !is_bound(measure)).filter(is_ready).collect();
-                Turn::Close(Closing { joining, frees_room: self.wants_room })
+                let ready = wants.into_iter().filter(|(measure, at_ms)| !bound.contains(measure) && *at_ms <= now_ms);
+                Turn::Close(Closing {
+                    joining: ready.map(|(measure, _)| measure).collect(),
+                    frees_room: self.wants_room,
+                })
             }
         }
     }
 
-    /// The least time between two closes for `measure`, which takes every batch.
-    fn spacing_ms(self, ledger: &Ledger, measure: MeasureId) -> u64 {
+    /// The least time between two jobs of an urgent measure. It is longer if so many are busy that their results would
+    /// not all fit.
+    fn pause_ms(self, ledger: &Ledger) -> u64 {
         let least_ms = if ledger.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS_MIN };
-        let pause_ms = self.pause_ms.unwrap_or(CLOSE_PAUSE_MS).clamp(least_ms, CLOSE_PAUSE_MS_MAX);
-        let slack_ms = if self.wants_slack { 2 * ledger.track(measure).typical(|timing| timing.busy_ms) } else { 0 };
-        pause_ms.max(slack_ms.min(SLACK_PAUSE_MS_MAX))
+        let is_busy = |track: &&Track| track.closed_ms.is_some_and(|at_ms| ledger.now_ms < at_ms + BUSY_FOR_MS);
+        let busy_count = ledger.tracks.values().filter(is_busy).count() as u64;
+        let sharing_ms = busy_count * READABLE_MS / (ALL_RESULTS_MAX as u64 / 8 * 7);
+        self.pause_ms.unwrap_or(CLOSE_PAUSE_MS).clamp(least_ms, CLOSE_PAUSE_MS_MAX).max(sharing_ms)
     }
 
-    /// From when `measure` would like a job, if it has a use for one.
-    fn wants_job_ms(self, ledger: &Ledger, measure: MeasureId) -> Option<u64> {
+    /// From when another job would find the cells of the urgent `track` free by the time it reached them.
+    fn free_ms(self, track: &Track, pause_ms: u64) -> u64 {
+        let slack_ms = if self.wants_slack { 2 * track.typical(|timing| timing.busy_ms) } else { 0 };
+        free_ms(track, pause_ms.max(slack_ms.min(SLACK_PAUSE_MS_MAX)))
+    }
+
+    /// From when `measure` would like a job, if it has a use for one. Some reader may be waiting for the batch `awaited`.
+    fn wants_job_ms(self, ledger: &Ledger, measure: MeasureId, pause_ms: u64, awaited: Batch) -> Option<u64> {
         let track = ledger.track(measure);
         // Slow empty jobs alone call for no checkpoint, or the job that makes one could lead to the next for ever.
         let has_changed = track.wear.first_update.is_some() || track.wear.jobs >= CHECKPOINT_EVERY_JOBS;
@@ -91,18 +115,17 @@ impl Pace {
             (has_changed && ledger.is_checkpoint_due(measure, 0)) || (self.wants_room && ledger.can_free_room(measure));
         // One job seldom finishes what the last left. So the next need not wait for its result, which on a slow network
         // would leave the cells idle for two hops in seven. That costs one empty job at the end.
-        let has_work = track.has_updates || track.is_unfinished || wants_checkpoint;
-        if track.policy.every_batch {
-            return has_work.then_some(0);
-        }
-        // A reader may wait for any batch that a receipt named, so in the end every measure publishes the last one.
-        let is_behind = track.newest_job().next() < ledger.open_batch();
+        let is_asked = self.is_asked && track.policy.every_batch;
+        let has_work = track.has_updates || track.is_unfinished || wants_checkpoint || is_asked;
+        // A client of the first two graphs may wait, in either, for a batch that any receipt named.
+        let is_behind = track.newest_job() < awaited && ledger.board().measures[&measure].graph.created == Batch(0);
         let since_ms = if track.has_updates { track.closed_updates_ms } else { track.closed_ms };
         match since_ms {
             _ if ledger.job_obstacle(measure).is_some() => None,
             _ if is_filling(track) => Some(0),
+            _ if track.policy.every_batch && has_work => Some(self.free_ms(track, pause_ms)),
             _ if !track.in_flight.is_empty() || !(has_work || is_behind) => None,
-            since_ms => Some(since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS)),
+            since_ms => Some(since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS.max(pause_ms))),
         }
     }
 }

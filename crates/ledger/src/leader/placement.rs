@@ -11,8 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use roundhouse_model::NodeId;
 
 use super::Survey;
+use crate::room::Claims;
 use crate::seats::Member;
-use crate::{Duty, Move, Task};
+use crate::{Duty, FirstPlacement, Move, NewGraph, Task};
 
 /// The most moves in one entry, which also bounds how many rebuilds start at once.
 const MOVES_MAX: usize = 64;
@@ -48,6 +49,8 @@ enum Need {
     Pressing,
     /// A twin is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
     Twin,
+    /// A graph is new. Any room will do, even on a node that is down: three nodes have no other for a third checkpoint.
+    First,
     /// There may be a better place.
     Balance,
 }
@@ -56,6 +59,7 @@ struct Planner<'a> {
     survey: &'a Survey<'a>,
     /// The members as they will be after `moves`.
     members: BTreeMap<NodeId, Member>,
+    claims: Claims,
     moves: Vec<Move>,
     /// The nodes of cells and relays that are on the move. Their ranks count copies that are about to go, so moves for
     /// the sake of balance leave them alone: two such moves could each undo the reason for the other, again and again.
@@ -78,7 +82,7 @@ impl Survey<'_> {
         let mut planner = Planner::new(self);
         for (&node, member) in &self.ledger.seats.members {
             match self.roll.heard(node).filter(|heard| heard.pulse.board_version >= member.changed_version) {
-                Some(heard) if !member.vacated.is_empty() => {
+                Some(heard) if !member.vacated.is_empty() || member.dropped_bytes > 0 => {
                     planner.moves.push(Move::Release(node, heard.pulse.board_version));
                 }
                 _ if member.is_draining && member.duties.is_empty() => planner.moves.push(Move::Dismiss(node)),
@@ -92,6 +96,40 @@ impl Survey<'_> {
             Task::Run | Task::Relay => planner.tend_copies(duty),
             Task::Keep => planner.tend_keepers(duty),
         })
+    }
+
+    /// Where the work of `new` should go, if there is room for it.
+    pub fn place(&self, new: &NewGraph) -> Option<FirstPlacement> {
+        let (measure, grid) = (self.ledger.board().next_measure, new.policy.grid);
+        let mut planner = Planner { claims: self.ledger.claims_with_next(&new.empty), ..Planner::new(self) };
+        let mut placement = FirstPlacement::new();
+        let mut fill = |task, number, holders: &mut Vec<NodeId>, count: usize, preferred: &[NodeId]| {
+            let duty = Duty { measure, task, number };
+            while holders.len() < count {
+                let fits = |node: &NodeId| {
+                    !holders.contains(node) && planner.has_room(&planner.members[node], duty, Need::First)
+                };
+                let node = preferred.iter().copied().find(fits).or_else(|| planner.best(duty, holders, Need::First))?;
+                planner.members.entry(node).and_modify(|member| member.give(duty));
+                placement.push((node, task, number));
+                holders.push(node);
+            }
+            Some(())
+        };
+        let mut holders = vec![Vec::new(); grid.cell_count()];
+        for (number, runners) in (0..).zip(&mut holders) {
+            fill(Task::Run, number, runners, new.policy.copies, &[])?;
+        }
+        for diagonal in 0..grid.diagonal_count() {
+            // Beside one of its cells, so that the pages of a graph of one cell cross no network.
+            let cells = Vec::from_iter(grid.cells_on(diagonal));
+            let beside = &holders[cells[usize::from(diagonal) % cells.len()].index()];
+            fill(Task::Relay, diagonal, &mut Vec::new(), new.policy.copies, beside)?;
+        }
+        for (number, keepers) in (0..).zip(&mut holders) {
+            fill(Task::Keep, number, keepers, self.ledger.seats.replicas, &[])?;
+        }
+        Some(placement)
     }
 
     /// Whether a drain has come to a stop: nothing is on the move, and no worker has room for what is left on `node`.
@@ -121,7 +159,7 @@ impl<'a> Planner<'a> {
             duty.task != Task::Keep && seats.holders(duty).len() > ledger.track(duty.measure).policy.copies
         };
         let unsettled = seats.duties().filter(is_moving).flat_map(|duty| seats.holders(duty)).copied().collect();
-        Self { survey, members: seats.members.clone(), moves: Vec::new(), unsettled }
+        Self { survey, members: seats.members.clone(), claims: ledger.claims(), moves: Vec::new(), unsettled }
     }
 
     fn plan(mut self, duties: impl Iterator<Item = Duty>, tend: impl Fn(&mut Self, Duty)) -> Vec<Move> {
@@ -225,6 +263,7 @@ impl<'a> Planner<'a> {
             |node| survey.roll.heard(node).is_some_and(|heard| heard.steady_since_ms + STEADY_MS <= survey.now_ms);
         let candidates = self.members.iter().filter(|&(&node, member)| {
             let is_suited = match need {
+                Need::First => survey.ledger.seats.is_worker(node),
                 Need::Rescue => survey.is_at_hand(node),
                 Need::Pressing | Need::Twin => survey.is_reliable(node, duty.task),
                 Need::Balance => {
@@ -237,8 +276,8 @@ impl<'a> Planner<'a> {
         let mut ranked: Vec<_> = candidates
             .map(|(&node, member)| {
                 let lacks_checkpoint = !member.duties.contains(&duty.with(Task::Keep));
-                let (is_benched, rank) = (survey.is_benched(node, duty.task), self.rank(node, duty, others));
-                (is_benched, rank, duty.task == Task::Run && lacks_checkpoint, member.duties.len(), node)
+                let (is_doubtful, rank) = (!survey.is_reliable(node, duty.task), self.rank(node, duty, others));
+                (is_doubtful, rank, duty.task == Task::Run && lacks_checkpoint, member.duties.len(), node)
             })
             .collect();
         ranked.sort_unstable();
@@ -250,7 +289,7 @@ impl<'a> Planner<'a> {
         after.give(duty);
         let is_doubling = need == Need::Twin && duty.task == Task::Run && after.tenants(Task::Run).count() > 1;
         let room_bytes = if is_doubling { after.room_bytes() / 4 * 3 } else { after.room_bytes() };
-        duty.task == Task::Keep || self.survey.ledger.claimed_bytes(&after) <= room_bytes
+        duty.task == Task::Keep || self.claims.on(&after) <= room_bytes
     }
 
     fn rank(&self, node: NodeId, duty: Duty, others: &[NodeId]) -> Rank {

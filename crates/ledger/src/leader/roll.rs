@@ -115,7 +115,7 @@ impl Roll {
     /// Notes the pulses of a deputy's call, and answers it.
     pub fn hear_squad(&mut self, ledger: &Ledger, call: Heartbeats, now_ms: u64) -> Bulletin {
         let news = BoardNews::of(ledger.board(), call.board_version);
-        if news.is_some() || ledger.tracks.iter().any(|track| !track.in_flight.is_empty()) {
+        if news.is_some() || ledger.tracks.values().any(|track| !track.in_flight.is_empty()) {
             self.stirred_ms = now_ms;
         }
         let all = self.rosters.read(&call, now_ms);
@@ -145,8 +145,8 @@ impl Roll {
         }
         // A resting cell does not ask for pages, so there can be no rest while one may have missed any.
         let is_behind = |cell: &Holding| {
-            let mut measures = ledger.measures().filter(|&measure| measure == cell.measure);
-            measures.any(|measure| cell.batch < ledger.newest(measure) || ledger.weighing(measure).is_some())
+            ledger.has(cell.measure)
+                && (cell.batch < ledger.newest(cell.measure) || ledger.weighing(cell.measure).is_some())
         };
         let is_news = same_life.is_none_or(|last| !last.is_live(now_ms) || !last.says_the_same(&pulse));
         if is_news || pulse.running.iter().any(is_behind) {

@@ -61,7 +61,7 @@ impl<'a> Survey<'a> {
     pub fn chore(&self, limits: Limits) -> Option<Command> {
         let ledger = self.ledger;
         let is_tick_wanted = || {
-            let is_ageing = ledger.tracks.iter().any(|track| track.results.wants_tick(self.now_ms));
+            let is_ageing = ledger.tracks.values().any(|track| track.results.wants_tick(self.now_ms));
             ledger.now_ms + TICK_PAUSE_MS <= self.now_ms && (is_ageing || ledger.producers.wants_sweep(self.now_ms))
         };
         let stabilize = |measure| self.whole_checkpoint(measure).map(|batch| Command::Stabilize(measure, batch));
@@ -165,10 +165,10 @@ impl<'a> Survey<'a> {
     /// Whether `node` is alive and doing `duty` in full: it has caught up, or it has the stable checkpoint.
     pub(super) fn is_doing(&self, node: NodeId, duty: Duty) -> bool {
         let Some(heard) = self.current(node, duty).filter(|_| self.is_fresh(node)) else { return false };
-        let stable = self.ledger.stable(duty.measure);
+        let part = &self.ledger.board().measures[&duty.measure];
         match duty.task {
             Task::Relay => true,
-            Task::Keep => stable == Batch(0) || self.keeps(node, duty, stable),
+            Task::Keep => !part.has_checkpoint() || self.keeps(node, duty, part.stable.batch),
             Task::Run => {
                 let due_ms = heard.at_ms.saturating_sub(LAG_MS_MAX).max(heard.steady_since_ms);
                 self.reached(node, duty) >= Some(self.ledger.track(duty.measure).results.newest_at(due_ms))

@@ -5,8 +5,6 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_plan::measure_name;
-
 use crate::Ledger;
 
 /// A status may be this old when it is read, so it tells of a wait this much sooner.
@@ -39,7 +37,7 @@ impl Waits {
     /// The measures for which a saved update may have waited too long at `own_ms`, in words for an operator.
     pub fn problems(&self, ledger: &Ledger, own_ms: u64) -> Vec<String> {
         let problem = |measure| {
-            let (track, name) = (ledger.track(measure), measure_name(measure));
+            let (track, name) = (ledger.track(measure), ledger.name(measure));
             let since_ms = track.waiting_since_ms(ledger.is_manual)?;
             let Some(before) = self.0.iter().rfind(|sample| sample.log_ms < since_ms) else {
                 return Some(format!("an update has waited for {name} for longer than the log's leader remembers"));

@@ -39,6 +39,7 @@ impl Bench {
     pub fn status(&mut self, request: Request) -> u16 {
         match self.save(request) {
             Ok(_) => 200,
+            Err(Refusal::NoGraph) => 404,
             Err(Refusal::Conflict { .. } | Refusal::SourceMoved { .. }) => 409,
             Err(Refusal::Busy | Refusal::Behind(_)) => 429,
             Err(Refusal::Full | Refusal::TooManySources) => 507,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_ledger::leader::{Roll, Survey};
 use roundhouse_ledger::{Command, Limits, Move};
-use roundhouse_model::{CellId, MeasureId, NodeId};
+use roundhouse_model::{CellId, NodeId};
 use roundhouse_plan::Cluster;
 use roundhouse_protocol::{DatedPulse, Holding, Pulse};
 
@@ -38,7 +38,7 @@ impl Crew {
             moves: vec![],
         };
         crew.run_ms(5_000);
-        assert!(crew.bench.ledger.board().measures.iter().all(|measure| measure.stable.batch.0 == 1));
+        assert!(crew.bench.ledger.board().measures.values().all(|measure| measure.stable.batch.0 == 1));
         crew
     }
 
@@ -84,7 +84,7 @@ impl Crew {
         let (ledger, now_ms) = (&self.bench.ledger, self.bench.now_ms);
         let before = self.begun_ms.remove(&node).unwrap_or_default();
         let mut wanted = Vec::new();
-        for (measure, board) in (0..).map(MeasureId).zip(&ledger.board().measures) {
+        for (&measure, board) in &ledger.board().measures {
             let own = |lists: &[Vec<NodeId>], batch| -> Vec<Holding> {
                 let cells = (0..).map(CellId).zip(lists).filter(|(_, nodes)| nodes.contains(&node));
                 cells.map(|(cell, _)| Holding { measure, cell, batch }).collect()

@@ -33,7 +33,7 @@ fn event() -> impl Strategy<Value = Event> {
 
 /// Everything that a new relay of `measure` would be fed.
 fn marks(bench: &Bench, measure: MeasureId) -> Vec<(LogIndex, Mark)> {
-    let (mut marks, mut after) = (Vec::new(), bench.ledger.board().measures[measure.index()].stable.closed_at);
+    let (mut marks, mut after) = (Vec::new(), bench.ledger.board().measures[&measure].stable.closed_at);
     while after.0 < bench.ledger.stamp().committed {
         let stretch = bench.ledger.stretch(measure, after).unwrap();
         marks.extend(stretch.marks);
@@ -52,7 +52,7 @@ fn publish_next(bench: &mut Bench, measure: MeasureId) -> bool {
 }
 
 fn stabilize(bench: &mut Bench, measure: MeasureId) -> bool {
-    let pending = bench.ledger.board().measures[measure.index()].pending;
+    let pending = bench.ledger.board().measures[&measure].pending;
     pending.map(|batch| bench.commit(Command::Stabilize(measure, batch))).is_some()
 }
 
@@ -85,19 +85,19 @@ proptest! {
                 Event::Save(requests) => {
                     let numbered = requests.iter().scan(position, |seq, &(measure, step)| {
                         *seq += step;
-                        Some(from("p", *seq, 0, delete(MeasureId(measure))))
+                        Some(from("p", *seq, 0, delete(MeasureId(measure.into()))))
                     });
                     let Answer::Saved(fates) = bench.commit(Command::Save(numbered.collect())) else { panic!() };
-                    named.insert(bench.ledger.stamp().committed, requests.iter().map(|request| MeasureId(request.0)).collect());
+                    named.insert(bench.ledger.stamp().committed, requests.iter().map(|request| MeasureId(request.0.into())).collect());
                     for (slot, receipt) in fates.into_iter().enumerate().filter_map(|(slot, fate)| Some((slot, fate.ok()?))) {
                         if receipt.position > std::mem::replace(&mut position, receipt.position) {
-                            applied.push((MeasureId(requests[slot].0), bench.ledger.stamp().committed, slot, receipt.batch));
+                            applied.push((MeasureId(requests[slot].0.into()), bench.ledger.stamp().committed, slot, receipt.batch));
                         }
                     }
                 }
                 Event::Close => drop(bench.try_close(false)),
-                Event::Publish(measure) => drop(publish_next(&mut bench, MeasureId(measure))),
-                Event::Stabilize(measure) => drop(stabilize(&mut bench, MeasureId(measure))),
+                Event::Publish(measure) => drop(publish_next(&mut bench, MeasureId(measure.into()))),
+                Event::Stabilize(measure) => drop(stabilize(&mut bench, MeasureId(measure.into()))),
                 Event::Restart => bench.ledger = postcard::from_bytes(&postcard::to_stdvec(&bench.ledger).unwrap()).unwrap(),
             }
             prop_assert!(bench.ledger.cut() >= cut);
@@ -119,7 +119,7 @@ fn check_feed(
     applied: &[(MeasureId, u64, usize, Batch)],
     named: &BTreeMap<u64, Vec<MeasureId>>,
 ) {
-    let stable = bench.ledger.board().measures[measure.index()].stable;
+    let stable = bench.ledger.board().measures[&measure].stable;
     assert!(stable.batch <= bench.ledger.newest(measure));
     let mut owed = applied.iter().filter(|&&(of, .., batch)| of == measure && batch > stable.batch).peekable();
     // Entries with nothing for the measure are marked only to bridge a short gap in a run.

@@ -6,8 +6,8 @@ use proptest::prelude::*;
 use roundhouse_ledger::leader::{Roll, Survey};
 use roundhouse_ledger::{Answer, Command, Membership, Move, Task};
 use roundhouse_model::NodeId;
-use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{AdminError, BoardNews, NodeEntry, Progress, Roles};
 
 use crate::crew::Crew;
@@ -19,7 +19,7 @@ fn on_machines(node_count: u32, machine_count: u32) -> Cluster {
 }
 
 fn runners(crew: &Crew) -> &[Vec<NodeId>] {
-    &crew.bench.ledger.board().measures[0].runners
+    &crew.bench.ledger.board().measures[&MATCHING].runners
 }
 
 fn has_a_node_for_each_matching_copy(crew: &Crew) -> bool {
@@ -307,7 +307,7 @@ fn a_checkpoint_is_stable_on_two_workers_only_if_there_is_no_third_and_never_on_
         let batch = crew.bench.run(false, [MIB, 0]);
         let stabilizes = (0..300).any(|_| {
             crew.run_ms(100);
-            crew.bench.ledger.board().measures[0].stable.batch == batch
+            crew.bench.ledger.board().measures[&MATCHING].stable.batch == batch
         });
         let copies = crew.holders().into_iter().filter(|(held, _)| held.batch == batch).map(|(_, nodes)| nodes.len());
         assert_eq!(copies.min().filter(|_| stabilizes), copy_count);

@@ -101,7 +101,7 @@ fn the_room_of_the_past_comes_back_by_a_late_checkpoint_however_long_that_takes(
     bench.save(delete(MATCHING)).unwrap();
     let batch = bench.run(false, [100, 0]);
     wait(&mut bench, insert(BETWEENNESS, 500), Obstacle::Past);
-    assert_eq!(bench.ledger.board().measures[MATCHING.index()].pending, Some(batch));
+    assert_eq!(bench.ledger.board().measures[&MATCHING].pending, Some(batch));
 
     bench.pass_ms(600_000);
     bench.save(insert(MATCHING, 200)).unwrap();

@@ -86,8 +86,8 @@ fn a_cell_moves_only_into_room_and_its_old_room_is_free_only_once_the_node_knows
     let mut bench = bench(3, false);
     let both = |bytes| Request { reserve_bytes: vec![(CellId(0), bytes), (CellId(1), bytes)], ..delete(MATCHING) };
     let duty = Duty { measure: MATCHING, task: Task::Run, number: 0 };
-    let runners = |bench: &Bench| bench.ledger.board().measures[0].runners[0].clone();
-    let stand_in = bench.ledger.board().measures[0].runners[1][0];
+    let runners = |bench: &Bench| bench.ledger.board().measures[&MATCHING].runners[0].clone();
+    let stand_in = bench.ledger.board().measures[&MATCHING].runners[1][0];
 
     let mut large = Bench { ledger: bench.ledger.clone(), plan: bench.plan.clone(), now_ms: 0 };
     large.save(both(600)).unwrap();

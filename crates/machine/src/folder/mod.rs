@@ -22,7 +22,7 @@ use self::share::Share;
 use crate::Identity;
 
 /// The version of everything under a data folder.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 /// A data folder that this process alone has open.
 pub struct Folder {

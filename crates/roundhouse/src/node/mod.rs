@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use roundhouse_machine::{EventLoop, Folder, FolderError, Identity, Port, Thrift};
 use roundhouse_model::NodeId;
-use roundhouse_node::{Measures, Node, Started};
+use roundhouse_node::{Node, Started, kinds};
 use roundhouse_plan::Plan;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -106,11 +106,11 @@ impl Run {
 
         let identity = config::identity_on_the_network(&plan, id);
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize, thrift);
-        let (measures, disk) = (Measures::new(&plan), host.disk().clone());
+        let (kinds, disk) = (kinds(plan.cluster()), host.disk().clone());
         let plan = Arc::new(plan);
         tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
         let memory_bytes = plan.cluster().memory_bytes;
-        let Started { routes, is_at_rest } = Node { host: host.clone(), plan, measures }.start();
+        let Started { routes, is_at_rest } = Node { host: host.clone(), plan, kinds }.start();
         // A task, so that it also goes on during a long step. Readers keep the other roles busy even at rest.
         tokio::spawn(heap::look_after(host, memory_bytes, roles.is_only_worker().then_some(is_at_rest)));
         if let Some((routes, http)) = routes.zip(http) {

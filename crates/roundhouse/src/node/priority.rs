@@ -38,7 +38,7 @@ pub(super) async fn lower_if_local_worker(plan: Arc<Plan>, id: NodeId) {
     }
     let count = plan.cluster().present().filter(|node| is_local_worker(node.id)).count();
     let board = plan.first_board(BETWEENNESS.index() + 1);
-    let runs = |measure: MeasureId| board.measures[measure.index()].runners.iter().flatten().any(|&node| node == id);
+    let runs = |measure: MeasureId| board.measures[&measure].runners.iter().flatten().any(|&node| node == id);
     let further = if runs(BETWEENNESS) && !runs(MATCHING) { BETWEENNESS_NICENESS } else { 0 };
     let niceness = ((count as f64 / SESSIONS).log(SHARE_PER_STEP) as u32 + further).min(NICENESS_MAX);
     // A kernel without autogroups has no such file, and needs none.

@@ -56,6 +56,15 @@ impl Gateway {
         Answer::read(request.send(body.as_ref()).unwrap()).unwrap()
     }
 
+    pub fn put(&self, path: &str, json: &str) -> Answer {
+        let request = self.agent.put(format!("http://{}{path}", self.address)).content_type("application/json");
+        Answer::read(request.send(json).unwrap()).unwrap()
+    }
+
+    pub fn delete(&self, path: &str) -> Answer {
+        Answer::read(self.agent.delete(format!("http://{}{path}", self.address)).call().unwrap()).unwrap()
+    }
+
     /// Posts lines to `compat`.
     pub fn csv(&self, query: &str, lines: &str) -> Answer {
         self.post(&format!("{UPDATES}{query}"), "text/csv", lines)
@@ -87,7 +96,7 @@ impl Answer {
         let (label, retry_after) = (number("Roundhouse-Batch"), number("Retry-After"));
         let body = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
         let answer = Self { status: response.status().as_u16(), label, retry_after, body };
-        if answer.status != 200 {
+        if ![200, 201].contains(&answer.status) {
             let error = &serde_json::from_str::<Value>(&answer.body).unwrap()["error"];
             assert!(error["code"].is_string() && error["message"].is_string(), "{answer:?}");
             assert!(answer.status != 429 || answer.retry_after.is_some(), "{answer:?}");

@@ -3,6 +3,7 @@
 mod bounds;
 mod client;
 mod cluster;
+mod graphs;
 mod http;
 mod model;
 mod reading;

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 
 use roundhouse_matching::Table;
 use roundhouse_model::Batch;
-use roundhouse_node::Measures;
+use roundhouse_node::kinds;
 use roundhouse_plan::Plan;
-use roundhouse_rounds::{Lockstep, Measure};
+use roundhouse_rounds::Lockstep;
 use roundhouse_workload::Edge;
 
 use super::truth::Truth;
@@ -16,7 +16,7 @@ use super::{Verdict, require};
 use crate::{Ask, Content, Summary, What};
 
 pub(super) fn check(truth: &Truth, plan: &Plan) -> Verdict {
-    let matching = Measures::new(plan).matching;
+    let [matching, _] = plan.first_measures(&kinds(plan.cluster()));
     let (mut calm, mut outcome) = (Lockstep::new(matching.clone()), matching.empty());
     let mut matchings: Vec<BTreeSet<Edge>> = Vec::new();
     for batch in &truth.batches {

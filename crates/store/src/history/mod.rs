@@ -43,6 +43,11 @@ impl History {
         Self { disk, results: Results::default(), job: Batch(0), unsorted: Vec::new(), failure: None }
     }
 
+    /// The same for a graph that was created at `batch`.
+    pub fn empty_at(disk: Arc<dyn Disk>, batch: Batch) -> Self {
+        Self { results: Results { through: batch, ..Results::default() }, ..Self::new(disk) }
+    }
+
     /// Says which batch the coming changes belong to.
     pub fn begin(&mut self, job: Batch) {
         assert!(job > self.results.through, "jobs run in order");

@@ -17,7 +17,7 @@ const SYNC_SPREAD_MS_MAX: u64 = 6_000;
 
 /// Finishes and syncs a checkpoint that a copy has just begun, when this node's turn comes.
 pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Draft) {
-    let cell_count = shared.measures[claim.which.measure.index()].setup().grid.cell_count() as u64;
+    let cell_count = shared.with_board(claim.which.measure, |board| board.runners.len() as u64);
     let spread_ms = (draft.expected_bytes() * cell_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
     // Multiples of the golden ratio fall more evenly than random turns do.
     let turn = shared.host.id().0.wrapping_mul(0x9e37_79b9);

@@ -16,14 +16,13 @@ use crate::shared::Shared;
 const REST_PAUSE: Duration = Duration::from_secs(3);
 const FAR_BEHIND_BATCHES: u64 = 8;
 
-/// Fetches what this node should hold and does not, and drops what a newer stable checkpoint has replaced.
+/// Fetches what this node should hold and does not, and drops what a newer stable checkpoint or a drop has made needless.
 pub(crate) async fn keep(shared: &Arc<Shared>) {
     let (mut boards, files) = (shared.board.clone(), &shared.checkpoint_files);
     loop {
         sleep(RETRY_PAUSE).await;
         let Some(board) = boards.borrow_and_update().clone() else { continue };
-        // Stable only moves forward, so this is safe on any board, however old.
-        for which in files.held().into_iter().filter(|which| Some(which.batch) < stable(&board, which.measure)) {
+        for which in files.held().into_iter().filter(|&which| is_needless(&board, which)) {
             let files = files.clone();
             shared.host.blocking(move || files.discard(which)).await;
         }
@@ -64,15 +63,20 @@ fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
     copy.reached() < which.batch && !(has_twin && copy.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
 }
 
+/// This is safe on any board, however old: stable only moves forward, and a dropped graph's number is never used again.
+fn is_needless(board: &Board, which: Holding) -> bool {
+    stable(board, which.measure).map_or(which.measure < board.next_measure, |stable| which.batch < stable)
+}
+
 fn stable(board: &Board, measure: MeasureId) -> Option<Batch> {
-    board.measures.get(measure.index()).map(|part| part.stable.batch)
+    board.measures.get(&measure).map(|part| part.stable.batch)
 }
 
 /// The stable and pending checkpoints of the cells that `node` keeps, which include those that it runs.
 fn wanted(board: &Board, node: NodeId) -> Vec<Holding> {
     let mut wanted = Vec::new();
-    for (measure, part) in (0..).map(MeasureId).zip(&board.measures) {
-        let batches = [Some(part.stable.batch).filter(|&batch| batch > Batch(0)), part.pending];
+    for (&measure, part) in &board.measures {
+        let batches = [part.has_checkpoint().then_some(part.stable.batch), part.pending];
         for (cell, _) in (0..).map(CellId).zip(&part.keepers).filter(|(_, keepers)| keepers.contains(&node)) {
             wanted.extend(batches.into_iter().flatten().map(|batch| Holding { measure, cell, batch }));
         }

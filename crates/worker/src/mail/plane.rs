@@ -34,14 +34,14 @@ impl Plane {
     /// Follows the newest board.
     pub(super) fn refresh(&mut self, shared: &Shared, handle: &CopyHandle) {
         shared.with_whole_board(|board| {
-            if board.version != self.board_version {
+            if board.version != self.board_version && board.measures.contains_key(&handle.measure) {
                 *self = Self::new(board, shared, handle);
             }
         });
     }
 
     fn new(board: &Board, shared: &Shared, handle: &CopyHandle) -> Self {
-        let (here, part) = (shared.host.id(), &board.measures[handle.measure.index()]);
+        let (here, part) = (shared.host.id(), &board.measures[&handle.measure]);
         let copies = part.copies(handle.sender);
         // On a slow network the word between twins, which is held like any message, would always come too late.
         let place = copies.iter().position(|&node| node == here);
@@ -71,6 +71,6 @@ fn is_only_worker(board: &Board, node: NodeId) -> bool {
 /// Whether `node` runs no other cell of `measure` or of an earlier one. Only one cell can say when a node sleeps, and
 /// with two of one grid it could sleep through a letter without which the awaited one is never sent.
 fn is_first_cell(board: &Board, node: NodeId, measure: MeasureId) -> bool {
-    let runners = board.measures[..=measure.index()].iter().flat_map(|part| &part.runners);
+    let runners = board.measures.range(..=measure).flat_map(|(_, part)| &part.runners);
     runners.filter(|runners| runners.contains(&node)).count() == 1
 }

@@ -20,7 +20,7 @@ use pager::{Pager, Pages};
 
 /// Relays everything after the checkpoint `from`, until the disk fails.
 pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Checkpoint) -> io::Result<Infallible> {
-    let measure = &shared.measures[handle.measure.index()];
+    let measure = &handle.definition;
     let lanes: Vec<_> = handle.receivers.iter().map(|&cell| measure.lanes_of(cell)).collect();
     let mut follower = Follower::new(shared, handle.measure, lanes.concat().into_iter().collect(), from.closed_at);
     let (mut pager, mut poster) = (Pager::new(lanes, from.batch), Poster::new(shared, handle));

@@ -1,0 +1,192 @@
+//! The catalogue, as this gateway has last heard it.
+//!
+//! One call at a time waits at the log's leader, and brings both the catalogue and the new results of all graphs.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_matching::Matching;
+use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, Watched};
+use roundhouse_rounds::{Kind, Kinds, Measure};
+use tokio::time::sleep;
+
+use crate::error::Error;
+use crate::places::Places;
+use crate::read::{Cells, Confirmer, Pager, Results};
+use crate::write::Packer;
+use crate::{Limits, Shape};
+
+/// Short enough that the log's client does not start to doubt the leader.
+const FOLLOW_WAIT: Duration = Duration::from_millis(250);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// One graph: the way in for its updates, and the way out for its measure's results.
+pub(crate) struct Graph {
+    pub id: MeasureId,
+    pub entry: Arc<GraphEntry>,
+    pub kind: Arc<dyn Kind>,
+    pub measure: Arc<dyn Measure>,
+    pub packer: Packer,
+    pub results: Arc<Results>,
+    pub pager: Arc<Pager>,
+}
+
+impl Graph {
+    /// Its measure, or the answer to a client who asks it for what only a matching has.
+    pub fn matching(&self) -> Result<&Matching, Error> {
+        (&*self.measure as &dyn Any).downcast_ref().ok_or_else(|| self.has_other_measure())
+    }
+
+    /// The answer to a client who asks for a measure that it does not have.
+    pub fn has_other_measure(&self) -> Error {
+        let (name, measure) = (&self.entry.name, self.kind.name());
+        Error::not_found(format!("the measure of {name} is {measure}: see /v1/graphs/{name}/{measure}"))
+    }
+}
+
+/// All graphs.
+pub(crate) struct Graphs {
+    pub kinds: Kinds,
+    gateway: NodeId,
+    log: LogClient,
+    confirmer: Arc<Confirmer>,
+    long_polls: Places,
+    /// For the urgent measures and for the others, so that a lost cell of a slow one does not hold up a matching.
+    urgent_pager: Arc<Pager>,
+    other_pager: Arc<Pager>,
+    heard: Mutex<Heard>,
+}
+
+#[derive(Default)]
+struct Heard {
+    through: Option<LogIndex>,
+    version: u64,
+    by_id: BTreeMap<MeasureId, Arc<Graph>>,
+}
+
+impl Graphs {
+    /// Starts following the leader.
+    pub fn follow(gateway: NodeId, log: LogClient, kinds: Kinds, cells: &Arc<Cells>, limits: Limits) -> Arc<Self> {
+        let graphs = Arc::new_cyclic(|graphs: &Weak<Self>| {
+            let graphs = graphs.clone();
+            let confirmer = Confirmer::start(move || {
+                let graphs = graphs.upgrade().expect("the task that follows the leader keeps them");
+                async move { graphs.refresh(Duration::ZERO).await }
+            });
+            Self {
+                kinds,
+                gateway,
+                log,
+                confirmer: Arc::new(confirmer),
+                long_polls: Places::new(limits.long_polls_max),
+                urgent_pager: Arc::new(Pager::new(cells.clone(), limits.fetching_bytes)),
+                // Only a matching has long streams.
+                other_pager: Arc::new(Pager::new(cells.clone(), limits.fetching_bytes / 4)),
+                heard: Mutex::default(),
+            }
+        });
+        let following = graphs.clone();
+        tokio::spawn(async move {
+            loop {
+                if !following.refresh(FOLLOW_WAIT).await {
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        });
+        graphs
+    }
+
+    /// Whether the leader has ever answered.
+    pub fn is_known(&self) -> bool {
+        self.heard.lock().through.is_some()
+    }
+
+    /// Those that it knows of, oldest first.
+    pub fn at_hand(&self) -> Vec<Arc<Graph>> {
+        self.heard.lock().by_id.values().cloned().collect()
+    }
+
+    /// Makes sure that it knows of all that any gateway had heard of before now.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        self.confirmer.confirm().await
+    }
+
+    /// The graph called `name`. Only the leader can say that there is none.
+    pub async fn find(&self, name: &str) -> Result<Option<Arc<Graph>>, Error> {
+        let known = || self.heard.lock().by_id.values().find(|graph| graph.entry.name == name).cloned();
+        match known() {
+            Some(graph) => Ok(Some(graph)),
+            None => self.confirm().await.map(|()| known()),
+        }
+    }
+
+    /// The same, with the contract's answer if there is none.
+    pub async fn get(&self, name: &str) -> Result<Arc<Graph>, Error> {
+        self.find(name).await?.ok_or_else(|| Error::no_graph(name))
+    }
+
+    /// Asks the leader for news, and says whether it answered.
+    async fn refresh(&self, wait: Duration) -> bool {
+        let call = {
+            let heard = self.heard.lock();
+            Watch {
+                gateway: self.gateway,
+                after: heard.through,
+                version: heard.version,
+                wait_ms: wait.as_millis() as u32,
+            }
+        };
+        let Ok(news) = self.log.ask(&call, wait + CALL_TIMEOUT).await else { return false };
+        self.confirmer.note_answer();
+        self.learn(news);
+        true
+    }
+
+    /// Answers may overlap and come in any order, but each begins no later than where those before it ended.
+    fn learn(&self, Watched { through, version, graphs, results }: Watched) {
+        let mut heard = self.heard.lock();
+        if Some(through) < heard.through {
+            return;
+        }
+        (heard.through, heard.version) = (Some(through), version);
+        if let Some(entries) = graphs {
+            let mut old = std::mem::take(&mut heard.by_id);
+            let graphs =
+                entries.into_iter().filter_map(|(id, entry)| Some((id, self.graph(id, entry, old.remove(&id))?)));
+            heard.by_id = graphs.collect();
+            for dropped in old.into_values() {
+                let name = &dropped.entry.name;
+                dropped.results.end(match heard.by_id.values().any(|graph| graph.entry.name == *name) {
+                    true => Error::unavailable(format!("the graph {name} has just been replaced: ask again")),
+                    false => Error::no_graph(name),
+                });
+            }
+        }
+        for (id, news) in results {
+            heard.by_id.get(&id).inspect(|graph| graph.results.learn(news));
+        }
+    }
+
+    /// The graph of `entry`, with what is known of its results. `None` if this program lacks its kind of measure.
+    fn graph(&self, id: MeasureId, entry: Arc<GraphEntry>, known: Option<Arc<Graph>>) -> Option<Arc<Graph>> {
+        let results = match known {
+            Some(known) if known.entry == entry => return Some(known),
+            Some(known) => known.results.clone(),
+            None => Arc::new(Results::new(self.confirmer.clone(), self.long_polls.clone())),
+        };
+        let (kind, measure) = (self.kinds.get(&entry.definition.measure)?.clone(), entry.measure(&self.kinds)?);
+        let shape = match (kind.is_bipartite(), entry.definition.is_weighted) {
+            (true, false) => Shape::Bipartite,
+            (true, true) => Shape::WeightedBipartite,
+            (false, _) => Shape::Undirected,
+        };
+        let packer = Packer::new(shape, id, &entry.name, measure.clone());
+        let pager = if kind.is_urgent() { &self.urgent_pager } else { &self.other_pager }.clone();
+        Some(Arc::new(Graph { id, entry, kind, measure, packer, results, pager }))
+    }
+}

@@ -1,0 +1,47 @@
+//! Making sure that a gateway has heard all that any other has.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::coalesce::Coalesced;
+use crate::error::Error;
+
+/// Readers wait for the leader until it has been silent this long, which sees them through an election.
+const SILENCE_MAX: Duration = Duration::from_secs(4);
+/// After that they wait only this long, or a gateway that is cut off would fill up with them.
+pub(super) const BRIEF_WAIT: Duration = Duration::from_millis(500);
+
+/// Asks the leader for news on behalf of all readers of all graphs.
+pub(crate) struct Confirmer {
+    calls: Coalesced<bool>,
+    heard_at: Mutex<Instant>,
+}
+
+impl Confirmer {
+    /// `refresh` asks once, takes in the news, and says whether there was an answer.
+    pub fn start<F: Future<Output = bool> + Send>(refresh: impl Fn() -> F + Send + 'static) -> Self {
+        Self { calls: Coalesced::start(refresh), heard_at: Mutex::new(Instant::now()) }
+    }
+
+    /// Notes that the leader has answered.
+    pub fn note_answer(&self) {
+        *self.heard_at.lock() = Instant::now();
+    }
+
+    /// Asks once, and says whether there was an answer.
+    pub async fn try_once(&self) -> bool {
+        self.calls.ask().await
+    }
+
+    /// Returns once this gateway has all that any had heard of before now.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        let patience = SILENCE_MAX.saturating_sub(self.heard_at.lock().elapsed()).max(BRIEF_WAIT);
+        timeout(patience, async { while !self.try_once().await {} }).await.map_err(|_| {
+            Error::unavailable(
+                "this node cannot reach a quorum to learn the newest batch; min_batch allows a stale one",
+            )
+        })
+    }
+}

@@ -1,0 +1,124 @@
+//! Creating and dropping graphs.
+//!
+//! A graph's number is never used again. So whatever is still on its way for a dropped graph, be it a request, a report
+//! or a move, names a number that the ledger lacks, and does nothing.
+
+use std::sync::Arc;
+
+use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_plan::Policy;
+use roundhouse_protocol::{Checkpoint, CreateError, Created, GraphEntry, LogIndex, MeasureBoard, Watch, Watched};
+use roundhouse_rounds::{Definition, Layout, Outcome};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::GRAPHS_MAX;
+use crate::track::Track;
+use crate::{Duty, Ledger, Task};
+
+/// All that the ledger needs to start a graph. It builds no measure itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewGraph {
+    /// Its name.
+    pub name: String,
+    /// What the client asked for.
+    pub definition: Definition,
+    /// What its measure is built from.
+    pub layout: Layout,
+    /// How it is run.
+    pub policy: Policy,
+    /// Its measure's outcome for the empty graph.
+    pub empty: Outcome,
+}
+
+/// The nodes that the leader has chosen for a new graph: each with a task, and the number of a cell or a diagonal.
+pub type FirstPlacement = Vec<(NodeId, Task, u16)>;
+
+impl Ledger {
+    /// The number of the graph called `name`.
+    pub fn find(&self, name: &str) -> Option<MeasureId> {
+        self.board().measures.iter().find(|(_, part)| part.graph.name == name).map(|(&measure, _)| measure)
+    }
+
+    /// Whether `measure` is in the catalogue.
+    pub fn has(&self, measure: MeasureId) -> bool {
+        self.tracks.contains_key(&measure)
+    }
+
+    /// The name of the graph under `measure`.
+    pub fn name(&self, measure: MeasureId) -> &str {
+        &self.board().measures[&measure].graph.name
+    }
+
+    /// The answer to a request for `new`, if the catalogue as it is settles that.
+    pub fn forestall(&self, new: &NewGraph) -> Option<Result<Created, CreateError>> {
+        match self.find(&new.name).map(|measure| &self.board().measures[&measure].graph) {
+            Some(old) if old.definition == new.definition => Some(Ok(Created { batch: old.created, is_new: false })),
+            Some(old) => Some(Err(CreateError::Taken(old.definition.clone()))),
+            None => (self.tracks.len() >= GRAPHS_MAX).then_some(Err(CreateError::TooMany(GRAPHS_MAX as u32))),
+        }
+    }
+
+    /// Creates a graph in the entry that has just been counted, if its placement still fits.
+    pub(crate) fn create(&mut self, new: &NewGraph, placement: &FirstPlacement) -> Result<Created, CreateError> {
+        if let Some(answer) = self.forestall(new) {
+            return answer;
+        }
+        let measure = self.board().next_measure;
+        let duties = placement.iter().map(|&(node, task, number)| (node, Duty { measure, task, number }));
+        if !self.can_place(duties.clone(), &new.empty) {
+            return Err(CreateError::Room);
+        }
+        // A batch of its own is later than any result of an earlier graph of the same name. But only a client may end a
+        // manual one.
+        if !self.is_manual {
+            self.open_batch = self.open_batch.next();
+        }
+        let (NewGraph { name, definition, layout, policy, empty }, index) = (new.clone(), self.end.index);
+        let created = Batch(self.open_batch.0 - 1);
+        let part = MeasureBoard {
+            graph: Arc::new(GraphEntry { name, definition, layout, created }),
+            runners: vec![Vec::new(); policy.grid.cell_count()],
+            keepers: vec![Vec::new(); policy.grid.cell_count()],
+            relays: vec![Vec::new(); policy.grid.diagonal_count().into()],
+            stable: Checkpoint { batch: created, closed_at: LogIndex(index) },
+            pending: None,
+        };
+        self.tracks.insert(measure, Track::new(policy, &empty, created, index));
+        self.seats.add_graph(measure, part, duties);
+        Ok(Created { batch: created, is_new: true })
+    }
+
+    /// Whether the nodes are still workers, and have room for the new `duties`.
+    fn can_place(&self, duties: impl Iterator<Item = (NodeId, Duty)>, empty: &Outcome) -> bool {
+        let (claims, mut members) = (self.claims_with_next(empty), self.seats.members.clone());
+        duties.into_iter().all(|(node, duty)| {
+            let Some(member) = members.get_mut(&node).filter(|_| self.seats.is_worker(node)) else { return false };
+            member.give(duty);
+            duty.task == Task::Keep || claims.on(member) <= member.room_bytes()
+        })
+    }
+
+    /// Drops the graph called `name`, and says whether there was one.
+    pub(crate) fn drop_graph(&mut self, name: &str) -> bool {
+        let Some(measure) = self.find(name) else { return false };
+        self.seats.remove_graph(measure, self.claims().of(measure));
+        self.tracks.remove(&measure);
+        self.precedence.take_if(|first| first.measure == measure);
+        true
+    }
+
+    /// Whether a gateway that asks `call` lacks a result, or the catalogue.
+    pub fn has_news(&self, call: &Watch) -> bool {
+        let is_news = |track: &Track| Some(LogIndex(track.results.newest_index())) > call.after;
+        call.version != self.board().members_version || self.tracks.values().any(is_news)
+    }
+
+    /// All that it lacks.
+    pub fn news(&self, call: &Watch) -> Watched {
+        let (board, version) = (self.board(), self.board().members_version);
+        let graphs = || board.measures.iter().map(|(&measure, part)| (measure, part.graph.clone())).collect();
+        let results = self.tracks.iter().filter_map(|(&id, track)| Some((id, track.results.since(call.after)?)));
+        let graphs = (call.version != version).then(graphs);
+        Watched { through: LogIndex(self.end.index), version, graphs, results: results.collect() }
+    }
+}

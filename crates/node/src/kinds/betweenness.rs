@@ -1,0 +1,60 @@
+//! Betweenness as a kind of measure.
+
+use std::sync::Arc;
+
+use roundhouse_betweenness::{Betweenness, Effort, Summary};
+use roundhouse_matching::Matching;
+use roundhouse_rounds::{Figures, Kind, Layout, Measure, Setup};
+
+/// `{"measure": "betweenness"}`, with what its jobs may spend.
+pub struct BetweennessKind(pub Effort);
+
+impl BetweennessKind {
+    /// With the effort that suits a network on which every message takes `round_delay_ms`.
+    pub fn with_delay(round_delay_ms: u64) -> Self {
+        Self(Effort::with_delay(round_delay_ms))
+    }
+}
+
+impl Kind for BetweennessKind {
+    fn name(&self) -> &'static str {
+        "betweenness"
+    }
+
+    fn is_bipartite(&self) -> bool {
+        false
+    }
+
+    fn is_weighted(&self) -> Option<bool> {
+        Some(true)
+    }
+
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
+    fn build(&self, _: bool, layout: &Layout) -> Arc<dyn Measure> {
+        let betweenness = Betweenness::new(layout.setup).with_effort(self.0);
+        let matching = Matching::new(Setup { grid: layout.urgent_grid, ..layout.setup });
+        Arc::new(match layout.shared_room_bytes {
+            Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching, room_bytes)),
+            None => betweenness.on_own_nodes(),
+        })
+    }
+
+    fn figures(&self, summary: &[u8]) -> Option<Figures> {
+        Summary::decode(summary).map(|Summary { edges, graph_digest, .. }| Figures { edges, graph_digest })
+    }
+}
+
+/// What the optional work of betweenness leaves to the matching, of a shared node's `room_bytes`.
+///
+/// That is all of its working memory, which even a small graph takes, and half as much again for edges and reservations.
+/// On a small grid that would be few edges, so there it is more, up to half the room.
+fn kept_bytes(matching: &Matching, room_bytes: u64) -> u64 {
+    /// What half a million edges that share no vertex take, over all cells.
+    const EDGES_BYTES: u64 = 25 << 20;
+    let (empty, cells) = (matching.empty(), matching.setup().grid.cell_count() as u64);
+    let working_bytes = empty.cell_bytes + empty.ramp.bytes_max;
+    (working_bytes + EDGES_BYTES / cells).min(room_bytes / 2).max(working_bytes * 3 / 2)
+}

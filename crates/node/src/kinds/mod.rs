@@ -1,0 +1,15 @@
+//! The kinds of measure that this program has.
+
+mod betweenness;
+mod matching;
+
+use roundhouse_plan::Cluster;
+use roundhouse_rounds::Kinds;
+
+pub use betweenness::BetweennessKind;
+pub use matching::MatchingKind;
+
+/// All of them. A new kind of measure is one more line here.
+pub fn kinds(cluster: &Cluster) -> Kinds {
+    Kinds::default().with(MatchingKind).with(BetweennessKind::with_delay(cluster.round_delay_ms))
+}

@@ -1,0 +1,100 @@
+//! The graphs of a cluster: creating and dropping them, and how gateways follow them and their results.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_rounds::{Definition, Kinds, Layout, Measure};
+use serde::{Deserialize, Serialize};
+
+use crate::{FromLeader, LogIndex, Publishing};
+
+/// One graph of the catalogue.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GraphEntry {
+    /// What clients call it.
+    pub name: String,
+    /// What its creator asked for.
+    pub definition: Definition,
+    /// What the cluster chose.
+    pub layout: Layout,
+    /// The batch of its first result, which is that of the empty graph.
+    pub created: Batch,
+}
+
+impl GraphEntry {
+    /// Its measure, unless this program lacks its kind.
+    pub fn measure(&self, kinds: &Kinds) -> Option<Arc<dyn Measure>> {
+        kinds.build(&self.definition, &self.layout)
+    }
+}
+
+/// Asks the leader for a new graph.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateGraph {
+    /// Its name.
+    pub name: String,
+    /// Its definition.
+    pub definition: Definition,
+}
+call!(30, CreateGraph => FromLeader<Result<Created, CreateError>>);
+
+/// A graph that exists as it was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Created {
+    /// See [`GraphEntry::created`].
+    pub batch: Batch,
+    /// Whether it was this request that made it.
+    pub is_new: bool,
+}
+
+/// Why a graph was not created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CreateError {
+    /// Another definition has the name.
+    #[error("it exists with \"measure\": \"{}\" and \"weighted\": {}", .0.measure, .0.is_weighted)]
+    Taken(Definition),
+    /// The leader's program lacks the kind.
+    #[error("the log's leader does not know that measure")]
+    Measure,
+    /// No placement of its cells fits.
+    #[error("the workers have no room for it: drop a graph, add nodes, or restart with more memory")]
+    Room,
+    /// The catalogue is at its cap.
+    #[error("a cluster has at most {0} graphs: drop one")]
+    TooMany(u32),
+}
+
+/// Asks the leader to drop the graph of this name. The answer is whether there was one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DropGraph(pub String);
+call!(31, DropGraph => FromLeader<bool>);
+
+/// Asks the leader what is new in the catalogue and in the results of all graphs. So an idle graph costs no calls.
+///
+/// The leader first proves to a majority that it still leads, so the answer has all that any gateway was told before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watch {
+    /// Who asks.
+    pub gateway: NodeId,
+    /// The last [`Watched::through`] that it has; `None` if it has none.
+    pub after: Option<LogIndex>,
+    /// The last [`Watched::version`].
+    pub version: u64,
+    /// How long the leader may wait for there to be a new result or another catalogue.
+    pub wait_ms: u32,
+}
+call!(32, Watch => FromLeader<Watched>);
+
+/// The answer to [`Watch`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watched {
+    /// The last entry that it reflects.
+    pub through: LogIndex,
+    /// The [`members_version`](crate::Board::members_version) of the board at that entry.
+    pub version: u64,
+    /// The whole catalogue, unless the asker has this version.
+    pub graphs: Option<BTreeMap<MeasureId, Arc<GraphEntry>>>,
+    /// The graphs that have published since, or whose oldest results have expired.
+    pub results: Vec<(MeasureId, Publishing)>,
+}

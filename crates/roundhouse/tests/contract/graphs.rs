@@ -1,0 +1,103 @@
+//! Graphs by name: creating, using and dropping them.
+
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+use crate::http::{Answer, Gateway, eventually};
+
+const MATCHING: &str = r#"{"measure": "matching"}"#;
+const BETWEENNESS: &str = r#"{"measure": "betweenness"}"#;
+
+/// Creates a graph, and returns its first batch.
+#[track_caller]
+fn create(gateway: &Gateway, name: &str, definition: &str) -> u64 {
+    let answer = gateway.put(&format!("/v1/graphs/{name}"), definition);
+    assert_eq!(answer.status, 201, "{name}: {}", answer.body);
+    serde_json::from_str::<Value>(&answer.body).unwrap()["batch"].as_u64().unwrap()
+}
+
+fn insist(attempt: impl Fn() -> Answer) -> Answer {
+    eventually("an answer", || Some(attempt()).filter(|answer| ![429, 503].contains(&answer.status)))
+}
+
+fn write(gateway: &Gateway, name: &str, query: &str, lines: &str) -> Answer {
+    insist(|| gateway.post(&format!("/v1/graphs/{name}/updates{query}"), "text/csv", lines))
+}
+
+/// The first result at `path` that includes `batch`.
+fn read(gateway: &Gateway, path: &str, batch: u64) -> Answer {
+    insist(|| gateway.get(&format!("/v1/graphs/{path}?min_batch={batch}&wait_ms=5000")))
+}
+
+fn names(gateway: &Gateway) -> Vec<String> {
+    let graphs = gateway.get("/v1/graphs").json()["graphs"].take();
+    graphs.as_array().unwrap().iter().map(|graph| graph["name"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_definition_is_checked_and_may_be_repeated() {
+    let cluster = Cluster::new(1, "");
+    let gateway = cluster.gateway(0);
+    let batch = create(gateway, "berlin_2-b", r#"{"measure": "matching", "weighted": true}"#);
+    assert_eq!(
+        gateway.put("/v1/graphs/berlin_2-b", r#"{"weighted": true, "measure": "matching"}"#).number("batch"),
+        batch
+    );
+    assert_eq!(gateway.put("/v1/graphs/compat", MATCHING).number("batch"), 0);
+    assert_eq!(gateway.put("/v1/graphs/routes", r#"{"measure": "betweenness", "weighted": true}"#).status, 200);
+    for definition in [MATCHING, BETWEENNESS] {
+        assert_eq!(gateway.put("/v1/graphs/berlin_2-b", definition).status, 409);
+    }
+    for name in ["Berlin", "a.b", "a%20b", &"a".repeat(65)] {
+        assert_eq!(gateway.put(&format!("/v1/graphs/{name}"), MATCHING).status, 400, "{name}");
+    }
+    for definition in ["", "{}", r#"{"measure": "rank"}"#, r#"{"measure": "betweenness", "weighted": false}"#] {
+        assert_eq!(gateway.put("/v1/graphs/other", definition).status, 400, "{definition}");
+    }
+    let listed = json!({"graphs": [
+        {"name": "berlin_2-b", "measure": "matching", "weighted": true},
+        {"name": "compat", "measure": "matching", "weighted": false},
+        {"name": "routes", "measure": "betweenness", "weighted": true},
+    ]});
+    assert_eq!(gateway.get("/v1/graphs").json(), listed);
+    for path in ["other/matching", "routes/matching", "routes/matching/pairs", "compat/betweenness"] {
+        assert_eq!(gateway.get(&format!("/v1/graphs/{path}")).status, 404, "{path}");
+    }
+    assert_eq!(gateway.delete("/v1/graphs/other").status, 404);
+}
+
+#[test]
+fn a_name_that_is_used_again_shows_nothing_of_the_old_graph_on_any_node() {
+    for flags in ["", "--manual-batches"] {
+        let mut cluster = Cluster::new(3, flags);
+        assert_eq!(cluster.gateway(0).delete("/v1/graphs/compat").status, 200);
+        for turn in 0..6 {
+            let [one, two, three] = [0, 1, 2].map(|more| cluster.gateway(turn + more));
+            let created = create(one, "compat", MATCHING);
+            for query in ["min_batch=0".into(), format!("batch={created}"), String::new()] {
+                let empty = two.matching(&format!("?{query}"));
+                assert_eq!((empty.number("batch"), empty.number("edges")), (created, 0));
+            }
+            assert_eq!(three.matching("/pairs").text(), "");
+            assert!(created == 0 || [404, 410].contains(&two.matching(&format!("?batch={}", created - 1)).status));
+
+            let (producer, line) = (format!("?producer=p&seq={}", turn + 1), format!("insert,{turn},7"));
+            let receipt = write(three, "compat", &producer, &line).receipt();
+            assert!(receipt.0 > created);
+            if !flags.is_empty() {
+                one.close_batch();
+            }
+            assert_eq!(read(one, "compat/matching/pairs", receipt.0).text(), format!("{turn},7\n"));
+            assert_eq!(two.matching(&format!("/changes?from={created}")).text(), format!("+,{turn},7\n"));
+
+            assert_eq!(two.delete("/v1/graphs/compat").status, 200);
+            assert_eq!(three.matching("?min_batch=0").status, 404);
+            assert_eq!(write(one, "compat", "", &line).status, 404);
+            assert_eq!(write(one, "compat", &producer, &line).receipt(), receipt, "a repeat is never refused");
+        }
+        cluster.down();
+        cluster.up();
+        assert_eq!(names(cluster.gateway(0)), ["routes"]);
+        cluster.await_health();
+    }
+}

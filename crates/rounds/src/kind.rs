@@ -1,0 +1,94 @@
+//! The kinds of measure that a graph can be created with.
+
+use std::sync::Arc;
+
+use roundhouse_model::Grid;
+use serde::{Deserialize, Serialize};
+
+use crate::{Measure, Setup};
+
+/// A kind of measure, such as the matching: all that the rest of the engine knows about it.
+pub trait Kind: Send + Sync {
+    /// What clients call it, in a graph's definition and in the path of its result.
+    fn name(&self) -> &'static str;
+
+    /// Whether edges go from a left vertex to a right one. If not, they are undirected.
+    fn is_bipartite(&self) -> bool;
+
+    /// Whether edges have weights. `None` if each graph says so for itself.
+    fn is_weighted(&self) -> Option<bool>;
+
+    /// Whether readers count the milliseconds. Its cells then run on two nodes, and get a job as soon as they are free.
+    fn is_urgent(&self) -> bool;
+
+    /// The measure of one graph. Every node builds its own, so it must depend on nothing but the arguments.
+    fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure>;
+
+    /// What an [`Outcome::summary`](crate::Outcome::summary) says, or `None` if it is not this kind's.
+    fn figures(&self, summary: &[u8]) -> Option<Figures>;
+}
+
+/// What a client chooses when it creates a graph.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    /// The [name](Kind::name) of its kind of measure.
+    pub measure: String,
+    /// Whether its edges have weights.
+    pub is_weighted: bool,
+}
+
+/// What the cluster chooses for a graph. Results depend on it, so it is in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Its seed, its grid and its caps.
+    pub setup: Setup,
+    /// The memory to which a cell should fit its working memory.
+    pub working_room_bytes: u64,
+    /// The memory that the smallest worker has for all its cells. `None` if every cell can have a worker to itself.
+    pub shared_room_bytes: Option<u64>,
+    /// The grid of an urgent graph that spans the cluster. Optional work should leave room for a cell of that.
+    pub urgent_grid: Grid,
+}
+
+/// The headline of a result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Figures {
+    /// How many edges the graph has.
+    pub edges: u64,
+    /// The contract's digest of the graph. It proves a restore.
+    pub graph_digest: u64,
+}
+
+/// The kinds that a program knows.
+#[derive(Clone, Default)]
+pub struct Kinds(Vec<Arc<dyn Kind>>);
+
+impl Kinds {
+    /// These and `kind`, which replaces any of the same name.
+    #[must_use]
+    pub fn with(mut self, kind: impl Kind + 'static) -> Self {
+        self.0.retain(|other| other.name() != kind.name());
+        self.0.push(Arc::new(kind));
+        self
+    }
+
+    /// The kind called `name`.
+    pub fn get(&self, name: &str) -> Option<&Arc<dyn Kind>> {
+        self.0.iter().find(|kind| kind.name() == name)
+    }
+
+    /// The definition that a client means, or what is wrong with it.
+    pub fn define(&self, measure: &str, is_weighted: Option<bool>) -> Result<Definition, String> {
+        let names = || Vec::from_iter(self.0.iter().map(|kind| kind.name())).join(", ");
+        let kind = self.get(measure).ok_or_else(|| format!("the measure is one of: {}", names()))?;
+        match (kind.is_weighted(), is_weighted) {
+            (Some(fixed), Some(asked)) if fixed != asked => Err(format!("weighted is always {fixed} for {measure}")),
+            (fixed, asked) => Ok(Definition { measure: measure.into(), is_weighted: fixed.or(asked) == Some(true) }),
+        }
+    }
+
+    /// The measure of a graph, unless this program lacks its kind.
+    pub fn build(&self, definition: &Definition, layout: &Layout) -> Option<Arc<dyn Measure>> {
+        Some(self.get(&definition.measure)?.build(definition.is_weighted, layout))
+    }
+}

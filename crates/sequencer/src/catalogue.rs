@@ -1,0 +1,112 @@
+//! Creating and dropping graphs, and keeping the gateways up to date with them and their results.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_ledger::leader::Survey;
+use roundhouse_ledger::{Answer, Command, Ledger, NewGraph};
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{BoardNews, CreateError, CreateGraph, Created, DropGraph, FromLeader, Watch, Watched};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::log_node::{LogNode, Tenure, ask_again};
+
+const WATCH_WAIT_MAX: Duration = Duration::from_secs(30);
+/// How long a new graph waits for room, which a job or a drop may be about to give back.
+const ROOM_WAIT: Duration = Duration::from_secs(2);
+const ROOM_PAUSE: Duration = Duration::from_millis(100);
+/// A gateway that has not called for this long is cut off, and a change of the catalogue does not wait for it.
+const GATEWAY_SILENCE: Duration = Duration::from_secs(1);
+const GATEWAY_PAUSE: Duration = Duration::from_millis(2);
+
+pub(crate) fn serve(log_node: &Arc<LogNode>) {
+    let (server, turn) = (log_node.clone(), Arc::new(Mutex::new(())));
+    log_node.serve(ask_again, move |call| create(server.clone(), turn.clone(), call));
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |DropGraph(name)| drop_graph(server.clone(), name));
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |call| watch(server.clone(), call));
+}
+
+async fn create(
+    log_node: Arc<LogNode>,
+    turn: Arc<Mutex<()>>,
+    CreateGraph { name, definition }: CreateGraph,
+) -> FromLeader<Result<Created, CreateError>> {
+    let Some(kind) = log_node.kinds.get(&definition.measure) else { return Ok(Err(CreateError::Measure)) };
+    let (layout, policy) = log_node.plan.first_shape(kind.is_urgent());
+    let empty = kind.build(definition.is_weighted, &layout).empty();
+    let (new, deadline) = (NewGraph { name, definition, layout, policy, empty }, Instant::now() + ROOM_WAIT);
+    log_node.confirm().await?;
+    loop {
+        match try_create(&log_node, &turn, &new).await? {
+            Err(CreateError::Room) if Instant::now() < deadline => sleep(ROOM_PAUSE).await,
+            Err(error) => return Ok(Err(error)),
+            Ok(created) => {
+                await_gateways(&log_node).await;
+                return Ok(Ok(created));
+            }
+        }
+    }
+}
+
+/// Graphs take their `turn`, so that each is placed knowing of the last.
+async fn try_create(log_node: &LogNode, turn: &Mutex<()>, new: &NewGraph) -> FromLeader<Result<Created, CreateError>> {
+    let _turn = turn.lock().await;
+    if let Some(answer) = log_node.lead(|ledger, _| ledger.forestall(new))? {
+        return Ok(answer);
+    }
+    let placement = log_node.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).place(new))?;
+    let Some(placement) = placement else { return Ok(Err(CreateError::Room)) };
+    let mut workers = Vec::from_iter(placement.iter().map(|&(node, ..)| node));
+    let Answer::Created(created) = log_node.propose(Command::Create(Box::new(new.clone()), placement)).await? else {
+        unreachable!("a graph is created or refused");
+    };
+    // The first updates may follow at once, and the next heartbeats would fetch the board up to 0.7 s later.
+    let board = log_node.read(|ledger| {
+        workers.extend(gateways(ledger));
+        ledger.board().clone()
+    });
+    workers.sort_unstable();
+    workers.dedup();
+    log_node.host.tell(workers, &BoardNews::Whole(board));
+    Ok(created)
+}
+
+async fn drop_graph(log_node: Arc<LogNode>, name: String) -> FromLeader<bool> {
+    let answer = log_node.propose(Command::Drop(name)).await?;
+    await_gateways(&log_node).await;
+    Ok(answer == Answer::Dropped(true))
+}
+
+/// Waits until every gateway that is in touch has the catalogue as it is now.
+///
+/// A gateway answers a read with `min_batch` by itself. Without this wait, a client that had dropped a graph could still
+/// be shown it, and under its name even after a new one had been created.
+async fn await_gateways(log_node: &LogNode) {
+    let (version, deadline) =
+        (log_node.read(|ledger| ledger.board().members_version), Instant::now() + GATEWAY_SILENCE);
+    let is_told = |ledger: &Ledger, tenure: &mut Tenure| {
+        gateways(ledger).all(|node| match tenure.watchers.get(&node) {
+            Some(&(known, at)) => known >= version || at.elapsed() >= GATEWAY_SILENCE,
+            None => Duration::from_millis(tenure.age_ms()) >= GATEWAY_SILENCE,
+        })
+    };
+    while log_node.lead(is_told) != Ok(true) && Instant::now() < deadline {
+        sleep(GATEWAY_PAUSE).await;
+    }
+}
+
+fn gateways(ledger: &Ledger) -> impl Iterator<Item = NodeId> {
+    ledger.board().nodes.iter().filter(|node| node.roles.gateway).map(|node| node.id)
+}
+
+async fn watch(log_node: Arc<LogNode>, call: Watch) -> FromLeader<Watched> {
+    log_node.lead(|_, tenure| tenure.watchers.insert(call.gateway, (call.version, Instant::now())))?;
+    let deadline = Instant::now() + Duration::from_millis(call.wait_ms.into()).min(WATCH_WAIT_MAX);
+    log_node.lead_until(deadline, |ledger, _| ledger.has_news(&call)).await?;
+    log_node.vouch().await?;
+    // Not a plain read: a node whose disk has just failed steps down, and its ledger goes back to the cut.
+    log_node.lead(|ledger, _| ledger.news(&call))
+}
