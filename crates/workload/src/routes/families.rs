@@ -16,13 +16,16 @@ pub struct Family {
     pub make: fn(usize, u64) -> Traffic,
 }
 
+/// The stand-in for a road network.
+pub const ROADS: Family = Family {
+    name: "roads",
+    about: "Streets, main roads and motorways, thousands of hops across",
+    make: |vertices, seed| Traffic::new(roads(vertices, seed), seed),
+};
+
 /// The families of route graphs.
 pub const FAMILIES: &[Family] = &[
-    Family {
-        name: "roads",
-        about: "Streets, main roads and motorways, thousands of hops across",
-        make: |vertices, seed| Traffic::new(roads(vertices, seed), seed),
-    },
+    ROADS,
     Family {
         name: "hubs",
         about: "Spokes around hubs of very different sizes, on a map",
@@ -57,6 +60,11 @@ pub const FAMILIES: &[Family] = &[
         name: "tiered-meshed",
         about: "The same with three depots to a customer, and more routes in every tier",
         make: |vertices, seed| freight(vertices, Tiers::MESHED, seed),
+    },
+    Family {
+        name: "tiered-shortcuts",
+        about: "Tiered with slow trunk routes, so that paths run through customers",
+        make: |vertices, seed| freight(vertices, Tiers::SHORTCUTS, seed),
     },
     Family {
         name: "tiered-legs",

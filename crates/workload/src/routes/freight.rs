@@ -17,14 +17,16 @@ pub struct Tiers {
 }
 
 impl Tiers {
-    /// Two customers in five have a second depot, and depots and hubs have several.
+    /// Two customers in five have a second depot, and depots and hubs have several. Weights are costs, least on trunk routes.
     pub const USUAL: Self = Self {
         upward: [1.4, 2.2, 2.8, 8.0],
         sideways: [0.02, 0.5, 1.5, 0.0],
-        weights: Some([1_800.0, 7_200.0, 14_000.0, 20_000.0]),
+        weights: Some([9_000.0, 6_000.0, 4_000.0, 3_000.0]),
     };
     /// Everybody has several ways to go, so hardly any vertex has a low degree.
     pub const MESHED: Self = Self { upward: [3.2, 4.0, 5.0, 12.0], sideways: [0.3, 2.0, 4.0, 0.0], ..Self::USUAL };
+    /// Weights are hours, least on local routes. So customers with two depots are shortcuts, and the hubs matter little.
+    pub const SHORTCUTS: Self = Self { weights: Some([1_800.0, 7_200.0, 14_000.0, 20_000.0]), ..Self::USUAL };
     /// Routes count as legs, so there are many equally short paths.
     pub const LEGS: Self = Self { weights: None, ..Self::USUAL };
 }
