@@ -1,23 +1,30 @@
 //! One run of the benchmark, from start to finish.
 
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use roundhouse_client::Graph;
-use roundhouse_workload::Workload;
+use roundhouse_workload::planted::{Planted, Totals};
+use roundhouse_workload::routes::Family;
 use serde::Serialize;
+use tokio::task::spawn_blocking;
 
-use crate::drive::{Load, Pace};
-use crate::record::{Milestones, Record};
-use crate::report::{Counts, Readings, Report, RoutesAlone, Traffic, choose_samples};
-use crate::routes::{Routes, RoutesClients, RoutesShape};
+use crate::drive::{Feed, Load, Pace, Session, take_up};
+use crate::record::{Milestones, PlantedRun, Record, Seen};
+use crate::report::{Counts, Readings, Report, RoutesAlone, Samples, Traffic};
+use crate::routes::{Routes, RoutesClients};
 use crate::target::Target;
 use crate::verify::verify;
 use crate::{Args, runtime, writes};
 
 /// Runs the benchmark and prints its report. A run with a wrong answer is an error, and has no report.
 pub fn run(args: Args) -> Result<()> {
+    if let Some(part) = args.graph.load_part {
+        return runtime::until_interrupted(load_part(&args, part))?.context("interrupted");
+    }
     match args.graph.routes() {
         Some(shape) => print(&args, measure_routes_alone(&args, args.routes.routes.unwrap_or(shape))),
         None => print(&args, measure_and_check(&args)),
@@ -34,7 +41,23 @@ fn print<R: Display + Serialize>(args: &Args, report: impl Future<Output = Resul
     Ok(())
 }
 
-async fn measure_routes_alone(args: &Args, shape: RoutesShape) -> Result<RoutesAlone> {
+async fn load_part(args: &Args, (part, parts): (usize, usize)) -> Result<()> {
+    let planted = args.graph.planted(args.seed)?.expect("nothing else has parts");
+    ensure!(
+        args.cluster.cluster.is_some() || !args.cluster.gateways.is_empty(),
+        "a part needs --cluster or --gateways"
+    );
+    let target = Target::find_or_start(&args.cluster, args.seed).await?;
+    let ((session, mut background), started) = (target.open().await?, Instant::now());
+    let places = planted.place_count() * (part - 1) / parts..planted.place_count() * part / parts;
+    background.during(session.load_planted(planted, places, args.producers)).await?;
+    background.during(session.caught_up()).await?;
+    let edges: usize = session.record.lock().sent.iter().map(|sent| sent.count()).sum();
+    println!("part {part} of {parts}: {edges} edges published in {:.1} s", started.elapsed().as_secs_f64());
+    Ok(())
+}
+
+async fn measure_routes_alone(args: &Args, shape: Family) -> Result<RoutesAlone> {
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
     let (session, mut background) = target.open().await?;
     eprintln!("loading the routes");
@@ -48,17 +71,15 @@ async fn measure_routes_alone(args: &Args, shape: RoutesShape) -> Result<RoutesA
     background.during(async { tokio::try_join!(writes, faults) }).await?;
     let readings = target.readings(before_load, before_stream).await?;
     drop((background, target));
-    Ok(RoutesAlone::new(routes_clients.report(pace.start).await?, readings))
+    Ok(RoutesAlone::new(routes_clients.report(pace.start, args.routes.recall_sources).await?, readings))
 }
 
 async fn measure_and_check(args: &Args) -> Result<Report> {
     eprintln!("generating {}", args.graph.name());
-    let (graph, seed) = (args.graph.clone(), args.seed);
-    let (load, workloads) = Load::generate(move || graph.workloads(seed)).await?;
+    let source = Source::generate(args).await?;
 
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let Measured { record, milestones, readings, traffic, routes_clients } =
-        measure(args, &target, load, workloads).await?;
+    let Measured { record, milestones, readings, traffic, routes_clients } = measure(args, &target, source).await?;
     if let Some(path) = &args.writes {
         let routes = routes_clients.as_ref().map(|clients| clients.record.lock());
         let routes = routes.as_ref().map_or(&[][..], |routes| &routes.sent);
@@ -67,17 +88,74 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     drop(target);
 
     eprintln!("checking {} results", record.seen.len());
-    let (name, samples) = (args.graph.name(), choose_samples(&record, milestones, args.quality_samples));
+    let is_small = milestones.loaded.matching.edges <= args.exact_edges_max as u64;
+    let is_solved = record.planted.is_none() && (is_small || record.is_plain());
+    let samples = Samples::choose(&record, milestones, if is_solved { args.quality_samples } else { 0 });
+    let name = args.graph.name();
     let epsilon = args.cluster.epsilon;
     let routes = match routes_clients {
-        Some(clients) => Some(clients.report(milestones.stream_start).await?),
+        Some(clients) => Some(clients.report(milestones.stream_start, args.routes.recall_sources).await?),
         None => None,
     };
     let check = move || {
-        let verified = verify(&record, &samples, epsilon).context("WRONG ANSWER")?;
-        Ok(Report::new(name, &record, milestones, &verified, readings, traffic).with_routes(routes))
+        let verified = verify(&record, &samples.batches(), epsilon).context("WRONG ANSWER")?;
+        Ok(Report::new(name, &record, milestones, &samples, &verified, readings, traffic).with_routes(routes))
     };
-    tokio::task::spawn_blocking(check).await?
+    spawn_blocking(check).await?
+}
+
+/// Where a run's graph comes from.
+enum Source {
+    Markets(Load, Vec<Box<dyn Feed>>),
+    Planted(Box<Planted>),
+}
+
+/// A graph that the cluster holds.
+struct Loaded {
+    /// The first result with all of it.
+    first: Seen,
+    feeds: Vec<Box<dyn Feed>>,
+    /// If it is a formula: what the cluster held before, the graph now, and the graph as the stream changes it.
+    planted: Option<(Totals, Planted, Arc<Mutex<Planted>>)>,
+}
+
+impl Source {
+    async fn generate(args: &Args) -> Result<Self> {
+        let (graph, seed) = (args.graph.clone(), args.seed);
+        if let Some(planted) = graph.planted(seed)? {
+            ensure!(args.writes.is_none(), "the writes of planted are not kept");
+            return Ok(Self::Planted(Box::new(planted)));
+        }
+        let (load, feeds) = Load::generate(move || graph.workloads(seed)).await?;
+        Ok(Self::Markets(load, feeds))
+    }
+
+    fn is_weighted(&self) -> bool {
+        match self {
+            Self::Markets(load, _) => load.is_weighted,
+            Self::Planted(planted) => planted.is_weighted(),
+        }
+    }
+
+    async fn load(self, session: &Session, producers: usize) -> Result<Loaded> {
+        let mut planted = match self {
+            Self::Planted(planted) => *planted,
+            Self::Markets(load, feeds) => {
+                return Ok(Loaded { first: session.load(load, producers).await?, feeds, planted: None });
+            }
+        };
+        let (before, mut found) = (session.record.lock().seen[0].matching, Totals::default());
+        if before.edges == 0 {
+            session.load_planted(planted.clone(), 0..planted.place_count(), producers).await?;
+        } else {
+            eprintln!("finding where the last run left the graph");
+            let find = move || take_up(&mut planted, before.graph_digest).map(|found| (planted, found));
+            (planted, found) = spawn_blocking(find).await??;
+        }
+        let changing = Arc::new(Mutex::new(planted.clone()));
+        let feeds = vec![Box::new(changing.clone()) as _];
+        Ok(Loaded { first: session.caught_up().await?, feeds, planted: Some((found, planted, changing)) })
+    }
 }
 
 /// What a run of the matching leaves to be checked and reported.
@@ -89,7 +167,8 @@ struct Measured {
     routes_clients: Option<RoutesClients>,
 }
 
-async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Workload>) -> Result<Measured> {
+async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measured> {
+    let is_weighted = source.is_weighted();
     let (session, mut background) = target.open().await?;
     let routes = match args.routes.routes {
         Some(shape) => {
@@ -102,10 +181,10 @@ async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Worklo
 
     eprintln!("loading");
     let (before_load, load_start) = (target.usage().await?, Instant::now());
-    let loaded = background.during(session.load(load, args.producers)).await?;
+    let Loaded { first: loaded, feeds, planted } = background.during(source.load(&session, args.producers)).await?;
     eprintln!("settling");
     session.settle(args.settle).await;
-    let mut markets = session.follow(workloads, &mut background).await?;
+    let mut markets = session.follow(feeds, &mut background).await?;
 
     eprintln!("streaming for {:?}", args.duration);
     let (before_stream, client) = (target.usage().await?, session.client(false)?);
@@ -128,7 +207,8 @@ async fn measure(args: &Args, target: &Target, load: Load, workloads: Vec<Worklo
 
     let traffic = first_counts.zip(Counts::take(&client).await).map(|(first, last)| Traffic::between(&first, &last));
     let readings = target.readings(before_load, before_stream).await?;
-    let record = std::mem::take(&mut *session.record.lock());
+    let planted = planted.map(|(found, start, changing)| PlantedRun { found, start, end: changing.lock().clone() });
+    let record = Record { is_weighted, planted, ..std::mem::take(&mut *session.record.lock()) };
     let milestones = Milestones { load_start, loaded, stream_start: pace.start };
     Ok(Measured { record, milestones, readings, traffic, routes_clients })
 }

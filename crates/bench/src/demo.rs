@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar};
 use roundhouse_client::{Batch, ClusterFile};
-use roundhouse_workload::Workload;
+use roundhouse_workload::{Workload, routes};
 
 use crate::args::parse_count;
 use crate::drive::{Background, Load, Pace, Session};
 use crate::local::Started;
 use crate::record::Record;
 use crate::report::{Spread, millis};
-use crate::routes::{Routes, RoutesClients, RoutesRecord, RoutesShape};
+use crate::routes::{Routes, RoutesClients, RoutesRecord};
 use crate::runtime;
 
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
@@ -64,7 +64,7 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     let markets = session.follow(workloads, &mut background).await?;
     session.record.lock().sent.clear();
     println!("Loading a road network with {} depots.", HumanCount(depots as u64));
-    let routes = Routes::load(RoutesShape::Roads, depots, SEED, &session, &mut background).await?;
+    let routes = Routes::load(routes::ROADS, depots, SEED, &session, &mut background).await?;
 
     let url = format!("http://{}/v1/graphs/compat/matching", session.gateways[0]);
     println!("Loads are being posted and booked, at {} updates a second.", HumanCount(rate as u64));

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use roundhouse_client::{Batch, Change, Lookup, Matching, Receipt, Update};
+use roundhouse_client::{Batch, Change, Lookup, Matching, Op, Receipt, Update};
 use roundhouse_model::NodeId;
+use roundhouse_workload::planted::{Planted, Totals};
 
 use crate::args::{Fault, Victim};
 
@@ -14,7 +15,37 @@ pub struct Sent {
     pub due: Instant,
     pub saved: Instant,
     pub receipt: Receipt,
+    /// All that it had, unless it is `abridged`.
     pub updates: Vec<Update>,
+    pub abridged: Option<Abridged>,
+}
+
+impl Sent {
+    /// How many updates it had.
+    pub fn count(&self) -> usize {
+        self.abridged.map_or(self.updates.len(), |abridged| abridged.updates)
+    }
+}
+
+/// What is known of all the updates of a request, if only some are kept.
+#[derive(Clone, Copy, Default)]
+pub struct Abridged {
+    pub updates: usize,
+    pub change: Totals,
+}
+
+/// The graph of a run, if it is a formula.
+pub struct PlantedRun {
+    /// What the cluster held when the run began.
+    pub found: Totals,
+    /// The graph before the stream, and after it.
+    pub start: Planted,
+    pub end: Planted,
+}
+
+/// What a result is worth.
+pub fn weight(result: &Matching) -> u64 {
+    result.size
 }
 
 /// A result, and when a client first read it.
@@ -62,6 +93,8 @@ pub struct Failure {
 /// Everything that happened, each list in order of time.
 #[derive(Default)]
 pub struct Record {
+    pub is_weighted: bool,
+    pub planted: Option<PlantedRun>,
     pub sent: Vec<Sent>,
     pub seen: Vec<Seen>,
     pub steps: Vec<Step>,
@@ -75,6 +108,16 @@ pub struct Record {
 }
 
 impl Record {
+    /// Whether the best matching is simply the largest, with one pair to a vertex.
+    pub fn is_plain(&self) -> bool {
+        !self.is_weighted && self.sent.iter().flat_map(|sent| &sent.updates).all(|update| update.op != Op::Capacity)
+    }
+
+    /// The edges, before the stream, of the loads whose updates an abridged record keeps.
+    pub fn followed_inserts(&self) -> impl Iterator<Item = Update> {
+        self.planted.iter().flat_map(|run| run.start.followed_inserts())
+    }
+
     /// The first result seen that includes `batch`.
     pub fn showing(&self, batch: Batch) -> Option<&Seen> {
         self.seen.get(self.seen.partition_point(|seen| seen.matching.batch < batch))

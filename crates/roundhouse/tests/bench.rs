@@ -137,3 +137,23 @@ fn the_demo_shows_live_results_and_a_curl_line_that_works_and_cleans_up_on_ctrl_
     assert!(answer.contains("matching_digest"), "{answer}");
     assert_nothing_is_left(folder.path());
 }
+
+#[test]
+fn a_planted_graph_is_loaded_in_parts_and_taken_up_by_one_trial_after_another() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |words: &str| roundhouse(words, folder.path()).output().unwrap();
+    assert!(run("up --nodes 3 --dir cluster").status.success());
+    let bench = |flags| run(&format!("bench planted --edges 30k --rate 3k --settle 0s --cluster cluster {flags}"));
+    let trial = "--duration 2s --storm-every 1s --json";
+    let [first_part, early, second_part, first, second] =
+        ["--load-part 1/2", trial, "--load-part 2/2", trial, trial].map(bench);
+    run("down --dir cluster");
+
+    assert!(first_part.status.success() && second_part.status.success(), "{first_part:?} {second_part:?}");
+    assert!(String::from_utf8_lossy(&early.stderr).contains("holds a graph already"));
+    for trial in [first, second] {
+        let report: Value = serde_json::from_slice(&trial.stdout).unwrap_or_else(|_| panic!("{trial:?}"));
+        assert!((0.47..=1.0).contains(&report["stream"]["of_planted"]["min"].as_f64().unwrap()));
+        assert!(report["stream"]["pair_wait"]["new"].as_u64().unwrap() > 0);
+    }
+}

@@ -49,8 +49,7 @@ fn the_totals_are_true_through_a_stream_with_storms_and_another_process_finds_it
 
 #[test]
 fn the_abridged_stream_keeps_the_followed_loads_whole() {
-    let is_followed = |left| left % 4 == 0;
-    let mut planted = Planted::new(30_000, true, 2).following(is_followed);
+    let mut planted = Planted::new(30_000, true, 2).following(4);
     let (mut whole, mut followed) = (Graph::new(true), Graph::new(true));
     whole.extend(planted.inserts(0..planted.place_count()));
     followed.extend(planted.followed_inserts());
@@ -59,5 +58,5 @@ fn the_abridged_stream_keeps_the_followed_loads_whole() {
         whole.extend(part.updates);
         followed.extend(part.abridged);
     }
-    assert!(whole.weighted_edges().filter(|edge| is_followed(edge.0)).eq(followed.weighted_edges()));
+    assert!(whole.weighted_edges().filter(|edge| planted.follows(edge.0)).eq(followed.weighted_edges()));
 }

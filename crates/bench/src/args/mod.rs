@@ -32,6 +32,9 @@ pub struct Args {
     /// With 0 nothing is solved exactly, which saves half the memory, and the load is held against its `upper_bound`.
     #[arg(long, default_value_t = 3)]
     pub quality_samples: usize,
+    /// A graph with weights, capacities or claims is solved exactly only up to this many edges.
+    #[arg(long, default_value = "10M", value_parser = parse_count)]
+    pub exact_edges_max: usize,
     /// The seed of the workload, of the faults, and of a cluster that is started for the run.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -89,10 +92,10 @@ pub struct ClusterArgs {
     /// Keeps the cluster's folder afterwards, with its nodes' messages.
     #[arg(long)]
     pub keep: bool,
-    /// Uses the empty cluster that runs on this machine and has this folder or cluster.json.
+    /// Uses the cluster that runs on this machine and has this folder or cluster.json. It must be empty, but for planted.
     #[arg(long, conflicts_with_all = STARTING)]
     pub cluster: Option<PathBuf>,
-    /// Uses the empty cluster that has these gateways, as host:port,host:port. Its memory and CPU are not measured.
+    /// Uses the cluster that has these gateways, as host:port,host:port. Its memory and CPU are not measured.
     #[arg(long, value_delimiter = ',', conflicts_with_all = STARTING, conflicts_with_all = ["cluster", "fault"])]
     pub gateways: Vec<String>,
 }
@@ -134,11 +137,11 @@ pub struct ReaderArgs {
 }
 
 fn parse_count_or_zero(text: &str) -> Result<usize, &'static str> {
-    let units = [(['k', 'K'], 1e3), (['m', 'M'], 1e6)];
+    let units = [(['k', 'K'], 1e3), (['m', 'M'], 1e6), (['b', 'B'], 1e9)];
     let scaled = units.into_iter().find_map(|(letters, unit)| Some((text.strip_suffix(letters)?, unit)));
     let (digits, unit) = scaled.unwrap_or((text, 1.0));
-    let count = digits.parse::<f64>().ok().map(|number| number * unit).filter(|count| (0.0..=2e9).contains(count));
-    count.map(|count| count.round() as usize).ok_or("it must be a count, such as 20, 500k or 1.5M")
+    let count = digits.parse::<f64>().ok().map(|number| number * unit).filter(|count| (0.0..=1e11).contains(count));
+    count.map(|count| count.round() as usize).ok_or("it must be a count, such as 20, 500k, 1.5M or 2B")
 }
 
 pub(crate) fn parse_count(text: &str) -> Result<usize, &'static str> {

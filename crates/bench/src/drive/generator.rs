@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use roundhouse_client::{Body, Change, Update};
+use roundhouse_client::{Body, Change};
 use roundhouse_workload::Workload;
 use tokio::sync::mpsc;
 
@@ -43,17 +43,51 @@ impl Pace {
     }
 }
 
+/// Where a stream's requests come from. They are not due yet.
+pub trait Feed: Send {
+    /// The next `count` or more updates.
+    fn stream(&mut self, count: usize) -> Vec<Request>;
+    /// The deletion of many published pairs.
+    fn storm(&mut self, pairs: Option<usize>) -> Vec<Request>;
+    /// What must still be sent when time is up.
+    fn finish(&mut self) -> Vec<Request> {
+        Vec::new()
+    }
+    fn hear(&mut self, change: Change);
+}
+
+impl Feed for Workload {
+    fn stream(&mut self, count: usize) -> Vec<Request> {
+        split(&Workload::stream(self, count))
+    }
+
+    fn storm(&mut self, pairs: Option<usize>) -> Vec<Request> {
+        split(&Workload::storm(self, pairs))
+    }
+
+    fn hear(&mut self, change: Change) {
+        match change {
+            Change::Added((left, right)) => self.paired(left, right),
+            Change::Removed((left, right)) => self.unpaired(left, right),
+        }
+    }
+}
+
 /// A workload, and the news of published pairs that it has yet to hear.
 pub struct Generator {
-    workload: Workload,
+    workload: Box<dyn Feed>,
     news: mpsc::UnboundedReceiver<Arc<Vec<Change>>>,
     unheard: VecDeque<Change>,
 }
 
 impl Generator {
-    pub(super) fn new(workload: Workload, pairs: &[Change], news: mpsc::UnboundedReceiver<Arc<Vec<Change>>>) -> Self {
+    pub(super) fn new(
+        workload: Box<dyn Feed>,
+        pairs: &[Change],
+        news: mpsc::UnboundedReceiver<Arc<Vec<Change>>>,
+    ) -> Self {
         let mut generator = Self { workload, news, unheard: VecDeque::new() };
-        pairs.iter().for_each(|&change| generator.hear(change));
+        pairs.iter().for_each(|&change| generator.workload.hear(change));
         generator
     }
 
@@ -66,16 +100,16 @@ impl Generator {
     ) -> Result<()> {
         let (ahead, mut generated) = mpsc::unbounded_channel();
         let thread = tokio::task::spawn_blocking(move || self.generate(pace, &record, &ahead));
-        while let Some((due, updates)) = generated.recv().await {
+        while let Some((due, request)) = generated.recv().await {
             tokio::time::sleep_until(due.into()).await;
-            if queue.send(Request { due: Some(due), updates }).await.is_err() {
+            if queue.send(Request { due: Some(due), ..request }).await.is_err() {
                 return Ok(());
             }
         }
         Ok(thread.await?)
     }
 
-    fn generate(mut self, pace: Pace, record: &Mutex<Record>, ahead: &mpsc::UnboundedSender<(Instant, Vec<Update>)>) {
+    fn generate(mut self, pace: Pace, record: &Mutex<Record>, ahead: &mpsc::UnboundedSender<(Instant, Request)>) {
         // Events are never split, so some room is left for the last one of a request.
         let request_updates = ((pace.updates_per_s * TICK.as_secs_f64()) as usize).clamp(1, Body::UPDATES_MAX * 7 / 8);
         let (mut streamed, mut next_storm) = (0, pace.storm_every);
@@ -83,20 +117,20 @@ impl Generator {
             let next_steady = Duration::from_secs_f64(streamed as f64 / pace.updates_per_s);
             let storm = next_storm.filter(|&at| at <= next_steady);
             let offset = storm.unwrap_or(next_steady);
-            if offset >= pace.duration {
-                return;
+            let due = pace.start + offset.min(pace.duration);
+            if offset >= pace.duration || record.lock().gave_up {
+                return self.workload.finish().into_iter().for_each(|request| _ = ahead.send((due, request)));
             }
-            let due = pace.start + offset;
             self.listen_until(due - LEAD);
-            let updates = if storm.is_some() {
+            let requests = if storm.is_some() {
                 next_storm = pace.storm_every.map(|period| offset + period);
                 self.workload.storm(pace.storm_pairs)
             } else {
-                let updates = self.workload.stream(request_updates);
-                streamed += updates.len();
-                updates
+                let requests = self.workload.stream(request_updates);
+                streamed += requests.iter().map(|request| request.updates.len()).sum::<usize>();
+                requests
             };
-            if split(&updates).into_iter().any(|request| ahead.send((due, request)).is_err()) {
+            if requests.into_iter().any(|request| ahead.send((due, request)).is_err()) {
                 return;
             }
             let mut record = record.lock();
@@ -112,19 +146,12 @@ impl Generator {
             }
             for _ in 0..CHANGES_PER_SLICE {
                 let Some(change) = self.unheard.pop_front() else { break };
-                self.hear(change);
+                self.workload.hear(change);
             }
             let Some(left) = deadline.checked_duration_since(Instant::now()) else { return };
             if self.unheard.is_empty() {
                 std::thread::sleep(left.min(TICK));
             }
-        }
-    }
-
-    fn hear(&mut self, change: Change) {
-        match change {
-            Change::Added((left, right)) => self.workload.paired(left, right),
-            Change::Removed((left, right)) => self.workload.unpaired(left, right),
         }
     }
 }

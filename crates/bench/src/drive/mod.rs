@@ -1,6 +1,7 @@
 //! The clients of a run. They do as little as they can, and write what they see into the [`Record`].
 
 mod generator;
+mod planted;
 mod readers;
 mod results;
 mod senders;
@@ -11,14 +12,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
-use roundhouse_client::{At, Batch, Body, Client, Options, Update};
+use roundhouse_client::{At, Batch, Body, Client, Options};
 use roundhouse_workload::Workload;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use crate::record::{Record, Seen};
-pub use generator::Pace;
+pub use generator::{Feed, Pace};
+pub use planted::take_up;
 pub use readers::Loads;
 
 /// How long a write, or the wait for its result, may take before the run fails.
@@ -65,13 +67,16 @@ impl Background {
 }
 
 /// A graph's first load, generated ahead so that only the cluster's work is timed.
-pub struct Load(Vec<Vec<Update>>);
+pub struct Load {
+    requests: Vec<senders::Request>,
+    pub is_weighted: bool,
+}
 
 impl Load {
     /// Makes the workloads and runs their loads, off the runtime's threads.
     pub async fn generate(
         make: impl FnOnce() -> Result<Vec<Workload>> + Send + 'static,
-    ) -> Result<(Self, Vec<Workload>)> {
+    ) -> Result<(Self, Vec<Box<dyn Feed>>)> {
         spawn_blocking(|| {
             let (mut workloads, mut requests) = (make()?, Vec::new());
             for workload in &mut workloads {
@@ -79,18 +84,21 @@ impl Load {
                 let parts = std::iter::repeat_with(|| workload.load(Body::UPDATES_MAX * 15 / 16));
                 requests.extend(parts.take_while(|part| !part.is_empty()).flat_map(|part| senders::split(&part)));
             }
-            Ok((Self(requests), workloads))
+            let is_weighted = workloads.iter().any(Workload::is_weighted);
+            Ok((
+                Self { requests, is_weighted },
+                workloads.into_iter().map(|workload| Box::new(workload) as _).collect(),
+            ))
         })
         .await?
     }
 }
 
 impl Session {
-    /// Starts watching the results of a cluster, which must be empty.
+    /// Starts watching the results of a cluster.
     pub async fn open(gateways: Vec<String>, background: &mut Background) -> Result<Self> {
         let client = Client::new(&gateways)?;
         let first = Seen { matching: client.matching(At::Latest).await?, at: Instant::now() };
-        ensure!(first.matching.edges == 0, "the cluster holds a graph already, so its answers could not be checked");
         let (publish, newest) = watch::channel(first);
         let record = Arc::new(Mutex::new(Record { seen: vec![first], ..Record::default() }));
         background.spawn(results::watch(client, record.clone(), publish));
@@ -103,12 +111,15 @@ impl Session {
     }
 
     /// Sends the load as fast as the cluster takes it, and returns the first result that has all of it.
-    pub async fn load(&self, Load(requests): Load, producers: usize) -> Result<Seen> {
-        let style = ProgressStyle::with_template("loading {wide_bar} {human_pos}/{human_len} edges, {eta} left")?;
-        let progress = ProgressBar::new(requests.iter().map(|updates| updates.len() as u64).sum()).with_style(style);
+    pub async fn load(&self, Load { requests, .. }: Load, producers: usize) -> Result<Seen> {
+        let is_empty = self.newest.borrow().matching.graph_digest == 0;
+        ensure!(is_empty, "the cluster holds a graph already, so its answers could not be checked");
+        let style = progress_style("{wide_bar} {human_pos}/{human_len} edges, {eta} left")?;
+        let progress =
+            ProgressBar::new(requests.iter().map(|request| request.updates.len() as u64).sum()).with_style(style);
         let (queue, due) = async_channel::unbounded();
-        for updates in requests {
-            queue.try_send(senders::Request { due: None, updates })?;
+        for request in requests {
+            queue.try_send(request)?;
         }
         drop(queue);
         let sent = senders::send_all(self, due, producers, &progress).await;
@@ -138,7 +149,7 @@ impl Session {
     }
 
     /// Fetches the newest pairs and tells the workloads, and from then on passes them every change.
-    pub async fn follow(&self, workloads: Vec<Workload>, background: &mut Background) -> Result<Markets> {
+    pub async fn follow(&self, workloads: Vec<Box<dyn Feed>>, background: &mut Background) -> Result<Markets> {
         let (listeners, inboxes): (Vec<_>, Vec<_>) = workloads.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let (follower, pairs) = results::Follower::start(self, listeners).await?;
         let (loads, batch) = (follower.loads(), follower.subscribe());
@@ -161,6 +172,10 @@ impl Session {
         drop(queue);
         pacers.during(senders::send_all(self, due, producers, &ProgressBar::hidden())).await
     }
+}
+
+fn progress_style(template: &str) -> Result<ProgressStyle> {
+    Ok(ProgressStyle::with_template(&format!("loading {template}"))?)
 }
 
 /// Workloads that know the published pairs, and are ready to stream.

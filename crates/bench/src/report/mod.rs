@@ -1,5 +1,6 @@
 //! The figures of a run that passed its checks. The field names are those of `--json`, and must stay as they are.
 
+mod quality;
 mod spread;
 mod stream;
 mod text;
@@ -7,14 +8,15 @@ mod traffic;
 
 use std::time::{Duration, Instant};
 
-use roundhouse_client::Batch;
 use roundhouse_model::NodeId;
 use serde::Serialize;
 
 use crate::local::Usage;
-use crate::record::{Milestones, Record};
+use crate::record::{Milestones, Record, weight};
 use crate::routes::RoutesReport;
 use crate::verify::Verified;
+pub use quality::Samples;
+use quality::{Quality, least_proved};
 pub use spread::Spread;
 use stream::Stream;
 pub use text::line;
@@ -31,6 +33,8 @@ pub struct Report {
     matchings_checked: usize,
     /// The first is of the loaded graph, and the others are from the stream.
     quality: Vec<Quality>,
+    /// Of the result that was furthest from its bound, the load included.
+    worst: Option<Quality>,
     load: Loading,
     resources: Option<Resources>,
     traffic: Option<Traffic>,
@@ -54,21 +58,12 @@ impl RoutesAlone {
 }
 
 #[derive(Serialize)]
-struct Quality {
-    batch: Batch,
-    size: u64,
-    maximum: u64,
-    /// `size` over `maximum`.
-    quality: f64,
-    /// `upper_bound` over `maximum`.
-    bound_tightness: f64,
-}
-
-#[derive(Serialize)]
 struct Loading {
     /// From the first request until a result had all of them.
     published_s: f64,
-    /// Of that result.
+    /// The least share of its `upper_bound` that any result before the stream had.
+    of_bound_min: f64,
+    /// Of the first with all of them.
     first_quality: f64,
     /// From that result until one had 0.95 of the maximum, if one did before the stream began.
     quality_95_after_s: Option<f64>,
@@ -96,44 +91,20 @@ pub struct Readings {
     pub after_stream: Usage,
 }
 
-/// The batches to solve exactly: the one that the stream started from, and `count` more up to its last update.
-/// With a `count` of 0 there are none.
-pub fn choose_samples(record: &Record, milestones: Milestones, count: usize) -> Vec<Batch> {
-    if count == 0 {
-        return Vec::new();
-    }
-    // Results after the last update was due had time to improve, which those of an endless stream do not have.
-    let end = record.sent.iter().map(|sent| sent.due).max().unwrap_or(milestones.stream_start);
-    let first = record.steps[0].batch;
-    let during =
-        |batch: &Batch| record.showing(*batch).is_some_and(|seen| (milestones.stream_start..=end).contains(&seen.at));
-    let mut steps: Vec<Batch> = record.steps[1..].iter().map(|step| step.batch).filter(during).collect();
-    if steps.is_empty() {
-        steps.extend(record.steps[1..].last().map(|step| step.batch));
-    }
-    let spaced = (1..=count).filter_map(|sample| steps.get((sample * steps.len()).div_ceil(count).checked_sub(1)?));
-    let mut samples: Vec<Batch> = [first].into_iter().chain(spaced.copied()).collect();
-    samples.dedup();
-    samples
-}
-
 impl Report {
     pub fn new(
         graph: String,
         record: &Record,
         milestones: Milestones,
+        samples: &Samples,
         verified: &Verified,
         readings: Option<Readings>,
         traffic: Option<Traffic>,
     ) -> Self {
-        let quality = verified.maxima.iter().map(|&(batch, maximum)| {
-            let result = record.result(batch).expect("samples were seen");
-            let (quality, bound_tightness) = (ratio(result.size, maximum), ratio(result.upper_bound, maximum));
-            Quality { batch, size: result.size, maximum, quality, bound_tightness }
-        });
-        let quality: Vec<Quality> = quality.collect();
+        let quality: Vec<Quality> = samples.spaced.iter().map(|&batch| Quality::at(batch, record, verified)).collect();
         let stream = Stream::new(record, milestones.stream_start, verified, quality.get(1..).unwrap_or_default());
-        let maximum = quality.first().map_or(milestones.loaded.matching.upper_bound, |first| first.maximum);
+        let known = quality.first().map(|first| first.maximum).or(verified.planted.first().map(|first| first.1));
+        let maximum = known.unwrap_or(milestones.loaded.matching.upper_bound);
         Self {
             graph,
             nodes: readings.as_ref().map(|readings| readings.nodes),
@@ -143,6 +114,7 @@ impl Report {
             load: Loading::new(record, milestones, maximum),
             resources: readings.map(|readings| Resources::new(readings, stream.as_ref())),
             quality,
+            worst: samples.worst.map(|batch| Quality::at(batch, record, verified)),
             traffic,
             stream,
             routes: None,
@@ -158,12 +130,13 @@ impl Loading {
     fn new(record: &Record, Milestones { load_start, loaded, stream_start }: Milestones, maximum: u64) -> Self {
         let settling = record.seen.iter().filter(|seen| (loaded.at..stream_start).contains(&seen.at));
         let reached = |quality| {
-            let first = settling.clone().find(|seen| ratio(seen.matching.size, maximum) >= quality);
+            let first = settling.clone().find(|seen| ratio(weight(&seen.matching), maximum) >= quality);
             first.map(|seen| seconds(loaded.at, seen.at))
         };
         Self {
             published_s: seconds(load_start, loaded.at),
-            first_quality: ratio(loaded.matching.size, maximum),
+            of_bound_min: least_proved(record.seen.iter().filter(|seen| seen.at < stream_start)),
+            first_quality: ratio(weight(&loaded.matching), maximum),
             quality_95_after_s: reached(0.95),
             quality_98_after_s: reached(0.98),
         }

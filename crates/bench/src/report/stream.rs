@@ -6,10 +6,11 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use roundhouse_model::NodeId;
 use serde::Serialize;
 
+use super::quality::Shares;
 use super::{Quality, Spread, millis, ratio, seconds};
 use crate::args::{Fault, Victim};
 use crate::record::{Record, Seen, Sent, Step};
-use crate::verify::Verified;
+use crate::verify::{Verified, Waits};
 
 /// A fault also answers for the updates that were due this long before it, as they may still have been on their way.
 const BEFORE_FAULT: Duration = Duration::from_secs(1);
@@ -36,9 +37,33 @@ pub struct Stream {
     pub churn_percent: f64,
     pub churn_max_percent: f64,
     pub quality_min: Option<f64>,
+    /// Every result's weight over its `upper_bound`, and over the planted optimum if there is one.
+    pub of_bound: Option<Shares>,
+    pub of_planted: Option<Shares>,
     pub gap_max_ms: f64,
+    pub pair_wait: PairWait,
     /// From due until readable.
     pub freshness_ms: Spread,
+}
+
+/// From when an update was due that left an edge with both ends free, until a result had one of them matched.
+#[derive(Serialize)]
+pub struct PairWait {
+    /// For an edge that was inserted, and how many such waits were measured.
+    pub new_ms: Option<Spread>,
+    pub new: usize,
+    /// For a load that lost its carrier.
+    pub freed_ms: Option<Spread>,
+    pub freed: usize,
+    /// How many of all these had not ended by the last result.
+    pub unserved: usize,
+}
+
+impl PairWait {
+    fn new(Waits { new, freed, unserved }: &Waits) -> Self {
+        let [new_ms, freed_ms] = [new, freed].map(|waits| Spread::of(waits.iter().copied().map(millis)));
+        Self { new_ms, new: new.len(), freed_ms, freed: freed.len(), unserved: *unserved }
+    }
 }
 
 #[derive(Serialize)]
@@ -79,7 +104,7 @@ impl<'a> Timed<'a> {
 
     fn freshness_ms(&self, due: Range<Instant>) -> Option<Spread> {
         let sent = self.sent.iter().filter(|sent| due.contains(&sent.due));
-        Spread::weighted(sent.map(|sent| (self.freshness_of_ms(sent), sent.updates.len())))
+        Spread::weighted(sent.map(|sent| (self.freshness_of_ms(sent), sent.count())))
     }
 
     fn freshness_of_ms(&self, sent: &Sent) -> f64 {
@@ -134,10 +159,10 @@ impl Stream {
     pub(super) fn new(record: &Record, start: Instant, verified: &Verified, samples: &[Quality]) -> Option<Self> {
         let timed = Timed::new(record, start);
         let end = timed.seen.last()?.at + Duration::from_nanos(1);
-        let updates = timed.sent.iter().map(|sent| sent.updates.len()).sum();
+        let updates = timed.sent.iter().map(|sent| sent.count()).sum();
         let last_saved = timed.sent.iter().map(|sent| sent.saved).max()?;
         let churn = timed.churn_percents(&verified.unforced);
-        let saved_ms = timed.sent.iter().map(|sent| (millis(sent.saved - sent.due), sent.updates.len()));
+        let saved_ms = timed.sent.iter().map(|sent| (millis(sent.saved - sent.due), sent.count()));
         let since_1970 = (SystemTime::now() - start.elapsed()).duration_since(UNIX_EPOCH).unwrap_or_default();
         Some(Self {
             start_unix_s: since_1970.as_secs_f64(),
@@ -154,7 +179,10 @@ impl Stream {
             churn_percent: churn.iter().sum::<f64>() / churn.len().max(1) as f64,
             churn_max_percent: churn.iter().copied().fold(0.0, f64::max),
             quality_min: samples.iter().map(|sample| sample.quality).reduce(f64::min),
+            of_bound: Shares::of_bound(&timed.seen),
+            of_planted: Shares::of_planted(&timed.seen, verified),
             gap_max_ms: timed.gap_max_ms(start..end),
+            pair_wait: PairWait::new(&verified.waits),
             freshness_ms: timed.freshness_ms(start..end)?,
         })
     }
@@ -191,6 +219,7 @@ mod tests {
             saved: at(saved_ms),
             receipt: Receipt { batch: Batch(batch), position: due_ms },
             updates: vec![Update::insert(1, 1)],
+            abridged: None,
         };
         let seen = |(ms, batch)| {
             let (batch, rounds) = (Batch(batch), 4);
@@ -215,7 +244,7 @@ mod tests {
             failures: vec![failure(1900), failure(6900)],
             ..Record::default()
         };
-        let verified = Verified { maxima: Vec::new(), unforced: Vec::new(), reads_checked: 0 };
+        let verified = Verified::default();
         let stream = Stream::new(&record, start, &verified, &[]).unwrap();
         assert_eq!(stream.freshness_ms, Spread { p50: 300.0, p99: 3500.0, max: 3500.0 });
         assert_eq!(stream.freshness_max_by_second_ms[..4], [100.0, 200.0, 3500.0, 2500.0]);

@@ -1,11 +1,11 @@
-//! The report for people, with the headline figures last.
+//! The report for people, which ends with a summary of under 1,500 characters.
 
 use std::fmt::{Display, Formatter, Result};
 
 use indicatif::HumanCount;
 
-use super::stream::{Around, Readers, Stream};
-use super::{Loading, Quality, Report, Resources, RoutesAlone, Spread};
+use super::stream::{Around, PairWait, Readers, Stream};
+use super::{Loading, Report, Resources, RoutesAlone, Spread};
 
 /// A generator that was later than this has made the cluster look worse than it is.
 const GENERATOR_LAG_OK_MS: f64 = 50.0;
@@ -28,29 +28,34 @@ impl Display for Spread {
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> Result {
+        self.quality.iter().try_for_each(|quality| line(f, "exact", quality))?;
+        self.stream.iter().try_for_each(|stream| stream.write_details(f))?;
+        self.traffic.iter().try_for_each(|traffic| traffic.fmt(f))?;
+        self.routes.iter().try_for_each(|routes| routes.fmt(f))?;
+
         let nodes = self.nodes.map_or(String::new(), |nodes| format!(" on {nodes} nodes"));
+        writeln!(f)?;
         line(f, "graph", format_args!("{}, {} edges{nodes}", self.graph, HumanCount(self.edges)))?;
         let (results, matchings) = (self.results_checked, self.matchings_checked);
         line(f, "checked", format_args!("{results} results, {matchings} of them pair by pair: all correct"))?;
-        for &Quality { batch, size, maximum, quality, bound_tightness } in &self.quality {
-            let sizes = format!("{} of {} pairs, {quality:.4}", HumanCount(size), HumanCount(maximum));
-            let bound = format!("upper_bound is {bound_tightness:.3} of the maximum");
-            line(f, "exact", format_args!("batch {batch}: {sizes}; {bound}"))?;
-        }
-        if let Some(stream) = &self.stream {
-            stream.write_details(f)?;
-        }
-        if let Some(traffic) = &self.traffic {
-            traffic.fmt(f)?;
-        }
-        if let Some(resources) = &self.resources {
-            resources.fmt(f)?;
-        }
-        if let Some(routes) = &self.routes {
-            routes.fmt(f)?;
-        }
+        self.resources.iter().try_for_each(|resources| resources.fmt(f))?;
         self.load.fmt(f)?;
-        self.stream.as_ref().map_or(Ok(()), |stream| stream.write_headlines(f))
+        self.worst.iter().try_for_each(|worst| line(f, "worst", worst))?;
+        self.write_exact(f)?;
+        self.stream.iter().try_for_each(|stream| stream.write_headlines(f))
+    }
+}
+
+impl Report {
+    /// The worst of the stream's samples.
+    fn write_exact(&self, f: &mut Formatter) -> Result {
+        let samples = self.quality.iter().skip(1);
+        let Some(worst) = samples.clone().min_by(|a, b| a.quality.total_cmp(&b.quality)) else { return Ok(()) };
+        let tightness = samples.clone().map(|sample| sample.bound_tightness).fold(1.0, f64::max);
+        let greedy = samples.filter_map(|sample| sample.greedy).reduce(f64::max);
+        let greedy = greedy.map_or(String::new(), |greedy| format!("; greedy {greedy:.4} at best"));
+        let quality = format!("{:.4} of the maximum at worst", worst.quality);
+        line(f, "quality", format_args!("{quality}; upper_bound {tightness:.3} at most{greedy}"))
     }
 }
 
@@ -63,10 +68,10 @@ impl Display for RoutesAlone {
 
 impl Display for Loading {
     fn fmt(&self, f: &mut Formatter) -> Result {
-        let Self { published_s, first_quality, .. } = self;
+        let Self { published_s, first_quality, of_bound_min, .. } = self;
         let [to_95, to_98] = [self.quality_95_after_s, self.quality_98_after_s].map(|s| or_dash(s, 1, " s"));
         let text = format!("{published_s:.1} s, at quality {first_quality:.4}; 0.95 after {to_95}, 0.98 after {to_98}");
-        line(f, "load", text)
+        line(f, "load", format_args!("{text}; {of_bound_min:.4} of the bound at worst"))
     }
 }
 
@@ -120,8 +125,26 @@ impl Stream {
         }
         let (mean, max) = (self.churn_percent, self.churn_max_percent);
         line(f, "churn", format_args!("{mean:.3}% of the pairs a result unforced, {max:.3}% at most"))?;
-        line(f, "quality", format_args!("{} of the maximum at worst", or_dash(self.quality_min, 4, "")))?;
+        self.of_bound.iter().try_for_each(|shares| line(f, "of bound", shares))?;
+        self.of_planted.iter().try_for_each(|shares| line(f, "of optimum", shares))?;
+        if let Some(worst) = self.faults.iter().map(|fault| fault.freshness_max_ms).reduce(f64::max) {
+            line(f, "faults", format_args!("{}, with freshness {worst:.0} ms at worst", self.faults.len()))?;
+        }
         line(f, "gap", format_args!("{:.0} ms at most between {} results", self.gap_max_ms, self.results))?;
+        self.pair_wait.fmt(f)?;
         line(f, "freshness", self.freshness_ms)
+    }
+}
+
+impl Display for PairWait {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        for (kind, spread, count) in [("new", self.new_ms, self.new), ("freed", self.freed_ms, self.freed)] {
+            let spread = spread.map_or("-".into(), |spread| spread.to_string());
+            line(f, "pair wait", format_args!("{kind}: {spread} (of {count})"))?;
+        }
+        match self.unserved {
+            0 => Ok(()),
+            unserved => line(f, "WARNING", format_args!("{unserved} of those were still waiting at the last result")),
+        }
     }
 }

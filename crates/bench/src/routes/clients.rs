@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use roundhouse_client::{At, Batch, Betweenness, Client, Error, Graph, Update};
+use roundhouse_workload::routes::Family;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep_until, timeout};
 
-use super::{RANKS, RoutesReport, RoutesShape};
+use super::{RANKS, RoutesReport};
 use crate::drive::{Background, Session};
 use crate::record::Sent;
 
@@ -28,13 +29,13 @@ pub struct RoutesRecord {
 #[derive(Clone)]
 pub struct RoutesClients {
     pub record: Arc<Mutex<RoutesRecord>>,
-    shape: RoutesShape,
+    shape: Family,
     client: Client,
     newest: watch::Receiver<Batch>,
 }
 
 impl RoutesClients {
-    pub(super) async fn open(shape: RoutesShape, session: &Session, background: &mut Background) -> Result<Self> {
+    pub(super) async fn open(shape: Family, session: &Session, background: &mut Background) -> Result<Self> {
         let client = session.client(false)?;
         let first = client.betweenness(1, At::Latest).await?;
         ensure!(first.edges == 0, "the cluster holds routes already, so its answers could not be checked");
@@ -45,10 +46,13 @@ impl RoutesClients {
     }
 
     /// Checks the record, off the runtime's threads.
-    pub async fn report(self, stream_start: Instant) -> Result<RoutesReport> {
+    pub async fn report(self, stream_start: Instant, recall_sources: Option<usize>) -> Result<RoutesReport> {
         let record = std::mem::take(&mut *self.record.lock());
         eprintln!("checking {} results of the routes", record.seen.len());
-        spawn_blocking(move || RoutesReport::new(self.shape, &record, stream_start).context("WRONG ANSWER")).await?
+        spawn_blocking(move || {
+            RoutesReport::new(self.shape.name, &record, stream_start, recall_sources).context("WRONG ANSWER")
+        })
+        .await?
     }
 
     async fn watch(self, newest: watch::Sender<Batch>) -> Result<()> {
@@ -70,7 +74,7 @@ impl RoutesClients {
         for (due, updates) in requests {
             sleep_until(due.into()).await;
             let receipt = producer.send(Graph::Routes, &updates).await.context("a write of routes failed")?;
-            self.record.lock().sent.push(Sent { due, saved: Instant::now(), receipt, updates });
+            self.record.lock().sent.push(Sent { due, saved: Instant::now(), receipt, updates, abridged: None });
             last = receipt.batch;
         }
         let shown =

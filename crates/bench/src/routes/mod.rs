@@ -6,9 +6,9 @@ mod report;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use clap::ValueEnum;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use roundhouse_client::Body;
-use roundhouse_workload::routes::{self, Traffic};
+use roundhouse_workload::routes::{FAMILIES, Family, Traffic};
 use tokio::task::spawn_blocking;
 
 use crate::args::parse_count;
@@ -26,40 +26,24 @@ const RANKS: usize = 1_000;
 #[command(next_help_heading = "Routes")]
 pub struct RoutesArgs {
     /// Also keeps the betweenness of this route graph current, beside the matching.
-    #[arg(long, value_enum)]
-    pub routes: Option<RoutesShape>,
+    #[arg(long, value_parser = families())]
+    pub routes: Option<Family>,
     /// How many vertices the route graph has, such as 3M.
     #[arg(long, default_value = "100k", value_parser = parse_count)]
     pub depots: usize,
     /// Its updates a second: changing weights, closures, and depots that open and close.
     #[arg(long, default_value = "5k", value_parser = parse_count)]
     pub routes_rate: usize,
+    /// Judges the recall of a graph that is too large for exact scores by an estimate from this many sources.
+    ///
+    /// Each takes a search of the whole graph, about two seconds of one core at 3M vertices.
+    #[arg(long, value_parser = parse_count)]
+    pub recall_sources: Option<usize>,
 }
 
-/// A route graph that can be generated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum RoutesShape {
-    /// Streets, main roads and motorways, thousands of hops across.
-    Roads,
-    /// Spokes around hubs of very different sizes.
-    Hubs,
-    /// A square grid of equal weights, which does not contract.
-    Grid,
-    /// A Barabási–Albert graph, which does not either.
-    SmallWorld,
-}
-
-impl RoutesShape {
-    fn traffic(self, depots: usize, seed: u64) -> Traffic {
-        let depots = depots.max(100);
-        let routes = match self {
-            Self::Roads => routes::roads(depots, seed),
-            Self::Hubs => routes::hub_and_spoke(depots, seed),
-            Self::Grid => routes::grid(depots, 1, seed),
-            Self::SmallWorld => routes::small_world(depots, 2, 100, seed),
-        };
-        Traffic::new(routes, seed)
-    }
+fn families() -> impl TypedValueParser<Value = Family> {
+    let names = PossibleValuesParser::new(FAMILIES.iter().map(|family| family.name));
+    names.map(|name| *FAMILIES.iter().find(|family| family.name == name).expect("it is a possible value"))
 }
 
 /// A route graph that has been loaded, and is ready to change.
@@ -71,13 +55,13 @@ pub struct Routes {
 impl Routes {
     /// Sends the graph as fast as the cluster takes it, and waits for a result that has all of it.
     pub async fn load(
-        shape: RoutesShape,
+        shape: Family,
         depots: usize,
         seed: u64,
         session: &Session,
         background: &mut Background,
     ) -> Result<Self> {
-        let mut traffic = spawn_blocking(move || shape.traffic(depots, seed)).await?;
+        let mut traffic = spawn_blocking(move || (shape.make)(depots.max(100), seed)).await?;
         let clients = RoutesClients::open(shape, session, background).await?;
         let parts = std::iter::repeat_with(|| (Instant::now(), traffic.load(Body::UPDATES_MAX)));
         background.during(clients.send(parts.take_while(|(_, updates)| !updates.is_empty()))).await?;

@@ -9,10 +9,11 @@ use roundhouse_client::Betweenness;
 use roundhouse_workload::reference::{Network, recall};
 use serde::Serialize;
 
-use super::{RANKS, RoutesRecord, RoutesShape};
+use super::{RANKS, RoutesRecord};
 use crate::report::{Spread, line, millis};
+use crate::verify::threads;
 
-/// Exact scores for a larger graph would take minutes. The betweenness crate's `accuracy` judges those.
+/// Exact scores for a larger graph would take minutes.
 const EXACT_VERTICES_MAX: u64 = 25_000;
 
 #[derive(Serialize)]
@@ -25,8 +26,10 @@ pub struct RoutesReport {
     error_bound: f64,
     /// The bound over the least score that was read, which is the 1,000th if there are as many.
     bound_over_least_score: Option<f64>,
-    /// Of the last result's top 1,000, if the graph is small enough to solve exactly.
+    /// Of the last result's top 1,000, if the graph is small enough to solve exactly or an estimate was asked for.
     recall: Option<f64>,
+    /// How well the two halves of that estimate agree.
+    reference_agreement: Option<f64>,
     results_checked: usize,
     /// From the first request until a result had the whole load.
     load_s: f64,
@@ -40,7 +43,7 @@ pub struct RoutesReport {
 
 impl RoutesReport {
     /// Replays the record on the reference. A wrong answer is an error.
-    pub fn new(shape: RoutesShape, record: &RoutesRecord, stream_start: Instant) -> Result<Self> {
+    pub fn new(name: &str, record: &RoutesRecord, stream_start: Instant, sources: Option<usize>) -> Result<Self> {
         let (mut network, mut unapplied) = (Network::default(), record.sent.iter().peekable());
         for (_, result) in &record.seen {
             while let Some(sent) = unapplied.next_if(|sent| sent.receipt.batch <= result.batch) {
@@ -51,7 +54,10 @@ impl RoutesReport {
             ensure!(shown == graph, "the routes of batch {} are {graph:?}, but are shown as {shown:?}", result.batch);
         }
         let (_, last) = record.seen.last().expect("the load was published");
-        let recall = (last.vertices <= EXACT_VERTICES_MAX).then(|| judge_scores(last, &network)).transpose()?;
+        let exact = (last.vertices <= EXACT_VERTICES_MAX).then(|| judge_scores(last, &network)).transpose()?;
+        let estimate = sources.filter(|_| exact.is_none()).map(|sources| network.estimate(sources, 1, threads()));
+        let found = last.top.iter().map(|listed| listed.vertex);
+        let recall = exact.or(estimate.as_ref().map(|estimate| recall(found, &estimate.scores, RANKS)));
 
         let showing = |batch| record.seen[record.seen.partition_point(|(_, result)| result.batch < batch)].0;
         let (load, stream) = record.sent.split_at(record.sent.partition_point(|sent| sent.due < stream_start));
@@ -61,13 +67,14 @@ impl RoutesReport {
         let times: Vec<Instant> = [stream_start].into_iter().chain(streaming.iter().map(|(at, _)| *at)).collect();
         let waits = stream.iter().map(|sent| (millis(showing(sent.receipt.batch) - sent.due), sent.updates.len()));
         Ok(Self {
-            graph: format!("{shape:?}").to_lowercase(),
+            graph: name.into(),
             vertices: last.vertices,
             edges: last.edges,
             samples: last.samples,
             error_bound: last.error_bound,
             bound_over_least_score: last.top.last().map(|least| last.error_bound / least.score),
             recall,
+            reference_agreement: estimate.map(|estimate| estimate.agreement(RANKS)),
             results_checked: record.seen.len(),
             load_s: millis(loaded_at - load[0].due).round() / 1000.0,
             load_rounds: rounds(loading),
@@ -95,6 +102,8 @@ impl Display for RoutesReport {
         let (vertices, edges) = (HumanCount(self.vertices), HumanCount(self.edges));
         line(f, "routes", format_args!("{graph}, {vertices} vertices, {edges} edges, loaded in {load_s:.1} s"))?;
         let scores = self.recall.map_or("too large for exact scores".into(), |recall| format!("recall {recall:.3}"));
+        let halves = self.reference_agreement.map(|share| format!(" by an estimate whose halves agree to {share:.3}"));
+        let scores = scores + &halves.unwrap_or_default();
         line(f, "  checked", format_args!("the graphs of {results_checked} results: all correct; {scores}"))?;
         let share = self.bound_over_least_score.unwrap_or(0.0);
         line(

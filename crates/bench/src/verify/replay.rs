@@ -1,10 +1,10 @@
 //! Applies the saved requests to the reference graph, in the order of their receipts.
 //!
 //! The reference manages about a million updates a second. So left vertices are dealt out into *shares*, each with a
-//! graph of its own. Counts and digests are sums, which makes the whole the sum of its shares.
+//! graph of its own. Counts, weights and digests are sums, which makes the whole the sum of its shares.
 
-use roundhouse_client::{Batch, Change, Op, Pair};
-use roundhouse_workload::Edge;
+use roundhouse_client::{Batch, Change, Op, Pair, Update};
+use roundhouse_workload::WeightedEdge;
 use roundhouse_workload::reference::Graph;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -17,67 +17,87 @@ pub struct Share {
     pub totals: Vec<(u64, u64)>,
     /// At each step, how many of its pairs were undone with their edge untouched.
     pub unforced: Vec<u64>,
-    /// Its edges at each sample.
-    pub snapshots: Vec<Vec<Edge>>,
+    /// At each step, the weight of its pairs.
+    pub weights: Vec<u64>,
+    /// Its edges and capacities at each sample.
+    pub snapshots: Vec<Snapshot>,
     /// The first published pair that was not an edge.
     pub first_phantom: Option<(Batch, Pair)>,
+}
+
+pub struct Snapshot {
+    pub edges: Vec<WeightedEdge>,
+    pub capacities: Vec<(u64, u32)>,
 }
 
 #[derive(Default)]
 struct Replay {
     graph: Graph,
-    /// The pairs of the last step.
-    right_of: FxHashMap<u64, u64>,
+    /// The pairs of the last step, as the right vertex and the weight then, and the sum of those weights.
+    pairs: FxHashMap<u64, (u64, u32)>,
+    weight: u64,
     /// Those of them whose edge has been deleted since, even if it has come back.
     hit: FxHashSet<Pair>,
+    /// Those whose weight may have changed.
+    repriced: FxHashSet<Pair>,
     share: Share,
 }
 
-/// Replays share `index` of `count`. `requests` are in the order of their receipts.
-pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], index: usize, count: usize) -> Share {
-    // The multiplication spreads ids that count up, or that step by the number of shares.
-    let is_own = |left: u64| ((left.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * count as u64) >> 32 == index as u64;
+/// Replays the share that `is_own` picks, by the first id of an update. `requests` are in the order of their receipts.
+pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], is_own: impl Fn(u64) -> bool) -> Share {
     let (mut requests, mut steps) = (requests.iter().peekable(), record.steps.iter().peekable());
-    let mut replay = Replay::default();
+    let mut replay = Replay { graph: Graph::new(record.is_weighted), ..Replay::default() };
+    replay.graph.extend(record.followed_inserts());
     for batch in record.seen.iter().map(|seen| seen.matching.batch) {
-        let Replay { graph, right_of, hit, share } = &mut replay;
         while let Some(sent) = requests.next_if(|sent| sent.receipt.batch <= batch) {
-            for &update in sent.updates.iter().filter(|update| update.op == Op::DeleteRight || is_own(update.src)) {
-                graph.apply_watching(update, |(left, right)| {
-                    hit.extend((right_of.get(&left) == Some(&right)).then_some((left, right)));
-                });
-            }
+            let own = sent.updates.iter().filter(|update| update.op == Op::DeleteRight || is_own(update.src));
+            own.for_each(|&update| replay.apply(update));
         }
+        let Replay { graph, share, .. } = &mut replay;
         share.totals.push((graph.edge_count() as u64, graph.digest()));
         if samples.contains(&batch) {
-            share.snapshots.push(graph.edges().collect());
+            let (edges, capacities) = (graph.weighted_edges().collect(), graph.capacities().collect());
+            share.snapshots.push(Snapshot { edges, capacities });
         }
         if let Some(step) = steps.next_if(|step| step.batch == batch) {
-            replay.take(step, is_own);
+            replay.take(step, &is_own);
         }
     }
     replay.share
 }
 
 impl Replay {
+    fn apply(&mut self, update: Update) {
+        let is_pair = |&(left, right): &Pair| self.pairs.get(&left).is_some_and(|pair| pair.0 == right);
+        self.graph.apply_watching(update, |edge| self.hit.extend(Some(edge).filter(is_pair)));
+        if update.op == Op::Insert {
+            self.repriced.extend(Some((update.src, update.dst)).filter(is_pair));
+        }
+    }
+
     /// Moves on to the pairs of `step`. Only new pairs, and those that were hit, can be missing from the graph.
     fn take(&mut self, step: &Step, is_own: impl Fn(u64) -> bool) {
         let (mut unforced, mut added) = (0, Vec::new());
         for &change in step.changes.iter() {
             match change {
                 Change::Removed(pair @ (left, _)) if is_own(left) => {
-                    self.right_of.remove(&left);
+                    self.weight -= self.pairs.remove(&left).map_or(0, |(_, weight)| u64::from(weight));
+                    self.repriced.remove(&pair);
                     unforced += u64::from(!self.hit.remove(&pair));
                 }
-                Change::Added(pair @ (left, right)) if is_own(left) => {
-                    self.right_of.insert(left, right);
-                    added.push(pair);
-                }
+                Change::Added(pair @ (left, _)) if is_own(left) => added.push(pair),
                 _ => {}
             }
         }
+        for (left, right) in self.hit.drain().chain(self.repriced.drain()).chain(added) {
+            let Some(weight) = self.graph.weight(left, right) else {
+                self.share.first_phantom.get_or_insert((step.batch, (left, right)));
+                continue;
+            };
+            self.weight += u64::from(weight);
+            self.weight -= self.pairs.insert(left, (right, weight)).map_or(0, |(_, weight)| u64::from(weight));
+        }
         self.share.unforced.push(unforced);
-        let phantom = self.hit.drain().chain(added).find(|&(left, right)| !self.graph.contains(left, right));
-        self.share.first_phantom = self.share.first_phantom.or(phantom.map(|pair| (step.batch, pair)));
+        self.share.weights.push(self.weight);
     }
 }

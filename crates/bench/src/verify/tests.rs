@@ -46,6 +46,7 @@ fn true_record() -> Record {
         saved: now,
         receipt: Receipt { batch: Batch(batch), position },
         updates,
+        abridged: None,
     };
     let edges = [(1, 10), (1, 20), (2, 10), (3, 30)];
     let step = |batch, changes| Step { batch: Batch(batch), changes: Arc::new(changes) };
@@ -98,4 +99,33 @@ fn every_planted_lie_is_caught() {
         let error = format!("{:#}", verify(&record, &[Batch(1), Batch(3)], 0.1).err().expect(complaint));
         assert!(error.contains(complaint), "`{error}` should say `{complaint}`");
     }
+}
+
+/// Load 3 loses its carrier at 1 s, has the free carrier 20, and gets it at 5 s. Load 5 comes at 2 s and is matched at 3 s.
+/// Load 6 comes for a carrier that is taken, load 7 comes and goes, and load 8 is never served.
+#[test]
+fn a_pair_wait_lasts_until_a_result_has_one_end_of_the_free_edge_matched() {
+    let start = Instant::now();
+    let at = |seconds| start + Duration::from_secs(seconds);
+    let sent = |(second, batch, updates): (u64, u64, Vec<Update>)| {
+        let receipt = Receipt { batch: Batch(batch), position: second };
+        Sent { due: at(second), saved: at(second), receipt, updates, abridged: None }
+    };
+    let inserts = |edges: &[Pair]| edges.iter().map(|&(left, right)| Update::insert(left, right)).collect();
+    let requests = [
+        (0, 1, inserts(&[(1, 10), (3, 20), (3, 30)])),
+        (1, 2, vec![Update::on_vertex(Op::DeleteRight, 30)]),
+        (2, 2, [inserts(&[(5, 50), (6, 10), (7, 70), (8, 80)]), vec![Update::delete(7, 70)]].concat()),
+    ];
+    let steps =
+        [(1, FIRST_PAIRS.map(Added).into()), (2, vec![Removed((3, 30)), Added((5, 50))]), (3, vec![Added((3, 20))])];
+    let record = Record {
+        sent: requests.map(sent).into(),
+        seen: [(0, 1), (3, 2), (5, 3)].map(|(second, batch)| Seen { at: at(second), ..seen(batch, &[], &[]) }).into(),
+        steps: steps.map(|(batch, changes)| Step { batch: Batch(batch), changes: Arc::new(changes) }).into(),
+        ..Record::default()
+    };
+    let waits = super::pair_waits(&record, &Vec::from_iter(&record.sent), |_| true);
+    let seconds = |waits: &[Duration]| Vec::from_iter(waits.iter().map(Duration::as_secs));
+    assert_eq!((seconds(&waits.new), seconds(&waits.freed), waits.unserved), (vec![1, 3], vec![4], 1));
 }

@@ -83,7 +83,7 @@ pub struct Planted {
     cut: BTreeMap<Edge, u32>,
     to_restore: VecDeque<(u32, Edge)>,
     parts: u32,
-    is_followed: fn(u64) -> bool,
+    loads_per_followed: u64,
     events: Dice,
     cuts: Dice,
 }
@@ -101,15 +101,25 @@ impl Planted {
             cut: BTreeMap::new(),
             to_restore: VecDeque::new(),
             parts: 0,
-            is_followed: |_| true,
+            loads_per_followed: 1,
             events: Dice::new(seed, "planted events"),
             cuts: Dice::new(seed, "planted cuts"),
         }
     }
 
-    /// Says which loads [`Part::abridged`] keeps whole.
-    pub fn following(self, is_followed: fn(u64) -> bool) -> Self {
-        Self { is_followed, ..self }
+    /// Has [`Part::abridged`] keep one load in so many whole.
+    pub fn following(self, loads_per_followed: u64) -> Self {
+        Self { loads_per_followed, ..self }
+    }
+
+    /// One load in this many is followed.
+    pub fn loads_per_followed(&self) -> u64 {
+        self.loads_per_followed
+    }
+
+    /// Whether this is one of them.
+    pub fn follows(&self, left: u64) -> bool {
+        left.is_multiple_of(self.loads_per_followed)
     }
 
     /// Whether it needs a weighted graph.
@@ -130,7 +140,7 @@ impl Planted {
 
     /// The same for the loads that are followed.
     pub fn followed_inserts(&self) -> impl Iterator<Item = Update> {
-        self.inserts((0..self.loads.len()).filter(|&place| (self.is_followed)(self.formula.left(self.loads[place]))))
+        self.inserts((0..self.loads.len()).filter(|&place| self.follows(self.formula.left(self.loads[place]))))
     }
 
     /// What these places add to the graph's totals, when no edge is cut.
@@ -237,7 +247,7 @@ impl Planted {
 
     fn insert(&self, edge @ (left, right, weight): WeightedEdge, part: &mut Part) {
         part.updates.push(Update::weighted(left, right, weight));
-        part.abridged.extend((self.is_followed)(left).then_some(Update::weighted(left, right, weight)));
+        part.abridged.extend(self.follows(left).then_some(Update::weighted(left, right, weight)));
         part.change += self.totals_of(edge, 1);
     }
 

@@ -66,6 +66,11 @@ impl Pairs {
         self.uses.get(&right).copied().unwrap_or(0)
     }
 
+    /// Every pair, in no special order.
+    pub fn iter(&self) -> impl Iterator<Item = Edge> {
+        self.right_of.iter().map(|(&left, &right)| (left, right))
+    }
+
     /// How many pairs there are.
     pub fn size(&self) -> usize {
         self.right_of.len()

@@ -1,0 +1,38 @@
+//! A set of pairs that loses those whose edges are deleted.
+
+use std::collections::BTreeSet;
+
+use roundhouse_client::{Op, Pair, Update};
+use roundhouse_workload::reference::Pairs;
+
+/// Pairs, which can be found from either end. It does not limit a right vertex.
+#[derive(Default)]
+pub struct Held {
+    pub pairs: Pairs,
+    /// The same, as (right, left).
+    by_right: BTreeSet<Pair>,
+}
+
+impl Held {
+    /// False if the left vertex has a pair already.
+    pub fn add(&mut self, (left, right): Pair) -> bool {
+        self.pairs.add_within((left, right), u32::MAX).is_ok() && self.by_right.insert((right, left))
+    }
+
+    /// False if it was not there.
+    pub fn remove(&mut self, (left, right): Pair) -> bool {
+        self.pairs.remove((left, right)).is_ok() && self.by_right.remove(&(right, left))
+    }
+
+    /// Removes the pairs whose edges `update` deletes, and returns them.
+    pub fn lose_to(&mut self, &Update { op, src, dst, .. }: &Update) -> Vec<Pair> {
+        let mut lost = match op {
+            Op::Delete => return Vec::from_iter(self.remove((src, dst)).then_some((src, dst))),
+            Op::DeleteLeft => Vec::from_iter(self.pairs.right_of(src).map(|right| (src, right))),
+            Op::DeleteRight => self.by_right.range((src, 0)..=(src, u64::MAX)).map(|&(_, left)| (left, src)).collect(),
+            _ => Vec::new(),
+        };
+        lost.retain(|&pair| self.remove(pair));
+        lost
+    }
+}
