@@ -43,9 +43,9 @@ pub struct PlantedRun {
     pub end: Planted,
 }
 
-/// What a result is worth.
+/// What a result is worth. The baseline commit gives only its size.
 pub fn weight(result: &Matching) -> u64 {
-    result.size
+    if result.weight == 0 { result.size } else { result.weight }
 }
 
 /// A result, and when a client first read it.

@@ -20,8 +20,10 @@ pub struct Matching {
     /// How many pairs it has.
     pub size: u64,
     /// Their total weight, which is `size` in a graph without weights.
+    #[serde(default)]
     pub weight: u64,
     /// How many of them are claimed.
+    #[serde(default)]
     pub claimed: u64,
     /// No matching of this graph that keeps the claimed pairs weighs more.
     pub upper_bound: u64,

@@ -79,12 +79,14 @@ fn a_true_record_passes_and_only_the_flipped_pair_is_churn() {
 #[test]
 fn every_planted_lie_is_caught() {
     type Lie = fn(&mut Record);
-    let lies: [(Lie, &str); 12] = [
+    let lies: [(Lie, &str); 14] = [
         (|record| record.sent[2].receipt.position = 3, "the same receipt"),
         (|record| record.sent[2].receipt.position = 4, "its receipts give 4"),
         (|record| record.sent[1].receipt.batch = Batch(1), "batch 1 claims 4 edges"),
         (|record| record.seen[1].matching.graph_digest ^= 1, "batch 1 claims 4 edges"),
         (|record| record.seen[2].matching.size = 3, "claims 3 pairs"),
+        (|record| record.seen[2].matching.weight = 3, "its pairs weigh 2"),
+        (|record| record.sent[1].updates.push(Update::capacity(10, 0)), "its receipts give 3"),
         (|record| record.seen[2].matching.upper_bound = 5, "does not fit"),
         (|record| record.seen[1].matching.upper_bound = 2, "its maximum is 3"),
         (|record| republish(record, &FIRST_PAIRS), "(3, 30), which is not an edge"),
