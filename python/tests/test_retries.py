@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
-from roundhouse import Client, Refused, Unavailable
+from roundhouse import Client, Refused, RoundhouseError, Unavailable
 
 
 def answer(status: int, body: bytes = b"{}") -> bytes:
@@ -72,3 +72,41 @@ def test_a_subscriber_drops_half_a_batch_and_starts_afresh_once_it_is_too_late()
         changes = next(client.subscribe(since=5))
     assert (changes.batch, changes.is_snapshot, list(changes.added)) == (9, True, [(3, 4)])
     assert [path.partition("?")[2] for path, _ in requests] == ["from=5", "from=5", ""]
+
+
+GRANTED = answer(200, b'{"batch": 8, "granted": true}')
+
+
+def routes(requests: list[tuple[str, bytes]]) -> list[tuple[str, str]]:
+    """The last word of each request's path, and its `seq`."""
+    return [(path.partition("?")[0].rpartition("/")[2], path.rpartition("=")[2]) for path, _ in requests]
+
+
+def test_a_claim_is_repeated_while_it_is_unknown_and_made_anew_while_it_is_contended() -> None:
+    contended = answer(200, b'{"batch": 7, "granted": false, "reason": "contended"}')
+    full = answer(200, b'{"batch": 9, "granted": false, "reason": "right_full"}')
+    with scripted(HANG_UP, answer(503), contended, GRANTED, full) as (client, requests):
+        assert client.claim(12, 40, 7)
+        assert not (refused := client.claim(13, 40, 7)) and refused.reason == "right_full"
+    assert [seq for _, seq in routes(requests)] == ["1", "1", "1", "2", "3"]
+
+
+def test_a_release_never_overtakes_a_claim_of_unknown_outcome() -> None:
+    with scripted(GRANTED, RECEIPT) as (client, requests):
+        client._gateways.patience_s = 0
+        with pytest.raises(Unavailable):
+            client.claim(12, 40, 7)
+        client._gateways.patience_s = 60
+        with pytest.raises(RoundhouseError, match="unknown"):
+            client.claim(13, 40, 7)
+        client.release(12, 40, 7)
+    assert routes(requests) == [("claims", "1"), ("updates", "2")]
+
+
+def test_a_booking_is_released_only_if_its_block_fails() -> None:
+    with scripted(GRANTED, GRANTED, RECEIPT) as (client, requests):
+        with client.booking(12, 40, 7) as outcome:
+            assert outcome
+        with pytest.raises(KeyError), client.booking(13, 41, 7):
+            raise KeyError
+    assert routes(requests) == [("claims", "1"), ("claims", "2"), ("updates", "3")]

@@ -9,13 +9,16 @@ It numbers and repeats writes so that each is applied once, and moves on from a 
 
 from ._client import At, Client
 from ._errors import Refused, RoundhouseError, Unavailable
-from ._results import Betweenness, Changes, Matching, Pairs, Partner, Receipt, Status
-from ._tables import Edges, Graph
+from ._results import Betweenness, Changes, ClaimOutcome, Claims, Matching, Pairs, Partner, Receipt, Status
+from ._tables import Capacities, Edges, Graph
 
 __all__ = [
     "At",
     "Betweenness",
+    "Capacities",
     "Changes",
+    "ClaimOutcome",
+    "Claims",
     "Client",
     "Edges",
     "Graph",

@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import json
+import operator
 import os
 import threading
 import time
-from collections.abc import Generator, Iterable
-from contextlib import closing, suppress
+from collections.abc import Generator, Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
 from urllib.parse import urlencode
@@ -17,11 +18,21 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
 
 from ._errors import Refused
-from ._events import changes_of, whole_batches
+from ._events import changes_of, claims_of, whole_batches
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways
-from ._producer import Producer
-from ._results import Betweenness, Changes, Matching, Pairs, Partner, Receipt, Status
-from ._tables import ArrowStream, Edges, Graph, edge_updates, mixed_updates, vertex_updates
+from ._producer import Claim, Producer
+from ._results import Betweenness, Changes, ClaimOutcome, Claims, Matching, Pairs, Partner, Receipt, Status
+from ._tables import (
+    ArrowStream,
+    Capacities,
+    Edges,
+    Graph,
+    capacity_updates,
+    edge_updates,
+    mixed_updates,
+    release_update,
+    vertex_updates,
+)
 
 if TYPE_CHECKING:
     import pandas
@@ -121,13 +132,50 @@ class Client:
         return self._producer.send(graph, vertex_updates(op, vertices))
 
     def apply(self, graph: Graph, updates: ArrowStream | pandas.DataFrame) -> Receipt:
-        """Saves a mix of updates: a table with the columns `op`, `src` and, where needed, `dst` and `weight`."""
+        """Saves a mix of updates: a table of `op`, `src` and, where needed, `dst`, `weight`, `capacity` and `owner`."""
         return self._producer.send(graph, mixed_updates(updates))
 
+    def set_capacities(self, graph: Graph, capacities: Capacities) -> Receipt:
+        """Sets how many pairs each of these right vertices may be in, from 0 to 1,000,000. It is 1 until it is set.
+
+        A NetworkX graph gives those of its nodes that have the attribute `capacity`.
+        """
+        return self._producer.send(graph, capacity_updates(capacities))
+
+    def claim(self, left: int, right: int, owner: int, *, graph: Graph = "compat") -> ClaimOutcome:
+        """Books an edge for `owner`, and returns once the outcome is published: `if client.claim(12, 40, 7): ...`.
+
+        A granted pair is in every result until it is released, or its edge is deleted. A claim that is only contended
+        is made again, and one that gets no answer is repeated without being judged twice. If this raises `Unavailable`
+        even so, the pair may be held: claim it again to find out, or release it.
+        """
+        outcome = self._producer.claim(_claim(graph, left, right, owner))
+        self._note(graph, outcome.batch)
+        return outcome
+
+    def release(self, left: int, right: int, owner: int, *, graph: Graph = "compat") -> Receipt:
+        """Ends a claim, if `owner` holds it. That includes one whose outcome this client never learned."""
+        claim = _claim(graph, left, right, owner)
+        self._producer.settle(claim)
+        return self._producer.send(graph, release_update(claim.left, claim.right, claim.owner))
+
+    @contextmanager
+    def booking(self, left: int, right: int, owner: int, *, graph: Graph = "compat") -> Iterator[ClaimOutcome]:
+        """Claims a pair for a `with` block. If the block raises, a granted pair is released. If not, it stays held."""
+        outcome = self.claim(left, right, owner, graph=graph)
+        try:
+            yield outcome
+        except BaseException:
+            if outcome:
+                self.resume()
+                self.release(left, right, owner, graph=graph)
+            raise
+
     def resume(self) -> Receipt | None:
-        """Finishes the write that `Unavailable` or Ctrl-C broke off, if any, so that each row is applied once.
+        """Finishes the write or claim that `Unavailable` or Ctrl-C broke off, if any, so that it is applied once.
 
         Call it within an hour. After that the cluster may have forgotten whether the last request was applied.
+        A claim has no receipt: make it again, to learn how it stands.
         """
         return self._producer.resume()
 
@@ -164,21 +212,28 @@ class Client:
         """The net change from the published batch `since`, which stays readable for a minute after a newer one."""
         return changes_of(*self._read("compat", "matching/changes", at, {"from": since}))
 
+    def claims(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Claims:
+        """All claims. A program that starts again finds its own here."""
+        return claims_of(*self._read(graph, "matching/claims", at))
+
     def betweenness(self, k: int = 1000, **at: Unpack[At]) -> Betweenness:
         """The `k` most central vertices of `routes`, except for any with a score of zero."""
         answer = json.loads(self._read("routes", "betweenness", at, {"k": k})[1])
         return Betweenness._of({**answer, "table": pa.Table.from_pylist(answer["top"], _SCORES)})
 
-    def subscribe(self, since: int | None = None) -> Generator[Changes, None, None]:
+    def subscribe(self, since: int | None = None, *, claims: bool = False) -> Generator[Changes, None, None]:
         """Follows the matching for ever: a snapshot, unless you have batch `since`, and then each batch's changes.
 
         It resumes on another gateway when one fails. A reader that falls a minute behind gets a new snapshot.
+        With `claims`, it also says which claims have ended and begun.
         """
         while True:
-            query = "" if since is None else f"?from={since:d}"
+            query = urlencode(({} if since is None else {"from": since}) | ({"claims": "true"} if claims else {}))
             try:
                 stream = self._gateways.call(
-                    f"/v1/graphs/compat/matching/subscribe{query}", lambda response: response, timeout_s=_SILENCE_MAX_S
+                    f"/v1/graphs/compat/matching/subscribe?{query}".rstrip("?"),
+                    lambda response: response,
+                    timeout_s=_SILENCE_MAX_S,
                 )
             except Refused as refusal:
                 if refusal.status != 410 or since is None:
@@ -218,3 +273,11 @@ class Client:
         with self._seen_lock:
             self._newest_seen[graph] = max(self._newest_seen[graph], batch)
         return batch
+
+
+def _claim(graph: Graph, *numbers: int) -> Claim:
+    """Takes NumPy's integers too, and no floats, which may have been rounded to another vertex."""
+    whole = [operator.index(number) for number in numbers]
+    if not all(0 <= number < 2**64 for number in whole):
+        raise ValueError("a vertex and an owner are whole numbers from 0 to 2**64 - 1")
+    return Claim(graph, *whole)

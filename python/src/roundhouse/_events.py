@@ -7,24 +7,38 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from ._results import Changes, Pairs
+from ._results import Changes, Claims, Pairs
 
-_LINES = pa.schema({"sign": pa.string(), "left": pa.uint64(), "right": pa.uint64()})
+_PAIR, _CLAIM = ["left", "right"], ["left", "right", "owner"]
 
 
-def changes_of(batch: int, lines: bytes, is_snapshot: bool = False) -> Changes:
-    """Reads lines of `-,left,right` and `+,left,right`."""
-    table = _LINES.empty_table()
-    if lines:
-        names, types = pa.csv.ReadOptions(column_names=_LINES.names), pa.csv.ConvertOptions(column_types=_LINES)
-        table = pa.csv.read_csv(pa.py_buffer(lines), names, convert_options=types)
-    removed, added = (Pairs(batch, table.filter(pc.equal(table["sign"], sign)).drop_columns("sign")) for sign in "-+")
-    return Changes(batch, is_snapshot, removed, added)
+def changes_of(batch: int, lines: bytes, is_snapshot: bool = False, claim_lines: bytes = b"") -> Changes:
+    """Reads lines of `-,left,right` and `+,left,right`, and those of claims, which end in their owners."""
+    removed, added = (Pairs(batch, table) for table in _by_sign(lines, _PAIR))
+    ended, begun = (Claims(batch, table) for table in _by_sign(claim_lines, _CLAIM))
+    return Changes(batch, is_snapshot, removed, added, ended, begun)
+
+
+def claims_of(batch: int, lines: bytes) -> Claims:
+    """Reads lines of `left,right,owner`."""
+    return Claims(batch, _table(lines, dict.fromkeys(_CLAIM, pa.uint64())))
+
+
+def _by_sign(lines: bytes, names: list[str]) -> list[pa.Table]:
+    table = _table(lines, {"sign": pa.string()} | dict.fromkeys(names, pa.uint64()))
+    return [table.filter(pc.equal(table["sign"], sign)).drop_columns("sign") for sign in "-+"]
+
+
+def _table(lines: bytes, columns: dict[str, pa.DataType]) -> pa.Table:
+    if not lines:
+        return pa.schema(columns).empty_table()
+    names, types = pa.csv.ReadOptions(column_names=list(columns)), pa.csv.ConvertOptions(column_types=columns)
+    return pa.csv.read_csv(pa.py_buffer(lines), names, convert_options=types)
 
 
 def whole_batches(stream: Iterable[bytes]) -> Iterator[Changes]:
     """The batches of one subscription. It ends when the subscriber is dropped, or has heard that there is no news."""
-    is_snapshot, lines = False, bytearray()
+    is_snapshot, lines, claim_lines = False, bytearray(), bytearray()
     event, data = b"", bytearray()
     for line in stream:
         field, _, value = line.partition(b": ")
@@ -39,7 +53,9 @@ def whole_batches(stream: Iterable[bytes]) -> Iterator[Changes]:
                 is_snapshot = True
             elif event == b"changes":
                 lines += data
+            elif event == b"claims":
+                claim_lines += data
             elif event == b"batch":
-                yield changes_of(json.loads(data)["batch"], bytes(lines), is_snapshot)
-                is_snapshot, lines = False, bytearray()
+                yield changes_of(json.loads(data)["batch"], bytes(lines), is_snapshot, bytes(claim_lines))
+                is_snapshot, lines, claim_lines = False, bytearray(), bytearray()
             event, data = b"", bytearray()

@@ -1,5 +1,6 @@
 """Writing: each request is applied exactly once, however often it has to be sent."""
 
+import json
 import secrets
 import threading
 import time
@@ -10,13 +11,27 @@ import pyarrow as pa
 
 from ._errors import Refused, RoundhouseError
 from ._gateways import ARROW, Gateways
-from ._results import Receipt
+from ._results import ClaimOutcome, Receipt
 
 REQUEST_ROWS_MAX = 20_000
-"""With the longest op and three numbers, this many rows fit the 1 MiB that a request may have."""
+"""With the longest op and every column, this many rows fit the 1 MiB that a request may have."""
 
 _IDLE_MAX_S = 30 * 60
 """A cluster may forget a producer after an hour, and then refuses its next `seq`."""
+
+
+_JUDGEMENTS_MAX = 20
+"""How often a claim is judged if it is always contended. Each time, an earlier one has had its turn."""
+
+
+@dataclass(frozen=True)
+class Claim:
+    """A pair of one graph, and who wants it."""
+
+    graph: str
+    left: int
+    right: int
+    owner: int
 
 
 @dataclass(frozen=True)
@@ -30,6 +45,7 @@ class _Place:
     graph: str = ""
     unsaved: pa.Table | None = None
     saved_rows: int = 0
+    unanswered: Claim | None = None
 
 
 def _fresh() -> _Place:
@@ -48,19 +64,65 @@ class Producer:
     def send(self, graph: str, updates: pa.Table) -> Receipt:
         """Saves the updates in order, and returns the last request's receipt."""
         with self._lock:
-            if self.place.unsaved is not None:
-                raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
+            self._begin()
             if len(updates) == 0:
                 return Receipt(0, 0)
-            if self._is_anonymous and time.time() - self.place.used_at > _IDLE_MAX_S:
-                self.place = _fresh()
             self.place = replace(self.place, graph=graph, unsaved=updates, saved_rows=0)
             return self._finish(in_doubt=False)
 
-    def resume(self) -> Receipt | None:
-        """Finishes a write that was broken off, if there is one."""
+    def claim(self, claim: Claim) -> ClaimOutcome:
+        """Has a claim judged until it is not contended. If its outcome was left unknown, this learns that first."""
         with self._lock:
+            for _ in range(_JUDGEMENTS_MAX):
+                if not (in_doubt := self.place.unanswered == claim):
+                    self._begin()
+                    self.place = replace(self.place, unanswered=claim)
+                outcome = self._post_claim(in_doubt)
+                if outcome.reason != "contended":
+                    break
+            return outcome
+
+    def settle(self, claim: Claim) -> None:
+        """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
+        with self._lock:
+            if self.place.unanswered == claim:
+                self._post_claim(in_doubt=True)
+
+    def resume(self) -> Receipt | None:
+        """Finishes a write or a claim that was broken off, if there is one."""
+        with self._lock:
+            if self.place.unanswered is not None:
+                self._post_claim(in_doubt=True)
             return None if self.place.unsaved is None else self._finish(in_doubt=True)
+
+    def _begin(self) -> None:
+        if self.place.unsaved is not None or self.place.unanswered is not None:
+            raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
+        if self._is_anonymous and time.time() - self.place.used_at > _IDLE_MAX_S:
+            self.place = _fresh()
+
+    def _target(self, graph: str, route: str) -> str:
+        return f"/v1/graphs/{quote(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq}"
+
+    def _post_claim(self, in_doubt: bool) -> ClaimOutcome:
+        place, claim, started_at = self.place, self.place.unanswered, time.time()
+        assert claim is not None
+        try:
+            outcome = self._gateways.call(
+                self._target(claim.graph, "matching/claims"),
+                lambda response: ClaimOutcome._of(response.json()),
+                headers={"Content-Type": "application/json"},
+                body=json.dumps({"left": claim.left, "right": claim.right, "owner": claim.owner}).encode(),
+                in_doubt=in_doubt,
+            )
+        except Refused:
+            self.place = replace(place, unanswered=None)
+            raise
+        except BaseException as error:
+            error.add_note("The pair may be held. Claim it again to find out, or release it.")
+            raise
+        self.place = _Place(place.name, place.next_seq + 1, started_at)
+        return outcome
 
     def _finish(self, in_doubt: bool) -> Receipt:
         try:
@@ -86,7 +148,7 @@ class Producer:
         with pa.ipc.new_stream(sink, rows.schema) as writer:
             writer.write_table(rows.combine_chunks())
         receipt = self._gateways.call(
-            f"/v1/graphs/{quote(place.graph)}/updates?producer={quote(place.name)}&seq={place.next_seq}",
+            self._target(place.graph, "updates"),
             lambda response: Receipt._of(response.json()),
             headers={"Content-Type": ARROW},
             body=sink.getvalue().to_pybytes(),

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, fields
-from typing import TYPE_CHECKING, Any, Self
+from dataclasses import dataclass, field, fields
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
 import pyarrow as pa
 
@@ -19,7 +19,7 @@ class _Answer:
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Self:
         """Ignores the fields that a newer cluster may add."""
-        return cls(**{field.name: answer[field.name] for field in fields(cls)})
+        return cls(**{each.name: answer[each.name] for each in fields(cls) if each.name in answer})
 
 
 @dataclass(frozen=True, order=True)
@@ -32,10 +32,15 @@ class Receipt(_Answer):
 
 @dataclass(frozen=True)
 class Matching(_Answer):
-    """The summary of a matching. No matching of the graph has more than `upper_bound` pairs."""
+    """The summary of a matching. None that keeps the claimed pairs weighs more than `upper_bound`.
+
+    In a graph without weights, `weight` is `size`.
+    """
 
     batch: int
     size: int
+    weight: int
+    claimed: int
     upper_bound: int
     edges: int
     graph_digest: str
@@ -50,6 +55,27 @@ class Partner(_Answer):
     batch: int
     left: int | None
     right: int | None
+    weight: int | None = None
+    """For a left vertex, the weight of its pair."""
+    owner: int | None = None
+    """For a left vertex, who has claimed its pair."""
+    lefts: list[int] = field(default_factory=list)
+    """For a right vertex, all its partners by ascending id, up to 10,000. `left` is the first."""
+
+
+Reason: TypeAlias = Literal["no_edge", "left_taken", "right_full", "contended", "not_held"]
+
+
+@dataclass(frozen=True)
+class ClaimOutcome(_Answer):
+    """Whether an owner holds a pair in the result of `batch`, and why not. It is true only if it is granted."""
+
+    batch: int
+    granted: bool
+    reason: Reason | None = None
+
+    def __bool__(self) -> bool:
+        return self.granted
 
 
 @dataclass(frozen=True)
@@ -111,6 +137,14 @@ class Pairs(_Tabular):
 
 
 @dataclass(frozen=True)
+class Claims(_Tabular):
+    """Claims, in no order, with the columns `left`, `right` and `owner`."""
+
+    def __iter__(self) -> Iterator[tuple[int, int, int]]:
+        return self._rows()
+
+
+@dataclass(frozen=True)
 class Changes:
     """What leads to the matching of `batch`: from no pairs if it `is_snapshot`, and else from the earlier one."""
 
@@ -118,6 +152,9 @@ class Changes:
     is_snapshot: bool
     removed: Pairs
     added: Pairs
+    claims_ended: Claims
+    """This and `claims_begun` are empty unless a subscriber has asked for claims."""
+    claims_begun: Claims
 
 
 @dataclass(frozen=True)

@@ -1,11 +1,11 @@
-"""Turns the user's edges into the table that the update route takes: `op`, `src`, `dst` and `weight`."""
+"""Turns the user's edges into the table that the update route takes: `op`, `src`, `dst` and so on."""
 
 from __future__ import annotations
 
 import os
 import sys
 from collections.abc import Iterable, Mapping, Sequence, Sized
-from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias, cast
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -26,6 +26,9 @@ Graph: TypeAlias = Literal["compat", "routes"]
 
 Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[Sequence[int]]"
 """A table, a dict of columns, a NetworkX graph, or tuples of (src, dst) or, on `routes`, (src, dst, weight)."""
+
+Capacities: TypeAlias = "Mapping[int, int] | pandas.Series[int] | Edges"
+"""A dict or a series by right vertex, two columns or tuples of (vertex, capacity), or a NetworkX graph's nodes."""
 
 _EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
 
@@ -59,10 +62,35 @@ def vertex_updates(op: str, vertices: Iterable[int]) -> pa.Table:
     return _with_op(op, pa.table({"src": _ids({"vertices": list(vertices)}, "vertices")}))
 
 
+def capacity_updates(capacities: Capacities) -> pa.Table:
+    """The capacity of each right vertex."""
+    if _is_a(capacities, "networkx", "Graph"):
+        nodes = cast("networkx.Graph[Any]", capacities).nodes(data=True)
+        chosen = {node: data for node, data in nodes if "capacity" in data}
+        if any(data.get("bipartite") == 0 for data in chosen.values()):
+            raise ValueError("only right vertices (bipartite=1) have a capacity")
+        capacities = {_bare(node, "right"): data["capacity"] for node, data in chosen.items()}
+    if isinstance(capacities, Mapping) or _is_a(capacities, "pandas", "Series"):
+        capacities = list(cast("Mapping[int, int]", capacities).items())
+    columns = _columns(capacities)
+    if len(columns) != 2:
+        raise ValueError(f"capacities have two columns, the vertex and its capacity, not {list(columns)}")
+    vertex, capacity = sorted(columns, key=lambda name: name == "capacity")
+    return _with_op("capacity", pa.table({"src": _ids(columns, vertex), "capacity": _ids(columns, capacity)}))
+
+
+def release_update(left: int, right: int, owner: int) -> pa.Table:
+    """The end of one claim."""
+    fields = {"src": left, "dst": right, "owner": owner}
+    return _with_op("release", pa.table({name: pa.array([value], pa.uint64()) for name, value in fields.items()}))
+
+
 def mixed_updates(updates: ArrowStream | pandas.DataFrame) -> pa.Table:
     """A table that has the route's own columns."""
     columns = _columns(updates)
-    ids = {name: _ids(columns, name, may_be_null=True) for name in ("dst", "weight") if name in columns}
+    # The narrow types keep a request of the most rows within its size.
+    kinds = {"dst": pa.uint64(), "weight": pa.uint32(), "capacity": pa.uint32(), "owner": pa.uint64()}
+    ids = {name: _ids(columns, name, may_be_null=True).cast(kind) for name, kind in kinds.items() if name in columns}
     required = {"op": _column(columns, "op").cast(pa.string()), "src": _ids(columns, "src")}
     return pa.table(required | ids)
 
