@@ -8,6 +8,7 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod claims;
 mod connect;
 mod load;
 mod results;
@@ -22,12 +23,16 @@ pub use connect::explain_silence;
 /// A command, with its flags.
 #[derive(clap::Parser)]
 pub enum Command {
-    /// Saves the edges in a CSV or Parquet file.
+    /// Saves the edges, or the capacities, in a CSV or Parquet file.
     Load(load::Load),
     /// Says how a cluster is, and fails if it is not healthy.
     Status(status::ShowStatus),
-    /// Prints the matching's summary, one vertex's partner, or all the pairs.
+    /// Prints the matching's summary, one vertex's partner, all the pairs, or all the claims.
     Matching(results::ShowMatching),
+    /// Books a pair, which then stays in the matching. It fails if the claim is refused.
+    Claim(claims::MakeClaim),
+    /// Ends a claim.
+    Release(claims::Booking),
     /// Prints the most central vertices of `routes`.
     Top(results::ShowTop),
     /// Follows the matching as it changes.
@@ -43,6 +48,8 @@ impl Command {
                 Self::Load(load) => load.run(out).await,
                 Self::Status(status) => status.run(out).await,
                 Self::Matching(matching) => matching.run(out).await,
+                Self::Claim(claim) => claim.run(out).await,
+                Self::Release(booking) => booking.release(out).await,
                 Self::Top(top) => top.run(out).await,
                 Self::Watch(watch) => watch.run(out).await,
             }

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use roundhouse_client::{At, Batch, Betweenness, Lookup, Matching, Pair, Rows};
+use roundhouse_client::{At, Batch, Betweenness, Claim, Lookup, Matching, Pair, Rows};
 
 use crate::connect::Connect;
 use crate::write_json;
@@ -37,12 +37,15 @@ pub struct ShowMatching {
     /// Prints the partner of this left vertex.
     #[arg(long, value_name = "ID", group = "part")]
     left: Option<u64>,
-    /// Prints the partner of this right vertex.
+    /// Prints the partners of this right vertex.
     #[arg(long, value_name = "ID", group = "part")]
     right: Option<u64>,
     /// Prints all the pairs, as CSV or as lines of JSON.
     #[arg(long, group = "part")]
     pairs: bool,
+    /// Prints all the claims, likewise.
+    #[arg(long, group = "part")]
+    claims: bool,
     #[command(flatten)]
     which: Which,
     /// Prints JSON.
@@ -59,6 +62,7 @@ impl ShowMatching {
             (Some(left), _) => client.left(left, at).await?,
             (_, Some(right)) => client.right(right, at).await?,
             _ if self.pairs => return self.list(out, client.pairs(at).await?).await,
+            _ if self.claims => return self.list_claims(out, client.claims(at).await?).await,
             _ => return Ok(write_summary(out, &client.matching(at).await?, self.json)?),
         };
         Ok(if self.json { write_json(out, &lookup) } else { describe_lookup(out, lookup) }?)
@@ -77,6 +81,19 @@ impl ShowMatching {
                 } else {
                     writeln!(out, "{left},{right}")?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    async fn list_claims(&self, out: &mut impl Write, mut rows: Rows<Claim>) -> Result<()> {
+        if !self.json {
+            eprintln!("Batch {}:", rows.batch());
+            writeln!(out, "left,right,owner")?;
+        }
+        while let Some(claims) = rows.next().await? {
+            for claim @ Claim { left, right, owner } in claims {
+                if self.json { write_json(out, &claim) } else { writeln!(out, "{left},{right},{owner}") }?;
             }
         }
         Ok(())

@@ -1,0 +1,81 @@
+//! `roundhouse claim` and `release`.
+
+use std::io::Write;
+
+use anyhow::{Context, Result, bail};
+use roundhouse_client::{At, Claim, ClaimOutcome, Error, Graph};
+
+use crate::connect::Connect;
+use crate::write_json;
+
+/// The flags that `claim` and `release` share.
+#[derive(clap::Args)]
+pub struct Booking {
+    /// The left vertex, such as a load.
+    left: u64,
+    /// The right vertex, such as a carrier.
+    right: u64,
+    /// Any number that names the claimant.
+    #[arg(long)]
+    owner: u64,
+    /// Prints JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+/// The flags of `roundhouse claim`.
+#[derive(clap::Args)]
+pub struct MakeClaim {
+    /// Repeats the claim that an earlier command left in doubt, so that it is judged once. That command gave the value.
+    #[arg(long, value_name = "REQUEST", value_parser = request_named)]
+    settle: Option<(String, u64)>,
+    #[command(flatten)]
+    booking: Booking,
+}
+
+fn request_named(text: &str) -> Result<(String, u64)> {
+    let (producer, seq) = text.split_once(':').context("it is PRODUCER:SEQ")?;
+    Ok((producer.into(), seq.parse()?))
+}
+
+impl MakeClaim {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        let Booking { left, right, owner, json, connect } = self.booking;
+        let client = connect.client()?;
+        let resumed = self.settle.map(|(name, seq)| client.resume_producer(&name, seq)).transpose()?;
+        let mut producer = resumed.unwrap_or_else(|| client.producer());
+        let outcome = match producer.book(Graph::Compat, Claim { left, right, owner }).await {
+            Err(error @ Error::Unavailable(_)) => {
+                let request = format!("{}:{}", producer.name(), producer.next_seq());
+                bail!("the pair may be held. Before any release, run this again with --settle {request}: {error}")
+            }
+            outcome => outcome?,
+        };
+        let ClaimOutcome { batch, granted, reason } = outcome;
+        if json {
+            write_json(out, &outcome)?;
+        } else if granted {
+            writeln!(out, "Batch {batch}: owner {owner} holds left {left} with right {right}.")?;
+        }
+        out.flush()?;
+        reason.map_or(Ok(()), |reason| bail!("the claim is refused at batch {batch}: {reason}"))
+    }
+}
+
+impl Booking {
+    /// Returns once a result shows the release, so that the next command sees it.
+    pub async fn release(self, out: &mut impl Write) -> Result<()> {
+        let Self { left, right, owner, json, connect } = self;
+        let client = connect.client()?;
+        let receipt = client.producer().send(Graph::Compat, &[Claim { left, right, owner }.release()]).await?;
+        let shown = client.matching(At::showing(receipt)).await.context("it is saved, but no result shows it yet")?;
+        Ok(match json {
+            true => write_json(out, &receipt),
+            false => {
+                writeln!(out, "Batch {}: owner {owner} does not hold left {left} with right {right}.", shown.batch)
+            }
+        }?)
+    }
+}
