@@ -7,7 +7,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roundhouse_client::{Graph, Op, Update};
-use roundhouse_gateway::{Shape, op_named};
+use roundhouse_gateway::{Fields, Shape, op_named};
 
 use super::input::{Field, Heading, Table};
 
@@ -20,12 +20,16 @@ const QUOTE_BYTES_MAX: usize = 40;
 #[derive(Clone, clap::Args)]
 pub struct Choice {
     /// The column of left vertices, or of a route's one end: a name, or a position from 1.
-    #[arg(long, value_name = "COLUMN", requires = "dst")]
+    #[arg(long, value_name = "COLUMN", requires = "beside_src")]
     src: Option<String>,
     /// The column of right vertices, or of a route's other end.
-    #[arg(long, value_name = "COLUMN", requires = "src")]
+    #[arg(long, value_name = "COLUMN", requires = "src", group = "beside_src")]
     dst: Option<String>,
-    /// The column of a route's weight. [default: one named weight, if any]
+    /// The column of capacities, in a file whose rows are right vertices (--src) and not edges.
+    #[arg(long, value_name = "COLUMN", requires = "src", group = "beside_src")]
+    #[arg(conflicts_with_all = ["op", "weight", "delete"])]
+    capacity: Option<String>,
+    /// The column of weights. [default: one named weight, if any]
     #[arg(long, value_name = "COLUMN")]
     weight: Option<String>,
     /// The column that says insert, delete, delete_left and so on. [default: one named op, if any]
@@ -43,8 +47,10 @@ pub struct Layout {
     usual_op: Op,
     op: Option<usize>,
     src: usize,
-    dst: usize,
+    dst: Option<usize>,
     weight: Option<usize>,
+    capacity: Option<usize>,
+    owner: Option<usize>,
 }
 
 impl Choice {
@@ -52,6 +58,15 @@ impl Choice {
         let is_weighted = graph == Graph::Routes;
         let chosen = |column: &Option<String>| column.as_deref().map(|column| find(heading, column)).transpose();
         let named = |name| find(heading, name).ok();
+        let shape = if is_weighted { Shape::Undirected } else { Shape::Bipartite };
+        // Two columns would otherwise be taken for an edge's ends.
+        let sole_capacity = named("capacity").filter(|_| heading.width() == 2 && self.src.is_none() && !self.delete);
+        if let Some(column) = chosen(&self.capacity)?.or(sole_capacity) {
+            let src = chosen(&self.src)?.unwrap_or(usize::from(column == 0));
+            ensure!(src != column, "--src and --capacity are the same column");
+            let [op, dst, weight, owner] = [None; 4];
+            return Ok(Layout { shape, usual_op: Op::Capacity, op, src, dst, weight, capacity: Some(column), owner });
+        }
         let ends = chosen(&self.src)?.zip(chosen(&self.dst)?);
         let ((src, dst), op, weight) = match (heading, ends.or(named("src").zip(named("dst")))) {
             (Heading::Updates, ends) => (ends.unwrap_or((1, 2)), Some(0), ends.is_none().then_some(3)),
@@ -62,13 +77,16 @@ impl Choice {
         };
         ensure!(!self.delete || op.is_none(), "its rows name their own ops, so --delete does not apply");
         ensure!(src != dst, "--src and --dst are the same column");
+        let op = chosen(&self.op)?.or(op);
         Ok(Layout {
-            shape: if is_weighted { Shape::Undirected } else { Shape::Bipartite },
+            shape,
             usual_op: if self.delete { Op::Delete } else { Op::Insert },
-            op: chosen(&self.op)?.or(op),
+            op,
             src,
-            dst,
+            dst: Some(dst),
             weight: chosen(&self.weight)?.or(weight.filter(|_| !self.delete)),
+            capacity: op.and(named("capacity")),
+            owner: op.and(named("owner")),
         })
     }
 }
@@ -89,7 +107,7 @@ fn offer(heading: &Heading) -> String {
 
 impl Layout {
     pub fn columns(&self) -> impl Iterator<Item = usize> {
-        [self.op, Some(self.src), Some(self.dst), self.weight].into_iter().flatten()
+        [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner].into_iter().flatten()
     }
 
     /// Whether a row may end early, as the deletion of a vertex does.
@@ -110,6 +128,7 @@ impl Layout {
             Some(field) => whole(field).map(Some).with_context(|| {
                 let (least, most) = match field {
                     _ if role == "weight" => (1, u32::MAX.into()),
+                    _ if role == "capacity" => (0, Update::CAPACITY_MAX.into()),
                     Field::Real(_) | Field::Text([.., b'.', b'0']) => (0, REAL_EXACT_BELOW as u64 - 1),
                     _ => (0, u64::MAX),
                 };
@@ -117,8 +136,22 @@ impl Layout {
             }),
         };
         let src = number("src", Some(self.src))?.context("src is missing")?;
-        let (dst, weight) = (number("dst", Some(self.dst))?, number("weight", self.weight)?);
-        self.shape.update(op, src, dst, weight).map_err(|fault| anyhow!(fault))
+        let (dst, weight) = (number("dst", self.dst)?, number("weight", self.weight)?);
+        let update = match (op, self.capacity, self.owner) {
+            (Op::Capacity, Some(column), _) => self.shape.update_of(
+                op,
+                src,
+                Fields { dst, weight, capacity: number("capacity", Some(column))?, owner: None },
+            ),
+            (Op::Release, _, Some(column)) => self.shape.update_of(
+                op,
+                src,
+                Fields { dst, weight, capacity: None, owner: number("owner", Some(column))? },
+            ),
+            // Without a column of its own, such a number stands where it does in the API's lines.
+            _ => self.shape.update(op, src, dst, weight),
+        };
+        update.map_err(|fault| anyhow!(fault))
     }
 }
 

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, BufReader, Cursor, Read};
 
 use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
+use roundhouse_client::Op;
 use roundhouse_gateway::op_named;
 
 use super::columns::Layout;
@@ -107,8 +108,9 @@ fn delimiter_of(line: &[u8]) -> u8 {
 
 fn heading_of(first: &ByteRecord, has_header: Option<bool>) -> Heading {
     let fields: Vec<String> = first.iter().map(|field| String::from_utf8_lossy(field.trim_ascii()).into()).collect();
-    let is_update = op_named(fields[0].as_bytes()).is_ok();
     let is_number = |field: &String| field.parse().is_ok_and(f64::is_finite);
+    // `capacity` is an op, and also a likely name for a column.
+    let is_update = op_named(fields[0].as_bytes()).is_ok_and(|op| op != Op::Capacity || fields.iter().any(is_number));
     if has_header.unwrap_or_else(|| !is_update && !fields.iter().any(is_number)) {
         Heading::Names(fields)
     } else if is_update {
