@@ -184,15 +184,22 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     let Loaded { first: loaded, feeds, planted } = background.during(source.load(&session, args.producers)).await?;
     eprintln!("settling");
     session.settle(args.settle).await;
-    let mut markets = session.follow(feeds, &mut background).await?;
+    let mut markets = session.follow(feeds, args.claims.claims.is_some(), &mut background).await?;
+    if let Some(dispatchers) = &markets.dispatchers {
+        background.during(dispatchers.claim_share(args.claims.claimed_share)).await?;
+    }
 
     eprintln!("streaming for {:?}", args.duration);
     let (before_stream, client) = (target.usage().await?, session.client(false)?);
     let first_counts = Counts::take(&client).await;
     let (storm_every, storm_pairs) = (args.graph.storm_period(), args.graph.storm_pairs);
     let pace = Pace { storm_every, storm_pairs, ..Pace::steady(args.rate, args.duration) };
+    let claims = async {
+        let Some(dispatchers) = &markets.dispatchers else { return Ok(()) };
+        dispatchers.book(&args.claims, pace).await
+    };
     let writes = async {
-        session.stream(markets.generators, pace, args.producers).await?;
+        tokio::try_join!(session.stream(markets.generators, pace, args.producers), claims)?;
         let last = session.caught_up().await?.matching.batch;
         markets.followed.wait_for(|&batch| batch >= last).await?;
         Ok(())

@@ -61,7 +61,7 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     println!("Loading a freight exchange with {} edges between loads and carriers.", HumanCount(edges as u64));
     let (load, workloads) = Load::generate(move || Ok(vec![Workload::dense(edges, SEED)])).await?;
     background.during(session.load(load, PRODUCERS)).await?;
-    let markets = session.follow(workloads, &mut background).await?;
+    let markets = session.follow(workloads, false, &mut background).await?;
     session.record.lock().sent.clear();
     println!("Loading a road network with {} depots.", HumanCount(depots as u64));
     let routes = Routes::load(routes::ROADS, depots, SEED, &session, &mut background).await?;

@@ -27,6 +27,6 @@ mod target;
 mod verify;
 mod writes;
 
-pub use args::{Args, ClusterArgs, FaultArgs, GraphArgs, ReaderArgs};
+pub use args::{Args, ClaimArgs, ClusterArgs, FaultArgs, GraphArgs, ReaderArgs};
 pub use bench::run;
 pub use routes::RoutesArgs;

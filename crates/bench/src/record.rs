@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use roundhouse_client::{Batch, Change, Lookup, Matching, Op, Receipt, Update};
+use roundhouse_client::{Batch, Change, Claim, ClaimOutcome, Lookup, Matching, Op, Receipt, Update};
 use roundhouse_model::NodeId;
 use roundhouse_workload::planted::{Planted, Totals};
 
@@ -70,6 +70,15 @@ pub struct Read {
     pub answer: Lookup,
 }
 
+/// One claim by a dispatcher.
+pub struct Booking {
+    pub due: Instant,
+    pub latency: Duration,
+    pub claim: Claim,
+    pub is_just_published: bool,
+    pub outcome: ClaimOutcome,
+}
+
 /// One fetch of changes by a follower.
 pub struct Fetched {
     pub from: Batch,
@@ -99,6 +108,7 @@ pub struct Record {
     pub seen: Vec<Seen>,
     pub steps: Vec<Step>,
     pub reads: Vec<Read>,
+    pub bookings: Vec<Booking>,
     pub fetches: Vec<Fetched>,
     pub failures: Vec<Failure>,
     /// The most that a generator was late with a request. That counts against freshness, but is not the cluster's fault.
@@ -110,7 +120,9 @@ pub struct Record {
 impl Record {
     /// Whether the best matching is simply the largest, with one pair to a vertex.
     pub fn is_plain(&self) -> bool {
-        !self.is_weighted && self.sent.iter().flat_map(|sent| &sent.updates).all(|update| update.op != Op::Capacity)
+        !self.is_weighted
+            && self.bookings.is_empty()
+            && self.sent.iter().flat_map(|sent| &sent.updates).all(|update| update.op != Op::Capacity)
     }
 
     /// The edges, before the stream, of the loads whose updates an abridged record keeps.
@@ -133,9 +145,10 @@ impl Record {
         self.showing(sent.receipt.batch).map(|seen| seen.at.saturating_duration_since(sent.due))
     }
 
-    /// The newest batch that a receipt names.
+    /// The newest batch that a receipt, or the answer to a claim, names.
     pub fn last_saved_batch(&self) -> Batch {
-        self.sent.iter().map(|sent| sent.receipt.batch).max().unwrap_or_default()
+        let claims = self.bookings.iter().map(|booking| booking.outcome.batch);
+        self.sent.iter().map(|sent| sent.receipt.batch).chain(claims).max().unwrap_or_default()
     }
 }
 

@@ -56,6 +56,9 @@ pub struct Args {
     /// Who reads meanwhile.
     #[command(flatten)]
     pub readers: ReaderArgs,
+    /// Who books meanwhile.
+    #[command(flatten)]
+    pub claims: ClaimArgs,
     /// What fails meanwhile.
     #[command(flatten)]
     pub faults: FaultArgs,
@@ -134,6 +137,18 @@ pub struct ReaderArgs {
     /// How many clients follow every change of the matching.
     #[arg(long, default_value_t = 0)]
     pub followers: usize,
+}
+
+/// Dispatchers who book pairs while the stream runs.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Claims")]
+pub struct ClaimArgs {
+    /// Claims the newest pairs, so many a second [default: 2500], and releases them later.
+    #[arg(long, num_args = 0..=1, default_missing_value = "2500", value_parser = parse_count, conflicts_with = "writes")]
+    pub claims: Option<usize>,
+    /// Claims this share of the pairs before the stream, such as 0.5, and keeps as many claimed.
+    #[arg(long, default_value_t = 0.0, requires = "claims")]
+    pub claimed_share: f64,
 }
 
 fn parse_count_or_zero(text: &str) -> Result<usize, &'static str> {

@@ -1,5 +1,6 @@
 //! The clients of a run. They do as little as they can, and write what they see into the [`Record`].
 
+mod claims;
 mod generator;
 mod planted;
 mod readers;
@@ -12,13 +13,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
-use roundhouse_client::{At, Batch, Body, Client, Options};
+use roundhouse_client::{At, Batch, Body, Client, Graph, Options};
 use roundhouse_workload::Workload;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use crate::record::{Record, Seen};
+pub use claims::Dispatchers;
 pub use generator::{Feed, Pace};
 pub use planted::take_up;
 pub use readers::Loads;
@@ -32,6 +34,8 @@ const REST: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct Session {
     pub gateways: Arc<[String]>,
+    /// The graph of the matching.
+    pub graph: Graph,
     pub record: Arc<Mutex<Record>>,
     /// The newest result that has been seen.
     pub newest: watch::Receiver<Seen>,
@@ -55,6 +59,11 @@ impl Background {
                 Some(ended) = self.0.join_next() => ended??,
             }
         }
+    }
+
+    /// Forgets the tasks that have ended, unless one has failed.
+    fn reap(&mut self) -> Result<()> {
+        std::iter::from_fn(|| self.0.try_join_next()).try_for_each(|ended| ended?)
     }
 
     /// Waits for every task to end, or for one to fail.
@@ -102,7 +111,7 @@ impl Session {
         let (publish, newest) = watch::channel(first);
         let record = Arc::new(Mutex::new(Record { seen: vec![first], ..Record::default() }));
         background.spawn(results::watch(client, record.clone(), publish));
-        Ok(Self { gateways: gateways.into(), record, newest })
+        Ok(Self { gateways: gateways.into(), graph: Graph::Compat, record, newest })
     }
 
     /// A client with connections of its own.
@@ -148,18 +157,27 @@ impl Session {
         let _still_publishing = timeout(limit, rest).await;
     }
 
-    /// Fetches the newest pairs and tells the workloads, and from then on passes them every change.
-    pub async fn follow(&self, workloads: Vec<Box<dyn Feed>>, background: &mut Background) -> Result<Markets> {
-        let (listeners, inboxes): (Vec<_>, Vec<_>) = workloads.iter().map(|_| mpsc::unbounded_channel()).unzip();
+    /// Fetches the newest pairs and tells the workloads, and from then on passes them every change. So it does for
+    /// the dispatchers, if there are to be any.
+    pub async fn follow(
+        &self,
+        workloads: Vec<Box<dyn Feed>>,
+        has_dispatchers: bool,
+        background: &mut Background,
+    ) -> Result<Markets> {
+        let (mut listeners, inboxes): (Vec<_>, Vec<_>) = workloads.iter().map(|_| mpsc::unbounded_channel()).unzip();
+        let (listener, news) = mpsc::unbounded_channel();
+        listeners.push(listener);
         let (follower, pairs) = results::Follower::start(self, listeners).await?;
         let (loads, batch) = (follower.loads(), follower.subscribe());
         // At once, for its batch must not expire while the workloads hear of millions of pairs.
         background.spawn(follower.run());
+        let dispatchers = has_dispatchers.then(|| Dispatchers::start(self, &pairs, news, background)).transpose()?;
         let generators = workloads.into_iter().zip(inboxes);
         let inform =
             move || generators.map(|(workload, news)| generator::Generator::new(workload, &pairs, news)).collect();
         let generators = spawn_blocking(inform).await?;
-        Ok(Markets { generators, loads, followed: batch })
+        Ok(Markets { generators, dispatchers, loads, followed: batch })
     }
 
     /// Sends the markets' streams at `pace`, and returns once all of it is saved.
@@ -181,6 +199,7 @@ fn progress_style(template: &str) -> Result<ProgressStyle> {
 /// Workloads that know the published pairs, and are ready to stream.
 pub struct Markets {
     pub generators: Vec<generator::Generator>,
+    pub dispatchers: Option<Dispatchers>,
     /// Loads for readers to ask about.
     pub loads: Loads,
     /// The newest batch whose pairs are in the record.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use roundhouse_client::{Body, Graph, Producer, Update};
+use roundhouse_client::{Body, Producer, Update};
 use tokio::sync::watch;
 
 use super::{Background, Session};
@@ -79,7 +79,7 @@ async fn send(
             }
         }
         saved.subscribe().wait_for(|saved| saved.through >= after).await?;
-        let receipt = producer.send(Graph::Compat, &updates).await.context("a write failed")?;
+        let receipt = producer.send(session.graph, &updates).await.context("a write failed")?;
         saved.send_modify(|saved| saved.add(number));
         progress.inc(updates.len() as u64);
         let (updates, abridged) = abridged.map_or((updates, None), |(kept, abridged)| (kept, Some(abridged)));

@@ -1,5 +1,6 @@
 //! The figures of a run that passed its checks. The field names are those of `--json`, and must stay as they are.
 
+mod claims;
 mod quality;
 mod spread;
 mod stream;

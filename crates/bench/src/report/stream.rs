@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use roundhouse_model::NodeId;
 use serde::Serialize;
 
+use super::claims::Claims;
 use super::quality::Shares;
 use super::{Quality, Spread, millis, ratio, seconds};
 use crate::args::{Fault, Victim};
@@ -32,6 +33,7 @@ pub struct Stream {
     /// From due until saved.
     pub saved_ms: Spread,
     pub readers: Option<Readers>,
+    pub claims: Option<Claims>,
     pub faults: Vec<Around>,
     /// Pairs undone with their edge untouched, as a percentage of the matching: the mean and the most of a result.
     pub churn_percent: f64,
@@ -175,6 +177,7 @@ impl Stream {
             rounds: Spread::of(timed.seen.iter().map(|seen| seen.matching.rounds.into())),
             saved_ms: Spread::weighted(saved_ms)?,
             readers: Readers::new(record, verified),
+            claims: Claims::new(record, start, &timed.seen),
             faults: timed.around_faults(end),
             churn_percent: churn.iter().sum::<f64>() / churn.len().max(1) as f64,
             churn_max_percent: churn.iter().copied().fold(0.0, f64::max),

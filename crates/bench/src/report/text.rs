@@ -131,6 +131,7 @@ impl Stream {
             line(f, "faults", format_args!("{}, with freshness {worst:.0} ms at worst", self.faults.len()))?;
         }
         line(f, "gap", format_args!("{:.0} ms at most between {} results", self.gap_max_ms, self.results))?;
+        self.claims.iter().try_for_each(|claims| claims.fmt(f))?;
         self.pair_wait.fmt(f)?;
         line(f, "freshness", self.freshness_ms)
     }

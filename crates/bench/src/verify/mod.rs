@@ -2,9 +2,10 @@
 //!
 //! Every result that was seen must have the digest and edge count of the graph that the receipts imply (P1, P2), and a
 //! bound that is in range (P4). Every result whose pairs were fetched must be a matching of that graph within its
-//! capacities, with the size, weight and digest that it claimed, and must agree with what readers were told. Some are
-//! compared with the exact optimum, and with greedy.
+//! capacities that keeps its claims (P9), with the size, weight and digest of its summary, and must agree with what
+//! readers were told. Some are compared with the exact optimum, and with greedy.
 
+mod claims;
 mod held;
 mod pairs;
 mod planted;
@@ -14,7 +15,7 @@ mod tests;
 mod waits;
 
 use anyhow::{Result, bail, ensure};
-use roundhouse_client::{Batch, Matching};
+use roundhouse_client::{Batch, Matching, Pair};
 use roundhouse_workload::reference::{Indexed, Problem};
 
 use crate::record::{Record, Sent, weight};
@@ -72,7 +73,7 @@ pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verifi
         }
     };
     let (followed, waits, shares) = std::thread::scope(|scope| {
-        let followed = scope.spawn(|| check_pairs(record, &requests));
+        let followed = scope.spawn(|| check_pairs(record, &requests, samples));
         let waits = scope.spawn(|| pair_waits(record, &requests, is_in(0, needed)));
         let shares = in_parallel(count, threads(), |index| replay(record, &requests, samples, is_in(index, count)));
         (followed.join().expect("checking does not panic"), waits.join().expect("nor does this"), shares)
@@ -92,18 +93,24 @@ pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verifi
     let unforced = |step: usize| one_in * shares.iter().map(|share| share.unforced[step]).sum::<u64>();
     verified.unforced = (0..record.steps.len()).map(unforced).collect();
     if let Some((run, totals)) = record.planted.as_ref().zip(planted_totals) {
-        planted::check_ends(record, run, &followed.last_pairs, threads())?;
+        planted::check_ends(record, run, &followed.pairs, threads())?;
         verified.planted = planted::check_optima(record, &totals)?;
         return Ok(verified);
     }
     for (index, step) in record.steps.iter().enumerate() {
         check_weight(record, step.batch, shares.iter().map(|share| share.weights[index]).sum())?;
     }
-    solve_samples(record, samples, &shares, &mut verified)?;
+    solve_samples(record, samples, &shares, &followed.claimed, &mut verified)?;
     Ok(verified)
 }
 
-fn solve_samples(record: &Record, samples: &[Batch], shares: &[Share], verified: &mut Verified) -> Result<()> {
+fn solve_samples(
+    record: &Record,
+    samples: &[Batch],
+    shares: &[Share],
+    claimed: &[Vec<Pair>],
+    verified: &mut Verified,
+) -> Result<()> {
     let is_plain = record.is_plain();
     let solve = |sample: usize| {
         let snapshots = shares.iter().map(|share| &share.snapshots[sample]);
@@ -112,6 +119,7 @@ fn solve_samples(record: &Record, samples: &[Batch], shares: &[Share], verified:
             return (Indexed::new(edges.map(|(left, right, _)| (left, right))).maximum() as u64, None);
         }
         let problem = Problem::new(edges, snapshots.flat_map(|snapshot| &snapshot.capacities).copied());
+        let problem = problem.keeping(claimed[sample].iter().copied());
         (problem.optimum().weight, Some(problem.greedy().weight))
     };
     let edges = record.seen.iter().map(|seen| seen.matching.edges).fold(1, u64::max);

@@ -26,8 +26,9 @@ pub fn check_optima(record: &Record, totals: &[Totals]) -> Result<Vec<(Batch, u6
     let check = |(result, totals): (Matching, &Totals)| {
         let (Matching { batch, upper_bound, .. }, weight) = (result, crate::record::weight(&result));
         let (least, optimum) = (totals.optimum.saturating_sub(totals.cut_weight), totals.optimum);
+        // Claims can only lower the optimum.
         ensure!(
-            weight <= optimum && upper_bound >= least,
+            weight <= optimum && (upper_bound >= least || result.claimed > 0),
             "batch {batch} has weight {weight} and upper_bound {upper_bound}, but its optimum is {least} to {optimum}"
         );
         Ok((batch, optimum))

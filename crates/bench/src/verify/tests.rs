@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use roundhouse_client::{Batch, Change::*, Lookup, Matching, Op, Pair, Receipt, Update};
+use roundhouse_client::{Batch, Change::*, Claim, ClaimOutcome, Lookup, Matching, Op, Pair, Receipt, Update};
 use roundhouse_workload::reference::digest;
 
 use super::verify;
-use crate::record::{Fetched, Read, Record, Seen, Sent, Step};
+use crate::record::{Booking, Fetched, Read, Record, Seen, Sent, Step};
 
 const FIRST_PAIRS: [Pair; 2] = [(1, 10), (3, 30)];
 const SECOND_PAIRS: [Pair; 2] = [(1, 20), (2, 10)];
@@ -130,4 +130,31 @@ fn a_pair_wait_lasts_until_a_result_has_one_end_of_the_free_edge_matched() {
     let waits = super::pair_waits(&record, &Vec::from_iter(&record.sent), |_| true);
     let seconds = |waits: &[Duration]| Vec::from_iter(waits.iter().map(Duration::as_secs));
     assert_eq!((seconds(&waits.new), seconds(&waits.freed), waits.unserved), (vec![1, 3], vec![4], 1));
+}
+
+/// The true record, in which batch 1 has granted a claim on `pair`, and the results count `claimed`.
+fn with_claim((left, right): Pair, claimed: [u64; 2]) -> Record {
+    let (mut record, outcome) = (true_record(), ClaimOutcome { batch: Batch(1), granted: true, reason: None });
+    let (due, claim) = (Instant::now(), Claim { left, right, owner: 7 });
+    record.bookings.push(Booking { due, latency: Duration::ZERO, claim, is_just_published: true, outcome });
+    [record.seen[1].matching.claimed, record.seen[2].matching.claimed] = claimed;
+    record
+}
+
+#[test]
+fn a_claimed_pair_must_stay_until_its_edge_goes_or_its_owner_releases_it() {
+    let released = |owner| {
+        let mut record = with_claim((1, 10), [1, 0]);
+        record.sent[1].updates.push(Update::release(1, 10, owner));
+        record
+    };
+    let complaint = |record: Record| format!("{:#}", verify(&record, &[], 0.1).err().unwrap());
+    assert!(verify(&with_claim((3, 30), [1, 0]), &[], 0.1).is_ok());
+    assert_eq!(verify(&released(7), &[Batch(1)], 0.1).unwrap().maxima, [(Batch(1), 2)]);
+    assert!(complaint(released(8)).contains("batch 3 has 0 claims"));
+    assert!(complaint(with_claim((1, 10), [1, 1])).contains("lacks the claim of left 1"));
+    assert!(complaint(with_claim((1, 20), [1, 1])).contains("batch 1 is no matching: it lacks the claim"));
+    let mut twice = with_claim((1, 10), [2, 2]);
+    twice.bookings.extend(with_claim((1, 20), [0, 0]).bookings);
+    assert!(complaint(twice).contains("that load was claimed"));
 }

@@ -1,0 +1,162 @@
+//! Dispatchers who book the newest pairs by claims, at a fixed rate, and release them later.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use roundhouse_client::{Body, Change, Claim, Client, Pair, Producer};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, sleep_until};
+
+use super::{Background, Pace, Session};
+use crate::args::ClaimArgs;
+use crate::record::{Booking, Sent};
+
+/// A pair counts as just published for this long after its change was fetched.
+const JUST_PUBLISHED: Duration = Duration::from_secs(1);
+/// Unless a share of the pairs is to stay claimed, as many do as are made in this time, up to a quarter of all.
+const HOLD: Duration = Duration::from_secs(2);
+const RELEASE_EVERY: Duration = Duration::from_millis(100);
+/// How many claims are in flight while that share is claimed, before the stream.
+const FIRST_CLAIMS_AT_ONCE: usize = 2_000;
+
+/// What the dispatchers know together, so that they do not race each other.
+#[derive(Default)]
+struct Desk {
+    published: FxHashMap<u64, u64>,
+    /// Pairs that may be free to claim, the newest last, with the time at which each was fetched as a change.
+    offers: Vec<(Pair, Option<Instant>)>,
+    /// The loads that are being claimed, or are held.
+    busy: FxHashSet<u64>,
+    /// Claims that were granted and not released, oldest first. Some have ended with their edge.
+    held: VecDeque<Claim>,
+    claim_count: u64,
+    idle: Vec<Producer>,
+}
+
+impl Desk {
+    fn hear(&mut self, changes: &[Change], at: Option<Instant>) {
+        for &change in changes {
+            match change {
+                Change::Removed((left, _)) => _ = self.published.remove(&left),
+                Change::Added((left, right)) => {
+                    self.published.insert(left, right);
+                    self.offers.push(((left, right), at));
+                }
+            }
+        }
+    }
+
+    /// A claim on the newest pair that nobody has, with an owner of its own, and whether that is just published.
+    fn next_claim(&mut self) -> Option<(Claim, bool)> {
+        loop {
+            let ((left, right), at) = self.offers.pop()?;
+            if self.published.get(&left) == Some(&right) && self.busy.insert(left) {
+                self.claim_count += 1;
+                let is_just_published = at.is_some_and(|at| at.elapsed() < JUST_PUBLISHED);
+                return Some((Claim { left, right, owner: self.claim_count }, is_just_published));
+            }
+        }
+    }
+}
+
+/// The dispatchers of a run.
+#[derive(Clone)]
+pub struct Dispatchers {
+    session: Session,
+    client: Client,
+    desk: Arc<Mutex<Desk>>,
+}
+
+impl Dispatchers {
+    /// They know the published `pairs`, and follow the `news` from now on.
+    pub(super) fn start(
+        session: &Session,
+        pairs: &[Change],
+        mut news: mpsc::UnboundedReceiver<Arc<Vec<Change>>>,
+        background: &mut Background,
+    ) -> Result<Self> {
+        let desk = Arc::new(Mutex::new(Desk::default()));
+        desk.lock().hear(pairs, None);
+        let listening = desk.clone();
+        background.spawn(async move {
+            while let Some(changes) = news.recv().await {
+                listening.lock().hear(&changes, Some(Instant::now()));
+            }
+            Ok(())
+        });
+        Ok(Self { session: session.clone(), client: session.client(false)?, desk })
+    }
+
+    /// Claims `share` of the pairs, as fast as the cluster takes that.
+    pub async fn claim_share(&self, share: f64) -> Result<()> {
+        let (mut tasks, count) = (Background::default(), (self.desk.lock().published.len() as f64 * share) as usize);
+        for first in 0..FIRST_CLAIMS_AT_ONCE.min(count) {
+            let dispatchers = self.clone();
+            tasks.spawn(async move {
+                for _ in (first..count).step_by(FIRST_CLAIMS_AT_ONCE) {
+                    dispatchers.clone().claim(Instant::now()).await?;
+                }
+                Ok(())
+            });
+        }
+        tasks.finish().await
+    }
+
+    /// Claims and releases for as long as the stream lasts. Each claim is due at a fixed time.
+    pub async fn book(&self, args: &ClaimArgs, pace: Pace) -> Result<()> {
+        let (mut tasks, claims_per_s) = (Background::default(), args.claims.unwrap_or_default() as f64);
+        tasks.spawn(self.clone().release(claims_per_s, args.claimed_share, pace.start + pace.duration));
+        for number in 0..(claims_per_s * pace.duration.as_secs_f64()) as u32 {
+            let due = pace.start + Duration::from_secs_f64(f64::from(number) / claims_per_s);
+            sleep_until(due.into()).await;
+            tasks.reap()?;
+            tasks.spawn(self.clone().claim(due));
+        }
+        tasks.finish().await
+    }
+
+    async fn claim(self, due: Instant) -> Result<()> {
+        let Some((claim, is_just_published)) = self.desk.lock().next_claim() else { return Ok(()) };
+        let mut producer = self.desk.lock().idle.pop().unwrap_or_else(|| self.client.producer());
+        let outcome = producer.claim(self.session.graph, claim).await.context("a claim failed")?;
+        let booking = Booking { due, latency: due.elapsed(), claim, is_just_published, outcome };
+        self.session.record.lock().bookings.push(booking);
+        let mut desk = self.desk.lock();
+        desk.idle.push(producer);
+        match outcome.granted {
+            true => desk.held.push_back(claim),
+            false => _ = desk.busy.remove(&claim.left),
+        }
+        Ok(())
+    }
+
+    /// Releases the oldest claims while more are held than is wanted.
+    async fn release(self, claims_per_s: f64, share: f64, end: Instant) -> Result<()> {
+        let mut producer = self.client.producer();
+        let count_max = ((2.0 * claims_per_s * RELEASE_EVERY.as_secs_f64()).ceil() as usize).min(Body::UPDATES_MAX / 2);
+        while Instant::now() < end {
+            sleep(RELEASE_EVERY).await;
+            let result = self.session.newest.borrow().matching;
+            let size = result.size as f64;
+            let wanted = (size * share).max((claims_per_s * HOLD.as_secs_f64()).min(size / 4.0));
+            let count = count_max.min((result.claimed as f64 - wanted) as usize);
+            let claims: Vec<Claim> = (0..count).map_while(|_| self.desk.lock().held.pop_front()).collect();
+            if claims.is_empty() {
+                continue;
+            }
+            let (due, updates) = (Instant::now(), Vec::from_iter(claims.iter().map(|claim| claim.release())));
+            let receipt = producer.send(self.session.graph, &updates).await.context("a release failed")?;
+            self.session.record.lock().sent.push(Sent { due, saved: Instant::now(), receipt, updates, abridged: None });
+            let mut desk = self.desk.lock();
+            for Claim { left, right, .. } in claims {
+                desk.busy.remove(&left);
+                desk.offers.push(((left, right), None));
+            }
+        }
+        Ok(())
+    }
+}
