@@ -50,6 +50,9 @@ pub struct Cluster {
     /// The same for betweenness.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub betweenness_grid: Option<Grid>,
+    /// Whether `compat` has weights. It is for the simulation, and no file can set it.
+    #[serde(skip)]
+    pub is_compat_weighted: bool,
     /// The folder of the cluster's keys, counted from that of this file. With it, all connections are authenticated.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keys: Option<String>,
@@ -142,6 +145,7 @@ impl Default for Cluster {
             room_bytes_max: None,
             matching_grid: None,
             betweenness_grid: None,
+            is_compat_weighted: false,
             keys: None,
             insecure: false,
             json_messages: false,

@@ -170,7 +170,8 @@ impl Plan {
     /// One of the first two graphs.
     pub fn first_graph(&self, measure: MeasureId) -> GraphEntry {
         let (name, kind, is_weighted) = FIRST_GRAPHS[measure.index()];
-        let definition = Definition { measure: kind.into(), is_weighted };
+        let definition =
+            Definition { measure: kind.into(), is_weighted: is_weighted || self.cluster.is_compat_weighted };
         GraphEntry { name: name.into(), definition, layout: self.layout(measure), created: Batch(0) }
     }
 

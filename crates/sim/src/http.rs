@@ -5,15 +5,21 @@ use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use roundhouse_model::Update;
 use roundhouse_workload::Edge;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tower::ServiceExt;
 
-use crate::{Answer, Ask, Content, Record, What, When};
+use crate::{Answer, Ask, Content, Receipt, Record, What, When};
 
 const WAIT_MS: u32 = 700;
 
 pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
     let request = match ask {
+        Ask::Write(index) if record.requests[index].claim().is_some() => {
+            let crate::Request { producer, seq, updates, .. } = &record.requests[index];
+            let body = json!({"left": updates[0].src, "right": updates[0].dst, "owner": updates[0].owner});
+            let url = format!("/v1/graphs/compat/matching/claims?producer=p{producer}&seq={seq}");
+            Request::post(url).header("content-type", "application/json").body(body.to_string().into())
+        }
         Ask::Write(index) => {
             let crate::Request { producer, seq, is_routes, updates } = &record.requests[index];
             let graph = if *is_routes { "routes" } else { "compat" };
@@ -37,6 +43,7 @@ fn matching_route(what: What) -> String {
         What::Summary => "compat/matching?".into(),
         What::Pairs => "compat/matching/pairs?".into(),
         What::Changes(from) => format!("compat/matching/changes?from={from}&"),
+        What::Claims => "compat/matching/claims?".into(),
         What::Left(id) => format!("compat/matching/left/{id}?"),
         What::Right(id) => format!("compat/matching/right/{id}?"),
     }
@@ -61,7 +68,14 @@ pub(crate) async fn call(routes: Router, ask: Ask, request: Request<Body>) -> An
         return Answer::Error(head.status.as_u16(), json::<Value>(body)["error"]["message"].to_string());
     }
     match ask {
-        Ask::Write(_) => Answer::Saved(json(body)),
+        Ask::Write(_) => {
+            match head.headers.get("roundhouse-receipt").and_then(|it| it.to_str().ok()?.split_once(',')) {
+                Some((batch, position)) => {
+                    Answer::Judged(Receipt { batch: json(batch), position: json(position) }, json(body))
+                }
+                None => Answer::Saved(json(body)),
+            }
+        }
         Ask::CloseBatch => Answer::Closed(json::<Value>(body)["batch"].as_u64().expect("a batch is a number")),
         Ask::Top(_) => Answer::Top(json(body)),
         Ask::Status => Answer::Health(json(body)),
@@ -77,8 +91,17 @@ fn content(what: What, body: &str) -> Content {
         What::Summary => Content::Summary(json(body)),
         What::Pairs => Content::Pairs(pairs(body, "")),
         What::Changes(_) => Content::Changes(pairs(body, "-,"), pairs(body, "+,")),
-        What::Left(_) => Content::Mate(json::<Value>(body)["right"].as_u64()),
-        What::Right(_) => Content::Mate(json::<Value>(body)["left"].as_u64()),
+        What::Left(_) => Content::Left(json(body)),
+        What::Right(_) => {
+            let answer = json::<Value>(body);
+            assert_eq!(answer["left"], answer["lefts"][0], "left is the first of lefts");
+            Content::Right(json(&answer["lefts"].to_string()))
+        }
+        What::Claims => {
+            let mut claims = Vec::from_iter(body.lines().map(|line| json(&format!("[{line}]"))));
+            claims.sort_unstable();
+            Content::Claims(claims)
+        }
     }
 }
 

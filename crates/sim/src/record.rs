@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roundhouse_model::{NodeId, Update};
+use roundhouse_model::{NodeId, Op, Update};
 use roundhouse_workload::Edge;
 use serde::Deserialize;
 
@@ -25,8 +25,15 @@ pub struct Request {
     pub seq: u64,
     /// Whether it is for the `routes` graph, and not for `compat`.
     pub is_routes: bool,
-    /// Its body.
+    /// Its body. A claim is alone in its request.
     pub updates: Vec<Update>,
+}
+
+impl Request {
+    /// The claim that it makes, if it is one.
+    pub(crate) fn claim(&self) -> Option<Update> {
+        self.updates.first().copied().filter(|update| update.op == Op::Claim)
+    }
 }
 
 /// A point in a run.
@@ -81,8 +88,10 @@ pub enum What {
     Changes(u64),
     /// The mate of a left vertex.
     Left(u64),
-    /// The mate of a right vertex.
+    /// The partners of a right vertex.
     Right(u64),
+    /// All claims.
+    Claims,
 }
 
 /// Which batch.
@@ -105,6 +114,8 @@ pub enum Answer {
     Error(u16, String),
     /// A write was saved.
     Saved(Receipt),
+    /// A claim was saved, and has this outcome.
+    Judged(Receipt, Outcome),
     /// That batch was closed.
     Closed(u64),
     /// A result, with its label.
@@ -124,6 +135,40 @@ pub struct Receipt {
     pub position: u64,
 }
 
+/// What became of a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Outcome {
+    /// The batch that this is true of.
+    pub batch: u64,
+    /// Whether the owner holds the pair.
+    pub granted: bool,
+    /// Why not.
+    pub reason: Option<Reason>,
+}
+
+/// The contract's reasons to refuse a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the contract defines them")]
+pub enum Reason {
+    NoEdge,
+    LeftTaken,
+    RightFull,
+    Contended,
+    NotHeld,
+}
+
+/// A left vertex's pair, if it has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Mate {
+    /// The other end.
+    pub right: Option<u64>,
+    /// The edge's weight.
+    pub weight: Option<u64>,
+    /// Who has claimed it.
+    pub owner: Option<u64>,
+}
+
 /// The body of a result.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Content {
@@ -133,8 +178,12 @@ pub enum Content {
     Pairs(Vec<Edge>),
     /// The pairs that it has lost and those that it has gained, in order.
     Changes(Vec<Edge>, Vec<Edge>),
-    /// A vertex's mate.
-    Mate(Option<u64>),
+    /// A left vertex's pair.
+    Left(Mate),
+    /// A right vertex's partners.
+    Right(Vec<u64>),
+    /// Its claims as left, right and owner, in order.
+    Claims(Vec<[u64; 3]>),
 }
 
 /// A matching's figures, as the contract names them.
@@ -144,7 +193,11 @@ pub struct Summary {
     pub batch: u64,
     /// How many pairs it has.
     pub size: u64,
-    /// No matching of its graph is larger.
+    /// Their weight.
+    pub weight: u64,
+    /// How many of them are claimed.
+    pub claimed: u64,
+    /// No matching of its graph that keeps those weighs more.
     pub upper_bound: u64,
     /// The size of its graph.
     pub edges: u64,
@@ -219,13 +272,26 @@ impl Record {
     /// Every attempt that brought a receipt.
     pub(crate) fn receipts(&self) -> impl Iterator<Item = (&Exchange, usize, Receipt)> {
         self.writes().filter_map(|(exchange, request)| match exchange.answer {
-            Answer::Saved(receipt) => Some((exchange, request, receipt)),
+            Answer::Saved(receipt) | Answer::Judged(receipt, _) => Some((exchange, request, receipt)),
             _ => None,
         })
     }
 }
 
 impl Answer {
+    /// The batch of the matching that it shows, if any.
+    pub(crate) fn label(&self) -> Option<u64> {
+        match self {
+            Self::Result(batch, _) | Self::Judged(_, Outcome { batch, .. }) => Some(*batch),
+            _ => None,
+        }
+    }
+
+    /// Whether it says that a write or a claim is saved.
+    pub(crate) fn is_saved(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Judged(..))
+    }
+
     /// Whether it leaves open what became of a write.
     pub(crate) fn is_unknown(&self) -> bool {
         matches!(self, Self::Silence | Self::Error(503, _))

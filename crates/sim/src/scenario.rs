@@ -26,6 +26,7 @@ pub struct Scenario {
     seed: u64,
     load: Load,
     producer_count: usize,
+    dispatcher_count: usize,
     mischief: Mischief,
     slowness_ms: u64,
     length: Duration,
@@ -36,12 +37,7 @@ pub struct Scenario {
 impl Scenario {
     /// The scenario of `seed`. One seed in a hundred has a large cluster, and one in ten a cramped one.
     pub fn new(seed: u64) -> Self {
-        let roomy = Self::roomy(seed);
-        match seed % 100 {
-            50 => roomy.large(),
-            last if last % 10 == 9 => roomy.cramped(),
-            _ => roomy,
-        }
+        Self::roomy(seed).resized()
     }
 
     /// One with too many routes for a single exchange, so that faults also strike between the rounds of betweenness.
@@ -55,6 +51,25 @@ impl Scenario {
     pub fn with_long_jobs(seed: u64) -> Self {
         let usual = Self::new(seed);
         Self { effort: Effort { small_edges_max: 0, ..usual.effort }, ..usual }
+    }
+
+    /// One in which dispatchers race for few trucks. Carriers have capacities, and in half of the seeds edges have weights.
+    pub fn with_dispatchers(seed: u64) -> Self {
+        let (mut roomy, rng) = (Self::roomy(seed), &mut Rng::with_seed(mix(!seed)));
+        roomy.dispatcher_count = pick(rng, &[2, 5, 12]);
+        let (vertices, weight_max) = (pick(rng, &[4, 8, 20, 100]), pick(rng, &[1, 1, 1, 3, 1000, u32::MAX]));
+        roomy.load = Load { vertices, weight_max, has_fleets: true, rare_updates_max: 60, ..roomy.load };
+        roomy.cluster.is_compat_weighted = weight_max > 1;
+        roomy.resized()
+    }
+
+    /// Makes a roomy scenario large or cramped, if its seed calls for that.
+    fn resized(self) -> Self {
+        match self.seed % 100 {
+            50 => self.large(),
+            last if last % 10 == 9 => self.cramped(),
+            _ => self,
+        }
     }
 
     /// Enough nodes that the log and the gateways have their own, and four to a machine.
@@ -77,6 +92,7 @@ impl Scenario {
             usual_updates_max: 120,
             rare_updates_max: 120,
             rest_ms_max: 100,
+            ..self.load
         };
         self.mischief.has_operator = false;
         self.mischief.faults.retain(|&fault| fault != Fault::LoseForGood);
@@ -93,6 +109,8 @@ impl Scenario {
             usual_updates_max: 8,
             rare_updates_max: pick(rng, &[10, 100, 100, 100, 1000]),
             rest_ms_max: pick(rng, &[100, 400, 400, 3000]),
+            weight_max: 1,
+            has_fleets: false,
         };
         let mischief = Mischief {
             faults: Fault::VARIANTS.iter().copied().filter(|_| rng.bool()).collect(),
@@ -105,6 +123,7 @@ impl Scenario {
             seed,
             load,
             producer_count: rng.usize(1..=3),
+            dispatcher_count: 0,
             mischief,
             slowness_ms: pick(rng, &[1, 1, 3, 10]),
             length,
@@ -132,6 +151,8 @@ impl Scenario {
         if self.cluster.room_bytes_max.is_some() {
             sim.clients.add(Producer::janitor(self.producer_count + 1, self.load));
         }
+        let (first_name, eager) = (self.producer_count + 2, Load { rest_ms_max: 200, ..self.load });
+        (first_name..).take(self.dispatcher_count).for_each(|name| sim.clients.add(Producer::dispatcher(name, eager)));
         let mut nemesis = Nemesis::new(sim.clients.shared.rng.fork(), self.mischief.clone());
         while sim.machines.world.now() < self.length {
             nemesis.poll(&mut sim);

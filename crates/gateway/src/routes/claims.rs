@@ -99,6 +99,7 @@ const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::
 /// Claim a pair.
 ///
 /// It answers once the outcome is published. A granted pair is in every result until it is released or its edge is deleted.
+/// The header `Roundhouse-Receipt` has the claim's place among all writes, as `batch,position`.
 #[utoipa::path(
     post, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Sender), request_body = Claim,
     responses(
@@ -119,17 +120,17 @@ pub(super) async fn claim(
 ) -> Result<Response, Error> {
     let (graph, deadline) = (&*graph, Instant::now() + OUTCOME_TIMEOUT);
     // The steps are boxed so that a claim that waits does not keep their memory.
-    let (claim, saved_in) = Box::pin(async {
+    let (claim, receipt) = Box::pin(async {
         let sender = sender.checked()?;
         format.must_be(Format::Json, "application/json")?;
         let body = to_bytes(body, CLAIM_BYTES_MAX).await.map_err(|_| Error::larger_than(CLAIM_BYTES_MAX))?;
         let claim = parse_claim(&body)?;
-        Ok::<_, Error>((claim, save(&gateway, graph, sender, &[claim]).await?.batch))
+        Ok::<_, Error>((claim, save(&gateway, graph, sender, &[claim]).await?))
     })
     .await?;
 
     let _place = match graph.results.at_hand() {
-        Some(newest) if newest.batch >= saved_in => None,
+        Some(newest) if newest.batch >= receipt.batch => None,
         _ => {
             let crowded =
                 |_| Error::unavailable("the claim is saved, but too many are waiting: repeat it to hear how it went");
@@ -140,13 +141,14 @@ pub(super) async fn claim(
         }
     };
     let outcome = async {
-        let judging = graph.results.first_from(saved_in).await;
+        let judging = graph.results.first_from(receipt.batch).await;
         let _lookup = gateway.claims.lookups.acquire().await;
         Box::pin(outcome(&gateway, graph, claim, judging)).await
     };
     let late = |_| Error::unavailable("the claim is saved, and its outcome is not published yet: repeat it");
     let outcome = timeout_at(deadline, outcome).await.map_err(late)??;
-    Ok(labelled(Batch(outcome.batch), Json(outcome)))
+    let place_in_log = [("roundhouse-receipt", format!("{},{}", receipt.batch, receipt.position))];
+    Ok(labelled(Batch(outcome.batch), (place_in_log, Json(outcome))))
 }
 
 fn parse_claim(body: &[u8]) -> Result<Update, Error> {

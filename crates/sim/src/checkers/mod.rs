@@ -2,6 +2,7 @@
 
 mod betweenness;
 mod bounded;
+mod exclusive;
 mod forward;
 mod good;
 mod honest;
@@ -14,7 +15,7 @@ mod truth;
 use crate::Simulation;
 use truth::Truth;
 
-/// A promise of the contract, P1 to P8.
+/// A promise of the contract, P1 to P9.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
     /// An acknowledged update is never lost, and is applied exactly once, in the batch that its receipt names.
@@ -33,6 +34,8 @@ pub enum Promise {
     Bounded,
     /// Once faults end, the cluster heals and publishes every saved update.
     Live,
+    /// A granted pair is its owner's alone until the claim ends, and a claim is refused only for a true reason.
+    Exclusive,
 }
 
 /// A promise that was not kept.
@@ -71,11 +74,12 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
     bounded::check(record).map_err(of(Promise::Bounded))?;
     // While a request is unsettled, no one knows which graph a result should reflect. The cluster is then not live.
     if sim.clients.shared.unsettled_count == 0 {
-        let truth = Truth::new(record);
+        let truth = Truth::new(record, plan);
         saved::check_last_graph(&truth).map_err(of(Promise::Saved))?;
         labelled::check(record, &truth).map_err(of(Promise::Labelled))?;
         betweenness::check_labelled(record, &truth).map_err(of(Promise::Labelled))?;
-        good::check(&truth, plan).map_err(of(Promise::Good))?;
+        let standings = exclusive::check(record, &truth).map_err(of(Promise::Exclusive))?;
+        good::check(&truth, &standings, plan).map_err(of(Promise::Good))?;
         repeatable::check(&truth, plan).map_err(of(Promise::Repeatable))?;
     }
     liveness

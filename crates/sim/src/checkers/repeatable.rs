@@ -13,7 +13,7 @@ use roundhouse_workload::Edge;
 
 use super::truth::Truth;
 use super::{Verdict, require};
-use crate::{Ask, Content, Summary, What};
+use crate::{Ask, Content, Mate, Summary, What};
 
 pub(super) fn check(truth: &Truth, plan: &Plan) -> Verdict {
     let [matching, _] = plan.first_measures(&kinds(plan.cluster()));
@@ -30,11 +30,13 @@ pub(super) fn check(truth: &Truth, plan: &Plan) -> Verdict {
             let expected = match content {
                 Content::Summary(shown) => Content::Summary(Summary {
                     size: figures.size,
+                    weight: figures.weight,
+                    claimed: figures.claimed,
                     upper_bound: figures.upper_bound,
                     matching_digest: format!("{:016x}", figures.matching_digest),
                     ..shown.clone()
                 }),
-                _ => part(what, &matchings),
+                _ => part(what, &matchings, &calm),
             };
             require!(*content == expected, "without faults it is {expected:?}: {exchange:?}");
         }
@@ -42,8 +44,8 @@ pub(super) fn check(truth: &Truth, plan: &Plan) -> Verdict {
     Ok(())
 }
 
-/// One part of the last of `matchings`.
-fn part(what: What, matchings: &[BTreeSet<Edge>]) -> Content {
+/// One part of the last of `matchings`, which is what `calm` has now.
+fn part(what: What, matchings: &[BTreeSet<Edge>], calm: &Lockstep) -> Content {
     let pairs = &matchings[matchings.len() - 1];
     match what {
         What::Summary | What::Pairs => Content::Pairs(pairs.iter().copied().collect()),
@@ -51,7 +53,15 @@ fn part(what: What, matchings: &[BTreeSet<Edge>]) -> Content {
             let before = &matchings[from as usize];
             Content::Changes(before.difference(pairs).copied().collect(), pairs.difference(before).copied().collect())
         }
-        What::Left(id) => Content::Mate(pairs.iter().find(|pair| pair.0 == id).map(|pair| pair.1)),
-        What::Right(id) => Content::Mate(pairs.iter().find(|pair| pair.1 == id).map(|pair| pair.0)),
+        What::Left(id) => {
+            let [pair, claim] =
+                [Table::PairsByLeft, Table::Claims].map(|table| calm.entries(table as u8).find(|it| it.0 == id));
+            Content::Left(Mate { right: pair.map(|it| it.1), weight: pair.map(|it| it.2), owner: claim.map(|it| it.2) })
+        }
+        What::Right(id) => Content::Right(pairs.iter().filter(|pair| pair.1 == id).map(|pair| pair.0).collect()),
+        What::Claims => {
+            let claims = BTreeSet::from_iter(calm.entries(Table::Claims as u8).map(<[u64; 3]>::from));
+            Content::Claims(claims.into_iter().collect())
+        }
     }
 }

@@ -32,7 +32,7 @@ pub(super) fn check_receipts(record: &Record) -> Verdict {
             require!(status != 409, "a request in its turn met a conflict: {exchange:?}");
             require!(status == 503 || !*was_acknowledged, "the repeat of a saved request was refused: {exchange:?}");
         }
-        *was_acknowledged |= matches!(exchange.answer, Answer::Saved(_));
+        *was_acknowledged |= exchange.answer.is_saved();
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! The clients. Each has one request in flight, and chooses the next from what came back.
 
+mod dispatchers;
 mod readers;
 mod shared;
 mod writers;

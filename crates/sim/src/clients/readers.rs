@@ -13,6 +13,7 @@ impl Client for Reader {
     fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
         let Shared { rng, shown_batch, .. } = shared;
         let what = match rng.u8(..8) {
+            0 if self.load.has_fleets => What::Claims,
             0..3 => What::Summary,
             3 => What::Pairs,
             4 => What::Changes(self.seen_batch.saturating_sub(rng.u64(..40))),

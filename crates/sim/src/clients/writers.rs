@@ -3,7 +3,9 @@
 use fastrand::Rng;
 use roundhouse_model::{Op, Update, mix};
 
+use super::dispatchers::Dispatcher;
 use super::{Client, Shared};
+use crate::scenario::pick;
 use crate::{Answer, Ask, Request};
 
 /// What producers send. They all change the same few vertices, so that the order of their requests shows in the graph.
@@ -21,6 +23,10 @@ pub(crate) struct Load {
     pub(crate) rare_updates_max: usize,
     /// The longest pause between two requests of one producer.
     pub(crate) rest_ms_max: u64,
+    /// The heaviest edge of the matching's graph.
+    pub(crate) weight_max: u32,
+    /// Whether capacities are set too, and dispatchers claim pairs.
+    pub(crate) has_fleets: bool,
 }
 
 impl Load {
@@ -40,6 +46,12 @@ impl Load {
             (15..25, _) => Update::delete(self.vertex(rng), self.vertex(rng)),
             (25..27, _) => Update::on_vertex(Op::DeleteLeft, self.vertex(rng)),
             (27..29, _) => Update::on_vertex(Op::DeleteRight, self.vertex(rng)),
+            (29..37, _) if self.has_fleets => {
+                Update::capacity(self.vertex(rng), pick(rng, &[0, 1, 1, 2, 2, 3, 1_000_000]))
+            }
+            _ if self.weight_max > 1 => {
+                Update::weighted(self.vertex(rng), self.vertex(rng), rng.u32(1..=self.weight_max))
+            }
             _ => Update::insert(self.vertex(rng), self.vertex(rng)),
         };
         (0..count).map(update).collect()
@@ -66,6 +78,7 @@ pub(crate) struct Producer {
     name: usize,
     load: Load,
     is_janitor: bool,
+    dispatcher: Option<Dispatcher>,
     saved_count: u64,
     last_saved: Option<usize>,
     unsettled: Option<Unsettled>,
@@ -81,7 +94,15 @@ struct Unsettled {
 
 impl Producer {
     pub(crate) fn new(name: usize, load: Load) -> Self {
-        Self { name, load, is_janitor: false, saved_count: 0, last_saved: None, unsettled: None }
+        Self { name, load, is_janitor: false, dispatcher: None, saved_count: 0, last_saved: None, unsettled: None }
+    }
+
+    /// One that only claims pairs, and ends its claims. Its name is its number as an owner.
+    pub(crate) fn dispatcher(name: usize, load: Load) -> Self {
+        Self {
+            dispatcher: Some(Dispatcher::default()),
+            ..Self::new(name, Load { depots: None, joined_depots: 0, ..load })
+        }
     }
 
     /// One that only empties the graph when it is full: now and then under load, and at once afterwards.
@@ -111,7 +132,10 @@ impl Client for Producer {
                     shared.refusal_count = 0;
                     (0..self.load.vertices).map(|left| Update::on_vertex(Op::DeleteLeft, mix(left))).collect()
                 }
-                None => self.load.updates(shared),
+                None => match &mut self.dispatcher {
+                    Some(dispatcher) => vec![dispatcher.next_update(self.name as u64, self.load, shared)],
+                    None => self.load.updates(shared),
+                },
             };
             let (producer, seq, is_routes) = (self.name, self.saved_count + 1, depots.is_some());
             self.unsettled = Some(Unsettled { request: shared.record.requests.len(), is_in_doubt: false });
@@ -123,7 +147,8 @@ impl Client for Producer {
 
     fn hear(&mut self, answer: &Answer, shared: &mut Shared) -> u64 {
         let Some(Unsettled { request, is_in_doubt }) = self.unsettled.take() else { return 0 };
-        if let Answer::Saved(_) = answer {
+        if answer.is_saved() {
+            self.dispatcher.iter_mut().for_each(|dispatcher| dispatcher.hear(&shared.record.requests[request], answer));
             (self.saved_count, self.last_saved) = (self.saved_count + 1, Some(request));
         } else if is_in_doubt || answer.is_unknown() {
             self.unsettled = Some(Unsettled { request, is_in_doubt: true });

@@ -1,0 +1,166 @@
+//! P9: a granted pair is its owner's alone until the claim ends, and a claim is refused only for a reason that is true.
+//!
+//! The contract leaves the cells some choice in whom they refuse. So this takes the grants from the answers, works out
+//! the claims of every batch from those, and holds everything else against them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roundhouse_model::{Op, Update};
+use roundhouse_workload::Edge;
+use roundhouse_workload::reference::Graph;
+
+use super::truth::{BatchTruth, Truth};
+use super::{Verdict, require};
+use crate::{Answer, Ask, Content, Exchange, Outcome, Reason, Record, What};
+
+/// A repeat may get a later answer only once the first has expired.
+const READABLE_FOR: Duration = Duration::from_secs(60);
+
+/// The claims of one result: each claimed left vertex, with its right vertex and its owner.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Claims(BTreeMap<u64, (u64, u64)>);
+
+impl Claims {
+    pub(super) fn pairs(&self) -> impl Iterator<Item = Edge> {
+        self.0.iter().map(|(&left, &(right, _))| (left, right))
+    }
+
+    pub(super) fn count_on(&self, right: u64) -> u32 {
+        self.pairs().filter(|pair| pair.1 == right).count() as u32
+    }
+
+    fn holds(&self, claim: &Update) -> bool {
+        self.0.get(&claim.src) == Some(&(claim.dst, claim.owner))
+    }
+
+    /// Whether `reason` is true of `claim`, for those reasons that a result can show.
+    fn bears_out(&self, reason: Reason, claim: &Update, graph: &Graph) -> bool {
+        match reason {
+            Reason::NoEdge => !graph.contains(claim.src, claim.dst),
+            Reason::LeftTaken => self.0.contains_key(&claim.src) && !self.holds(claim),
+            Reason::RightFull => self.count_on(claim.dst) >= graph.capacity(claim.dst),
+            Reason::Contended | Reason::NotHeld => false,
+        }
+    }
+
+    /// Whether the `earlier` claims of a batch excuse the refusal of `claim`, if the judging began with these.
+    fn is_contended(&self, claim: &Update, earlier: &[Update], graph: &Graph) -> bool {
+        let reasons = [Reason::NoEdge, Reason::LeftTaken, Reason::RightFull];
+        let is_doomed = |other: &Update| reasons.into_iter().any(|reason| self.bears_out(reason, other, graph));
+        let rivals = || earlier.iter().filter(|other| !self.holds(other) && !is_doomed(other));
+        let wanted_count = self.count_on(claim.dst) + rivals().filter(|other| other.dst == claim.dst).count() as u32;
+        rivals().any(|other| other.src == claim.src)
+            || (rivals().any(|other| other.dst == claim.dst) && wanted_count >= graph.capacity(claim.dst))
+    }
+
+    /// Applies `update` to the graph, and ends the claims that it ends.
+    fn apply(&mut self, update: Update, graph: &mut Graph) {
+        if update.op == Op::Release && self.holds(&update) {
+            self.0.remove(&update.src);
+        }
+        graph.apply_watching(update, |(left, right)| self.0.retain(|&held, pair| (held, pair.0) != (left, right)));
+    }
+}
+
+/// What is known of one batch.
+pub(super) struct Standing {
+    pub(super) claims: Claims,
+    /// Whether it has changed an edge, a capacity or a claim, even for a moment.
+    pub(super) has_changed: bool,
+}
+
+/// Returns each batch's standing, up to the first batch of which no client ever heard some claim's outcome.
+pub(super) fn check(record: &Record, truth: &Truth) -> Result<Vec<Standing>, String> {
+    let mut answers = BTreeMap::<usize, Vec<(&Exchange, Outcome)>>::new();
+    for (exchange, request) in record.writes() {
+        if let Answer::Judged(_, outcome) = exchange.answer {
+            answers.entry(request).or_default().push((exchange, outcome));
+        }
+    }
+    let (mut graph, mut claims, mut standings) = (truth.empty_graph(), Claims::default(), Vec::new());
+    for batch in &truth.batches {
+        let mut has_changed = false;
+        for &update in &batch.updates {
+            let before = (graph.digest(), claims.0.len());
+            claims.apply(update, &mut graph);
+            has_changed |= before != (graph.digest(), claims.0.len());
+        }
+        let first_answer = |request: &usize| {
+            let first = answers[request].iter().find(|(_, outcome)| outcome.batch == batch.number);
+            Some((record.requests[*request].claim()?, *first?))
+        };
+        let Some(judged) = batch.claim_requests.iter().map(first_answer).collect::<Option<Vec<_>>>() else { break };
+        let after = judge(&claims, &judged, &graph)?;
+        has_changed |= after != claims;
+        claims = after;
+        check_shown(batch, &claims)?;
+        standings.push(Standing { claims: claims.clone(), has_changed });
+    }
+    answers.iter().try_for_each(|(&request, answers)| check_repeats(record, request, answers, &standings))?;
+    Ok(standings)
+}
+
+/// The claims after a batch whose claims, in the order of the log, were given these answers.
+fn judge(before: &Claims, judged: &[(Update, (&Exchange, Outcome))], graph: &Graph) -> Result<Claims, String> {
+    let mut after = before.clone();
+    for (claim, (exchange, _)) in judged.iter().filter(|(_, (_, outcome))| outcome.granted) {
+        if after.holds(claim) {
+            continue;
+        }
+        for reason in [Reason::NoEdge, Reason::LeftTaken, Reason::RightFull] {
+            require!(!after.bears_out(reason, claim, graph), "{claim} is granted despite {reason:?}: {exchange:?}");
+        }
+        after.0.insert(claim.src, (claim.dst, claim.owner));
+    }
+    let order = Vec::from_iter(judged.iter().map(|&(claim, _)| claim));
+    for (place, (claim, (exchange, outcome))) in judged.iter().enumerate() {
+        let is_true = match outcome.reason {
+            None => outcome.granted,
+            Some(_) if outcome.granted || after.holds(claim) => false,
+            Some(Reason::Contended) => before.is_contended(claim, &order[..place], graph),
+            Some(reason) => after.bears_out(reason, claim, graph),
+        };
+        require!(is_true, "that is not true of {claim}, among {order:?} on top of {before:?}: {exchange:?}");
+    }
+    Ok(after)
+}
+
+fn check_shown(batch: &BatchTruth, claims: &Claims) -> Verdict {
+    for &(exchange, content) in &batch.shown {
+        let is_true = match (exchange.ask, content) {
+            (_, Content::Summary(summary)) => summary.claimed == claims.0.len() as u64,
+            (_, Content::Pairs(pairs)) => claims.pairs().all(|pair| pairs.contains(&pair)),
+            (_, Content::Claims(shown)) => {
+                shown.iter().map(|&[left, right, owner]| (left, (right, owner))).eq(claims.0.clone())
+            }
+            (Ask::Read(What::Left(left), _), Content::Left(shown)) => match claims.0.get(&left) {
+                Some(&(right, owner)) => (shown.right, shown.owner) == (Some(right), Some(owner)),
+                None => shown.owner.is_none(),
+            },
+            _ => true,
+        };
+        require!(is_true, "the answers to claims add up to {claims:?}: {exchange:?}");
+    }
+    Ok(())
+}
+
+/// A repeat gets the first answer, or after that has expired the truth about a later batch.
+fn check_repeats(record: &Record, request: usize, answers: &[(&Exchange, Outcome)], standings: &[Standing]) -> Verdict {
+    let claim = record.requests[request].claim().expect("it was judged");
+    let began = record.writes().find(|&(_, other)| other == request).expect("it was sent").0.sent.time;
+    let mut first = None;
+    for &(exchange, outcome) in answers {
+        if matches!(exchange.answer, Answer::Judged(receipt, _) if receipt.batch == outcome.batch) {
+            require!(*first.get_or_insert(outcome) == outcome, "the first answer was {first:?}: {exchange:?}");
+            continue;
+        }
+        let has_expired = record.had_fast_clock || exchange.ended.time >= began + READABLE_FOR;
+        require!(has_expired, "the batch that judged {claim} is still readable: {exchange:?}");
+        if let Some(Standing { claims, .. }) = standings.get(outcome.batch as usize) {
+            let expected = (claims.holds(&claim), (!claims.holds(&claim)).then_some(Reason::NotHeld));
+            require!((outcome.granted, outcome.reason) == expected, "the claims are {claims:?}: {exchange:?}");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,44 @@
+//! What a dispatcher asks for. A [`Producer`](super::Producer) numbers and repeats its requests.
+
+use roundhouse_model::{Op, Update};
+
+use super::{Load, Shared};
+use crate::{Answer, Request};
+
+/// Claims pairs, mostly the same few as all the others do, and releases or delivers them later.
+#[derive(Default)]
+pub(super) struct Dispatcher {
+    /// The claims that it was granted and has not ended itself. Others may have deleted their edges.
+    held: Vec<Update>,
+}
+
+impl Dispatcher {
+    pub(super) fn next_update(&mut self, owner: u64, load: Load, shared: &mut Shared) -> Update {
+        let Shared { rng, pairs, .. } = shared;
+        if rng.usize(..self.held.len() + 6) >= 6 {
+            let Update { src: left, dst: right, .. } = self.held.swap_remove(rng.usize(..self.held.len()));
+            return match rng.u8(..4) {
+                0 => Update::on_vertex(Op::DeleteLeft, left),
+                _ => Update::release(left, right, owner),
+            };
+        }
+        let mut published = || rng.choice(pairs.iter().take(8)).copied();
+        let (one, other) = (published(), published());
+        match (rng.u8(..10), one.zip(other)) {
+            (0..5, Some(((left, right), _))) => Update::claim(left, right, owner),
+            (5, Some(((left, _), (_, right)))) => Update::claim(left, right, owner),
+            // Most likely another's, so that nothing must come of it.
+            (6, Some(((left, right), _))) => Update::release(left, right, owner),
+            _ => Update::claim(load.vertex(rng), load.vertex(rng), owner),
+        }
+    }
+
+    pub(super) fn hear(&mut self, request: &Request, answer: &Answer) {
+        if let (Answer::Judged(_, outcome), Some(claim)) = (answer, request.claim())
+            && outcome.granted
+            && !self.held.contains(&claim)
+        {
+            self.held.push(claim);
+        }
+    }
+}
