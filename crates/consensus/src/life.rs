@@ -17,7 +17,7 @@ use crate::copy::LocalCopy;
 use crate::node::{Life, Node};
 use crate::recovery::{Recovery, forced};
 use crate::replace::Replacer;
-use crate::types::Raft;
+use crate::types::{EntryId, ORIGIN, Raft};
 use crate::{Status, election, observe};
 
 /// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
@@ -40,10 +40,16 @@ impl From<io::Error> for Ending {
 /// Runs one life after another.
 pub(crate) async fn run(node: Arc<Node>) {
     let mut rest = Duration::ZERO;
+    // Emptied files look like a new log's. Were they a majority, it would start afresh and call itself healthy.
+    let mut saved = ORIGIN;
     loop {
         let began_at = Instant::now();
-        let Err(ending) = live(&node, rest).await;
+        let Err(ending) = live(&node, rest, saved).await;
         let life = std::mem::take(&mut *node.life.lock());
+        if let Some(copy) = &life.copy {
+            let applied = EntryId::new(*node.applied_term.lock(), *node.applied.borrow());
+            saved = saved.max(applied.min(*copy.synced().borrow()));
+        }
         let mut disk_error = None;
         if let Ending::Failed(error) = ending {
             tracing::error!(%error, "the log's disk has failed; this node takes no part until it works again");
@@ -63,8 +69,9 @@ pub(crate) async fn run(node: Arc<Node>) {
     }
 }
 
-async fn live(node: &Arc<Node>, rest: Duration) -> Result<Infallible, Ending> {
+async fn live(node: &Arc<Node>, rest: Duration, saved: EntryId) -> Result<Infallible, Ending> {
     let copy = forced::open(node).await?;
+    copy.recall(saved);
     // The state goes back first: what it has applied says nothing about this copy's entries.
     node.load(&copy.read_cut().await?).map_err(|error| copy.spoil(error))?;
     // Others may need this node's report in order to start, so it gives one even while it rests.
@@ -95,6 +102,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
         error = stopped(&raft) => Err(error.into()),
         ending = recover_and_campaign => ending,
         ending = follow_cut(node, copy, &raft) => ending,
+        error = copy.scrub(node.applied.subscribe()) => Err(error.into()),
         never = replacer.leave_when_replaced() => never,
         never = observe::keep_status(node, copy, &raft) => never,
     }

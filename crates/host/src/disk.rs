@@ -28,6 +28,18 @@ pub trait Disk: Send + Sync {
 
     /// Makes the creations, renames and removals so far survive a loss of power.
     fn sync_names(&self) -> io::Result<()>;
+
+    /// Puts back the files that something else has removed or replaced while this node ran, if the disk can.
+    ///
+    /// After an error, what was saved here may be gone at the next start.
+    fn restore_lost(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// How many files that has put back.
+    fn restored_count(&self) -> u64 {
+        0
+    }
 }
 
 /// An open file. It has one writer at most, and any number of readers.

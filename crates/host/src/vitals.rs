@@ -28,6 +28,8 @@ pub struct Vitals {
     pub sent_bytes: u64,
     /// The size of those that it received.
     pub received_bytes: u64,
+    /// How many of its files were removed from under it, and put back.
+    pub restored_files: u64,
 }
 
 /// Counts the messages that cross the network.
@@ -60,10 +62,17 @@ impl Meter {
         }
     }
 
-    pub(crate) fn read(&self, resident_bytes: u64) -> Vitals {
+    pub(crate) fn read(&self, resident_bytes: u64, restored_files: u64) -> Vitals {
         let (mut counts, now) = (self.0.lock(), Instant::now());
         counts.last_exchanged_at.retain(|_, &mut at| now - at < PEER_MEMORY);
         let Counts { ref last_exchanged_at, messages, sent_bytes, received_bytes } = *counts;
-        Vitals { resident_bytes, peers: last_exchanged_at.len() as u64, messages, sent_bytes, received_bytes }
+        Vitals {
+            resident_bytes,
+            peers: last_exchanged_at.len() as u64,
+            messages,
+            sent_bytes,
+            received_bytes,
+            restored_files,
+        }
     }
 }

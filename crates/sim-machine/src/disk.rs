@@ -113,6 +113,13 @@ impl SimDisk {
         Some(name.clone())
     }
 
+    /// Cuts the files whose names are `eligible` down to nothing, under whoever has them open.
+    pub fn truncate(&self, eligible: impl Fn(&str) -> bool) {
+        let state = self.0.lock();
+        let files = state.folder.names.iter().filter(|(name, _)| eligible(name));
+        files.for_each(|(_, inode)| *inode.lock() = Default::default());
+    }
+
     /// The size of all named files together.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().folder.names.values().map(|inode| inode.lock().bytes.len() as u64).sum()

@@ -78,6 +78,13 @@ pub fn verify(file: &Arc<dyn File>, which: Holding) -> io::Result<()> {
     if is_sound { Ok(()) } else { Err(damaged(&name(which))) }
 }
 
+/// The checksum that `file` ends in. It changes if the file is shortened or written over, and costs one small read.
+pub fn checksum(file: &dyn File) -> io::Result<u32> {
+    let mut checksum = [0; CHECKSUM_BYTES as usize];
+    file.read_at(file.len_bytes()?.saturating_sub(CHECKSUM_BYTES), &mut checksum)?;
+    Ok(u32::from_le_bytes(checksum))
+}
+
 /// The cell and the history in a checkpoint.
 pub fn read(
     file: &Arc<dyn File>,

@@ -103,7 +103,7 @@ impl Shared {
             incarnation: self.host.incarnation(),
             board_version: self.board_version.load(Ordering::Relaxed),
             running: self.handles.lock().values().filter_map(running).collect(),
-            keeping: self.checkpoint_files.held(),
+            keeping: self.checkpoint_files.saved(),
             is_ailing: self.ailments.any(),
             vitals: self.host.vitals(),
         }

@@ -9,6 +9,7 @@ mod inspect;
 mod outline;
 mod recent;
 mod record;
+mod scrub;
 mod writer;
 
 use std::io;
@@ -126,6 +127,15 @@ impl LocalCopy {
 
     pub fn damage(&self) -> Option<Damage> {
         self.memory.lock().damage.clone()
+    }
+
+    /// Notes that the disk once held the committed entry `id`. If it does not now, that is damage, whatever it looks like.
+    pub fn recall(&self, id: EntryId) {
+        let memory = &mut *self.memory.lock();
+        if memory.outline.last() < id {
+            let damage = memory.damage.get_or_insert(Damage { reached: id, holes: Vec::new() });
+            damage.reached = damage.reached.max(id);
+        }
     }
 
     /// Follows the last entry that is on the disk.

@@ -159,6 +159,24 @@ impl Store {
         if Header::of_record(index, &[&record]) == header { Ok(record.into()) } else { Err(lost()) }
     }
 
+    /// Fails if a segment has lost its first or its last header, as it has if it was shortened or written over.
+    pub fn check_ends(&self) -> io::Result<()> {
+        let ends = |segment: &Segment| {
+            let mut offsets = segment.offsets.iter().copied().filter(|&offset| offset != LOST);
+            (segment.name, segment.file.clone(), [offsets.next(), offsets.next_back()])
+        };
+        let segments: Vec<_> = self.state.lock().segments.iter().map(ends).collect();
+        for (name, file, offsets) in segments {
+            for offset in offsets.into_iter().flatten() {
+                let mut header = [0; HEADER_BYTES];
+                let found =
+                    file.read_at(offset.into(), &mut header).ok().and_then(|()| Header::decode(&header, name.salt));
+                found.ok_or_else(|| damaged(format_args!("the file {}", name.text())))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Writes `records` from `first` on, in place of all that was there or later, and syncs them and all before them.
     pub fn append(&self, first: u64, records: &[Parts]) -> io::Result<()> {
         let open = {

@@ -47,7 +47,12 @@ impl Survey<'_> {
                 100. * fullness
             )
         });
-        full.into_iter().collect()
+        let restored = self.vitals().into_iter().filter(|(_, vitals)| vitals.restored_files > 0);
+        let nodes: Vec<u32> = restored.map(|(node, _)| node.0).take(PROBLEMS_MAX).collect();
+        let restored = (!nodes.is_empty()).then(|| {
+            format!("nodes {nodes:?} have put back files that were removed while they ran: find out what removes them")
+        });
+        full.into_iter().chain(restored).collect()
     }
 
     /// How each measure is keeping up.

@@ -4,10 +4,12 @@ use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use roundhouse_host::File;
 
 use super::janitor::Janitor;
@@ -16,10 +18,13 @@ use super::janitor::Janitor;
 pub(super) const LARGE_BYTES: u64 = 4 << 20;
 /// What is written back at a time: a millisecond or two of a device's work.
 const PIECE_BYTES: u64 = 1 << 20;
+const COPY_BYTES: usize = 64 << 10;
 
 pub(super) struct OpenFile {
     file: Option<fs::File>,
     janitor: Arc<Janitor>,
+    /// Keeps appends out while the file is being moved.
+    appending: Mutex<()>,
     appended_bytes: AtomicU64,
     /// How much of its beginning has been sent to the device by [`File::write_back`].
     written_back_bytes: AtomicU64,
@@ -27,12 +32,37 @@ pub(super) struct OpenFile {
 
 impl OpenFile {
     pub(super) fn new(file: fs::File, janitor: Arc<Janitor>) -> Self {
-        Self { file: Some(file), janitor, appended_bytes: AtomicU64::new(0), written_back_bytes: AtomicU64::new(0) }
+        Self {
+            file: Some(file),
+            janitor,
+            appending: Mutex::default(),
+            appended_bytes: AtomicU64::new(0),
+            written_back_bytes: AtomicU64::new(0),
+        }
     }
 
     /// Whether it is large, and [`File::write_back`] has a piece to send.
     pub(super) fn is_worth_writing_back(&self) -> bool {
         self.appended_bytes.load(Ordering::Relaxed) >= LARGE_BYTES && self.next_piece().is_some()
+    }
+
+    /// Whether `path` leads to this very file.
+    pub(super) fn is_at(&self, path: &Path) -> io::Result<bool> {
+        is_at(self.file(), path)
+    }
+
+    /// Copies it to the empty file `new` and syncs that, has `name` put that in its place, and goes on as that file.
+    pub(super) fn move_to(&self, mut new: fs::File, name: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let (_appending, mut buffer) = (self.appending.lock(), vec![0; COPY_BYTES]);
+        let len_bytes = self.len_bytes()?;
+        for offset in (0..len_bytes).step_by(COPY_BYTES) {
+            let piece = &mut buffer[..COPY_BYTES.min((len_bytes - offset) as usize)];
+            self.read_at(offset, piece)?;
+            new.write_all(piece)?;
+        }
+        new.sync_data()?;
+        name()?;
+        redirect(self.file(), &new)
     }
 
     fn next_piece(&self) -> Option<u64> {
@@ -58,6 +88,7 @@ impl Drop for OpenFile {
 
 impl File for OpenFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let _appending = self.appending.lock();
         self.file().write_all(bytes)?;
         self.appended_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         self.janitor.note_written(bytes.len() as u64);
@@ -83,6 +114,22 @@ impl File for OpenFile {
     fn sync(&self) -> io::Result<()> {
         self.file().sync_data()
     }
+}
+
+/// Whether `path` leads to the file or folder that is `open`.
+pub(super) fn is_at(open: &fs::File, path: &Path) -> io::Result<bool> {
+    match (open.metadata()?, fs::metadata(path)) {
+        (_, Err(error)) if error.kind() == ErrorKind::NotFound => Ok(false),
+        (open, named) => named.map(|named| (named.dev(), named.ino()) == (open.dev(), open.ino())),
+    }
+}
+
+/// Has the descriptor of `old` stand for `new` from now on, in one step for all the threads that use it.
+#[expect(unsafe_code, reason = "the safe form of this call wants a descriptor that nobody shares")]
+pub(super) fn redirect(old: &fs::File, new: &fs::File) -> io::Result<()> {
+    // SAFETY: both descriptors are open, and stay open and with their owners.
+    let outcome = unsafe { libc::dup3(new.as_raw_fd(), old.as_raw_fd(), libc::O_CLOEXEC) };
+    if outcome < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
 /// Starts to write the piece at `start`, and waits until the device has taken it.

@@ -1,17 +1,21 @@
 //! A node's data folder.
 //!
 //! It holds `identity`, which says whose it is and in which format, and the flat folder `files` that is the node's
-//! [`Disk`]. Any part of them may be missing, old or damaged at a start.
+//! [`Disk`]. Any part of them may be missing, old or damaged at a start. Those that go missing later are put back.
 
 mod file;
 mod janitor;
+mod restore;
 mod share;
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use roundhouse_host::{Disk, File};
 use roundhouse_model::NodeId;
 use rustix::fs::{FlockOperation, flock};
@@ -23,6 +27,8 @@ use crate::Identity;
 
 /// The version of everything under a data folder.
 const FORMAT: u32 = 8;
+/// The most files that are kept open in case they have to be put back. Only a log with thousands of patches has more.
+const IN_USE_MAX: usize = 2_048;
 
 /// A data folder that this process alone has open.
 pub struct Folder {
@@ -31,7 +37,11 @@ pub struct Folder {
     files_handle: fs::File,
     janitor: Arc<Janitor>,
     /// The lock is on the folder itself, so that emptying the folder cannot shed it.
-    _lock: fs::File,
+    root_handle: fs::File,
+    identity: Identity,
+    /// The files that this process has made or opened. The lock is held while a name changes.
+    in_use: Mutex<BTreeMap<String, Arc<OpenFile>>>,
+    restored_count: AtomicU64,
 }
 
 /// Why a data folder cannot be used.
@@ -70,7 +80,8 @@ impl Folder {
         let files = root.join("files");
         fs::create_dir_all(&files)?;
         let janitor = Janitor::new(Share { node_count: 1 });
-        let folder = Self { files_handle: fs::File::open(&files)?, files, root, janitor, _lock: lock };
+        let (files_handle, (in_use, restored_count)) = (fs::File::open(&files)?, Default::default());
+        let folder = Self { files_handle, files, root, janitor, root_handle: lock, identity, in_use, restored_count };
         // A synced file is still lost with the power if the name of a folder above it is not.
         folder
             .root
@@ -87,11 +98,23 @@ impl Folder {
     }
 
     fn open_file(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn File>> {
-        let file = OpenOptions::new().read(true).append(true).create_new(is_new).open(self.files.join(name))?;
-        // It keeps the janitor from shortening a file that loses its name while it is read.
-        flock(&file, FlockOperation::NonBlockingLockShared)?;
-        Ok(Arc::new(OpenFile::new(file, self.janitor.clone())))
+        let mut in_use = self.in_use.lock();
+        if let Some(file) = in_use.get(name).filter(|_| !is_new) {
+            return Ok(file.clone());
+        }
+        let file = Arc::new(OpenFile::new(open_shared(&self.files.join(name), is_new)?, self.janitor.clone()));
+        if in_use.remove(name).is_some() || in_use.len() < IN_USE_MAX {
+            in_use.insert(name.to_owned(), file.clone());
+        }
+        Ok(file)
     }
+}
+
+fn open_shared(path: &Path, is_new: bool) -> io::Result<fs::File> {
+    let file = OpenOptions::new().read(true).append(true).create_new(is_new).open(path)?;
+    // It keeps the janitor from shortening a file that loses its name while it is read.
+    flock(&file, FlockOperation::NonBlockingLockShared)?;
+    Ok(file)
 }
 
 /// A sound identity file is one short line, and a damaged one must not cost much memory.
@@ -129,7 +152,7 @@ fn parse_identity(bytes: &[u8]) -> Option<(u32, Identity)> {
 
 impl Disk for Folder {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        match self.open_file(name, true) {
+        match self.restoring(|| self.open_file(name, true)) {
             // Truncating would pull the old contents from under those who are reading them.
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 self.remove(name).and_then(|()| self.open_file(name, true))
@@ -143,12 +166,13 @@ impl Disk for Folder {
     }
 
     fn scratch(&self) -> io::Result<Arc<dyn File>> {
-        let file = Arc::new(OpenFile::new(tempfile::tempfile_in(&self.root)?, self.janitor.clone()));
+        let file = Arc::new(OpenFile::new(self.restoring(|| tempfile::tempfile_in(&self.root))?, self.janitor.clone()));
         self.janitor.watch(&file);
         Ok(file)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
+        self.restore()?;
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.files)? {
             names.extend(entry?.file_name().into_string());
@@ -158,17 +182,36 @@ impl Disk for Folder {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.files.join(from), self.files.join(to))
+        self.restoring(|| {
+            let mut in_use = self.in_use.lock();
+            fs::rename(self.files.join(from), self.files.join(to))?;
+            let (_replaced, moved) = (in_use.remove(to), in_use.remove(from));
+            in_use.extend(moved.map(|file| (to.to_owned(), file)));
+            Ok(())
+        })
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         // While it is open it is not freed, which leaves a large one to the janitor.
-        let _open = self.open(name);
-        fs::remove_file(self.files.join(name))
+        let open = self.open(name);
+        let mut in_use = self.in_use.lock();
+        in_use.remove(name);
+        match fs::remove_file(self.files.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound && open.is_ok() => Ok(()),
+            outcome => outcome,
+        }
     }
 
     fn sync_names(&self) -> io::Result<()> {
         self.files_handle.sync_all()
+    }
+
+    fn restore_lost(&self) -> io::Result<()> {
+        self.restore()
+    }
+
+    fn restored_count(&self) -> u64 {
+        self.restored_count.load(Ordering::Relaxed)
     }
 }
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::Range;
 use std::process::Command;
 
-use roundhouse_client::Update;
+use roundhouse_client::{NodeEntry, Update};
 use roundhouse_model::mix;
 use roundhouse_workload::Workload;
 
@@ -123,6 +123,31 @@ fn each_node_in_turn_comes_back_with_an_empty_disk() {
         model.check(cluster.gateway(node));
     }
     cluster.down();
+}
+
+#[test]
+fn running_nodes_put_back_the_folders_that_are_removed_from_under_them_all() {
+    for node_count in [1, 4] {
+        let (mut cluster, mut model) = (Cluster::new(node_count, "--checkpoint-every 64KiB"), Model::default());
+        let mut workload = Workload::dense(30_000, 4);
+        model.save(cluster.gateway(0), &workload.load(usize::MAX));
+        model.check(cluster.gateway(0));
+        for node in &cluster.nodes {
+            fs::rename(&node.data_dir, node.data_dir.with_extension("removed")).unwrap();
+        }
+        model.save(cluster.gateway(0), &workload.stream(100));
+        let names_all = format!("nodes {:?} have put back", Vec::from_iter(0..node_count));
+        eventually("a warning", || cluster.gateway(0).get("/v1/status").text().contains(&names_all).then_some(()));
+        let is_done = |node: &NodeEntry| {
+            let open = fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().flatten();
+            open.filter_map(|entry| fs::read_link(entry.path()).ok())
+                .all(|path| !path.to_string_lossy().contains(".removed/files"))
+        };
+        eventually("the last file", || cluster.nodes.iter().all(is_done).then_some(()));
+        cluster.kill(0..node_count);
+        cluster.up();
+        model.check(cluster.gateway(0));
+    }
 }
 
 #[test]

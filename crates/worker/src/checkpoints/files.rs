@@ -1,11 +1,12 @@
 //! The checkpoints on this node's disk.
 //!
-//! The log is cut on the strength of [`CheckpointFiles::held`], so a checkpoint is listed only once it is checked and
+//! The log is cut on the strength of [`CheckpointFiles::saved`], so a checkpoint is listed only once it is checked and
 //! synced. It is made under another name and renamed after the sync, so that a crash leaves all of it or nothing.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use roundhouse_host::{Disk, File};
@@ -17,12 +18,15 @@ const UNFINISHED_SUFFIX: &str = ".checkpoint.unfinished";
 pub(crate) struct CheckpointFiles {
     disk: Arc<dyn Disk>,
     entries: Mutex<BTreeMap<Holding, Entry>>,
+    /// Files may have lost their names, and could not be put back.
+    is_in_doubt: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Entry {
     Claimed,
-    Held,
+    /// With the checksum that its file ends in.
+    Held(u32),
 }
 
 /// The sole right to make one checkpoint's file. Dropping it gives up.
@@ -33,11 +37,16 @@ pub(crate) struct Claim {
 
 impl CheckpointFiles {
     pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, entries: Mutex::default() }
+        Self { disk, entries: Mutex::default(), is_in_doubt: AtomicBool::new(false) }
+    }
+
+    /// The checkpoints that would still be here after a restart.
+    pub(crate) fn saved(&self) -> Vec<Holding> {
+        if self.is_in_doubt.load(Ordering::Relaxed) { Vec::new() } else { self.held() }
     }
 
     pub(crate) fn held(&self) -> Vec<Holding> {
-        self.entries.lock().iter().filter(|&(_, &entry)| entry == Entry::Held).map(|(&which, _)| which).collect()
+        self.entries.lock().iter().filter(|&(_, &entry)| entry != Entry::Claimed).map(|(&which, _)| which).collect()
     }
 
     /// Whether a checkpoint is here or on its way.
@@ -76,14 +85,30 @@ impl CheckpointFiles {
             }
             let Some(which) = checkpoint::parse_name(&name) else { continue };
             // The last life may have died between the rename and its sync, or an operator may have copied the file here.
-            match self.verify(which).and_then(|file| file.sync()).and_then(|()| self.disk.sync_names()) {
-                Ok(()) => drop(self.entries.lock().insert(which, Entry::Held)),
+            let settle = |file: Arc<dyn File>| {
+                file.sync().and_then(|()| self.disk.sync_names()).and_then(|()| checkpoint::checksum(&*file))
+            };
+            match self.verify(which).and_then(settle) {
+                Ok(checksum) => drop(self.entries.lock().insert(which, Entry::Held(checksum))),
                 Err(error) => {
                     tracing::error!(%error, name, "a checkpoint cannot be trusted, and will be fetched again")
                 }
             }
         }
         Ok(())
+    }
+
+    /// Has lost files put back, and drops the checkpoints that no longer end as they did.
+    pub(super) fn check_ends(&self) -> io::Result<()> {
+        let restored = self.disk.restore_lost();
+        self.is_in_doubt.store(restored.is_err(), Ordering::Relaxed);
+        for which in self.held() {
+            let found = self.open(which).and_then(|file| checkpoint::checksum(&*file)).ok().map(Entry::Held);
+            if self.entries.lock().get(&which) != found.as_ref() {
+                self.recheck(which);
+            }
+        }
+        restored
     }
 
     pub(super) fn recheck(&self, which: Holding) {
@@ -102,7 +127,7 @@ impl CheckpointFiles {
     }
 
     pub(super) fn is_held(&self, which: Holding) -> bool {
-        self.entries.lock().get(&which) == Some(&Entry::Held)
+        matches!(self.entries.lock().get(&which), Some(Entry::Held(_)))
     }
 
     fn verify(&self, which: Holding) -> io::Result<Arc<dyn File>> {
@@ -118,9 +143,10 @@ impl Claim {
 
     pub(super) fn commit(self, file: &dyn File) -> io::Result<()> {
         file.sync()?;
+        let held = Entry::Held(checkpoint::checksum(file)?);
         self.checkpoint_files.disk.rename(&self.unfinished_name(), &checkpoint::name(self.which))?;
         self.checkpoint_files.disk.sync_names()?;
-        self.checkpoint_files.entries.lock().insert(self.which, Entry::Held);
+        self.checkpoint_files.entries.lock().insert(self.which, held);
         Ok(())
     }
 

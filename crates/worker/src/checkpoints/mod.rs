@@ -22,8 +22,10 @@ pub(crate) use keeper::keep;
 
 /// The time between two tries for a checkpoint that could not be had.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// How often every checkpoint is read back, so that rot is found while the other copies are sound.
-const SCRUB_PAUSE: Duration = Duration::from_secs(60);
+/// The time between two looks at every checkpoint's name and end.
+const LOOK_PAUSE: Duration = Duration::from_secs(5);
+/// After this many, each is read back whole, so that rot is found while the other copies are sound.
+const LOOKS_PER_SCRUB: usize = 12;
 
 /// Checks what an earlier life of this node left on the disk.
 pub(crate) async fn take_stock(shared: &Shared) {
@@ -54,11 +56,17 @@ pub(crate) async fn recheck(shared: &Shared, which: Holding) {
     shared.host.blocking(move || checkpoint_files.recheck(which)).await;
 }
 
-/// Reads back the checkpoints that outlast a pause. On a busy cluster none does, and each is soon written afresh anyway.
+/// Looks for lost checkpoints, and reads back those that outlast a minute. On a busy cluster none does.
 pub(crate) async fn scrub(shared: &Shared) {
     loop {
         let held = shared.checkpoint_files.held();
-        sleep(SCRUB_PAUSE).await;
+        for _ in 0..LOOKS_PER_SCRUB {
+            sleep(LOOK_PAUSE).await;
+            let checkpoint_files = shared.checkpoint_files.clone();
+            if let Err(error) = shared.host.blocking(move || checkpoint_files.check_ends()).await {
+                shared.ailments.note_disk_error("putting back lost files", &error);
+            }
+        }
         for which in held {
             recheck(shared, which).await;
         }

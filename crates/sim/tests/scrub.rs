@@ -1,0 +1,63 @@
+//! A running node whose saved data is damaged finds that out by itself, and mends it or says so.
+
+use std::time::Duration;
+
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::Cluster;
+use roundhouse_sim::{Answer, Ask, Simulation};
+use roundhouse_sim_machine::SimDisk;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// An idle cluster with a stable checkpoint, and an update that only the log has.
+fn start(node_count: u32) -> Simulation {
+    let cluster = Cluster { checkpoint_every_bytes: Some(20_000), ..Cluster::of_size(node_count) };
+    let mut sim = Simulation::start(&cluster, 1);
+    for loads in [0..10_000, 10_000..10_500] {
+        sim.save(loads.map(|load| Update::insert(load, load % 50)).collect());
+        sim.run_for(MINUTE / 20);
+    }
+    sim.await_health();
+    sim
+}
+
+#[test]
+fn each_copy_in_turn_is_damaged_in_silence_and_is_whole_again_within_a_minute() {
+    let blows: [fn(&SimDisk); 4] = [
+        |disk| disk.truncate(|name| name.ends_with(".checkpoint")),
+        |disk| disk.truncate(|name| name.starts_with("log-entries")),
+        |disk| disk.truncate(|name| name == "log-cut"),
+        |disk| (0..20).for_each(|_| drop(disk.corrupt(|name| name.starts_with("log-entries")))),
+    ];
+    for blow in blows {
+        let mut sim = start(3);
+        for node in sim.machines.nodes() {
+            blow(&sim.machines.world.disk(node));
+            sim.run_for(MINUTE);
+            sim.await_health();
+        }
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_cluster_that_has_lost_every_copy_does_not_start_afresh_and_call_itself_healthy() {
+    for node_count in [1, 3] {
+        let mut sim = start(node_count);
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.disk(node).truncate(|_| true));
+        sim.run_for(MINUTE);
+        assert!(matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if !health.healthy));
+    }
+}
+
+/// With no checkpoint yet, an emptied log looks just like a new one.
+#[test]
+fn nor_does_one_that_has_never_cut_its_log() {
+    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+    let receipt = sim.save(vec![Update::insert(1, 1)]);
+    sim.summary_through(receipt.batch);
+    sim.machines.world.disk(NodeId(0)).truncate(|_| true);
+    sim.run_for(MINUTE);
+    assert!(matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if !health.healthy));
+}
