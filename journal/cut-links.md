@@ -57,7 +57,7 @@ healthy again after 40 s, the cell moved once, and the longest gap was 0.54 s.
 ## What still waits for the cut to end
 
 - The log's leader reaches its followers and no worker, on 16 nodes or more. It keeps its office and takes writes, and the status says
-  unhealthy. Results were out 0.6 s after the cut ended. To mend it the leader would have to resign, which our log cannot be told to do.
+  unhealthy. Results were out 0.6 s after the cut ended. To mend it the leader would have to resign, [as it now does](lasting-faults.md#a-leader-that-reaches-no-worker).
   On 9 nodes the log's nodes took over the cells, after 3.6 s.
 - A node without a twin that is slow, or whose computing hangs while it pulses. It cannot be told from a long job, and sets the
   pace for all.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::NodeId;
 use tokio::time::Instant;
 
-use crate::timing::SILENCE;
+use crate::timing::{ABSTENTION, SILENCE};
 use crate::types::Members;
 
 pub(crate) struct Contacts {
@@ -16,6 +16,8 @@ pub(crate) struct Contacts {
     leader: Option<(Instant, u64)>,
     /// When this node last gave its vote.
     pub voted_at: Option<Instant>,
+    /// When it last gave up the lead of its own accord.
+    pub gave_way_at: Option<Instant>,
 }
 
 struct Peer {
@@ -25,7 +27,7 @@ struct Peer {
 
 impl Contacts {
     pub fn new(own_id: NodeId) -> Self {
-        Self { own_id, peers: BTreeMap::new(), leader: None, voted_at: None }
+        Self { own_id, peers: BTreeMap::new(), leader: None, voted_at: None, gave_way_at: None }
     }
 
     /// Notes an answer from `node`. Only some answers say whether it has recovered.
@@ -48,11 +50,14 @@ impl Contacts {
     }
 
     /// Whether a majority has answered lately: while the voters change, one of the old and one of the new.
+    ///
+    /// A leader that gives way acts as if none had. It then sends no heartbeats, and its followers elect another.
     pub fn has_quorum(&self, members: &Members) -> bool {
-        members
-            .get_joint_config()
-            .iter()
-            .all(|voters| 2 * voters.iter().filter(|&&voter| self.has_heard(NodeId(voter))).count() > voters.len())
+        self.gave_way_at.is_none_or(|at| at.elapsed() >= ABSTENTION)
+            && members
+                .get_joint_config()
+                .iter()
+                .all(|voters| 2 * voters.iter().filter(|&&voter| self.has_heard(NodeId(voter))).count() > voters.len())
     }
 
     pub fn leader_heard_at(&self) -> Option<Instant> {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::copy::LocalCopy;
 use crate::node::Node;
-use crate::timing::{CAMPAIGN_PAUSE, PATIENCE};
+use crate::timing::{ABSTENTION, CAMPAIGN_PAUSE, PATIENCE, RELUCTANCE};
 use crate::types::Raft;
 
 const DOUBLINGS_MAX: u64 = 3;
@@ -37,13 +37,16 @@ pub(crate) async fn campaign_when_due(node: &Node, copy: &LocalCopy, raft: &Raft
             }
             let doublings = (term.term - last_led_term).saturating_sub(1).min(DOUBLINGS_MAX);
             let patience = draw(coin, 2 * round + 1, PATIENCE) * (1 << doublings);
-            let (heard_at, voted_at) = {
+            let (heard_at, voted_at, gave_way_at) = {
                 let contacts = node.contacts.lock();
-                (contacts.leader_heard_at(), contacts.voted_at)
+                (contacts.leader_heard_at(), contacts.voted_at, contacts.gave_way_at)
             };
             // A term with a leader is timed from its last word, as its start may have been noticed late.
             let is_following = vote.committed && term.node_id != node.host.id().0;
             let waiting_since = heard_at.max(voted_at).max(term_began_at.filter(|_| !is_following));
+            // One that gave way lets the others go first, or two that are cut off could elect each other for ever.
+            let is_reluctant = gave_way_at.is_some_and(|at| at.elapsed() < RELUCTANCE);
+            let patience = if is_reluctant { patience + ABSTENTION } else { patience };
             match waiting_since.map(|since| since + patience) {
                 Some(due) if due > Instant::now() => sleep_until(due).await,
                 _ => break,

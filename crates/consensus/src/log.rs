@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use roundhouse_host::Host;
 use roundhouse_model::{Generation, NodeId};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::node::Node;
 use crate::proofs::Proofs;
@@ -134,6 +134,12 @@ impl<M: StateMachine> Log<M> {
     /// Follows this node's view of the log.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.0.node.status.subscribe()
+    }
+
+    /// Stops leading, and lets the others elect one of themselves. If they cannot, this node soon leads again.
+    pub fn give_way(&self) {
+        self.0.node.contacts.lock().gave_way_at = Some(Instant::now());
+        self.0.node.news.notify_one();
     }
 
     /// Has the running node `new`, which has never voted, take the place of `old`. Only the leader can.

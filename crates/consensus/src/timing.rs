@@ -19,6 +19,10 @@ pub(crate) const PATIENCE: Range<Duration> = Duration::from_millis(550)..Duratio
 pub(crate) const CAMPAIGN_PAUSE: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(150);
 /// A node that has not been heard for this long is out of touch.
 pub(crate) const SILENCE: Duration = Duration::from_millis(700);
+/// How long a leader that gives way leaves the others to elect one of themselves.
+pub(crate) const ABSTENTION: Duration = Duration::from_secs(3);
+/// For this long afterwards, it is the last to campaign.
+pub(crate) const RELUCTANCE: Duration = Duration::from_secs(60);
 /// How long a small call may take.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long the outcome of a proposal is unknown.

@@ -65,6 +65,7 @@ impl Node {
             Sequencer::start(roundhouse_sequencer::Parts { host, plan, kinds })
         });
 
+        roundhouse_sequencer::serve_probes(&host);
         roundhouse_worker::serve_as_go_between(&host);
         let worker = roles.worker.then(|| {
             Worker::start(roundhouse_worker::Parts {

@@ -22,6 +22,16 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct WhoLeads;
 call!(28, WhoLeads => Option<Leadership>);
 
+/// Asks any node which of these others answer it within [`Probe::TIMEOUT`]. With none, it only asks for an answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe(pub Vec<NodeId>);
+call!(90, Probe => Vec<NodeId>);
+
+impl Probe {
+    /// How long each of the others is waited for.
+    pub const TIMEOUT: Duration = Duration::from_secs(1);
+}
+
 /// A leader, and the term that it won.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Leadership {

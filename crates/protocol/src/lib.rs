@@ -56,7 +56,7 @@ pub use changes::PackedChanges;
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;
 pub use heartbeat::{Beacon, Bulletin, DatedPulse, Heartbeats, Holders, Pulse};
-pub use leader::{Leadership, LogClient, WhoLeads};
+pub use leader::{Leadership, LogClient, Probe, WhoLeads};
 pub use letters::{Letter, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use news::{Amendment, BoardNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, Piece};

@@ -24,6 +24,7 @@ mod log_node;
 mod pipes;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
+mod reach;
 mod reclaim;
 mod results;
 mod sources;
@@ -38,6 +39,7 @@ use roundhouse_plan::Plan;
 use roundhouse_rounds::Kinds;
 
 use log_node::{LogNode, Replicated};
+pub use reach::serve_probes;
 
 /// All that a log node is made from.
 pub struct Parts {
@@ -74,6 +76,7 @@ impl Sequencer {
         catalogue::serve(&log_node);
         admin::serve(&log_node);
         leader::start(&log_node);
+        tokio::spawn(reach::give_way_when_cut_off(log_node.clone()));
         reclaim::start(&log_node);
         Self(log_node)
     }

@@ -113,6 +113,33 @@ fn a_worker_that_reaches_all_but_the_log_does_not_stop_the_results() {
     }
 }
 
+/// With two of the log's nodes cut off, the lead may have to change twice.
+#[test]
+fn a_leader_that_reaches_its_followers_and_no_worker_or_no_gateway_gives_way() {
+    for (node_count, is_from_gateways, cut_count) in [(16, false, 1), (16, false, 2), (48, true, 1)] {
+        let mut sim = start(node_count, true);
+        let leader = sim.await_health().leader.unwrap();
+        let cut_off: Vec<_> = (0..cut_count).map(|step| NodeId((leader.0 + step) % 3)).collect();
+        let others = if is_from_gateways { sim.machines.gateways() } else { workers(&sim) };
+        sim.machines.world.partition(&cut_off, &others);
+        assert!(work(&mut sim, 30 * SECOND) < 20 * SECOND);
+        assert!(!cut_off.contains(&sim.await_health().leader.unwrap()));
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_leader_stays_if_the_workers_are_lost_to_all() {
+    let mut sim = start(16, true);
+    let leader = sim.await_health().leader;
+    workers(&sim).into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    for _ in 0..300 {
+        sim.run_for(SECOND / 10);
+        assert!(matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if health.leader == leader));
+    }
+    sim.finish().unwrap();
+}
+
 #[test]
 fn the_cell_of_a_very_slow_node_is_moved() {
     for slowness_ms in [300, 5_000] {

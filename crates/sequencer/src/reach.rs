@@ -1,0 +1,81 @@
+//! A leader that the rest of the cluster cannot reach gives way to a log node that it can.
+//!
+//! Raft asks only that a leader reach its followers. One that is cut off from the workers keeps its office and publishes
+//! nothing, and one that is cut off from the gateways takes no writes. Silence alone is no reason to resign, as those
+//! nodes may be down, and an election after an election would then only stop the writes too. So the leader probes a few
+//! of them, and if most fail it has its followers probe the same ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use roundhouse_host::Host;
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{Board, Probe, Roles};
+use tokio::time::sleep;
+
+use crate::log_node::LogNode;
+
+const PAUSE: Duration = Duration::from_secs(2);
+/// How many workers are probed, and how many gateways. They are always the same, so the leader has few more peers.
+const SAMPLE_SIZE: usize = 5;
+
+/// Has this node, whatever its roles, answer the log nodes' probes.
+pub fn serve_probes(host: &Host) {
+    let prober = host.clone();
+    host.serve(move |_, Probe(mut nodes)| {
+        nodes.truncate(2 * SAMPLE_SIZE);
+        answering(prober.clone(), nodes)
+    });
+}
+
+/// Those of `nodes` that answer this one.
+async fn answering(host: Host, nodes: Vec<NodeId>) -> Vec<NodeId> {
+    let ping = Probe(Vec::new());
+    let answers = join_all(nodes.iter().map(|&node| host.call(node, &ping, Probe::TIMEOUT))).await;
+    nodes.into_iter().zip(answers).filter_map(|(node, answer)| answer.is_ok().then_some(node)).collect()
+}
+
+/// Runs on every log node, and does nothing while it does not lead.
+pub(crate) async fn give_way_when_cut_off(log_node: Arc<LogNode>) {
+    loop {
+        sleep(PAUSE).await;
+        // Twice, as nodes that are just starting may miss the leader's probe and answer the follower's.
+        if is_outdone(&log_node).await && is_outdone(&log_node).await {
+            tracing::warn!("another log node reaches more of the cluster, so this one gives up the lead");
+            log_node.log.give_way();
+        }
+    }
+}
+
+/// Whether this node leads and misses most workers or most gateways, while a follower does better.
+async fn is_outdone(log_node: &LogNode) -> bool {
+    let Ok(samples) = log_node.lead(|ledger, _| samples(ledger.board())) else { return false };
+    let counts = |reached: &[NodeId]| {
+        samples.each_ref().map(|sample| sample.iter().filter(|node| reached.contains(node)).count())
+    };
+    let own = counts(&answering(log_node.host.clone(), samples.concat()).await);
+    if own.iter().zip(&samples).all(|(count, sample)| 2 * count >= sample.len()) {
+        return false;
+    }
+    let (status, probe) = (log_node.status.borrow().clone(), Probe(samples.concat()));
+    let followers = status.voters.iter().filter(|node| **node != log_node.host.id() && !status.lagging.contains(node));
+    let answers = join_all(followers.map(|&node| log_node.host.call(node, &probe, 2 * Probe::TIMEOUT))).await;
+    answers.into_iter().flatten().any(|reached| is_far_better(counts(&reached), own))
+}
+
+/// It must be no worse in either count, or two log nodes could give way to each other for ever.
+fn is_far_better(theirs: [usize; 2], own: [usize; 2]) -> bool {
+    let pairs = || theirs.into_iter().zip(own);
+    pairs().all(|(theirs, own)| theirs >= own) && pairs().any(|(theirs, own)| theirs > 2 * own)
+}
+
+/// Some workers and some gateways, evenly spaced among those that hold no log.
+fn samples(board: &Board) -> [Vec<NodeId>; 2] {
+    let roles: [fn(Roles) -> bool; 2] = [|roles| roles.worker, |roles| roles.gateway];
+    roles.map(|has_role| {
+        let nodes: Vec<_> = board.nodes.iter().filter(|node| !node.roles.log && has_role(node.roles)).collect();
+        let count = nodes.len().min(SAMPLE_SIZE);
+        (0..count).map(|place| nodes[place * nodes.len() / count].id).collect()
+    })
+}
