@@ -36,6 +36,12 @@ impl Cell for RoutesCell {
         updates.iter().for_each(|&update| store.apply(update));
     }
 
+    fn changed_edges(&mut self, visit: &mut dyn FnMut([u64; 2], bool, u32)) {
+        let store = &mut self.resting.as_mut().expect("a job has not begun").store;
+        store.finish_deletions();
+        store.changes().for_each(|edge| visit([edge.a, edge.b], !edge.is_new(), edge.weight));
+    }
+
     fn weigh(&self) -> Bytes {
         weight::of(self.resting.as_ref().expect("a cell is weighed between jobs"))
     }

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use roundhouse_model::{CellId, Lane, Op, Update};
-use roundhouse_rounds::{Cell, Key, Measure, Need, Outcome, Setup};
+use roundhouse_rounds::{Cell, EDGES_TABLE, EdgeSource, Key, Measure, Need, Outcome, Setup};
 
 use crate::cell::RoutesCell;
 use crate::layout::Layout;
@@ -80,8 +80,12 @@ impl Measure for Betweenness {
         self.setup.grid.cells().collect()
     }
 
-    fn home_of(&self, _: Key) -> CellId {
-        RANKING_CELL
+    fn home_of(&self, key: Key) -> CellId {
+        if key.table == EDGES_TABLE { CellId(self.layout.store_of(key.id, key.second) as u16) } else { RANKING_CELL }
+    }
+
+    fn edge_source(&self) -> Option<EdgeSource> {
+        Some(EdgeSource::View)
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {

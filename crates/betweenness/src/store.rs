@@ -169,11 +169,16 @@ impl Store {
         self.deletions = 0;
     }
 
-    /// Ends the updates of a job.
-    pub fn close(&mut self) -> Tally {
+    /// Carries out the deletions of vertices that are waiting.
+    pub fn finish_deletions(&mut self) {
         if self.deletions > 0 {
             self.delete_doomed();
         }
+    }
+
+    /// Ends the updates of a job.
+    pub fn close(&mut self) -> Tally {
+        self.finish_deletions();
         self.table.retain(|edge| edge.weight > 0 || edge.was_present == 1);
         let tally = |edge: &Stored| Tally {
             edges: u64::from(edge.weight > 0),

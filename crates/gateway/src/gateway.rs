@@ -11,7 +11,7 @@ use roundhouse_protocol::{FromLeader, GetStatus, GetVitals, LogClient, Status, V
 
 use crate::coalesce::Coalesced;
 use crate::graphs::Graphs;
-use crate::read::{Backlogs, Cells};
+use crate::read::{Backlogs, Cells, EdgeReader};
 use crate::routes::{Traffic, WaitingClaims};
 use crate::write::Writer;
 use crate::{Limits, Parts};
@@ -25,6 +25,7 @@ pub(crate) struct Gateway {
     caught_up: Arc<dyn Fn() -> bool + Send + Sync>,
     pub graphs: Arc<Graphs>,
     pub cells: Arc<Cells>,
+    pub edges: EdgeReader,
     pub backlogs: Backlogs,
     pub writer: Writer,
     pub claims: WaitingClaims,
@@ -42,6 +43,7 @@ impl Gateway {
             graphs: Graphs::follow(host.id(), log.clone(), kinds, &cells, limits),
             status: ask_leader(&log, GetStatus),
             vitals: ask_leader(&log, GetVitals),
+            edges: EdgeReader::new(cells.clone(), limits.edges_bytes),
             backlogs: Backlogs::new(host.disk().clone(), limits.backlog_bytes, limits.fetching_bytes),
             writer: Writer::new(host, log.clone(), limits.packing_bytes),
             claims: WaitingClaims::within(limits),

@@ -1,6 +1,22 @@
 //! What a cell tells the runtime about its edges, so that readers can be shown them.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
+
+/// The table of a view that has the edges of an [`EdgeSource::View`]: the weight, by one end and then the other.
+pub const EDGES_TABLE: u8 = u8::MAX;
+
+/// Where the runtime finds a vertex's edges as of a published batch, when the cell has long gone on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EdgeSource {
+    /// Among the cell's live [`neighbours`](crate::Cell::neighbours), with what it has
+    /// [reported](crate::Cell::apply_and_report) since undone. For a bipartite graph whose steps are short.
+    Cell,
+    /// In [`EDGES_TABLE`], which it fills from [`Cell::changed_edges`](crate::Cell::changed_edges). For an undirected
+    /// graph. It asks less of a cell, and costs each update more.
+    View,
+}
 
 /// One of the two ends of an edge in a bipartite graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,13 +27,35 @@ pub enum Side {
     Right,
 }
 
-/// The far end of one of a vertex's edges.
+impl Side {
+    /// The opposite one.
+    #[must_use]
+    pub fn other(self) -> Self {
+        if self == Self::Left { Self::Right } else { Self::Left }
+    }
+}
+
+/// The far end of one of a vertex's edges. The heavier of two comes first, and then the lower id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Neighbour {
     /// The other vertex.
     pub id: u64,
     /// The edge's weight.
     pub weight: u32,
+}
+
+impl Ord for Neighbour {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.weight, self.id).cmp(&(self.weight, other.id))
+    }
+}
+
+impl PartialOrd for Neighbour {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// One edge's weight before and after an update. Zero means that there is no such edge.

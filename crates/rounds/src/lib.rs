@@ -33,7 +33,7 @@ mod need;
 mod saved;
 mod view;
 
-pub use edges::{EdgeChange, Neighbour, Side};
+pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, Neighbour, Side};
 pub use kind::{Definition, Figures, Kind, Kinds, Layout};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeChange, Key, Need, Neighbour, Ramp, Side, View};
+use crate::{EdgeChange, EdgeSource, Key, Need, Neighbour, Ramp, Side, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,11 @@ pub trait Measure: Any + Send + Sync {
         true
     }
 
+    /// How readers get a vertex's edges, if they can. They ask the cells that would hear of the vertex's deletion.
+    fn edge_source(&self) -> Option<EdgeSource> {
+        None
+    }
+
     /// Adds to `cell_bytes[c]` the most that one request can make cell `c` grow, whatever the graph holds already.
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]);
 
@@ -95,6 +100,15 @@ pub trait Cell: Send {
     fn price(&self, _side: Side, _vertex: u64) -> Option<f64> {
         None
     }
+
+    /// How many pairs a right vertex may be in, if this cell knows.
+    fn capacity(&self, _right: u64) -> Option<u32> {
+        None
+    }
+
+    /// Visits each edge that the coming job's updates have changed, for an [`EdgeSource::View`]: its ends, whether the
+    /// last job had it, and its weight or 0. It is called just before the first step, which it must not affect.
+    fn changed_edges(&mut self, _visit: &mut dyn FnMut([u64; 2], bool, u32)) {}
 
     /// Tells [`Measure::weighed`] what the updates since the last job have really added. It takes under 512 KiB.
     fn weigh(&self) -> Bytes;

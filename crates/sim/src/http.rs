@@ -8,7 +8,7 @@ use roundhouse_workload::Edge;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
-use crate::{Answer, Ask, Content, Receipt, Record, What, When};
+use crate::{Answer, Ask, Content, Receipt, Record, Vertex, What, When};
 
 const WAIT_MS: u32 = 700;
 
@@ -29,6 +29,9 @@ pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
         Ask::CloseBatch => Request::post("/v1/batches").body(Body::empty()),
         Ask::Read(what, when) => Request::get(read_url(&matching_route(what), when)).body(Body::empty()),
         Ask::Top(when) => Request::get(read_url("routes/betweenness?", when)).body(Body::empty()),
+        Ask::Edges(vertex, limit, when) => {
+            Request::get(read_url(&edges_route(vertex, limit), when)).body(Body::empty())
+        }
         Ask::Status => Request::get("/v1/status").body(Body::empty()),
     };
     request.expect("the request is well formed")
@@ -46,6 +49,14 @@ fn matching_route(what: What) -> String {
         What::Claims => "compat/matching/claims?".into(),
         What::Left(id) => format!("compat/matching/left/{id}?"),
         What::Right(id) => format!("compat/matching/right/{id}?"),
+    }
+}
+
+fn edges_route(vertex: Vertex, limit: usize) -> String {
+    match vertex {
+        Vertex::Left(id) => format!("compat/edges?left={id}&limit={limit}&"),
+        Vertex::Right(id) => format!("compat/edges?right={id}&limit={limit}&"),
+        Vertex::Depot(id) => format!("routes/edges?vertex={id}&limit={limit}&"),
     }
 }
 
@@ -78,6 +89,7 @@ pub(crate) async fn call(routes: Router, ask: Ask, request: Request<Body>) -> An
         }
         Ask::CloseBatch => Answer::Closed(json::<Value>(body)["batch"].as_u64().expect("a batch is a number")),
         Ask::Top(_) => Answer::Top(json(body)),
+        Ask::Edges(..) => Answer::Edges(json(body)),
         Ask::Status => Answer::Health(json(body)),
         Ask::Read(what, _) => {
             let label = head.headers.get("roundhouse-batch").and_then(|label| label.to_str().ok()?.parse().ok());

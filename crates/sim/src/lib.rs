@@ -38,8 +38,8 @@ pub use checkers::{Broken, Promise};
 pub use machines::Machines;
 pub use operator::Change;
 pub use record::{
-    Answer, Ask, Content, Exchange, Health, Mate, Moment, Outcome, Reason, Receipt, Record, Request, Score, Summary,
-    Top, What, When,
+    Answer, Ask, Content, Edges, Exchange, Health, Mate, Moment, Outcome, Reason, Receipt, Record, Request, Score,
+    ShownEdge, Summary, Top, Vertex, What, When,
 };
 pub use scenario::Scenario;
 pub use simulation::{Report, Simulation};

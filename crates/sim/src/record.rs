@@ -73,6 +73,8 @@ pub enum Ask {
     Read(What, When),
     /// For the most central vertices.
     Top(When),
+    /// For up to so many of a vertex's edges.
+    Edges(Vertex, usize, When),
     /// How the cluster is doing.
     Status,
 }
@@ -122,6 +124,8 @@ pub enum Answer {
     Result(u64, Content),
     /// The most central vertices.
     Top(Top),
+    /// A vertex's edges.
+    Edges(Edges),
     /// How the cluster is doing.
     Health(Health),
 }
@@ -224,6 +228,35 @@ pub struct Top {
     pub rounds: u32,
     /// The best first.
     pub top: Vec<Score>,
+}
+
+/// A vertex of either graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vertex {
+    /// On the left of the matching's graph.
+    Left(u64),
+    /// On its right.
+    Right(u64),
+    /// Of the routes.
+    Depot(u64),
+}
+
+/// A vertex's edges, as the contract defines them.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[allow(missing_docs, reason = "the contract describes its fields")]
+pub struct Edges {
+    pub batch: u64,
+    pub degree: u64,
+    pub edges: Vec<ShownEdge>,
+}
+
+/// One of those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[allow(missing_docs, reason = "the contract describes its fields")]
+pub struct ShownEdge {
+    pub src: u64,
+    pub dst: u64,
+    pub weight: u32,
 }
 
 /// One vertex of a [`Top`].

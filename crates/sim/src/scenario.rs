@@ -13,7 +13,7 @@ use roundhouse_plan::{Cluster, Plan};
 use roundhouse_protocol::Roles;
 use strum::VariantArray;
 
-use crate::clients::{Load, Planner, Producer, Reader};
+use crate::clients::{Load, Planner, Producer, Reader, Surveyor};
 use crate::faults::{Fault, Mischief, Nemesis};
 use crate::{Broken, Report, Simulation};
 
@@ -145,6 +145,7 @@ impl Scenario {
         tamper(&mut sim);
         (1..=self.producer_count).for_each(|name| sim.clients.add(Producer::new(name, self.load)));
         (0..2).for_each(|_| sim.clients.add(Reader { load: self.load, seen_batch: 0 }));
+        sim.clients.add(Surveyor);
         if self.load.depots.is_some() {
             sim.clients.add(Planner::default());
         }

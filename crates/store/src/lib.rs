@@ -2,10 +2,11 @@
 //!
 //! - The [`Outbox`] has the letters that the cell sent since the stable checkpoint, so that a peer can replay alone.
 //! - The [`History`] has the cell's view at every readable batch.
+//! - The [`UndoLog`] has what the cell's latest jobs did to its edges.
 //! - A [`checkpoint`] has the cell and its history between two jobs.
 //! - An [`export`] has the same, split up for the cells of another grid.
 //!
-//! The first two are never synced and do not outlive the process, because a replay makes them again. All of them check
+//! The first three are never synced and do not outlive the process, because a replay makes them again. All of them check
 //! what they read back, and give an error in place of a wrong byte.
 //!
 //! ```
@@ -30,12 +31,14 @@
 
 mod buffered;
 pub mod checkpoint;
+mod edges;
 pub mod export;
 mod history;
 mod outbox;
 
 use std::io;
 
+pub use edges::{Found, Heaviest, UndoLog, UndoStretch, record_edge};
 pub use history::{History, Results};
 pub use outbox::Outbox;
 

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use roundhouse_host::Crew;
 use roundhouse_model::{Batch, CellId, Round, Update};
 use roundhouse_protocol::{Finished, Holding, Job, Letter, Page, Sender, Stage, Stamp};
-use roundhouse_rounds::{Cell, Moment, Outcome, Step};
-use roundhouse_store::{History, checkpoint};
+use roundhouse_rounds::{Cell, EdgeSource, Moment, Outcome, Step};
+use roundhouse_store::{History, UndoLog, checkpoint, record_edge};
 use tokio::time::Instant;
 
 use crate::checkpoints;
@@ -27,8 +27,10 @@ const UPDATES_PER_PIECE: usize = 4096;
 const REPORTING_CELL: CellId = CellId(0);
 
 /// All that computes, which is never done inside a task.
-struct State {
-    cell: Box<dyn Cell>,
+pub(crate) struct State {
+    pub(crate) cell: Box<dyn Cell>,
+    /// If its edges are read from the cell.
+    pub(crate) undo: Option<UndoLog>,
     history: History,
     _lease: Lease,
 }
@@ -56,10 +58,13 @@ pub(crate) async fn run(
     mut after: Batch,
     lease: Lease,
 ) -> io::Result<Infallible> {
-    let state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: after }, lease).await?;
+    let mut state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: after }, lease).await?;
+    let has_undo = handle.definition.edge_source() == Some(EdgeSource::Cell);
+    state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), after));
     handle.results.send_replace(Some(state.history.results()));
     let (poster, collector) = (Poster::new(shared, handle), Collector::new(shared, handle, id));
     let mut copy = RunningCell { shared, handle, id, state: Arc::new(Mutex::new(state)), poster, collector };
+    *handle.edges.state.lock() = Arc::downgrade(&copy.state);
     let reporter = (id == REPORTING_CELL).then(|| Reporter::start(shared.clone()));
     loop {
         let began = Instant::now();
@@ -88,13 +93,14 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
         return Ok(State {
             cell: measure.new_cell(from.cell),
             history: History::empty_at(disk, from.batch),
+            undo: None,
             _lease: lease,
         });
     }
     let file = checkpoints::obtain(shared, from).await;
     let read = move || {
         let (cell, history) = checkpoint::read(&file, from, &*measure, disk)?;
-        Ok(State { cell, history, _lease: lease })
+        Ok(State { cell, history, undo: None, _lease: lease })
     };
     let loaded = shared.host.blocking(read).await;
     if loaded.is_err() {
@@ -149,6 +155,10 @@ impl RunningCell<'_> {
                 if let Some(page) = page {
                     state.apply(&page);
                     state.history.begin(job.batch);
+                    let State { cell, history, .. } = state;
+                    cell.changed_edges(&mut |ends, was_present, weight| {
+                        record_edge(history, ends, was_present, weight)
+                    });
                     handle.outbox.trim(stable);
                 }
                 match state.cell.step(Moment { batch: job.batch, round }, inbox, &mut state.history) {
@@ -194,12 +204,16 @@ impl State {
         while updates.peek().is_some() {
             piece.clear();
             piece.extend(updates.by_ref().take(UPDATES_PER_PIECE));
-            self.cell.apply(&piece);
+            match &mut self.undo {
+                Some(undo) => self.cell.apply_and_report(&piece, &mut |change| undo.record(change)),
+                None => self.cell.apply(&piece),
+            }
         }
     }
 
     fn finish(&mut self, handle: &CopyHandle, job: Job) -> io::Result<()> {
         self.history.commit()?;
+        self.undo.as_mut().map_or(Ok(()), |undo| undo.commit(job.batch))?;
         if let Some(horizon) = job.checkpoint_keeping {
             self.history.forget_before(horizon)?;
             handle.outbox.seal();

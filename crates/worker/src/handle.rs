@@ -11,6 +11,7 @@ use roundhouse_rounds::Measure;
 use roundhouse_store::{Outbox, Results};
 use tokio::sync::{Notify, watch};
 
+use crate::edges::EdgeReader;
 use crate::mail::{Inbox, Twin};
 use crate::pins::Pins;
 use crate::shared::Shared;
@@ -29,6 +30,7 @@ pub(crate) struct CopyHandle {
     pub(crate) twin: Twin,
     /// A cell's view, once it is loaded.
     pub(crate) results: watch::Sender<Option<Results>>,
+    pub(crate) edges: EdgeReader,
     pub(crate) pins: Mutex<Pins<Results>>,
     /// A cell's latest weight in the open batch, and the entry that asked for it.
     pub(crate) weight: watch::Sender<Option<(LogIndex, Bytes)>>,
@@ -55,6 +57,7 @@ impl CopyHandle {
             inbox: Inbox::new(Stamp::first_after(start)),
             twin: Twin::default(),
             results: watch::Sender::new(None),
+            edges: EdgeReader::default(),
             pins: Mutex::new(Pins::new()),
             weight: watch::Sender::new(None),
             reached: AtomicU64::new(start.0),

@@ -32,6 +32,7 @@ mod ailments;
 mod cell;
 mod checkpoints;
 mod detour;
+mod edges;
 mod handle;
 mod mail;
 mod pins;

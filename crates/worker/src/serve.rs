@@ -7,12 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    FetchPiece, Holding, Lookup, Piece, Post, Posted, ReadError, Resend, Resent, Scan, ScanPage, Weigh,
+    CellEdges, FetchPiece, Holding, Lookup, Piece, Post, Posted, ReadEdges, ReadError, Resend, Resent, Scan, ScanPage,
+    Weigh,
 };
+use roundhouse_rounds::EdgeSource;
 use roundhouse_store::Results;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::edges::{Failure, HubTurn, Source};
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
@@ -20,6 +23,8 @@ use crate::shared::Shared;
 const READ_WAIT: Duration = Duration::from_millis(500);
 /// At the cap, a read that would wait is refused.
 const READS_WAITING_MAX: usize = 1024;
+/// The same for reads of edges, which all wait for a turn.
+const EDGE_READS_WAITING_MAX: usize = 256;
 /// At the cap, a request for letters or for a piece gets nothing, and is made again.
 const BULK_WAITING_MAX: usize = 256;
 const RESENT_BYTES_MAX: u32 = 1 << 20;
@@ -27,17 +32,21 @@ const RESENT_BYTES_MAX: u32 = 1 << 20;
 struct Server {
     shared: Arc<Shared>,
     reads_waiting: Semaphore,
+    edge_reads_waiting: Semaphore,
     bulk_waiting: Semaphore,
     /// Large answers are made one at a time, however many peers replay at once.
     bulk_turn: Semaphore,
+    hub_turn: HubTurn,
 }
 
 pub(crate) fn register(shared: &Arc<Shared>) {
     let server = Arc::new(Server {
         shared: shared.clone(),
         reads_waiting: Semaphore::new(READS_WAITING_MAX),
+        edge_reads_waiting: Semaphore::new(EDGE_READS_WAITING_MAX),
         bulk_waiting: Semaphore::new(BULK_WAITING_MAX),
         bulk_turn: Semaphore::new(1),
+        hub_turn: HubTurn::default(),
     });
     shared.host.listen(with(&server, Server::take_letter));
     shared.host.listen(with(&server, Server::hear_twin));
@@ -46,6 +55,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.serve(with(&server, Server::weigh));
     shared.host.serve(with(&server, Server::lookup));
     shared.host.serve(with(&server, Server::scan));
+    shared.host.serve(with(&server, Server::edges));
 }
 
 /// Makes a handler of one of the server's methods.
@@ -128,6 +138,20 @@ impl Server {
             handle.pins.lock().note(view.batch, &current, page.next.is_some(), Instant::now());
         }
         Ok(page)
+    }
+
+    async fn edges(self: Arc<Self>, call: ReadEdges) -> Result<CellEdges, ReadError> {
+        let (handle, results) = self.reach(call.view).await?;
+        let _waiting = self.edge_reads_waiting.try_acquire().map_err(|_| ReadError::Unable)?;
+        let source = match handle.definition.edge_source().ok_or(ReadError::Unable)? {
+            EdgeSource::Cell => Source::Cell(handle.edges.state.lock().clone()),
+            EdgeSource::View if results.remembers(call.view.batch) => Source::View(results),
+            EdgeSource::View => return Err(ReadError::Forgotten),
+        };
+        handle.edges.read(&self.shared.host, &self.hub_turn, source, call).await.map_err(|failure| match failure {
+            Failure::Declined(error) => error,
+            Failure::Disk(error) => self.ask_for_restart(&handle, &error),
+        })
     }
 
     async fn bulk<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Option<T> {

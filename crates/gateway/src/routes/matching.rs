@@ -11,7 +11,8 @@ use roundhouse_protocol::Published;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::extract::{GraphName, OfMatching, ReadErrors, Segment, Which};
+use super::explain::{Explain, explained};
+use super::extract::{GraphName, OfMatching, Params, ReadErrors, Segment, Which};
 use super::partners::{LeftVertex, RightVertex, pair_in};
 use super::{Shared, hex, labelled};
 use crate::Gateway;
@@ -80,36 +81,46 @@ pub(super) async fn summary(OfMatching(graph): OfMatching, wanted: Wanted) -> Re
 
 /// The mate of a left vertex, such as a load.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/left/{id}", tag = "matching", params(GraphName, ("id" = u64, Path), Which),
+    get, path = "/v1/graphs/{graph}/matching/left/{id}", tag = "matching", params(GraphName, ("id" = u64, Path), Which, Explain),
     responses((status = 200, description = "The pair.", body = LeftVertex), ReadErrors),
 )]
 pub(super) async fn left(
     State(gateway): Shared,
     OfMatching(graph): OfMatching,
     Segment(id): Segment,
+    Params(Explain { explain }): Params<Explain>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
-    pair(&gateway, &graph, Side::Left, &id, wanted).await
+    pair(&gateway, &graph, Side::Left, &id, explain, wanted).await
 }
 
 /// The partners of a right vertex, such as a carrier.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/right/{id}", tag = "matching", params(GraphName, ("id" = u64, Path), Which),
+    get, path = "/v1/graphs/{graph}/matching/right/{id}", tag = "matching", params(GraphName, ("id" = u64, Path), Which, Explain),
     responses((status = 200, description = "The pair.", body = RightVertex), ReadErrors),
 )]
 pub(super) async fn right(
     State(gateway): Shared,
     OfMatching(graph): OfMatching,
     Segment(id): Segment,
+    Params(Explain { explain }): Params<Explain>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
-    pair(&gateway, &graph, Side::Right, &id, wanted).await
+    pair(&gateway, &graph, Side::Right, &id, explain, wanted).await
 }
 
-async fn pair(gateway: &Gateway, graph: &Graph, side: Side, id: &str, wanted: Wanted) -> Result<Response, Error> {
+async fn pair(
+    gateway: &Gateway,
+    graph: &Graph,
+    side: Side,
+    id: &str,
+    explain: bool,
+    wanted: Wanted,
+) -> Result<Response, Error> {
     let id = decimal(id.as_bytes()).ok_or_else(|| Error::bad_request("an id is a decimal number below 2^64"))?;
     let results = &graph.results;
     match wanted {
+        _ if explain => explained(gateway, graph, (side, id), wanted).await,
         Wanted::Newest => newest_pair(gateway, graph, side, id).await,
         Wanted::Exactly(batch) => {
             let answer = pair_in(gateway, graph, &results.choose(wanted).await?, (side, id), Patience::USUAL).await;

@@ -4,6 +4,8 @@ mod betweenness;
 mod claims;
 mod console;
 mod diff;
+mod edges;
+mod explain;
 mod extract;
 mod graphs;
 mod matching;
@@ -41,7 +43,7 @@ type Shared = axum::extract::State<Arc<Gateway>>;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Roundhouse", description = "Graph measures that stay current while the graph keeps changing."),
-    components(schemas(ErrorBody))
+    components(schemas(ErrorBody, explain::Explanation))
 )]
 struct Api;
 
@@ -62,6 +64,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(streams::claim_changes))
         .routes(routes!(claims::import))
         .routes(routes!(subscribe::subscribe))
+        .routes(routes!(edges::edges))
         .routes(routes!(betweenness::top))
         .routes(routes!(operate::healthz))
         .routes(routes!(nodes::nodes))

@@ -3,6 +3,7 @@
 mod bounds;
 mod client;
 mod cluster;
+mod edges;
 mod graphs;
 mod http;
 mod model;

@@ -2,6 +2,7 @@
 
 mod betweenness;
 mod bounded;
+mod edges;
 mod exclusive;
 mod forward;
 mod good;
@@ -70,6 +71,7 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
     saved::check_receipts(record).map_err(of(Promise::Saved))?;
     forward::check(record).map_err(of(Promise::Forward))?;
     betweenness::check_forward(record).map_err(of(Promise::Forward))?;
+    edges::check_forward(record).map_err(of(Promise::Forward))?;
     honest::check(record).map_err(of(Promise::Honest))?;
     bounded::check(record).map_err(of(Promise::Bounded))?;
     // While a request is unsettled, no one knows which graph a result should reflect. The cluster is then not live.
@@ -78,6 +80,7 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
         saved::check_last_graph(&truth).map_err(of(Promise::Saved))?;
         labelled::check(record, &truth).map_err(of(Promise::Labelled))?;
         betweenness::check_labelled(record, &truth).map_err(of(Promise::Labelled))?;
+        edges::check_labelled(record, &truth).map_err(of(Promise::Labelled))?;
         let standings = exclusive::check(record, &truth).map_err(of(Promise::Exclusive))?;
         good::check(&truth, &standings, plan).map_err(of(Promise::Good))?;
         repeatable::check(&truth, plan).map_err(of(Promise::Repeatable))?;

@@ -12,7 +12,7 @@ use roundhouse_model::NodeId;
 use roundhouse_sim_machine::Task;
 
 use crate::{Answer, Ask, Exchange, Machines, Moment};
-pub(crate) use readers::{Auditor, Planner, Reader, Watcher};
+pub(crate) use readers::{Auditor, Planner, Reader, Surveyor, Watcher};
 pub(crate) use shared::Shared;
 pub(crate) use writers::{Closer, Load, Producer};
 

@@ -1,7 +1,7 @@
 //! The clients that read.
 
 use super::{Client, Load, Shared};
-use crate::{Answer, Ask, What, When};
+use crate::{Answer, Ask, Vertex, What, When};
 
 /// Reads any part of a result, in any of the three ways.
 pub(crate) struct Reader {
@@ -57,6 +57,31 @@ impl Client for Planner {
             self.seen_batch = self.seen_batch.max(top.batch);
         }
         shared.rng.u64(20..600)
+    }
+}
+
+/// Reads the edges of vertices that the latest requests name, since those are changing just then.
+pub(crate) struct Surveyor;
+
+impl Client for Surveyor {
+    fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
+        let Shared { rng, record, .. } = shared;
+        let request = rng.choice(&record.requests[record.requests.len().saturating_sub(4)..])?;
+        let update = rng.choice(&request.updates)?;
+        let vertex = match (request.is_routes, rng.bool()) {
+            (true, is_first) => Vertex::Depot(if is_first { update.src } else { update.dst }),
+            (false, true) => Vertex::Left(update.src),
+            (false, false) => Vertex::Right(if update.op.is_on_edge() { update.dst } else { update.src }),
+        };
+        Some(Ask::Edges(
+            vertex,
+            if rng.bool() { 3 } else { 100 },
+            if rng.bool() { When::Newest } else { When::AtLeast(0) },
+        ))
+    }
+
+    fn hear(&mut self, _: &Answer, shared: &mut Shared) -> u64 {
+        shared.rng.u64(5..400)
     }
 }
 

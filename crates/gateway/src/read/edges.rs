@@ -1,0 +1,124 @@
+//! Gathers a vertex's heaviest edges from all the cells that may hold some, as of one batch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roundhouse_model::{CellId, Op, Update};
+use roundhouse_protocol::{CellEdges, Holding, Published, ReadEdges, Terms};
+use roundhouse_rounds::{Neighbour, Side};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use super::{Cells, Patience, Wanted};
+use crate::error::Error;
+use crate::graphs::Graph;
+
+/// A call, and each edge of its answer both on the wire and unpacked.
+const CALL_BYTES: usize = 2 << 10;
+const EDGE_BYTES: usize = 32;
+const TURN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A cell that is in a step answers after it, and then so would its twin.
+const HEDGE_AFTER: Duration = Duration::from_millis(50);
+
+/// Which edges are wanted.
+#[derive(Clone, Copy)]
+pub(crate) struct EdgesOf {
+    pub side: Side,
+    pub vertex: u64,
+    pub limit: u16,
+    pub wants_terms: bool,
+}
+
+/// A vertex's edges in one result. Until it is dropped it holds memory that others wait for.
+pub(crate) struct Edges<'a> {
+    pub result: Published,
+    pub degree: u64,
+    /// The heaviest, in order.
+    pub neighbours: Vec<Neighbour>,
+    /// If they were asked for: those of the best of the neighbours, and the vertex's own.
+    pub terms: Vec<(u64, Terms)>,
+    pub own_terms: Terms,
+    _memory: SemaphorePermit<'a>,
+}
+
+/// The memory for edges that have been asked for. It is apart from the pages', so that a hub holds up no subscriber.
+pub(crate) struct EdgeReader {
+    cells: Arc<Cells>,
+    memory: Semaphore,
+    memory_bytes: usize,
+}
+
+impl EdgeReader {
+    pub fn new(cells: Arc<Cells>, memory_bytes: usize) -> Self {
+        Self { cells, memory: Semaphore::new(memory_bytes), memory_bytes }
+    }
+
+    pub async fn read(&self, graph: &Graph, wanted: Wanted, of: EdgesOf) -> Result<Edges<'_>, Error> {
+        if graph.measure.edge_source().is_none() {
+            return Err(Error::not_found(format!("the measure {} does not show its edges", graph.kind.name())));
+        }
+        if matches!(wanted, Wanted::Exactly(_)) {
+            return Err(Error::bad_request("edges are read at the newest batch: give min_batch, and not batch"));
+        }
+        let result = graph.results.choose(wanted).await?;
+        let cells = cells_of(graph, of);
+        let merged_bytes = 2 * usize::from(of.limit) * size_of::<Neighbour>();
+        let call_bytes = CALL_BYTES + usize::from(of.limit) * EDGE_BYTES * if of.wants_terms { 4 } else { 1 };
+        let at_once = (self.memory_bytes.saturating_sub(merged_bytes) / call_bytes).clamp(1, cells.len());
+        let bytes = (merged_bytes + at_once * call_bytes).min(self.memory_bytes);
+        let Ok(Ok(_memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(bytes as u32)).await else {
+            return Err(Error::unavailable("this gateway has too many reads of edges in hand"));
+        };
+        let (neighbours, terms, own_terms) = Default::default();
+        let mut edges = Edges { result, degree: 0, neighbours, terms, own_terms, _memory };
+        // Cells remember only their latest jobs, so a read that has failed goes on with a newer batch.
+        if self.gather(graph, &cells, at_once, of, &mut edges).await.is_err() {
+            self.gather(graph, &cells, at_once, of, &mut edges).await?;
+        }
+        Ok(edges)
+    }
+
+    async fn gather(
+        &self,
+        graph: &Graph,
+        cells: &[CellId],
+        at_once: usize,
+        EdgesOf { side, vertex, limit, wants_terms }: EdgesOf,
+        edges: &mut Edges<'_>,
+    ) -> Result<(), Error> {
+        if let Some(newer) = graph.results.at_hand().filter(|newer| newer.batch > edges.result.batch) {
+            edges.result = newer;
+        }
+        let batch = edges.result.batch;
+        let ask = |cell| async move {
+            let view = Holding { measure: graph.id, cell, batch };
+            self.cells
+                .ask(view, &ReadEdges { view, side, vertex, limit, wants_terms }, HEDGE_AFTER, Patience::USUAL)
+                .await
+        };
+        let mut answers = stream::iter(cells.iter().copied()).map(ask).buffer_unordered(at_once);
+        (edges.degree, edges.neighbours, edges.terms) = Default::default();
+        while let Some((CellEdges { degree, neighbours, terms }, _)) = answers.try_next().await? {
+            edges.own_terms = terms.last().copied().filter(|_| degree > 0).unwrap_or(edges.own_terms);
+            edges.degree += degree;
+            edges.terms.extend(neighbours.iter().map(|neighbour| neighbour.id).zip(terms));
+            edges.neighbours.reserve_exact(neighbours.len());
+            edges.neighbours.extend(neighbours);
+            edges.neighbours.sort_unstable();
+            edges.neighbours.truncate(limit.into());
+        }
+        Ok(())
+    }
+}
+
+/// The cells that would hear of the vertex's deletion.
+fn cells_of(graph: &Graph, EdgesOf { side, vertex, .. }: EdgesOf) -> Vec<CellId> {
+    let op = match side {
+        _ if !graph.kind.is_bipartite() => Op::DeleteVertex,
+        Side::Left => Op::DeleteLeft,
+        Side::Right => Op::DeleteRight,
+    };
+    let lane = graph.measure.lane(&Update::on_vertex(op, vertex));
+    graph.measure.setup().grid.cells().filter(|&cell| graph.measure.lanes_of(cell).contains(&lane)).collect()
+}

@@ -1,0 +1,88 @@
+//! A vertex's edges.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use roundhouse_protocol::ReadEdges;
+use roundhouse_rounds::{Neighbour, Side};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{GraphName, Named, Params, ReadErrors};
+use super::{Shared, labelled};
+use crate::error::Error;
+use crate::read::{EdgesOf, Wanted};
+
+const USUAL_LIMIT: u16 = 100;
+
+/// Give exactly one of `left`, `right` and `vertex`.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Whose {
+    /// A left vertex of a bipartite graph.
+    left: Option<u64>,
+    /// A right vertex of a bipartite graph.
+    right: Option<u64>,
+    /// A vertex of an undirected graph.
+    vertex: Option<u64>,
+    /// The most edges to list.
+    #[param(maximum = 10000, default = 100)]
+    limit: Option<u16>,
+}
+
+/// One vertex's edges.
+#[derive(Serialize, ToSchema)]
+pub(super) struct VertexEdges {
+    /// They are exactly as of this batch.
+    batch: u64,
+    /// How many it has. An unknown vertex has none.
+    degree: u64,
+    /// The heaviest first, and equal ones by the other end's ascending id.
+    edges: Vec<Edge>,
+}
+
+/// One edge.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Edge {
+    /// Its left end, or in an undirected graph the vertex that was asked about.
+    src: u64,
+    /// Its other end.
+    dst: u64,
+    /// 1 in a graph without weights.
+    weight: u32,
+}
+
+/// The heaviest edges of one vertex.
+#[utoipa::path(
+    get, path = "/v1/graphs/{graph}/edges", tag = "edges",
+    params(
+        GraphName, Whose,
+        ("min_batch" = Option<u64>, Query, description = "Answer for the newest batch at hand, if it is this one or later."),
+        ("wait_ms" = Option<u64>, Query, description = "How long to wait for `min_batch`.", maximum = 30000),
+    ),
+    responses((status = 200, description = "Its edges.", body = VertexEdges), ReadErrors),
+)]
+pub(super) async fn edges(
+    State(gateway): Shared,
+    Named(graph): Named,
+    Params(Whose { left, right, vertex, limit }): Params<Whose>,
+    wanted: Wanted,
+) -> Result<Response, Error> {
+    let (side, vertex) = match (graph.kind.is_bipartite(), left, right, vertex) {
+        (true, Some(id), None, None) | (false, None, None, Some(id)) => (Side::Left, id),
+        (true, None, Some(id), None) => (Side::Right, id),
+        (true, ..) => return Err(Error::bad_request("for this graph, give exactly one of left=ID and right=ID")),
+        (false, ..) => return Err(Error::bad_request("for this graph, give just vertex=ID")),
+    };
+    let limit = limit.unwrap_or(USUAL_LIMIT);
+    if limit > ReadEdges::LIMIT_MAX {
+        return Err(Error::bad_request(format!("limit is at most {}", ReadEdges::LIMIT_MAX)));
+    }
+    let found = gateway.edges.read(&graph, wanted, EdgesOf { side, vertex, limit, wants_terms: false }).await?;
+    let edge = |&Neighbour { id, weight }: &Neighbour| match side {
+        Side::Left => Edge { src: vertex, dst: id, weight },
+        Side::Right => Edge { src: id, dst: vertex, weight },
+    };
+    let (batch, edges) = (found.result.batch, found.neighbours.iter().map(edge).collect());
+    Ok(labelled(batch, Json(VertexEdges { batch: batch.0, degree: found.degree, edges })))
+}

@@ -1,0 +1,135 @@
+//! Why a vertex has the partner that it has, or none: its best edges, and who holds their other ends.
+
+use axum::body::{Body, Bytes};
+use axum::response::Response;
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use roundhouse_matching::{Side, Table};
+use roundhouse_model::Batch;
+use roundhouse_protocol::Terms;
+use roundhouse_rounds::{Key, Neighbour};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::partners::{first_entries, pair_in};
+use crate::Gateway;
+use crate::error::Error;
+use crate::graphs::Graph;
+use crate::read::{EdgesOf, Patience, Wanted};
+
+const OPTIONS_MAX: u16 = 8;
+const HOLDERS_MAX: usize = 4;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Explain {
+    /// Adds the fields of an `Explanation` to the answer. It does not go with `batch`.
+    #[serde(default)]
+    pub explain: bool,
+}
+
+/// What `explain=true` adds. Prices and capacities are the newest that the cells have; all else is as of the batch.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Explanation {
+    /// Whether the vertex has any edge.
+    known: bool,
+    /// How many.
+    degree: u64,
+    /// Its own price, in units of weight.
+    price: Option<f64>,
+    /// How many pairs it may be in.
+    capacity: Option<u32>,
+    /// Its heaviest edges, up to 8.
+    options: Vec<Alternative>,
+}
+
+/// One edge of the vertex, and the state of its other end.
+#[derive(Serialize, ToSchema)]
+struct Alternative {
+    left: u64,
+    right: u64,
+    weight: u32,
+    /// The other end's price: about what the matching would lose by giving it up.
+    price: Option<f64>,
+    /// How many pairs the other end may be in.
+    capacity: Option<u32>,
+    /// The pairs that the other end is in, up to 4.
+    held_by: Vec<Holder>,
+    /// Whether it is in more than those.
+    held_by_more: bool,
+}
+
+/// A pair of the matching.
+#[derive(Serialize, ToSchema)]
+struct Holder {
+    left: u64,
+    right: u64,
+    claimed: bool,
+    /// Who has claimed it.
+    owner: Option<u64>,
+}
+
+/// The usual answer about a vertex, with its [`Explanation`].
+pub(super) async fn explained(
+    gateway: &Gateway,
+    graph: &Graph,
+    (side, vertex): (Side, u64),
+    wanted: Wanted,
+) -> Result<Response, Error> {
+    let end = if side == Side::Left { roundhouse_rounds::Side::Left } else { roundhouse_rounds::Side::Right };
+    let of = EdgesOf { side: end, vertex, limit: OPTIONS_MAX, wants_terms: true };
+    let found = gateway.edges.read(graph, wanted, of).await?;
+    let (batch, terms) = (found.result.batch, &found.terms);
+    let option = |&Neighbour { id, weight }: &Neighbour| async move {
+        let Terms { price, capacity } = terms.iter().find(|it| it.0 == id).map(|it| it.1).unwrap_or_default();
+        let (left, right, (held_by, held_by_more)) = match side {
+            Side::Left => (vertex, id, pairs_of_right(gateway, graph, batch, id).await?),
+            Side::Right => (id, vertex, (Vec::from_iter(pair_of_left(gateway, graph, batch, id).await?), false)),
+        };
+        Ok::<_, Error>(Alternative { left, right, weight, price, capacity, held_by, held_by_more })
+    };
+    let options = try_join_all(found.neighbours.iter().map(option)).await?;
+    let (Terms { price, capacity }, degree) = (found.own_terms, found.degree);
+    let explanation = Explanation { known: degree > 0, degree, price, capacity, options };
+    Ok(with_fields(pair_in(gateway, graph, &found.result, (side, vertex), Patience::USUAL).await?, &explanation))
+}
+
+async fn pair_of_left(gateway: &Gateway, graph: &Graph, batch: Batch, left: u64) -> Result<Option<Holder>, Error> {
+    let starts = [Table::PairsByLeft, Table::Claims].map(|table| Key::first(table as u8, left));
+    let [pair, claim] = first_entries(gateway, graph, batch, Side::Left, starts, Patience::USUAL).await?;
+    Ok(pair.map(|(right, _)| Holder { left, right, claimed: claim.is_some(), owner: claim.map(|(_, owner)| owner) }))
+}
+
+/// Its first pairs, and whether it has more.
+async fn pairs_of_right(
+    gateway: &Gateway,
+    graph: &Graph,
+    batch: Batch,
+    right: u64,
+) -> Result<(Vec<Holder>, bool), Error> {
+    let (mut holders, mut next_left) = (Vec::new(), Some(0));
+    while let Some(second) = next_left {
+        let start = Key { table: Table::PairsByRight as u8, id: right, second };
+        let [Some((left, _))] = first_entries(gateway, graph, batch, Side::Right, [start], Patience::USUAL).await?
+        else {
+            break;
+        };
+        if holders.len() == HOLDERS_MAX {
+            return Ok((holders, true));
+        }
+        holders.extend(pair_of_left(gateway, graph, batch, left).await?);
+        next_left = left.checked_add(1);
+    }
+    Ok((holders, false))
+}
+
+/// Puts `fields` at the start of the JSON object in `response`, which may be a stream.
+fn with_fields(response: Response, fields: &impl Serialize) -> Response {
+    let mut head = serde_json::to_vec(fields).expect("it is plain data");
+    *head.last_mut().expect("an object ends in a brace") = b',';
+    response.map(|body| {
+        let rest = body.into_data_stream().enumerate();
+        let rest = rest.map(|(number, piece)| piece.map(|piece| piece.slice(usize::from(number == 0)..)));
+        Body::from_stream(stream::iter([Ok(Bytes::from(head))]).chain(rest))
+    })
+}

@@ -1,0 +1,42 @@
+//! A vertex's edges as of a published batch, in either of the two ways that [`EdgeSource`] names.
+//!
+//! [`EdgeSource`]: roundhouse_rounds::EdgeSource
+
+mod heaviest;
+mod undo;
+
+use std::io;
+
+use roundhouse_model::Batch;
+use roundhouse_protocol::ScanPage;
+use roundhouse_rounds::{Change, EDGES_TABLE, Key, Neighbour, View};
+
+pub use heaviest::{Found, Heaviest};
+pub use undo::{UndoLog, UndoStretch};
+
+use crate::Results;
+
+/// Stands for an edge's old weight in a view. Nobody follows that table's changes, so it need only be no real weight.
+const SOME_WEIGHT: u64 = 0;
+
+/// Records under both its ends that an undirected edge now has `weight`, or with 0 that it is gone.
+pub fn record_edge(view: &mut dyn View, [a, b]: [u64; 2], was_present: bool, weight: u32) {
+    let (old, new) = (was_present.then_some(SOME_WEIGHT), (weight > 0).then_some(weight.into()));
+    for (id, second) in [(a, b), (b, a)].into_iter().filter(|_| old != new) {
+        view.record(Change { key: Key { table: EDGES_TABLE, id, second }, old, new });
+    }
+}
+
+impl Results {
+    /// Visits the edges that [`record_edge`] had given `vertex` at `batch`.
+    pub fn neighbours(&self, batch: Batch, vertex: u64, mut visit: impl FnMut(Neighbour)) -> io::Result<()> {
+        let mut next = Some(Key::first(EDGES_TABLE, vertex));
+        while let Some(start) = next {
+            let page = self.entries_of(batch, start, ScanPage::CHANGES_MAX)?;
+            let entries = page.changes.iter().filter_map(|entry| Some((entry.key.second, entry.new?)));
+            entries.for_each(|(id, weight)| visit(Neighbour { id, weight: weight as u32 }));
+            next = page.next;
+        }
+        Ok(())
+    }
+}

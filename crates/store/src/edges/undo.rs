@@ -1,0 +1,148 @@
+//! What a cell's latest jobs have done to its edges, so that a reader can see past them to a published batch.
+//!
+//! A cell runs ahead of what is published, and applies the open batch as it arrives. The log is kept in an [`Outbox`],
+//! which already is a checksummed file that can be read from any job on, and dropped from its old end.
+
+use std::io;
+use std::sync::Arc;
+
+use roundhouse_host::Disk;
+use roundhouse_model::Batch;
+use roundhouse_protocol::Stamp;
+use roundhouse_rounds::EdgeChange;
+
+use crate::Outbox;
+
+/// At least this many jobs are kept, and at most twice as many. A reader's batch is seldom more than five behind.
+const JOBS_KEPT: u32 = 32;
+/// Two ids and two weights.
+const CHANGE_BYTES: usize = 24;
+/// How much is written, or read, at a time.
+const BLOCK_BYTES: usize = 2048 * CHANGE_BYTES;
+
+/// The writing end.
+pub struct UndoLog {
+    blocks: Arc<Outbox>,
+    /// The oldest batch that it leads back to, and what that will be next.
+    horizons: [Batch; 2],
+    job_count: u32,
+    next: Stamp,
+    unwritten: Vec<u8>,
+    /// A cell cannot be told of an error, so one waits here for the end of the piece.
+    failure: Option<io::Error>,
+}
+
+/// The changes from a batch up to some moment. It can be read while the cell goes on.
+pub struct UndoStretch {
+    blocks: Arc<Outbox>,
+    start: Stamp,
+    last: Option<Stamp>,
+}
+
+impl UndoLog {
+    /// The log of a cell that has just finished the job of `batch`.
+    pub fn new(disk: Arc<dyn Disk>, batch: Batch) -> Self {
+        let (blocks, next) = (Arc::new(Outbox::new(disk)), Stamp::first_after(batch));
+        Self { blocks, horizons: [batch; 2], job_count: 0, next, unwritten: Vec::new(), failure: None }
+    }
+
+    /// Notes a change in the job that is under way.
+    #[inline]
+    pub fn record(&mut self, EdgeChange { src, dst, old, new }: EdgeChange) {
+        let words = [src, dst, u64::from(old) << 32 | u64::from(new)];
+        self.unwritten.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        if self.unwritten.len() == BLOCK_BYTES {
+            self.flush();
+        }
+    }
+
+    /// Makes the changes so far readable.
+    pub fn flush(&mut self) {
+        let block = std::mem::take(&mut self.unwritten);
+        // An outbox cannot be read from before its first stamp, so each job writes a block, even an empty one.
+        if self.failure.is_none() && (!block.is_empty() || self.next == Stamp::first_after(self.next.after)) {
+            self.failure = self.blocks.append(self.next, vec![block.into()]).err();
+            self.next = self.next.next();
+        }
+    }
+
+    /// Ends the job of `batch`. After an error the log must be dropped.
+    pub fn commit(&mut self, batch: Batch) -> io::Result<()> {
+        self.flush();
+        (self.next, self.job_count) = (Stamp::first_after(batch), self.job_count + 1);
+        if self.job_count == JOBS_KEPT {
+            (self.horizons, self.job_count) = ([self.horizons[1], batch], 0);
+            self.blocks.seal();
+            self.blocks.trim(self.horizons[0]);
+        }
+        self.failure.as_ref().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
+    }
+
+    /// All that has changed since the job of `batch`, unless that is no longer known.
+    pub fn since(&mut self, batch: Batch) -> Option<UndoStretch> {
+        self.flush();
+        let is_known = self.failure.is_none() && (self.horizons[0]..=self.next.after).contains(&batch);
+        is_known.then(|| UndoStretch {
+            blocks: self.blocks.clone(),
+            start: Stamp::first_after(batch),
+            last: self.blocks.newest(),
+        })
+    }
+}
+
+impl UndoStretch {
+    /// Visits the changes. Returns false if they were dropped meanwhile.
+    pub fn read(mut self, mut visit: impl FnMut(EdgeChange)) -> io::Result<bool> {
+        while Some(self.start) <= self.last {
+            let blocks = self.blocks.read(0, self.start, 2 * BLOCK_BYTES)?.letters;
+            let Some(newest) = blocks.last() else { return Ok(false) };
+            self.start = newest.stamp.next();
+            for block in blocks.iter().filter(|block| Some(block.stamp) <= self.last) {
+                for words in block.body.as_chunks::<8>().0.as_chunks::<3>().0 {
+                    let [src, dst, weights] = words.map(u64::from_le_bytes);
+                    visit(EdgeChange { src, dst, old: (weights >> 32) as u32, new: weights as u32 });
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_sim_machine::SimDisk;
+
+    use super::*;
+
+    fn change(job: u64, number: u64) -> EdgeChange {
+        EdgeChange { src: job, dst: number, old: 1, new: u32::MAX }
+    }
+
+    fn all(stretch: UndoStretch) -> Option<Vec<EdgeChange>> {
+        let mut changes = Vec::new();
+        stretch.read(|change| changes.push(change)).unwrap().then_some(changes)
+    }
+
+    #[test]
+    fn it_gives_every_change_since_a_batch_or_says_that_it_cannot() {
+        let changes_of = |job: u64| (0..[0, 3, 5_000][job as usize % 3]).map(move |number| change(job, number));
+        let (mut log, mut held) = (UndoLog::new(SimDisk::new(0).mount(), Batch(8)), None);
+        assert!(log.since(Batch(7)).is_none() && log.since(Batch(9)).is_none());
+        for job in 9..120 {
+            changes_of(job).for_each(|change| log.record(change));
+            let oldest = job.saturating_sub(JOBS_KEPT.into()).max(8);
+            for batch in [oldest, job - 1] {
+                let stretch = log.since(Batch(batch)).unwrap();
+                assert!(all(stretch) == Some((batch + 1..=job).flat_map(changes_of).collect()), "{batch} in {job}");
+            }
+            held = held.or(log.since(Batch(8)));
+            log.commit(Batch(job)).unwrap();
+        }
+        assert!(log.since(Batch(8)).is_none() && all(held.unwrap()).is_none());
+
+        let before_the_change = log.since(Batch(119)).unwrap();
+        log.record(change(120, 0));
+        log.flush();
+        assert_eq!(all(before_the_change), Some(Vec::new()));
+    }
+}

@@ -1,0 +1,155 @@
+//! Serves a cell's edges of one vertex, as of a published batch, while the cell goes on.
+//!
+//! A reader holds the cell only to list the vertex's live edges, and goes through the undo log afterwards. That is
+//! microseconds, except for a *hub*. So a node reads hubs one at a time, and rests in between for longer than it took.
+//! Readers of other vertices do not wait behind those, and readers of the same hub and batch share one answer.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Weak;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roundhouse_host::Host;
+use roundhouse_protocol::{CellEdges, ReadEdges, ReadError, Terms};
+use roundhouse_rounds::{EdgeChange, Neighbour, Side};
+use roundhouse_store::{Found, Heaviest, Results};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::cell::State;
+
+/// A vertex with more edges than this in one cell is a hub.
+const HUB_DEGREE: u32 = 8192;
+const HUBS_REMEMBERED: usize = 64;
+/// The rest after reading a hub. Listing an edge takes a few nanoseconds.
+const REST_PER_EDGE: Duration = Duration::from_nanos(30);
+/// By then the gateway has asked again.
+const TURN_TIMEOUT: Duration = Duration::from_millis(1400);
+/// A step that takes longer must not keep a thread waiting.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// Why a read ended without an answer.
+pub(crate) enum Failure {
+    Declined(ReadError),
+    Disk(io::Error),
+}
+
+/// The readers' side of one copy of a cell.
+#[derive(Default)]
+pub(crate) struct EdgeReader {
+    /// Set once it is loaded, if its edges are read from the cell itself.
+    pub(crate) state: Mutex<Weak<Mutex<State>>>,
+    /// The turn to read, and the latest vertices that turned out to be hubs.
+    hubs: tokio::sync::Mutex<VecDeque<(Side, u64)>>,
+}
+
+/// A node's one turn to read a hub.
+#[derive(Default)]
+pub(crate) struct HubTurn(tokio::sync::Mutex<LastHub>);
+
+#[derive(Default)]
+struct LastHub {
+    rests_until: Option<Instant>,
+    answer: Option<(ReadEdges, CellEdges)>,
+}
+
+/// Where the edges are.
+#[derive(Clone)]
+pub(crate) enum Source {
+    Cell(Weak<Mutex<State>>),
+    View(Results),
+}
+
+impl EdgeReader {
+    pub(crate) async fn read(
+        &self,
+        host: &Host,
+        hub_turn: &HubTurn,
+        source: Source,
+        call: ReadEdges,
+    ) -> Result<CellEdges, Failure> {
+        let (vertex, too_busy) = ((call.side, call.vertex), |_| Failure::Declined(ReadError::Unable));
+        let pass = async |heaviest| {
+            let source = source.clone();
+            host.blocking(move || source.pass(call, heaviest)).await
+        };
+        let mut heaviest = Heaviest::new(call.limit.min(ReadEdges::LIMIT_MAX).into());
+        let mut hubs = timeout(TURN_TIMEOUT, self.hubs.lock()).await.map_err(too_busy)?;
+        if !hubs.contains(&vertex) {
+            let (outcome, edge_count) = pass(heaviest).await?;
+            if edge_count > HUB_DEGREE {
+                hubs.truncate(HUBS_REMEMBERED - 1);
+                hubs.push_front(vertex);
+            }
+            match outcome {
+                Ok(edges) => return Ok(edges),
+                Err(next) => heaviest = next,
+            }
+        }
+        drop(hubs);
+
+        let mut last = timeout(TURN_TIMEOUT, hub_turn.0.lock()).await.map_err(too_busy)?;
+        if let Some((_, edges)) = last.answer.as_ref().filter(|(answered, _)| *answered == call) {
+            return Ok(edges.clone());
+        }
+        loop {
+            sleep_until(last.rests_until.unwrap_or_else(Instant::now)).await;
+            let (outcome, edge_count) = pass(heaviest).await?;
+            last.rests_until = Some(Instant::now() + REST_PER_EDGE * edge_count);
+            match outcome {
+                Ok(edges) => return Ok(last.answer.insert((call, edges)).1.clone()),
+                Err(next) => heaviest = next,
+            }
+        }
+    }
+}
+
+impl Source {
+    /// The answer or the next pass, and how many edges of the vertex this one went through.
+    fn pass(&self, call: ReadEdges, mut heaviest: Heaviest) -> Result<(Result<CellEdges, Heaviest>, u32), Failure> {
+        let (ReadEdges { view, side, vertex, .. }, mut edge_count) = (call, 0u32);
+        let mut add = |edge| {
+            edge_count = edge_count.saturating_add(1);
+            heaviest.count(edge, 1);
+        };
+        match self {
+            Self::View(results) => results.neighbours(view.batch, vertex, add).map_err(Failure::Disk)?,
+            Self::Cell(state) => {
+                let since = with_state(state, |State { cell, undo, .. }| {
+                    undo.as_mut()?.since(view.batch).inspect(|_| cell.neighbours(side, vertex, &mut add))
+                })?;
+                let undo = |EdgeChange { src, dst, old, new }| {
+                    let (near, id) = if side == Side::Left { (src, dst) } else { (dst, src) };
+                    if near == vertex {
+                        heaviest.count(Neighbour { id, weight: old }, 1);
+                        heaviest.count(Neighbour { id, weight: new }, -1);
+                    }
+                };
+                if !since.map_or(Ok(false), |since| since.read(undo)).map_err(Failure::Disk)? {
+                    return Err(Failure::Declined(ReadError::Forgotten));
+                }
+            }
+        }
+        let outcome = match heaviest.finish() {
+            Ok(Found { degree, neighbours }) => {
+                Ok(CellEdges { degree, terms: self.terms(call, &neighbours)?, neighbours })
+            }
+            Err(next) => Err(next),
+        };
+        Ok((outcome, edge_count))
+    }
+
+    fn terms(&self, call: ReadEdges, neighbours: &[Neighbour]) -> Result<Vec<Terms>, Failure> {
+        let (Self::Cell(state), true) = (self, call.wants_terms) else { return Ok(Vec::new()) };
+        let vertices = neighbours.iter().map(|it| (call.side.other(), it.id)).chain([(call.side, call.vertex)]);
+        with_state(state, |State { cell, .. }| {
+            let capacity = |side, id| if side == Side::Right { cell.capacity(id) } else { Some(1) };
+            vertices.map(|(side, id)| Terms { price: cell.price(side, id), capacity: capacity(side, id) }).collect()
+        })
+    }
+}
+
+fn with_state<T>(state: &Weak<Mutex<State>>, look: impl FnOnce(&mut State) -> T) -> Result<T, Failure> {
+    let looked = state.upgrade().and_then(|state| state.try_lock_for(LOCK_TIMEOUT).map(|mut state| look(&mut state)));
+    looked.ok_or(Failure::Declined(ReadError::Unable))
+}
