@@ -25,6 +25,9 @@ pub struct NodeEntry {
     pub host: String,
     /// Where it serves clients, if it does.
     pub http: Option<String>,
+    /// The number of its zone, if the cluster has zones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<usize>,
     /// Where its files are.
     pub data_dir: PathBuf,
     /// Any of `gateway`, `log` and `worker`.

@@ -10,7 +10,7 @@ use crate::budget::{MEMORY_BYTES_MIN, MIB};
 
 /// A whole cluster. Only `nodes` must be written down.
 ///
-/// Results depend on the founding nodes, `seed`, `memory_bytes`, `twins`, `epsilon_thousandths`, `room_bytes_max` and
+/// Results depend on the founding nodes, `seed`, `memory_bytes`, `replicas`, `epsilon_thousandths`, `room_bytes_max` and
 /// the grids, so those must never change once the cluster has started.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -30,7 +30,13 @@ pub struct Cluster {
     /// The least time between two batches. A longer one saves CPU and costs freshness. Unset, it is 100.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub batch_pause_ms: Option<u64>,
-    /// Whether each matching cell runs on two nodes. Unset, it does from eight nodes up.
+    /// On how many nodes each cell of a matching runs, from 1 to 3. Unset, it is 2 from eight nodes up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replicas: Option<usize>,
+    /// On how many nodes each checkpoint is, from 3 to 5. Unset, it is 3, or 4 if eight or more nodes run 3 replicas.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checkpoint_replicas: Option<usize>,
+    /// Another way to ask for 2 `replicas`, or for 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub twins: Option<bool>,
     /// The slack in the matching's guarantee, in thousandths: 100 is ε = 0.1.
@@ -83,6 +89,9 @@ pub struct NodeConfig {
     /// Nodes that name the same machine fail together. Unset, it is the host of `address`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<String>,
+    /// Its machine's zone: a rack, a room or a site, all of which may fail together. All nodes have one, or none has.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "crate::zones::name_or_number")]
+    pub zone: Option<String>,
     /// What it does. Unset, that follows from its place in the list and from the roles that others have taken.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub roles: Option<Roles>,
@@ -123,6 +132,12 @@ pub enum PlanError {
     /// A grid has a side of zero, or too long.
     #[error("a grid has 1 to {} rows and columns", Grid::SIDE_MAX)]
     Grid,
+    /// A number of replicas is out of range, or given twice.
+    #[error("`replicas` is 1 to 3, in place of `twins`, and `checkpoint_replicas` is 3 to 5")]
+    Replicas,
+    /// A node's zone is missing, or contradicts another's.
+    #[error("all nodes or none have a zone, and those of one machine have the same; node {0} breaks that rule")]
+    Zone(NodeId),
     /// It asks for security and turns it off.
     #[error("the configuration has both `keys` and `insecure`")]
     Security,
@@ -138,6 +153,8 @@ impl Default for Cluster {
             round_delay_ms: 0,
             manual_batches: false,
             batch_pause_ms: None,
+            replicas: None,
+            checkpoint_replicas: None,
             twins: None,
             epsilon_thousandths: 100,
             checkpoint_every_bytes: None,
@@ -189,6 +206,11 @@ impl Cluster {
         if self.insecure && self.keys.is_some() {
             return Err(PlanError::Security);
         }
+        let is_sound = self.replicas.is_none_or(|count| (1..=3).contains(&count) && self.twins.is_none());
+        if !is_sound || self.checkpoint_replicas.is_some_and(|count| !(3..=5).contains(&count)) {
+            return Err(PlanError::Replicas);
+        }
+        self.check_zones()?;
         let grids = [self.matching_grid, self.betweenness_grid].into_iter().flatten();
         if !grids.flat_map(|grid| [grid.rows, grid.columns]).all(|side| (1..=Grid::SIDE_MAX).contains(&side)) {
             return Err(PlanError::Grid);
@@ -212,7 +234,7 @@ impl NodeConfig {
 
     /// A founding node with no other settings.
     pub fn new(id: NodeId, address: String) -> Self {
-        Self { id, address, http: None, machine: None, roles: None, joined: false, left: false }
+        Self { id, address, http: None, machine: None, zone: None, roles: None, joined: false, left: false }
     }
 
     /// Whether it runs on the same computer as `other`. All loopback addresses do, although each counts as a machine.

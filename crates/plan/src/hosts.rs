@@ -10,10 +10,32 @@ use crate::{Cluster, NodeConfig};
 #[derive(Deserialize)]
 struct Hosts {
     #[serde(default)]
-    hosts: Vec<String>,
+    hosts: Vec<Host>,
     nodes_per_host: Option<u16>,
     /// Each host's nodes take the ports from here up.
     port: Option<u16>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, deny_unknown_fields, expecting = r#"a host is a name, or {"host": NAME, "zone": ZONE}"#)]
+enum Host {
+    Plain(String),
+    Zoned {
+        host: String,
+        #[serde(deserialize_with = "crate::zones::name_or_number")]
+        zone: Option<String>,
+    },
+}
+
+impl Host {
+    fn node(&self, id: NodeId, port: u32) -> NodeConfig {
+        match self {
+            Self::Plain(host) => NodeConfig::new(id, format!("{host}:{port}")),
+            Self::Zoned { host, zone } => {
+                NodeConfig { zone: zone.clone(), ..NodeConfig::new(id, format!("{host}:{port}")) }
+            }
+        }
+    }
 }
 
 impl Cluster {
@@ -41,8 +63,8 @@ impl Cluster {
         }
         // The hosts take turns, so that the first nodes, which hold the log, are on different machines.
         let turns = port..port + u32::from(nodes_per_host);
-        let addresses = turns.flat_map(|port| hosts.iter().map(move |host| format!("{host}:{port}")));
-        cluster.nodes.splice(..0, addresses.zip(0..).map(|(address, id)| NodeConfig::new(NodeId(id), address)));
+        let places = turns.flat_map(|port| hosts.iter().map(move |host| (host, port)));
+        cluster.nodes.splice(..0, places.zip(0..).map(|((host, port), id)| host.node(NodeId(id), port)));
         Ok(cluster)
     }
 }

@@ -20,6 +20,7 @@ mod hosts;
 mod plan;
 mod seating;
 mod shape;
+mod zones;
 
 pub use cluster::{Cluster, NodeConfig, PlanError};
 pub use plan::{BETWEENNESS, MATCHING, Plan, Policy};

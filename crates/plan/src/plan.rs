@@ -47,6 +47,7 @@ pub struct Plan {
     /// In order of id.
     founders: Vec<NodeEntry>,
     policies: Vec<Policy>,
+    replicas: usize,
 }
 
 impl Plan {
@@ -65,8 +66,11 @@ impl Plan {
         count("gateway", |roles| roles.gateway)?;
         let worker_count = count("worker", |roles| roles.worker)?;
 
-        let has_twins = cluster.twins.unwrap_or(configs.len() >= shape::TWINS_FROM);
-        let copies = worker_count.min(if has_twins { 2 } else { 1 });
+        let is_large = configs.len() >= shape::TWINS_FROM;
+        let copies = worker_count.min(cluster.replicas.unwrap_or(1 + usize::from(cluster.twins.unwrap_or(is_large))));
+        // Others can take over from all of a cell's replicas only if its checkpoint is somewhere else too.
+        let usual_replicas = if is_large { REPLICAS.max(copies + 1) } else { REPLICAS };
+        let replicas = worker_count.min(cluster.checkpoint_replicas.unwrap_or(usual_replicas));
         let matching = cluster.matching_grid.unwrap_or_else(|| shape::matching_grid(worker_count, copies));
         let betweenness = (cluster.betweenness_grid)
             .unwrap_or_else(|| shape::betweenness_grid(worker_count, matching.cell_count() * copies));
@@ -87,7 +91,7 @@ impl Plan {
             },
         ];
         let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(node, roles)).collect();
-        Ok(Self { cluster: cluster.clone(), founders, policies })
+        Ok(Self { cluster: cluster.clone(), founders, policies, replicas })
     }
 
     /// The configuration.
@@ -119,7 +123,7 @@ impl Plan {
 
     /// On how many nodes a checkpoint must be before the log behind it is cut.
     pub fn replicas(&self) -> usize {
-        self.founders.len().min(REPLICAS)
+        self.replicas
     }
 
     /// How a node with `roles` divides its memory.
@@ -217,5 +221,11 @@ impl Plan {
 }
 
 fn entry(node: &NodeConfig, roles: Roles) -> NodeEntry {
-    NodeEntry { id: node.id, address: node.address.clone(), machine: node.machine().to_owned(), roles }
+    NodeEntry {
+        id: node.id,
+        address: node.address.clone(),
+        machine: node.machine().to_owned(),
+        zone: node.zone.clone(),
+        roles,
+    }
 }

@@ -1,5 +1,6 @@
 //! The first placement of cells, relays and checkpoints. The ledger makes all later ones.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ pub(crate) struct Seating(Vec<Seat>);
 struct Seat {
     node: NodeId,
     machine: usize,
+    zone: usize,
     /// It also holds the log or serves clients, and so has less room.
     is_shared: bool,
     /// Cells of the measure that is being placed.
@@ -23,16 +25,18 @@ struct Seat {
 
 impl Seating {
     pub fn new(nodes: &[NodeEntry]) -> Self {
-        let mut machines = BTreeMap::new();
+        let (mut machines, mut zones) = (BTreeMap::new(), BTreeMap::new());
         let mut seats = Vec::new();
         for node in nodes.iter().filter(|node| node.roles.worker) {
             let unseen = (machines.len(), 0);
             let (machine, seated) = machines.entry(&node.machine).or_insert(unseen);
             *seated += 1;
+            let unseen = zones.len();
+            let zone = *zones.entry(&node.zone).or_insert(unseen);
             let is_shared = node.roles.log || node.roles.gateway;
             seats.push((
                 *seated,
-                Seat { node: node.id, machine: *machine, is_shared, cells: 0, other_cells: 0, kept: 0 },
+                Seat { node: node.id, machine: *machine, zone, is_shared, cells: 0, other_cells: 0, kept: 0 },
             ));
         }
         // Machines take turns, or the last free seats would all be on one machine, where twins cannot both sit.
@@ -73,13 +77,18 @@ impl Seating {
         }
     }
 
-    /// Adds the seats of least `load` to `chosen`, on different machines if it can, until there are `count`.
+    /// Adds the seats of least `load` to `chosen`, in different zones and on different machines if it can, until there are `count`.
     fn fill(&mut self, chosen: &mut Vec<usize>, count: usize, load: fn(&mut Seat) -> &mut usize) {
         while chosen.len() < count {
             let machines: Vec<usize> = chosen.iter().map(|&seat| self.0[seat].machine).collect();
+            let zones: Vec<usize> = chosen.iter().map(|&seat| self.0[seat].zone).collect();
+            // The zone with the most seats of each load goes first, or the last free ones could all be in one zone.
+            let mut peers = BTreeMap::<_, usize>::new();
+            self.0.iter_mut().for_each(|seat| *peers.entry((seat.zone, *load(seat))).or_default() += 1);
             let free = self.0.iter_mut().enumerate().filter(|(index, _)| !chosen.contains(index));
             let ranked = free.map(|(index, seat)| {
-                (machines.contains(&seat.machine), *load(seat), seat.other_cells, seat.is_shared, index)
+                let (shares, load) = ((zones.contains(&seat.zone), machines.contains(&seat.machine)), *load(seat));
+                (shares, load, seat.other_cells, Reverse(peers[&(seat.zone, load)]), seat.is_shared, index)
             });
             let Some((.., best)) = ranked.min() else { return };
             *load(&mut self.0[best]) += 1;

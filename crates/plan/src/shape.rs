@@ -3,8 +3,10 @@
 //! A small cluster cannot spare a node for one job, so every node works, and the first three also hold the log and
 //! serve clients. As it grows, each job moves to nodes of its own.
 
+use std::collections::BTreeSet;
+
 use roundhouse_model::Grid;
-use roundhouse_protocol::Roles;
+use roundhouse_protocol::{Roles, zones_in_turn};
 
 use crate::NodeConfig;
 
@@ -21,6 +23,8 @@ const BETWEENNESS_SHARED_MAX: usize = 20;
 const BETWEENNESS_APART_MAX: usize = 64;
 
 /// The roles of the founding nodes, in their order. A role that some node names is not also given out by default.
+///
+/// The zones take turns for the log and the gateways, and each has a gateway even if that makes more than are needed.
 pub(crate) fn roles(founders: &[&NodeConfig]) -> Vec<Roles> {
     let count = founders.len();
     let is_named = |has: fn(Roles) -> bool| founders.iter().any(|node| node.roles.is_some_and(has));
@@ -35,12 +39,18 @@ pub(crate) fn roles(founders: &[&NodeConfig]) -> Vec<Roles> {
         GATEWAYS_APART_FROM.. => voter_count..voter_count + (count * 3 / 10).isqrt(),
         _ => 0..3,
     };
-    let mut defaults = (0..count).map(|place| {
+    let mut roles: Vec<Roles> = founders.iter().map(|node| node.roles.unwrap_or_default()).collect();
+    let unnamed = zones_in_turn((0..count).filter(|&at| founders[at].roles.is_none()), |&at| &founders[at].zone);
+    for (place, &at) in unnamed.iter().enumerate() {
         let (log, gateway) = (place < voter_count, gateways.contains(&place));
         let is_apart = (log && count >= LOG_APART_FROM) || (gateway && count >= GATEWAYS_APART_FROM);
-        Roles { log, gateway, worker: !is_apart }
-    });
-    founders.iter().filter_map(|node| node.roles.or_else(|| defaults.next())).collect()
+        roles[at] = Roles { log, gateway, worker: !is_apart };
+    }
+    let mut served: BTreeSet<_> = (0..count).filter(|&at| roles[at].gateway).map(|at| &founders[at].zone).collect();
+    for &at in unnamed.iter().rev().filter(|_| !gateways.is_empty()) {
+        roles[at].gateway |= served.insert(&founders[at].zone);
+    }
+    roles
 }
 
 /// The matching's grid, when each cell has `copies` among `worker_count` workers.

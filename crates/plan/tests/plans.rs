@@ -77,3 +77,41 @@ fn cells_share_nodes_only_in_small_clusters() {
     assert_eq!([3, 8, 64, 128, 600].map(is_shared), [true, true, true, false, false]);
     assert_eq!(Plan::new(&Cluster::of_size(600)).unwrap().policy(BETWEENNESS).grid, Grid::new(8, 8));
 }
+
+/// The zones are dealt out in turn, as `up` does, or listed one after another, as a person would.
+#[test]
+fn every_part_is_spread_over_the_zones_and_no_node_has_two_matching_cells() {
+    for (nodes, zones) in (5..70).chain([128, 200, 600]).flat_map(|nodes| [3, 4, 5].map(|zones| (nodes, zones))) {
+        for (is_dealt, replicas) in [(true, 2), (false, 2), (true, 3)] {
+            let zone = |node: &NodeId| if is_dealt { node.0 % zones } else { node.0 * zones / nodes };
+            let mut cluster = Cluster { replicas: Some(replicas), ..Cluster::of_size(nodes) };
+            cluster.nodes.iter_mut().for_each(|node| node.zone = Some(zone(&node.id).to_string()));
+            let (plan, case) = (Plan::new(&cluster).unwrap(), (nodes, zones, is_dealt, replicas));
+            let spread = |nodes: &Vec<NodeId>| nodes.iter().map(zone).collect::<BTreeSet<_>>().len();
+            let voters = plan.log_nodes();
+            assert!((0..zones).all(|it| 2 * voters.iter().filter(|node| zone(node) == it).count() < voters.len()));
+            assert_eq!(
+                spread(&(0..nodes).map(NodeId).filter(|&node| plan.roles(node).gateway).collect()),
+                zones as usize
+            );
+            let board = plan.first_board(2);
+            for part in board.measures.values() {
+                assert!(part.runners.iter().chain(&part.relays).all(|nodes| spread(nodes) == nodes.len()), "{case:?}");
+                assert!(part.keepers.iter().all(|nodes| spread(nodes) >= 3), "{case:?}");
+            }
+            let runners = board.measures[&MATCHING].runners.concat();
+            assert_eq!(runners.iter().collect::<BTreeSet<_>>().len(), runners.len(), "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn hosts_have_zones_all_or_none() {
+    let plan = |hosts: &str| {
+        Plan::new(&Cluster::from_json(&format!(r#"{{"hosts": [{hosts}], "nodes_per_host": 2}}"#)).unwrap())
+    };
+    let zoned = plan(r#"{"host": "a", "zone": "east"}, {"host": "b", "zone": 7}"#).unwrap();
+    assert_eq!((zoned.cluster().zones(), zoned.entry(NodeId(3)).unwrap().zone), (vec!["east", "7"], Some("7".into())));
+    assert_eq!(plan(r#"{"host": "a", "zone": "east"}, "b""#).unwrap_err(), PlanError::Zone(NodeId(1)));
+    assert!(Cluster::from_json(r#"{"hosts": [{"host": "a", "zome": "east"}]}"#).is_err());
+}

@@ -34,6 +34,8 @@ pub struct NodeEntry {
     pub address: String,
     /// Nodes that name the same machine fail together.
     pub machine: String,
+    /// So may all that name the same zone.
+    pub zone: Option<String>,
     /// What it does.
     pub roles: Roles,
 }

@@ -48,6 +48,7 @@ mod read;
 mod sources;
 mod status;
 mod write;
+mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
@@ -67,6 +68,7 @@ pub use roundhouse_host::Vitals;
 pub use sources::{GetSource, ListSources, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
 pub use status::{GetStatus, GetVitals, MeasureStatus, Status};
 pub use write::{CloseBatch, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, Submit};
+pub use zones::zones_in_turn;
 
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};

@@ -40,7 +40,7 @@ impl Member {
     async fn follow_members(self: Arc<Self>, mut boards: watch::Receiver<Option<Arc<Board>>>) {
         while boards.changed().await.is_ok() {
             if let Some(board) = &*boards.borrow_and_update() {
-                self.squad.lock().set_members(board.nodes.iter().map(|node| node.id));
+                self.squad.lock().set_members(board.nodes.iter().map(|node| (node.id, node.zone.as_deref())).collect());
             }
         }
     }

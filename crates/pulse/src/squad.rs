@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roundhouse_model::NodeId;
+use roundhouse_protocol::zones_in_turn;
 use tokio::time::Instant;
 
 /// Up to this many nodes, each talks to the leader itself.
@@ -26,18 +27,22 @@ pub(crate) struct Squad {
 impl Squad {
     pub(crate) fn new(own: NodeId, members: &[NodeId]) -> Self {
         let mut squad = Self { own, seniors: Vec::new(), shunned_until: BTreeMap::new(), resting: BTreeSet::new() };
-        squad.set_members(members.iter().copied());
+        squad.set_members(members.iter().map(|&node| (node, None)).collect());
         squad
     }
 
-    /// Takes the cluster's members, in order.
+    /// Takes the cluster's members, in order, with their zones.
     ///
     /// A squad is every kth member, because neighbours often share a machine. Later members are senior, because the
     /// first are the log's nodes and the gateways, which have enough to do.
-    pub(crate) fn set_members(&mut self, members: impl ExactSizeIterator<Item = NodeId> + DoubleEndedIterator + Clone) {
-        let place = members.clone().rev().position(|node| node == self.own).filter(|_| members.len() > DIRECT_MAX);
-        let (place, squad_count) = (place.unwrap_or(0), members.len().isqrt().max(1));
-        self.seniors = members.rev().take(place).skip(place % squad_count).step_by(squad_count).collect();
+    /// Within a squad the zones take turns, or a member could have to try a whole zone of dead deputies one by one.
+    pub(crate) fn set_members(&mut self, mut members: Vec<(NodeId, Option<&str>)>) {
+        members.reverse();
+        let place = members.iter().position(|&(node, _)| node == self.own).filter(|_| members.len() > DIRECT_MAX);
+        let squad_count = members.len().isqrt().max(1);
+        let squad = place.into_iter().flat_map(|place| members.iter().skip(place % squad_count).step_by(squad_count));
+        let by_seniority = zones_in_turn(squad, |&&(_, zone)| zone).into_iter().map(|&(node, _)| node);
+        self.seniors = by_seniority.take_while(|&node| node != self.own).collect();
     }
 
     pub(crate) fn deputies(&mut self, now: Instant) -> Vec<NodeId> {

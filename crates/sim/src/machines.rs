@@ -61,6 +61,13 @@ impl Machines {
         self.nodes().into_iter().filter(|&node| self.plan.roles(node).log).collect()
     }
 
+    /// The nodes that are in the zone of `node`, which without zones is that node alone.
+    pub fn zone_of(&self, node: NodeId) -> Vec<NodeId> {
+        let zone = |node| self.plan.cluster().node(node).and_then(|node| node.zone.as_ref());
+        let is_beside = |&other: &NodeId| other == node || (zone(node).is_some() && zone(other) == zone(node));
+        self.nodes().into_iter().filter(is_beside).collect()
+    }
+
     /// Ends `node` for good.
     pub fn destroy(&mut self, node: NodeId) {
         self.world.cut_power(node);

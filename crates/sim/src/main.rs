@@ -30,14 +30,18 @@ struct Flags {
     /// Has betweenness treat every graph as a large one, which takes about ten exchanges a job.
     #[arg(long, conflicts_with = "many_routes")]
     long_jobs: bool,
+    /// Deals the nodes out to zones, and has half of the faults befall a whole one.
+    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "dispatchers"])]
+    zones: bool,
     /// Adds weights, capacities, and dispatchers that race for few trucks.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs"])]
     dispatchers: bool,
 }
 
 fn main() -> ExitCode {
-    let Flags { seed, count, threads, verbose, many_routes, long_jobs, dispatchers } = Flags::parse();
+    let Flags { seed, count, threads, verbose, many_routes, long_jobs, zones, dispatchers } = Flags::parse();
     let scenario = match (many_routes, long_jobs) {
+        _ if zones => Scenario::with_zones,
         (true, _) => Scenario::with_many_routes,
         (_, true) => Scenario::with_long_jobs,
         _ if dispatchers => Scenario::with_dispatchers,

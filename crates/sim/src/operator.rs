@@ -35,10 +35,14 @@ impl Operation {
     pub(crate) fn begin(change: Change, machines: &mut Machines) -> Self {
         tracing::info!(ms = machines.world.now().as_millis(), "BEGIN {change:?}");
         let call = match change {
-            Change::AddWorker => Admin::Add(start_new(Roles { worker: true, ..Roles::default() }, machines)),
+            Change::AddWorker => Admin::Add({
+                let zone = machines.plan.cluster().smallest_zone().map(String::from);
+                start_new(Roles { worker: true, ..Roles::default() }, zone, machines)
+            }),
             Change::Drain(node) => Admin::Drain(node),
             Change::ReplaceLogNode(old) => {
-                Admin::ReplaceLogNode { old, new: start_new(machines.plan.roles(old), machines) }
+                let NodeEntry { roles, zone, .. } = machines.plan.entry(old).expect("it is a member");
+                Admin::ReplaceLogNode { old, new: start_new(roles, zone, machines) }
             }
         };
         Self { call, asking: None, ask_at: Duration::ZERO }
@@ -73,11 +77,12 @@ impl Operation {
 }
 
 /// Adds a node to the configuration, and starts it.
-fn start_new(roles: Roles, machines: &mut Machines) -> NodeEntry {
+fn start_new(roles: Roles, zone: Option<String>, machines: &mut Machines) -> NodeEntry {
     let mut cluster = machines.plan.cluster().clone();
     let id = NodeId(cluster.nodes.len() as u32);
     cluster.nodes.push(NodeConfig {
         roles: Some(roles),
+        zone,
         joined: true,
         ..NodeConfig::new(id, format!("node{id}:7300"))
     });

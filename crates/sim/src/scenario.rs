@@ -72,6 +72,15 @@ impl Scenario {
         }
     }
 
+    /// One in three or four zones, which fail as a whole, with any number of replicas.
+    pub fn with_zones(seed: u64) -> Self {
+        let (mut roomy, rng) = (Self::roomy(seed), &mut Rng::with_seed(mix(!seed)));
+        let nodes = Cluster::of_size(pick(rng, &[4, 6, 9, 9, 12, 16, 24])).nodes;
+        let cluster = Cluster { nodes, twins: None, replicas: Some(rng.usize(1..=3)), ..roomy.cluster };
+        roomy.cluster = cluster.in_zones(pick(rng, &[3, 3, 4]));
+        roomy
+    }
+
     /// Enough nodes that the log and the gateways have their own, and four to a machine.
     fn large(mut self) -> Self {
         self.cluster.nodes = Cluster::of_size(52).nodes;

@@ -28,6 +28,11 @@ fn and_while_it_goes_the_long_way_of_a_large_graph() {
 }
 
 #[test]
+fn and_while_whole_zones_fail() {
+    assert_pass_as(Scenario::with_zones, 0..20);
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let traces = |thread_count| {
         let outcomes = sweep(100..110, thread_count, |seed| Scenario::new(seed).run());

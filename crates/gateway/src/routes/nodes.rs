@@ -26,6 +26,8 @@ struct Member {
     id: u32,
     /// Nodes that name the same machine fail together.
     machine: String,
+    /// So may all that name the same zone; `null` if the cluster has no zones.
+    zone: Option<String>,
     /// Any of `gateway`, `log` and `worker`.
     roles: Vec<&'static str>,
     /// Whether it has been heard from lately; `null` while the log's leader is out of reach.
@@ -53,11 +55,12 @@ struct Member {
 pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error> {
     let heard = gateway.vitals.ask().await;
     let board = gateway.cells.board().ok_or_else(|| Error::unavailable("this node is catching up"))?;
-    let member = |NodeEntry { id, machine, roles, .. }: &NodeEntry| {
+    let member = |NodeEntry { id, machine, zone, roles, .. }: &NodeEntry| {
         let vitals = heard.as_ref().and_then(|heard| heard.get(id));
         Member {
             id: id.0,
             machine: machine.clone(),
+            zone: zone.clone(),
             roles: roles.names(),
             live: heard.is_some().then_some(vitals.is_some()),
             resident_bytes: vitals.map(|vitals| vitals.resident_bytes),

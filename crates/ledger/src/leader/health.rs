@@ -52,7 +52,7 @@ impl Survey<'_> {
         let restored = (!nodes.is_empty()).then(|| {
             format!("nodes {nodes:?} have put back files that were removed while they ran: find out what removes them")
         });
-        full.into_iter().chain(restored).collect()
+        full.into_iter().chain(restored).chain(self.zone_warnings()).collect()
     }
 
     /// How each measure is keeping up.

@@ -10,6 +10,7 @@ mod pace;
 mod placement;
 mod roll;
 mod rosters;
+mod spread;
 mod stragglers;
 mod survey;
 mod waiters;

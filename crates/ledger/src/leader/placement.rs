@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_model::NodeId;
+use roundhouse_protocol::NodeEntry;
 
 use super::Survey;
 use crate::room::Claims;
@@ -25,6 +26,8 @@ const STEADY_MS: u64 = 3_000;
 /// How bad a place for a duty is, counting the duty itself.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
+    /// Another copy is in the same zone.
+    shares_zone: bool,
     /// Another copy is on the same machine.
     shares_machine: bool,
     /// Duties of this task and measure. A measure's cells are all of one size, so two on a node halve its capacity.
@@ -38,7 +41,8 @@ struct Rank {
     shares_node: bool,
 }
 
-const BEST_RANK: Rank = Rank { shares_machine: false, siblings: 1, squats: false, cells: 1, shares_node: false };
+const BEST_RANK: Rank =
+    Rank { shares_zone: false, shares_machine: false, siblings: 1, squats: false, cells: 1, shares_node: false };
 
 /// Why a copy is added.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -225,9 +229,14 @@ impl<'a> Planner<'a> {
         }
         let trusted = survey.holders_where(duty, |node| survey.is_trusted(node, Task::Keep));
         if !survey.is_enough(&trusted) {
-            let is_short = trusted.len() < survey.ledger.seats.replicas;
-            let best = self.best(duty, &trusted, Need::Pressing);
-            if let Some(node) = best.filter(|&node| is_short || !self.rank(node, duty, &trusted).shares_machine) {
+            let (now, least) = (survey.spread(&trusted), survey.least);
+            let helps = |&node: &NodeId| {
+                let then = survey.spread(&[&trusted[..], &[node]].concat());
+                now.nodes < survey.ledger.seats.replicas
+                    || now.machines < then.machines.min(least.machines)
+                    || now.zones < then.zones.min(least.zones)
+            };
+            if let Some(node) = self.best(duty, &trusted, Need::Pressing).filter(helps) {
                 self.give(node, duty);
             }
             return;
@@ -296,9 +305,11 @@ impl<'a> Planner<'a> {
         let survey = self.survey;
         let beside = || self.members[&node].duties.iter().filter(|&&held| held != duty && held.task == duty.task);
         let is_cell = duty.task == Task::Run;
-        let roles = survey.ledger.seats.entry(node).expect("only members are ranked").roles;
+        let entry = |node| survey.ledger.seats.entry(node).expect("only members are ranked");
+        let NodeEntry { machine, zone, roles, .. } = entry(node);
         Rank {
-            shares_machine: others.iter().any(|&other| survey.machine(other) == survey.machine(node)),
+            shares_zone: zone.is_some() && others.iter().any(|&other| entry(other).zone == *zone),
+            shares_machine: others.iter().any(|&other| entry(other).machine == *machine),
             siblings: 1 + beside().filter(|held| held.measure == duty.measure).count(),
             squats: is_cell && self.members[&node].is_home_of_another(duty),
             cells: 1 + if is_cell { beside().count() } else { 0 },

@@ -1,12 +1,11 @@
 //! The ledger and the pulses side by side: which nodes are really doing what the board says.
 
-use std::collections::BTreeSet;
-
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_protocol::Holding;
 
 use super::Roll;
 use super::roll::Heard;
+use super::spread::Spread;
 use crate::{Command, Duty, Ledger, Limits, Task};
 
 /// A copy has caught up if it has finished what was published this long before its pulse arrived, and all that was
@@ -35,25 +34,32 @@ pub struct Survey<'a> {
     pub(super) now_ms: u64,
     /// How much longer than usual silence or ailing is put up with.
     slack_ms: u64,
-    /// On how many machines each checkpoint should be.
-    machine_count: usize,
-    /// How many workers can be expected to keep checkpoints.
-    keeper_count: usize,
+    /// The same for work that a job is waiting for, and that no node is doing.
+    rescue_slack_ms: u64,
+    /// How widely each checkpoint must be spread.
+    pub(super) least: Spread,
 }
 
 impl<'a> Survey<'a> {
     /// Looks at the cluster at `now_ms`.
     pub fn new(ledger: &'a Ledger, roll: &'a Roll, now_ms: u64) -> Self {
-        let mut survey = Self { ledger, roll, now_ms, slack_ms: 0, machine_count: 0, keeper_count: 0 };
-        let busy = || ledger.seats.members.iter().filter(|(_, member)| !member.duties.is_empty());
+        let mut survey = Self { ledger, roll, now_ms, slack_ms: 0, rescue_slack_ms: 0, least: Spread::default() };
+        let (seats, member_count) = (&ledger.seats, ledger.seats.members.len() as u64);
+        let busy = || seats.members.iter().filter(|(_, member)| !member.duties.is_empty());
         let is_missing = |node| !survey.is_live_within(node, WAITING_PATIENCE_MS) || survey.is_ailing(node);
         let missing_count = busy().filter(|&(&node, _)| is_missing(node)).count();
-        let is_upheaval = missing_count > (busy().count() / 8).max(2);
+        let patience_if_over = |share: usize| match missing_count > (busy().count() / share).max(2) {
+            true => UPHEAVAL_PATIENCE_MS,
+            false => 0,
+        };
         // Pulses take longer, and come less evenly, in a large cluster.
-        survey.slack_ms = 2 * ledger.seats.members.len() as u64 + if is_upheaval { UPHEAVAL_PATIENCE_MS } else { 0 };
-        let workers = ledger.seats.members.keys().filter(|&&node| survey.is_trusted(node, Task::Keep));
-        (survey.keeper_count, survey.machine_count) =
-            (workers.clone().count(), survey.machines(workers.copied()).min(ledger.seats.replicas));
+        survey.slack_ms = 2 * member_count + patience_if_over(8);
+        // While most are heard, the trouble is not on the leader's side: a rack or a zone is gone, and may stay away.
+        survey.rescue_slack_ms =
+            (2 * member_count + patience_if_over(2)).min(UPHEAVAL_PATIENCE_MS_PER_MEMBER * member_count);
+        let workers = seats.members.keys().copied().filter(|&node| seats.is_worker(node));
+        let working = Spread::of(seats, workers.clone().filter(|&node| survey.is_trusted(node, Task::Keep)));
+        survey.least = Spread::least(Spread::of(seats, workers), working, seats.replicas);
         survey
     }
 
@@ -85,21 +91,18 @@ impl<'a> Survey<'a> {
         let mut keeps = self.ledger.seats.duties().filter(|duty| (duty.measure, duty.task) == (measure, Task::Keep));
         let is_saved = |duty| {
             let copies = self.holders_where(duty, |node| self.keeps(node, duty, batch));
-            self.is_enough(&copies) || self.is_majority_of_too_few(&copies)
+            self.is_enough(&copies) || self.is_all_that_can_be(&copies)
         };
         keeps.all(is_saved).then_some(batch)
     }
 
-    /// Whether too few workers are left for all of a checkpoint's replicas, and `copies` are a majority of those.
+    /// Whether too few workers are left for all of a checkpoint's replicas, and `copies` are on all of them, and two or more.
     ///
     /// That is as safe as an entry of the log: the cluster is not healthy before the last copy is made, and until then
     /// only a minority may lose their disks. There is no copy to spare, so only those count that have just been confirmed.
-    fn is_majority_of_too_few(&self, copies: &[NodeId]) -> bool {
-        let replicas = self.ledger.seats.replicas;
+    fn is_all_that_can_be(&self, copies: &[NodeId]) -> bool {
         let confirmed = copies.iter().copied().filter(|&node| self.is_fresh(node));
-        self.keeper_count < replicas
-            && 2 * confirmed.clone().count() > replicas
-            && self.machines(confirmed) >= self.machine_count
+        Spread::of(&self.ledger.seats, confirmed).covers(self.least)
     }
 
     /// Whether `node` is alive, and its last pulse was surely made lately.
@@ -153,10 +156,9 @@ impl<'a> Survey<'a> {
     /// Whether no node seems to be doing `duty` at all.
     pub(super) fn is_orphan(&self, duty: Duty) -> bool {
         let is_idle = self.ledger.track(duty.measure).in_flight.is_empty();
-        let slack_ms_max = UPHEAVAL_PATIENCE_MS_PER_MEMBER * self.ledger.seats.members.len() as u64;
         let patience_ms = match is_idle {
             true => IDLE_PATIENCE_MS + self.slack_ms,
-            false => WAITING_PATIENCE_MS + self.slack_ms.min(slack_ms_max),
+            false => WAITING_PATIENCE_MS + self.rescue_slack_ms,
         };
         let is_gone = |&node: &NodeId| self.is_ailing(node) || self.roll.silence_ms(node, self.now_ms) >= patience_ms;
         self.ledger.seats.holders(duty).iter().all(is_gone)
@@ -194,19 +196,15 @@ impl<'a> Survey<'a> {
 
     /// Whether copies on `nodes` are enough for a checkpoint.
     pub(super) fn is_enough(&self, nodes: &[NodeId]) -> bool {
-        nodes.len() >= self.ledger.seats.replicas && self.machines(nodes.iter().copied()) >= self.machine_count
+        nodes.len() >= self.ledger.seats.replicas && self.spread(nodes).covers(self.least)
     }
 
     pub(super) fn holders_where(&self, duty: Duty, is_wanted: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         self.ledger.seats.holders(duty).iter().copied().filter(|&node| is_wanted(node)).collect()
     }
 
-    pub(super) fn machine(&self, node: NodeId) -> &'a str {
-        &self.ledger.seats.entry(node).expect("only members are surveyed").machine
-    }
-
-    fn machines(&self, nodes: impl Iterator<Item = NodeId>) -> usize {
-        nodes.map(|node| self.machine(node)).collect::<BTreeSet<_>>().len()
+    pub(super) fn spread(&self, nodes: &[NodeId]) -> Spread {
+        Spread::of(&self.ledger.seats, nodes.iter().copied())
     }
 
     /// The last pulse of `node`, if it knew of `duty` by then.

@@ -12,3 +12,4 @@ mod reclaim;
 mod results;
 mod room;
 mod sources;
+mod zones;

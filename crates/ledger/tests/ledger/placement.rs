@@ -182,7 +182,7 @@ fn a_worker_is_added_and_another_drained_without_a_moment_short_of_copies() {
     let drain = Command::Enrol(Membership::Drain(NodeId(2)));
     assert_eq!(crew.bench.commit(drain.clone()), Answer::Enrolled(Err(AdminError::TooFewWorkers(3))));
     let roles = Roles { worker: true, ..Roles::default() };
-    let new = NodeEntry { id: NodeId(9), address: "new:1".into(), machine: "new".into(), roles };
+    let new = NodeEntry { id: NodeId(9), address: "new:1".into(), machine: "new".into(), zone: None, roles };
     crew.bench.commit(Command::Enrol(Membership::Join(new, crew.bench.plan.budget(roles))));
     crew.bench.commit(drain);
     for _ in 0..100 {

@@ -19,6 +19,7 @@ pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEn
         pid: 0,
         host: node.host().into(),
         http: roles.gateway.then(|| node.http_address()),
+        zone: plan.cluster().zones().iter().position(|&zone| Some(zone) == node.zone.as_deref()),
         data_dir: node::data_dir(dir, node.id),
         roles: roles.names().into_iter().map(String::from).collect(),
         command,

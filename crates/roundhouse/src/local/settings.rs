@@ -24,8 +24,14 @@ pub struct Settings {
     /// The least time between two batches, from 20ms to 1s. A longer one saves CPU and costs freshness [default: 100ms].
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub batch_pause: Option<Duration>,
-    /// Whether each matching cell runs on two nodes [default: on from eight nodes up].
-    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    /// On how many nodes each cell of a matching runs, from 1 to 3 [default: 2 from eight nodes up].
+    #[arg(long)]
+    pub replicas: Option<usize>,
+    /// On how many nodes each checkpoint is, from 3 to 5 [default: 3, or 4 with 3 replicas].
+    #[arg(long)]
+    pub checkpoint_replicas: Option<usize>,
+    /// The same as `--replicas 2`, or 1.
+    #[arg(long, conflicts_with = "replicas", value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub twins: Option<bool>,
     /// The matching is within 2+ε of the maximum [default: 0.1].
     #[arg(long = "epsilon", value_name = "ε", value_parser = parse_thousandths)]
@@ -52,6 +58,8 @@ impl Settings {
             round_delay_ms: ms(self.round_delay).unwrap_or(cluster.round_delay_ms),
             manual_batches: self.manual_batches || cluster.manual_batches,
             batch_pause_ms: ms(self.batch_pause).or(cluster.batch_pause_ms),
+            replicas: self.replicas.or(cluster.replicas),
+            checkpoint_replicas: self.checkpoint_replicas.or(cluster.checkpoint_replicas),
             twins: self.twins.or(cluster.twins),
             epsilon_thousandths: self.epsilon_thousandths.unwrap_or(cluster.epsilon_thousandths),
             checkpoint_every_bytes: bytes(self.checkpoint_every).or(cluster.checkpoint_every_bytes),

@@ -21,6 +21,9 @@ pub struct Up {
     /// How many nodes to run: 1, or 3 or more. A cluster that exists knows its own number.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(NODES_MAX)))]
     pub nodes: Option<u32>,
+    /// Deals the nodes out to this many zones. With three or more, the cluster goes on without any one of them.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub zones: Option<u32>,
     /// The cluster's folder.
     #[arg(long, env = "ROUNDHOUSE_DIR")]
     pub dir: PathBuf,
@@ -66,12 +69,14 @@ impl Up {
 
     fn new_plan(&self, dir: &Path) -> Result<Plan> {
         let count = self.nodes.with_context(|| format!("{} has no cluster yet: give --nodes", dir.display()))?;
+        ensure!(self.zones <= Some(count), "every zone needs a node");
         let block = Block::claim(dir)?;
         let node = |id| NodeConfig::new(NodeId(id), block.address(id).to_string());
         // Tools that read JSON numbers as floats can hold 53 bits.
         let id = roundhouse_machine::random() >> 11;
         let (seed, memory_bytes) = (roundhouse_machine::random() >> 11, memory::default_bytes(count));
         let cluster = Cluster { id, seed, memory_bytes, nodes: (0..count).map(node).collect(), ..Cluster::default() };
+        let cluster = self.zones.into_iter().fold(cluster, Cluster::in_zones);
         let plan = Plan::new(&self.settings.applied_to(cluster))?;
         super::write_json(&super::config_path(dir), plan.cluster())?;
         if self.settings.memory.is_none() {
@@ -87,8 +92,9 @@ impl Up {
         let is_same_size = self.nodes.is_none_or(|count| {
             [founder_count, stored.present().count(), stored.nodes.len()].contains(&(count as usize))
         });
+        let has_same_zones = self.zones.is_none_or(|count| stored.zones().len() == count as usize);
         ensure!(
-            is_same_size && self.settings.applied_to(stored.clone()) == stored,
+            is_same_size && has_same_zones && self.settings.applied_to(stored.clone()) == stored,
             "the flags differ from the cluster's own settings in {}: leave them out, or use another folder",
             path.display()
         );

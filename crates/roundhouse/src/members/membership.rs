@@ -37,16 +37,21 @@ impl Membership {
     }
 
     /// Lists a new node, or finds the one that an interrupted change listed, and sees that it is started.
-    pub fn enlist(&mut self, Place { address, machine }: Place, roles: Roles) -> Result<NodeEntry> {
+    pub fn enlist(&mut self, Place { address, machine, zone }: Place, roles: Roles) -> Result<NodeEntry> {
         let node = self.edit(|cluster| {
             let id = cluster.nodes.iter().map(|node| node.id.next()).max().unwrap_or_default();
+            let zone = zone.or_else(|| cluster.smallest_zone().filter(|_| address.is_none()).map(String::from));
             let address = address.map_or_else(|| local::members::address(cluster, id), Ok)?;
             let listed = cluster.present().find(|node| node.address == address).cloned();
             match listed {
                 Some(node) if node.joined && node.roles == Some(roles) => Ok(node),
                 Some(node) => bail!("node {} has the address {address}", node.id),
                 None => {
-                    let node = NodeConfig { machine, roles: Some(roles), joined: true, ..NodeConfig::new(id, address) };
+                    let mut node =
+                        NodeConfig { machine, roles: Some(roles), joined: true, ..NodeConfig::new(id, address) };
+                    let neighbour = cluster.present().find(|other| other.machine() == node.machine());
+                    node.zone = zone.or_else(|| neighbour?.zone.clone());
+                    ensure!(node.zone.is_some() || cluster.zones().is_empty(), "the cluster has zones: give --zone");
                     cluster.nodes.push(node.clone());
                     Ok(node)
                 }

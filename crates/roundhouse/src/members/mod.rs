@@ -23,6 +23,9 @@ struct Place {
     /// Its machine, if that is not the host of its address.
     #[arg(long)]
     machine: Option<String>,
+    /// Its zone, if the cluster has zones [default: its machine's; on this machine, the smallest or the replaced node's].
+    #[arg(long)]
+    zone: Option<String>,
 }
 
 /// The flags of `roundhouse add`.
@@ -97,7 +100,8 @@ impl Replace {
         let (mut members, old) = (Membership::open(self.target)?, NodeId(self.id));
         let roles = members.roles(old)?;
         ensure!(roles.log, "node {old} does not hold the log");
-        let new = members.enlist(self.place, roles)?;
+        let old_zone = members.plan.entry(old).and_then(|old| old.zone).filter(|_| self.place.address.is_none());
+        let new = members.enlist(Place { zone: self.place.zone.or(old_zone), ..self.place }, roles)?;
         members.change(&Admin::ReplaceLogNode { old, new: new.clone() })?;
         members.remove(old)?;
         say!("node {} has taken the place of node {old}", new.id);

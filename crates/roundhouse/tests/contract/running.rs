@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::Range;
 use std::process::Command;
 
-use roundhouse_client::{NodeEntry, Update};
+use roundhouse_client::{ClusterFile, NodeEntry, Update};
 use roundhouse_model::mix;
 use roundhouse_workload::Workload;
 
@@ -123,6 +123,27 @@ fn each_node_in_turn_comes_back_with_an_empty_disk() {
         model.check(cluster.gateway(node));
     }
     cluster.down();
+}
+
+#[test]
+fn each_zone_in_turn_is_lost_with_its_disks_and_the_others_go_on() {
+    let mut cluster = Cluster::new(9, "--zones 3 --checkpoint-every 64KiB");
+    let (mut model, mut workload) = (Model::default(), Workload::dense(30_000, 4));
+    model.save(cluster.gateway(0), &workload.load(usize::MAX));
+    for zone in 0..3 {
+        let lost = Vec::from_iter((0..9).filter(|&node| cluster.nodes[node].zone == Some(zone)));
+        assert!(lost.len() == 3 && lost.iter().any(|&node| cluster.nodes[node].has_role("gateway")));
+        cluster.kill(lost.iter().copied());
+        lost.iter().for_each(|&node| fs::remove_dir_all(&cluster.nodes[node].data_dir).unwrap());
+        model.save(cluster.gateway(zone + 1), &workload.stream(20_000));
+        model.check(cluster.gateway(zone + 2));
+        lost.iter().for_each(|&node| cluster.restart(node));
+        cluster.await_health();
+    }
+    model.check(cluster.gateway(0));
+    assert!(roundhouse("add --count 4", cluster.dir.path()).status.success());
+    let file = ClusterFile::read(cluster.dir.path()).unwrap();
+    assert!(file.nodes.iter().all(|node| node.zone == Some(node.id.index() % 3)) && file.nodes.len() == 13);
 }
 
 #[test]

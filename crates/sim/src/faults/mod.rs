@@ -2,7 +2,7 @@
 //!
 //! Any number of nodes may crash, pause or be cut off at once. Only the loss of disks is limited: one, between a
 //! healthy state and the next. A disk that is wiped, rolled back, damaged or gone for good counts, and so does one
-//! whose syncs fail.
+//! whose syncs fail. In a cluster with zones, half of the faults befall a whole zone, whose disks count as one.
 
 mod fault;
 
@@ -81,7 +81,7 @@ impl Nemesis {
         }
         for blow in self.planned.extract_if(.., |blow| blow.begins_at <= now).collect::<Vec<_>>() {
             if self.is_allowed(blow, &sim.machines) {
-                self.strike(blow, sim);
+                self.victims(blow, sim).into_iter().for_each(|node| self.strike(Blow { node, ..blow }, sim));
             }
         }
     }
@@ -146,6 +146,15 @@ impl Nemesis {
             && self.active.iter().all(|blow| blow.node != node)
             && (may_lose_disk || !fault.loses_disk())
             && (may_lose_node || fault != Fault::LoseForGood)
+    }
+
+    /// The node of `blow`, and perhaps the rest of its zone, unless the operator has left the cluster too few zones.
+    fn victims(&mut self, blow: Blow, sim: &Simulation) -> Vec<NodeId> {
+        let mut zone = sim.machines.zone_of(blow.node);
+        zone.retain(|&node| self.active.iter().all(|other| other.node != node));
+        let is_warned = sim.clients.shared.health.iter().flat_map(|(_, it)| &it.warnings).any(|it| it.contains("zone"));
+        let is_spared = blow.fault == Fault::LoseForGood || (blow.fault.loses_disk() && is_warned);
+        if zone.len() > 1 && !is_spared && self.rng.bool() { zone } else { vec![blow.node] }
     }
 
     fn strike(&mut self, blow: Blow, sim: &mut Simulation) {

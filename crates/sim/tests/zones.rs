@@ -1,0 +1,148 @@
+//! Machines that fail together: a whole zone, or a tenth of them all.
+//!
+//! The simulated cells compute in next to no time, so these gaps are what it takes to notice a fault and act on it.
+//! `cargo test -p roundhouse-sim --test zones -- --include-ignored --nocapture` prints them.
+
+use std::time::Duration;
+
+use roundhouse_model::{NodeId, Update, mix};
+use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A healthy cluster with a stable checkpoint.
+fn start(cluster: Cluster, seed: u64) -> Simulation {
+    let mut sim = Simulation::start(&Cluster { checkpoint_every_bytes: Some(10_000), ..cluster }, seed);
+    sim.await_health();
+    work(&mut sim, &[], 3 * SECOND);
+    sim.await_health();
+    sim
+}
+
+/// Writes one request after another through a gateway that is not `away`. Returns the longest wait for a result.
+fn work(sim: &mut Simulation, away: &[NodeId], duration: Duration) -> Duration {
+    let gateway = sim.machines.gateways().into_iter().find(|node| !away.contains(node)).unwrap();
+    let (end, mut longest) = (sim.machines.world.now() + duration, Duration::ZERO);
+    while sim.machines.world.now() < end {
+        let began = sim.machines.world.now();
+        let id = |step| mix(began.as_millis() as u64 + step) % 500;
+        let write = sim.draft((0..100).map(|step| Update::insert(id(step), id(step + 1_000))).collect());
+        let insist = |sim: &mut Simulation, ask| loop {
+            assert!(sim.machines.world.now() < began + 60 * SECOND, "{ask:?} is never answered");
+            match sim.ask(gateway, ask) {
+                Answer::Saved(receipt) => break receipt.batch,
+                Answer::Result(batch, _) => break batch,
+                _ => sim.run_for(SECOND / 50),
+            }
+        };
+        let batch = insist(sim, write);
+        insist(sim, Ask::Read(What::Summary, When::AtLeast(batch)));
+        longest = longest.max(sim.machines.world.now() - began);
+        sim.run_for(SECOND / 10);
+    }
+    longest
+}
+
+/// Cuts `away` off from the rest for `duration`, and returns the longest wait for a result meanwhile and just after.
+fn cut_off(sim: &mut Simulation, away: &[NodeId], duration: Duration) -> Duration {
+    let rest: Vec<_> = sim.machines.nodes().into_iter().filter(|node| !away.contains(node)).collect();
+    sim.machines.world.partition(away, &rest);
+    let longest = work(sim, away, duration);
+    sim.machines.world.heal();
+    longest.max(work(sim, away, 3 * SECOND))
+}
+
+/// The hosts are listed zone by zone, which is the harder case for heartbeats.
+fn in_three_zones(node_count: u32) -> Cluster {
+    let mut cluster = Cluster::of_size(node_count);
+    cluster.nodes.iter_mut().for_each(|node| node.zone = Some((node.id.0 * 3 / node_count).to_string()));
+    cluster
+}
+
+fn leaders_zone(sim: &mut Simulation) -> Vec<NodeId> {
+    let leader = sim.await_health().leader.unwrap();
+    sim.machines.zone_of(leader)
+}
+
+#[test]
+fn the_leaders_zone_is_cut_off_and_no_update_waits_two_seconds() {
+    for node_count in [3, 6, 9, 64] {
+        let mut sim = start(in_three_zones(node_count), 1);
+        let away = leaders_zone(&mut sim);
+        let longest = cut_off(&mut sim, &away, 40 * SECOND);
+        println!("{node_count} nodes: {longest:?}");
+        assert!(longest < 2 * SECOND, "{longest:?} on {node_count} nodes");
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn each_zone_in_turn_loses_its_disks_before_and_after_workers_are_added() {
+    for replicas in 1..=3 {
+        let mut sim = start(Cluster { replicas: Some(replicas), ..Cluster::of_size(9).in_zones(3) }, 1);
+        for zone in (0..6).map(|turn| NodeId(turn % 3)) {
+            let away = sim.machines.zone_of(zone);
+            away.iter().for_each(|&node| sim.machines.world.cut_power(node));
+            away.iter().for_each(|&node| sim.machines.world.disk(node).wipe());
+            work(&mut sim, &away, 5 * SECOND);
+            sim.machines.start_all();
+            sim.await_health();
+            sim.begin(Change::AddWorker);
+            work(&mut sim, &[], 5 * SECOND);
+            assert_eq!(sim.await_health().warnings, [""; 0]);
+        }
+        sim.finish().unwrap();
+    }
+}
+
+/// Any tenth of the nodes that has all of one cell's replicas, and not all copies of any checkpoint.
+fn a_tenth(sim: &Simulation, seed: u64) -> Vec<NodeId> {
+    let (board, mut rng) = (sim.machines.plan.first_board(2), fastrand::Rng::with_seed(seed));
+    loop {
+        let (nodes, mut away) = (sim.machines.nodes(), rng.choice(&board.measures[&MATCHING].runners).unwrap().clone());
+        away.extend(rng.choose_multiple(nodes.iter().copied(), nodes.len() / 10 - away.len()));
+        let is_lost = |keepers: &Vec<NodeId>| keepers.iter().all(|node| away.contains(node));
+        if !board.measures.values().flat_map(|part| &part.keepers).any(is_lost) {
+            return away;
+        }
+    }
+}
+
+fn assert_others_take_over(node_count: u32, replicas: usize, seed: u64) {
+    let mut sim = start(Cluster { replicas: Some(replicas), ..Cluster::of_size(node_count) }, seed);
+    let away = a_tenth(&sim, seed);
+    let longest = cut_off(&mut sim, &away, 10 * SECOND);
+    println!("a tenth of {node_count} nodes, {replicas} replicas, seed {seed}: {longest:?}");
+    assert!(longest < 5 * SECOND, "{longest:?}");
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_tenth_is_cut_off_with_all_replicas_of_a_cell_and_others_take_over() {
+    assert_others_take_over(100, 2, 1);
+    assert_others_take_over(64, 3, 2);
+}
+
+/// That is enough for the leader to suspect itself, and to leave all else where it is.
+#[test]
+fn so_they_do_if_it_is_a_fifth() {
+    let mut sim = start(Cluster::of_size(64), 1);
+    let part = &sim.machines.plan.first_board(1).measures[&MATCHING];
+    let is_spare = |node: &NodeId| !part.keepers[0].contains(node);
+    let others = part.runners[1..].iter().map(|runners| runners[0]).filter(is_spare).take(11);
+    let away: Vec<_> = others.chain(part.runners[0].clone()).collect();
+    assert!(cut_off(&mut sim, &away, 10 * SECOND) < 5 * SECOND);
+    sim.finish().unwrap();
+}
+
+#[test]
+#[ignore = "slow"]
+fn on_600_nodes() {
+    (1..=3).for_each(|seed| assert_others_take_over(600, 2, seed));
+    let mut sim = start(in_three_zones(600), 1);
+    let away = leaders_zone(&mut sim);
+    let longest = cut_off(&mut sim, &away, 10 * SECOND);
+    println!("a zone of 600 nodes: {longest:?}");
+    assert!(longest < 2 * SECOND);
+}
