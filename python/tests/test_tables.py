@@ -60,7 +60,6 @@ def test_the_widest_rows_fit_their_requests(client: Client) -> None:
         ([(1, 2), (2**64, 2)], "whole numbers"),
         ([(1.5, 2)], "whole numbers"),
         ([(1, 2), (1, 2, 3)], "must all be"),
-        (list(pd.DataFrame({"a": [5], "b": [6]}).itertuples()), "no weights"),
         (pd.DataFrame({"a": [1, None], "b": [1, 2]}), "'a' is missing at position 1"),
         (pd.DataFrame({"a": [float(2**53 + 1)], "b": [1]}), "too large to be exact"),
         (pd.DataFrame({"index": [0], "a": [1], "b": [2]}), "choose src and dst"),

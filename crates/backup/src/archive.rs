@@ -10,7 +10,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use roundhouse_client::{Body, Graph};
+use roundhouse_client::{Body, Definition, Graph};
 use roundhouse_model::{Batch, Update};
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +23,10 @@ const PART_BYTES_MAX: u64 = 1 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     format: u32,
-    /// The batch that both graphs are as of.
+    /// The batch that all its graphs are as of.
     pub batch: Batch,
-    /// `compat`, and then `routes`.
-    pub graphs: [Contents; 2],
+    /// Oldest first.
+    pub graphs: Vec<Contents>,
 }
 
 #[derive(Deserialize)]
@@ -38,7 +38,10 @@ struct Versioned {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Contents {
     /// Its name.
-    pub graph: String,
+    pub graph: Graph,
+    /// What it is. The backups of versions that had only the first two graphs do not say.
+    #[serde(flatten)]
+    pub definition: Option<Definition>,
     /// How many parts it has.
     pub parts: u64,
     /// How many edges the cluster said that it had.
@@ -48,7 +51,7 @@ pub struct Contents {
 }
 
 impl Manifest {
-    pub(crate) fn new(batch: Batch, graphs: [Contents; 2]) -> Self {
+    pub(crate) fn new(batch: Batch, graphs: Vec<Contents>) -> Self {
         Self { format: FORMAT, batch, graphs }
     }
 }

@@ -1,4 +1,4 @@
-//! Copies both graphs out of a running cluster as of one batch, and into an empty one.
+//! Copies the graphs out of a running cluster as of one batch, and into an empty one.
 //!
 //! A backup is made from what a replay would start from: the stable checkpoints, and the log's updates from there to
 //! the batch. It is taken with the calls that workers use, so a node does nothing special for it. It is kept as plain
@@ -10,7 +10,7 @@
 //! # async fn example(client: roundhouse_client::Client) -> anyhow::Result<()> {
 //! let archive = Archive::at("s3://backups/monday")?;
 //! let manifest = Restore::default().run(&archive, &client).await?;
-//! println!("both graphs are as they were at batch {}", manifest.batch);
+//! println!("the graphs are as they were at batch {}", manifest.batch);
 //! # Ok(()) }
 //! ```
 

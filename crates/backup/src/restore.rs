@@ -2,35 +2,54 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_client::{At, Body, Client, Error, Graph, Producer};
+use roundhouse_client::{At, Body, Client, Definition, Error, Graph, Producer};
 use roundhouse_protocol::RESTORE_PREFIX;
 
-use crate::{Archive, Manifest};
+use crate::{Archive, Contents, Manifest};
 
 const PARTS_AHEAD: usize = 8;
 /// This many parts always fit the open batch.
 const PARTS_PER_BATCH: u64 = 10;
 
 /// How to restore.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Restore {
     /// The cluster closes batches only when it is asked to.
     pub closes_batches: bool,
     /// The cluster holds an interrupted restore of the same backup. Sending it all again leads to the same graphs.
     pub is_repeat: bool,
+    /// The graphs to restore. If it is empty, all are.
+    pub only: Vec<Graph>,
 }
 
 impl Restore {
-    /// Loads a backup into an empty cluster, and fails unless the cluster then gives the digests that it had.
+    /// Loads a backup into graphs that are empty or missing, and fails unless they then give the digests that they had.
     pub async fn run(self, archive: &Archive, client: &Client) -> Result<Manifest> {
-        let manifest = archive.manifest().await?.context("there is no whole backup there")?;
-        for graph in Graph::ALL {
-            let (edges, _) = figures(client, graph, At::Latest).await?;
-            ensure!(edges == 0 || self.is_repeat, "the cluster is not empty: {} has {edges} edges", graph.name());
+        let mut manifest = archive.manifest().await?.context("there is no whole backup there")?;
+        for graph in &self.only {
+            ensure!(manifest.graphs.iter().any(|contents| contents.graph == *graph), "the backup has no graph {graph}");
         }
-        let name = format!("{RESTORE_PREFIX}{}", client.producer().name());
-        let (mut producer, mut at) = (client.resume_producer(&name, 1)?, At::Latest);
-        for (graph, contents) in Graph::ALL.into_iter().zip(&manifest.graphs) {
+        manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
+        let mut in_the_way = Vec::new();
+        for contents @ &Contents { graph, .. } in &manifest.graphs {
+            let Some(found) = client.definition(graph).await? else { continue };
+            let edges = client.on(graph).headline(&found.measure, At::Latest).await?.edges;
+            let is_the_same = found == definition(contents)?;
+            ensure!(
+                edges == 0 || (self.is_repeat && is_the_same),
+                "the cluster is not empty: {graph} has {edges} edges"
+            );
+            in_the_way.extend((!is_the_same).then_some(graph));
+        }
+        // A new cluster has its first two graphs, whatever had become of them in the old one.
+        for graph in in_the_way {
+            ensure!(Graph::FIRST.contains(&graph), "the cluster has {graph} with another definition: drop it first");
+            client.drop_graph(graph).await?;
+        }
+        let mut producer = client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?;
+        for contents @ &Contents { graph, .. } in &manifest.graphs {
+            let (definition, mut at) = (definition(contents)?, At::Latest);
+            client.create_graph(graph, &definition).await?;
             let part = async |number: u64| archive.part(graph, number).await.map(|body| (number + 1, body));
             let mut parts = stream::iter(0..contents.parts).map(part).buffered(PARTS_AHEAD);
             while let Some((count, body)) = parts.try_next().await? {
@@ -39,8 +58,9 @@ impl Restore {
                     client.close_batch().await?;
                 }
             }
-            let (found, expected) =
-                (figures(client, graph, at).await?, (contents.edges, contents.graph_digest.clone()));
+            let result = client.on(graph).headline(&definition.measure, at).await?;
+            let found = (result.edges, format!("{:016x}", result.graph_digest));
+            let expected = (contents.edges, contents.graph_digest.clone());
             ensure!(found == expected, "the edges and the digest of {} are {found:?}, not {expected:?}", graph.name());
         }
         Ok(manifest)
@@ -61,10 +81,7 @@ async fn send_in_pieces(producer: &mut Producer, graph: Graph, csv: &[u8]) -> Re
     Ok(at)
 }
 
-async fn figures(client: &Client, graph: Graph, at: At) -> Result<(u64, String)> {
-    let (edges, digest) = match graph {
-        Graph::Compat => client.matching(at).await.map(|result| (result.edges, result.graph_digest))?,
-        Graph::Routes => client.betweenness(1, at).await.map(|result| (result.edges, result.graph_digest))?,
-    };
-    Ok((edges, format!("{digest:016x}")))
+fn definition(contents: &Contents) -> Result<Definition> {
+    let definition = contents.definition.clone().or_else(|| contents.graph.first_definition());
+    definition.with_context(|| format!("the backup does not say what {} is", contents.graph))
 }

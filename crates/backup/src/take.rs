@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
-use roundhouse_client::Graph;
+use futures::{StreamExt, TryStreamExt, stream};
+use roundhouse_client::{Definition, Graph};
 use roundhouse_host::Host;
 use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{GetStatus, GraphEntry, Heartbeats, LogClient, Newest};
-use roundhouse_rounds::{Kinds, Measure};
+use roundhouse_protocol::{CloseForAll, GetStatus, GraphEntry, Heartbeats, LogClient, Newest};
+use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::Parts;
@@ -24,6 +25,8 @@ use crate::{Archive, Contents, Manifest, Missed};
 /// A race that is lost is run again this often at least, and then for as long as the patience lasts.
 const ATTEMPTS_MIN: usize = 5;
 const ATTEMPT_PAUSE: Duration = Duration::from_millis(100);
+/// The graphs whose checkpoints are copied at the same time.
+const GRAPHS_AT_ONCE: usize = 8;
 const WAIT_MS: u32 = 1_000;
 
 /// A running cluster, as one of its nodes would see it.
@@ -34,12 +37,14 @@ pub struct Source {
     pub log: LogClient,
     /// The kinds of measure that its graphs can have.
     pub kinds: Kinds,
+    /// The graphs to copy. If it is empty, all are.
+    pub only: Vec<Graph>,
     /// How long to wait for a leader, for the batch, and for a checkpoint that lasts until it is copied.
     pub patience: Duration,
 }
 
 impl Source {
-    /// Copies both graphs as of `batch`, or else as of one at least as new as any that is published now.
+    /// Copies the graphs as of `batch`, or else as of one at least as new as any that is published now.
     pub async fn back_up(&self, batch: Option<Batch>, archive: &Archive) -> Result<Manifest> {
         ensure!(archive.manifest().await?.is_none(), "there is a backup there already");
         let (began, mut attempt_count) = (Instant::now(), 0);
@@ -54,32 +59,60 @@ impl Source {
         }
     }
 
+    fn kind(&self, graph: &GraphEntry) -> Result<&Arc<dyn Kind>> {
+        let kind = self.kinds.get(&graph.definition.measure);
+        kind.with_context(|| format!("this program lacks the measure of {}", graph.name))
+    }
+
     pub(crate) fn measure(&self, graph: &GraphEntry) -> Result<Arc<dyn Measure>> {
-        graph.measure(&self.kinds).with_context(|| format!("this program lacks the measure of {}", graph.name))
+        Ok(self.kind(graph)?.build(graph.definition.is_weighted, &graph.layout))
     }
 
     async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
         let bulletin = self.log.ask(&Heartbeats::default(), self.patience).await?;
         let board = bulletin.news.and_then(|news| news.update(None)).context("the leader has no board")?;
         board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
-        let status = self.log.ask(&GetStatus, self.patience).await?;
-        let wanted = named.or(status.measures.values().map(|measure| measure.published).max()).unwrap_or_default();
-        let oldest = board.measures.values().map(|measure| measure.stable.batch).max().unwrap_or_default();
+        for graph in &self.only {
+            ensure!(board.measures.values().any(|part| part.graph.name == graph.name()), "there is no graph {graph}");
+        }
+        let is_chosen = |graph: &GraphEntry| {
+            let is_named = self.only.is_empty() || self.only.iter().any(|only| only.name() == graph.name);
+            is_named && named.is_none_or(|batch| graph.created <= batch)
+        };
+        let chosen = Vec::from_iter(board.measures.iter().filter(|(_, part)| is_chosen(&part.graph)));
+        // The first two graphs come to a common batch by themselves. With others, each has jobs only as it needs them.
+        let needs_close = board.measures.values().any(|part| part.graph.created > Batch(0));
+        let wanted = match named {
+            Some(batch) => batch,
+            None if needs_close => self.close_for_all().await?,
+            None => {
+                let status = self.log.ask(&GetStatus, self.patience).await?;
+                status.measures.values().map(|measure| measure.published).max().unwrap_or_default()
+            }
+        };
+        let oldest = chosen.iter().map(|(_, part)| part.stable.batch).max().unwrap_or_default();
         ensure!(wanted >= oldest, "batch {wanted} is before the newest checkpoint, which is at batch {oldest}");
 
-        let measures = || board.measures.iter().map(|(&id, part)| (id, part));
-        ensure!(board.measures.keys().eq(&[MeasureId(0), MeasureId(1)]), "only compat and routes can be backed up");
-        let mut tails = measures().map(|(id, _)| Tail::new(self, id, &board)).collect::<Result<Vec<_>>>()?;
-        let copying = try_join_all(measures().map(|(id, part)| self.copy_checkpoints(id, part)));
-        let following = timeout(self.patience, self.follow(&mut tails, wanted, named));
+        let mut tails = chosen.iter().map(|&(&id, _)| Tail::new(self, id, &board)).collect::<Result<Vec<_>>>()?;
+        let copies = stream::iter(&chosen).map(|&(&id, part)| self.copy_checkpoints(id, part));
+        let copying = copies.buffered(GRAPHS_AT_ONCE).try_collect::<Vec<_>>();
+        let following = async {
+            let (batch, jobs) = self.follow(&mut tails, wanted, named).await?;
+            let each = chosen.iter().zip(jobs).map(|(&(&id, part), job)| self.describe(id, &part.graph, job));
+            anyhow::Ok((batch, try_join_all(each).await?))
+        };
+        let closing = self.close_for_all_after(named.filter(|_| needs_close));
+        let following = timeout(self.patience, try_join(following, closing));
         let following = async { following.await.with_context(|| format!("batch {wanted} has not been published"))? };
-        let (checkpoints, (batch, mut graphs)) = try_join(copying, following).await?;
+        let (checkpoints, ((batch, mut graphs), ())) = try_join(copying, following).await?;
 
-        let updates = tails.iter().map(|tail| tail.through(batch)).collect::<Result<Vec<_>>>()?;
+        let updates = tails.iter().map(|tail| tail.through(batch)).collect::<Result<Vec<_>>>();
+        // A graph that had too many jobs in hand could not take the batch that was closed for all.
+        let updates = updates
+            .map_err(|error| if named.is_some() { error } else { error.context(Missed("a common batch".into())) })?;
         for (index, (checkpoints, updates)) in checkpoints.into_iter().zip(updates).enumerate() {
-            let mut parts = Parts::new(archive, Graph::ALL[index]);
-            let (measure, is_undirected) =
-                (&*self.measure(&board.measures[&MeasureId(index as u32)].graph)?, Graph::ALL[index] == Graph::Routes);
+            let (entry, mut parts) = (&chosen[index].1.graph, Parts::new(archive, graphs[index].graph));
+            let (measure, is_undirected) = (&*self.measure(entry)?, !self.kind(entry)?.is_bipartite());
             Makings { measure, is_undirected, checkpoints, updates }.write(&mut parts, self.host.disk()).await?;
             graphs[index].parts = parts.finish().await?;
         }
@@ -87,13 +120,23 @@ impl Source {
         archive.seal(&manifest).await.map(|()| manifest)
     }
 
+    async fn close_for_all(&self) -> Result<Batch> {
+        Ok(self.log.ask(&CloseForAll, self.patience).await?.map_err(|_| Missed("a batch for all graphs".into()))?)
+    }
+
+    /// Gives every graph a job after `batch`, once that is closed. An idle one would never show that it had got there.
+    async fn close_for_all_after(&self, batch: Option<Batch>) -> Result<()> {
+        let Some(batch) = batch else { return Ok(()) };
+        while self.log.ask(&GetStatus, self.patience).await?.open_batch <= batch {
+            sleep(ATTEMPT_PAUSE).await;
+        }
+        self.close_for_all().await.map(drop)
+    }
+
     /// Follows the log through the `named` batch, or the first from `wanted` on that no measure skips.
-    async fn follow(
-        &self,
-        tails: &mut [Tail<'_>],
-        wanted: Batch,
-        named: Option<Batch>,
-    ) -> Result<(Batch, [Contents; 2])> {
+    ///
+    /// Returns that batch, and for each tail the job that includes it.
+    async fn follow(&self, tails: &mut [Tail<'_>], wanted: Batch, named: Option<Batch>) -> Result<(Batch, Vec<Batch>)> {
         // One that has got there goes on until all have. If it stood still, the log could be cut ahead of it.
         let short_count = &Cell::new(tails.len());
         let keep_up = async |tail: &mut Tail<'_>| {
@@ -114,31 +157,31 @@ impl Source {
             }
             jobs.extend(tail.job_through(batch));
         }
-        let describe = |measure: MeasureId| self.describe(measure, jobs[measure.index()]);
-        Ok((batch, try_join(describe(MeasureId(0)), describe(MeasureId(1))).await?.into()))
+        Ok((batch, jobs))
     }
 
     /// What the cluster says of a graph once `job` is published.
-    async fn describe(&self, measure: MeasureId, job: Batch) -> Result<Contents> {
+    async fn describe(&self, measure: MeasureId, graph: &GraphEntry, job: Batch) -> Result<Contents> {
         let call = Newest { measure, after: job.0.checked_sub(1).map(Batch), wait_ms: WAIT_MS };
         let result = loop {
             if let Some(first) =
-                self.log.ask(&call, self.patience).await?.ok_or(Missed("a graph".into()))?.results.into_iter().next()
+                self.log.ask(&call, self.patience).await?.ok_or(Missed(graph.name.clone()))?.results.into_iter().next()
             {
                 break first;
             }
         };
         ensure!(result.batch == job, "batch {job} is no longer readable");
-        let graph = Graph::ALL[measure.index()];
-        let figures = match graph {
-            Graph::Compat => {
-                roundhouse_matching::Summary::decode(&result.summary).map(|it| (it.edges, it.graph_digest))
-            }
-            Graph::Routes => {
-                roundhouse_betweenness::Summary::decode(&result.summary).map(|it| (it.edges, it.graph_digest))
-            }
-        };
-        let (edges, digest) = figures.context("the cluster runs another version of Roundhouse")?;
-        Ok(Contents { graph: graph.name().into(), parts: 0, edges, graph_digest: format!("{digest:016x}") })
+        let figures = self.kind(graph)?.figures(&result.summary);
+        let Figures { edges, graph_digest, .. } = figures.context("the cluster runs another version of Roundhouse")?;
+        Ok(Contents {
+            graph: graph.name.parse()?,
+            definition: Some(Definition {
+                measure: graph.definition.measure.clone(),
+                weighted: graph.definition.is_weighted,
+            }),
+            parts: 0,
+            edges,
+            graph_digest: format!("{graph_digest:016x}"),
+        })
     }
 }

@@ -18,6 +18,9 @@ pub struct Booking {
     /// Any number that names the claimant.
     #[arg(long)]
     owner: u64,
+    /// The graph.
+    #[arg(long, default_value = "compat")]
+    graph: Graph,
     /// Prints JSON.
     #[arg(long)]
     json: bool,
@@ -42,11 +45,11 @@ fn request_named(text: &str) -> Result<(String, u64)> {
 
 impl MakeClaim {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let Booking { left, right, owner, json, connect } = self.booking;
+        let Booking { left, right, owner, graph, json, connect } = self.booking;
         let client = connect.client()?;
         let resumed = self.settle.map(|(name, seq)| client.resume_producer(&name, seq)).transpose()?;
         let mut producer = resumed.unwrap_or_else(|| client.producer());
-        let outcome = match producer.book(Graph::Compat, Claim { left, right, owner }).await {
+        let outcome = match producer.book(graph, Claim { left, right, owner }).await {
             Err(error @ Error::Unavailable(_)) => {
                 let request = format!("{}:{}", producer.name(), producer.next_seq());
                 bail!("the pair may be held. Before any release, run this again with --settle {request}: {error}")
@@ -67,10 +70,11 @@ impl MakeClaim {
 impl Booking {
     /// Returns once a result shows the release, so that the next command sees it.
     pub async fn release(self, out: &mut impl Write) -> Result<()> {
-        let Self { left, right, owner, json, connect } = self;
+        let Self { left, right, owner, graph, json, connect } = self;
         let client = connect.client()?;
-        let receipt = client.producer().send(Graph::Compat, &[Claim { left, right, owner }.release()]).await?;
-        let shown = client.matching(At::showing(receipt)).await.context("it is saved, but no result shows it yet")?;
+        let receipt = client.producer().send(graph, &[Claim { left, right, owner }.release()]).await?;
+        let shown =
+            client.on(graph).matching(At::showing(receipt)).await.context("it is saved, but no result shows it yet")?;
         Ok(match json {
             true => write_json(out, &receipt),
             false => {

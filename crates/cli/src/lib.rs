@@ -10,6 +10,7 @@
 
 mod claims;
 mod connect;
+mod graphs;
 mod load;
 mod results;
 mod status;
@@ -23,6 +24,12 @@ pub use connect::explain_silence;
 /// A command, with its flags.
 #[derive(clap::Parser)]
 pub enum Command {
+    /// Lists the graphs.
+    Graphs(graphs::ListGraphs),
+    /// Creates an empty graph, unless it exists already.
+    Create(graphs::CreateGraph),
+    /// Drops a graph, with all its edges, results and claims. This cannot be undone.
+    Drop(graphs::DropGraph),
     /// Saves the edges, or the capacities, in a CSV or Parquet file.
     Load(load::Load),
     /// Says how a cluster is, and fails if it is not healthy.
@@ -33,7 +40,7 @@ pub enum Command {
     Claim(claims::MakeClaim),
     /// Ends a claim.
     Release(claims::Booking),
-    /// Prints the most central vertices of `routes`.
+    /// Prints the most central vertices.
     Top(results::ShowTop),
     /// Follows the matching as it changes.
     Watch(watch::Watch),
@@ -45,6 +52,9 @@ impl Command {
         let out = &mut BufWriter::new(io::stdout().lock());
         let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             match self {
+                Self::Graphs(list) => list.run(out).await,
+                Self::Create(create) => create.run(out).await,
+                Self::Drop(drop) => drop.run(out).await,
                 Self::Load(load) => load.run(out).await,
                 Self::Status(status) => status.run(out).await,
                 Self::Matching(matching) => matching.run(out).await,

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use roundhouse_client::{At, Batch, Betweenness, Claim, Lookup, Matching, Pair, Rows};
+use roundhouse_client::{At, Batch, Betweenness, Claim, Graph, Lookup, Matching, Pair, Rows};
 
 use crate::connect::Connect;
 use crate::write_json;
@@ -34,6 +34,9 @@ impl Which {
 /// The flags of `roundhouse matching`.
 #[derive(clap::Args)]
 pub struct ShowMatching {
+    /// The graph.
+    #[arg(long, default_value = "compat")]
+    graph: Graph,
     /// Prints the partner of this left vertex.
     #[arg(long, value_name = "ID", group = "part")]
     left: Option<u64>,
@@ -57,7 +60,7 @@ pub struct ShowMatching {
 
 impl ShowMatching {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let (client, at) = (self.connect.client()?, self.which.at());
+        let (client, at) = (self.connect.client()?.on(self.graph), self.which.at());
         let lookup = match (self.left, self.right) {
             (Some(left), _) => client.left(left, at).await?,
             (_, Some(right)) => client.right(right, at).await?,
@@ -139,6 +142,9 @@ fn describe_lookup(
 /// The flags of `roundhouse top`.
 #[derive(clap::Args)]
 pub struct ShowTop {
+    /// The graph.
+    #[arg(long, default_value = "routes")]
+    graph: Graph,
     /// How many vertices to list, up to 10,000.
     #[arg(short, default_value_t = 10)]
     k: usize,
@@ -153,7 +159,7 @@ pub struct ShowTop {
 
 impl ShowTop {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let result = self.connect.client()?.betweenness(self.k, self.which.at()).await?;
+        let result = self.connect.client()?.on(self.graph).betweenness(self.k, self.which.at()).await?;
         Ok(if self.json { write_json(out, &result) } else { describe_top(out, &result) }?)
     }
 }

@@ -3,10 +3,11 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
-use indicatif::HumanCount;
-use roundhouse_client::{Graph, Status};
+use indicatif::{HumanBytes, HumanCount};
+use roundhouse_client::Status;
 
 use crate::connect::Connect;
+use crate::graphs::name_width;
 use crate::write_json;
 
 /// The flags of `roundhouse status`.
@@ -44,12 +45,16 @@ fn describe(out: &mut impl Write, Status { healthy, leader, details }: Status) -
     let Some(leader) = leader else { return Ok(()) };
     let fullness = details["fullness"].as_f64().unwrap_or_default();
     writeln!(out, "Node {leader} leads the log. The fullest node has given out {:.0}% of its room.", 100. * fullness)?;
-    writeln!(out, "\ngraph     published batch    saved updates    freshness    waiting for")?;
-    for graph in Graph::ALL.map(Graph::name) {
+    let graphs =
+        || details["published"].as_object().into_iter().flat_map(|by_graph| by_graph.keys().map(String::as_str));
+    let width = name_width(graphs());
+    writeln!(out, "\n{:width$}    published batch    saved updates    freshness    waiting for     memory", "graph")?;
+    for graph in graphs() {
+        let memory = HumanBytes(details["memory_bytes"][graph].as_u64().unwrap_or_default()).to_string();
         let [batch, saved, freshness_ms, waiting_ms] = ["published", "saved_updates", "freshness_ms", "waiting_ms"]
             .map(|name| details[name][graph].as_u64().unwrap_or_default());
         let saved = HumanCount(saved).to_string();
-        writeln!(out, "{graph:6} {batch:18} {saved:>16} {freshness_ms:9} ms {waiting_ms:11} ms")?;
+        writeln!(out, "{graph:width$} {batch:18} {saved:>16} {freshness_ms:9} ms {waiting_ms:11} ms {memory:>10}")?;
     }
     Ok(())
 }

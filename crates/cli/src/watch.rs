@@ -7,7 +7,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Result;
-use roundhouse_client::{At, Batch, Change, Client, Error, Matching, Pair};
+use roundhouse_client::{At, Batch, Change, Client, Error, Graph, Matching, Pair};
 use serde::Serialize;
 
 use crate::connect::Connect;
@@ -20,6 +20,9 @@ const GONE: u16 = 410;
 /// The flags of `roundhouse watch`.
 #[derive(clap::Args)]
 pub struct Watch {
+    /// The graph.
+    #[arg(long, default_value = "compat")]
+    graph: Graph,
     /// Prints the pairs too: all of them at first, and then those that have left and joined.
     #[arg(long)]
     changes: bool,
@@ -55,7 +58,7 @@ struct Difference {
 
 impl Watch {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let (client, mut shown, mut count) = (self.connect.client()?, None, 0);
+        let (client, mut shown, mut count) = (self.connect.client()?.on(self.graph), None, 0);
         while self.count != Some(count) {
             if shown.is_some() {
                 tokio::time::sleep(self.every).await;

@@ -12,6 +12,18 @@ pub struct Receipt {
     pub position: u64,
 }
 
+/// What the result of every measure has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Headline {
+    /// The last batch that it reflects.
+    pub batch: Batch,
+    /// How many edges the graph has.
+    pub edges: u64,
+    /// The digest of the graph.
+    #[serde(with = "hex")]
+    pub graph_digest: u64,
+}
+
 /// The summary of a published matching.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Matching {
@@ -71,7 +83,7 @@ pub struct Lookup {
     pub lefts: Vec<u64>,
 }
 
-/// The most central vertices of `routes`.
+/// The most central vertices of a graph.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Betweenness {
     /// The last batch that it reflects.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
-use reqwest::{Response, StatusCode};
+use reqwest::{Method, Response, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
@@ -24,6 +24,8 @@ const ATTEMPTS_IN_FLIGHT_MAX: usize = 3;
 /// Each failure after the first adds this to the time between the starts of two attempts.
 const BACKOFF_STEP: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
+/// Longer than a gateway works on a change of the catalogue.
+const TURN: Duration = Duration::from_secs(10);
 
 /// Whether a request may be sent again after an attempt whose outcome is unknown.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,20 +33,27 @@ pub enum Repeat {
     Safe,
     /// It may, and such an attempt has been made already.
     Owed,
+    /// It may, but not while that attempt could still be served: a late one would undo what has been done since.
+    InTurn,
     Unsafe,
 }
 
 pub struct Call {
+    pub method: Method,
     /// The path and the query.
     pub target: String,
-    /// CSV, or an object of JSON, to post. Without any, the call is a GET.
+    /// CSV, or an object of JSON.
     pub body: Option<Bytes>,
     pub repeat: Repeat,
 }
 
 impl Call {
     pub fn get(target: String) -> Self {
-        Self { target, body: None, repeat: Repeat::Safe }
+        Self { method: Method::GET, target, body: None, repeat: Repeat::Safe }
+    }
+
+    pub fn post(target: String, body: Bytes, repeat: Repeat) -> Self {
+        Self { method: Method::POST, target, body: Some(body), repeat }
     }
 }
 
@@ -107,7 +116,11 @@ impl Client {
                     outcome: self.attempt(gateway, call, finish).boxed(),
                 });
                 let hedge_at = now + self.options.hedge_after * attempts.len() as u32;
-                next_start = if call.repeat == Repeat::Unsafe { deadline } else { hedge_at };
+                next_start = match call.repeat {
+                    Repeat::Safe | Repeat::Owed => hedge_at,
+                    Repeat::InTurn => now + TURN,
+                    Repeat::Unsafe => deadline,
+                };
             }
             let Ok((gateway, started, outcome)) = timeout_at(next_start.min(deadline), first_done(&mut attempts)).await
             else {
@@ -146,10 +159,10 @@ impl Client {
         F: Future<Output = reqwest::Result<T>>,
     {
         let url = format!("{}{}", self.shared.base_urls[gateway], call.target);
-        let request = match &call.body {
-            Some(body) => self.shared.http.post(url).header(CONTENT_TYPE, media_type(body)).body(body.clone()),
-            None => self.shared.http.get(url),
-        };
+        let mut request = self.shared.http.request(call.method.clone(), url);
+        if let Some(body) = &call.body {
+            request = request.header(CONTENT_TYPE, media_type(body)).body(body.clone());
+        }
         let response = request.send().await?;
         let status = response.status();
         if status.is_success() {

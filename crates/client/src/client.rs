@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -42,6 +41,8 @@ impl Default for Options {
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) options: Options,
+    /// The graph that it reads, if it has been told.
+    pub(crate) graph: Option<Graph>,
 }
 
 pub(crate) struct Shared {
@@ -49,7 +50,7 @@ pub(crate) struct Shared {
     pub base_urls: Vec<String>,
     pub rotation: Mutex<Rotation>,
     /// For each graph, the newest batch that a read has returned.
-    pub newest_seen: [AtomicU64; 2],
+    pub newest_seen: Mutex<BTreeMap<Graph, Batch>>,
 }
 
 #[derive(Deserialize)]
@@ -76,7 +77,7 @@ impl Client {
         let http = access.http_client()?;
         let rotation = Mutex::new(Rotation::new(base_urls.len(), fastrand::usize(..base_urls.len())));
         let shared = Shared { http, base_urls, rotation, newest_seen: Default::default() };
-        Ok(Self { shared: Arc::new(shared), options: Options::default() })
+        Ok(Self { shared: Arc::new(shared), options: Options::default(), graph: None })
     }
 
     /// The same client with other settings.
@@ -109,7 +110,7 @@ impl Client {
         struct Closed {
             batch: Batch,
         }
-        let call = Call { target: "/v1/batches".into(), body: Some(Default::default()), repeat: Repeat::Unsafe };
+        let call = Call::post("/v1/batches".into(), Default::default(), Repeat::Unsafe);
         Ok(self.json::<Closed>(call).await?.batch)
     }
 }

@@ -2,13 +2,18 @@
 //! dead, paused or cut off.
 //!
 //! ```no_run
-//! use roundhouse_client::{At, Client, Graph, Update};
+//! use roundhouse_client::{At, Client, Definition, Graph, Update};
 //!
 //! # async fn example() -> Result<(), roundhouse_client::Error> {
 //! let client = Client::new(["127.3.0.1:7400", "127.3.0.2:7400", "127.3.0.3:7400"])?;
 //! let receipt = client.producer().send(Graph::Compat, &[Update::insert(12, 40)]).await?;
 //! let load = client.left(12, At::showing(receipt)).await?;
 //! assert_eq!(load.right, Some(40));
+//!
+//! let berlin: Graph = "berlin".parse()?;
+//! client.create_graph(berlin, &Definition::matching(true)).await?;
+//! let receipt = client.producer().send(berlin, &[Update::weighted(12, 40, 950)]).await?;
+//! assert_eq!(client.on(berlin).matching(At::showing(receipt)).await?.weight, 950);
 //! # Ok(())
 //! # }
 //! ```
@@ -20,18 +25,20 @@ mod claims;
 mod client;
 mod cluster_file;
 mod error;
+mod graphs;
 mod producer;
 mod reads;
 mod rotation;
 mod rows;
 
 pub use access::Access;
-pub use answers::{Betweenness, Change, Lookup, Matching, Member, Pair, Receipt, Score, Status, Vitals};
+pub use answers::{Betweenness, Change, Headline, Lookup, Matching, Member, Pair, Receipt, Score, Status, Vitals};
 pub use claims::{Claim, ClaimOutcome, Reason};
 pub use client::{Client, Options};
 pub use cluster_file::{ClusterFile, NodeEntry};
 pub use error::Error;
-pub use producer::{Body, Graph, Producer};
+pub use graphs::{Definition, Graph, Listed, Name};
+pub use producer::{Body, Producer};
 pub use reads::At;
 pub use roundhouse_model::{Batch, Op, Update};
 pub use rows::{Row, Rows};

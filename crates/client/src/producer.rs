@@ -8,33 +8,11 @@ use roundhouse_model::Update;
 use serde::de::DeserializeOwned;
 
 use crate::call::{Call, Repeat};
-use crate::{Client, Error, Receipt};
+use crate::{Client, Error, Graph, Receipt};
 
 /// A cluster may forget a producer after an hour, and then refuses its next `seq`. So one that is idle for this long,
 /// and whose name does not matter, starts afresh.
 const IDLE_MAX: Duration = Duration::from_secs(30 * 60);
-
-/// One of a cluster's graphs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Graph {
-    /// The bipartite one, whose measure is the matching.
-    Compat,
-    /// The weighted one, whose measure is betweenness.
-    Routes,
-}
-
-impl Graph {
-    /// Both, in the order of their measures' ids.
-    pub const ALL: [Self; 2] = [Self::Compat, Self::Routes];
-
-    /// Its name in the API.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Compat => "compat",
-            Self::Routes => "routes",
-        }
-    }
-}
 
 /// The updates of one request, ready to send.
 #[derive(Clone, Debug)]
@@ -175,7 +153,7 @@ impl Producer {
 
     async fn post<T: DeserializeOwned>(&mut self, Post { path, body }: Post, repeat: Repeat) -> Result<T, Error> {
         let target = format!("{path}?producer={}&seq={}", self.name, self.next_seq);
-        let outcome = self.client.json(Call { target, body: Some(body), repeat }).await;
+        let outcome = self.client.json(Call::post(target, body, repeat)).await;
         if matches!(outcome, Ok(_) | Err(Error::Refused { .. })) {
             self.unsettled = None;
             self.next_seq += u64::from(outcome.is_ok());

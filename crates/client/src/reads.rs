@@ -1,14 +1,12 @@
 //! Reading results.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use bytes::Bytes;
 use reqwest::Response;
 use roundhouse_model::Batch;
 use serde::de::DeserializeOwned;
 
 use crate::call::Call;
-use crate::{Betweenness, Change, Claim, Client, Error, Graph, Lookup, Matching, Pair, Receipt, Row, Rows};
+use crate::{Betweenness, Change, Claim, Client, Error, Graph, Headline, Lookup, Matching, Pair, Receipt, Row, Rows};
 
 /// How often a stream that is cut off is fetched from its start.
 const STREAM_ATTEMPTS: usize = 5;
@@ -95,20 +93,37 @@ impl Client {
         Ok((batch, changes))
     }
 
-    async fn read<T: DeserializeOwned>(&self, graph: Graph, route: &str, at: At) -> Result<T, Error> {
+    /// What the result of any `measure` has. The graph is the one given to [`Self::on`].
+    pub async fn headline(&self, measure: &str, at: At) -> Result<Headline, Error> {
+        self.result(measure, 1, at).await
+    }
+
+    /// The result of any `measure`, with up to `k` of its best vertices if it ranks them.
+    pub async fn result<T: DeserializeOwned>(&self, measure: &str, k: usize, at: At) -> Result<T, Error> {
+        self.read(Graph::Compat, &format!("{measure}?k={k}&"), at).await
+    }
+
+    /// Reads the client's graph, or if it has none the `usual` one.
+    pub(crate) async fn read<T: DeserializeOwned>(&self, usual: Graph, route: &str, at: At) -> Result<T, Error> {
+        let graph = self.graph.unwrap_or(usual);
         async fn labelled(response: Response) -> reqwest::Result<(Result<Batch, Error>, Bytes)> {
             Ok((label(&response), response.bytes().await?))
         }
         let (batch, body) = self.call(&self.get(graph, route, at), labelled).await?;
-        self.shared.newest_seen[graph as usize].fetch_max(batch?.0, Relaxed);
+        self.note_seen(graph, batch?);
         serde_json::from_slice(&body).map_err(|error| Error::BadAnswer(error.to_string()))
     }
 
     async fn rows<T: Row>(&self, route: &str, at: At) -> Result<Rows<T>, Error> {
-        let response = self.call(&self.get(Graph::Compat, route, at), futures::future::ok).await?;
+        let graph = self.graph.unwrap_or(Graph::Compat);
+        let response = self.call(&self.get(graph, route, at), futures::future::ok).await?;
         let batch = label(&response)?;
-        self.shared.newest_seen[Graph::Compat as usize].fetch_max(batch.0, Relaxed);
+        self.note_seen(graph, batch);
         Ok(Rows::new(batch, response, self.options.stream_silence_max))
+    }
+
+    fn note_seen(&self, graph: Graph, batch: Batch) {
+        self.shared.newest_seen.lock().entry(graph).and_modify(|seen| *seen = batch.max(*seen)).or_insert(batch);
     }
 
     /// `route` ends in `?` or `&`, ready for another parameter.
@@ -117,7 +132,7 @@ impl Client {
             At::Latest => String::new(),
             At::Exactly(batch) => format!("batch={batch}"),
             At::AtLeast(batch) => {
-                let batch = batch.0.max(self.shared.newest_seen[graph as usize].load(Relaxed));
+                let batch = batch.max(self.shared.newest_seen.lock().get(&graph).copied().unwrap_or_default());
                 // A healthy gateway then says "not yet" before it is taken for a paused one.
                 let wait_ms = (self.options.hedge_after.as_millis() * 4 / 5).min(30_000);
                 format!("min_batch={batch}&wait_ms={wait_ms}")

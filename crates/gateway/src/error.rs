@@ -49,6 +49,11 @@ impl Error {
         ))
     }
 
+    /// The same status and code, with another message.
+    pub fn reworded(self, message: impl AsRef<str>) -> Self {
+        Self::new(self.status, self.code, message)
+    }
+
     pub fn status(&self) -> StatusCode {
         self.status
     }

@@ -84,6 +84,7 @@ impl Ledger {
             pending: None,
         };
         self.tracks.insert(measure, Track::new(policy, &empty, created, index));
+        self.track_mut(measure).created_ms = Some(self.now_ms);
         self.seats.add_graph(measure, part, duties);
         Ok(Created { batch: created, is_new: true })
     }

@@ -21,6 +21,8 @@ const TIMINGS_KEPT: usize = 5;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Track {
     pub policy: Policy,
+    /// When its graph was created, unless the cluster began with it.
+    pub created_ms: Option<u64>,
     /// How many updates each diagonal has for the next job.
     pub open_updates: Vec<u32>,
     /// The sum of its requests' [`Request::job_share`]s.
@@ -86,6 +88,7 @@ impl Track {
     pub fn new(policy: Policy, empty: &Outcome, created: Batch, index: u64) -> Self {
         Self {
             policy,
+            created_ms: None,
             open_updates: vec![0; policy.grid.diagonal_count().into()],
             open_share: 0,
             has_updates: false,
@@ -146,6 +149,7 @@ impl Track {
         let oldest_ms = self.in_flight.iter().find_map(|job| job.opened_ms).or(self.opened_ms);
         MeasureStatus {
             name: name.into(),
+            memory_bytes: self.needs.settled_bytes() * (self.policy.grid.cell_count() * self.policy.copies) as u64,
             published: self.results.newest(),
             saved_updates: self.saved_updates,
             waiting_ms: oldest_ms.map_or(0, |oldest_ms| now_ms.saturating_sub(oldest_ms)),

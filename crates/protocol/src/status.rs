@@ -45,6 +45,8 @@ call!(130, GetVitals => FromLeader<BTreeMap<NodeId, Vitals>>);
 pub struct MeasureStatus {
     /// The name of its graph.
     pub name: String,
+    /// The memory that its cells have, over all their copies.
+    pub memory_bytes: u64,
     /// Its newest result.
     pub published: Batch,
     /// How many updates its graph has ever been given.

@@ -131,3 +131,10 @@ pub enum Refusal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseBatch;
 call!(21, CloseBatch => FromLeader<Result<Batch, Refusal>>);
+
+/// Asks the leader for a batch that every graph has a job for, and that is as new as any that is closed. A backup needs one.
+///
+/// It closes the open batch, unless batches are manual: every graph has a job for each of those.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseForAll;
+call!(33, CloseForAll => FromLeader<Result<Batch, Refusal>>);

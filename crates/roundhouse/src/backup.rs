@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use roundhouse_backup::{Archive, Manifest, Source};
-use roundhouse_client::{Client, Options};
+use roundhouse_client::{Client, Graph, Options};
 use roundhouse_model::Batch;
 use roundhouse_node::kinds;
 use roundhouse_plan::{NodeConfig, Plan};
@@ -25,6 +25,9 @@ pub struct Backup {
     /// The batch, which may be still to come. Without it, one at least as new as any that is published now.
     #[arg(long)]
     batch: Option<u64>,
+    /// Copies only this graph. It may be given several times.
+    #[arg(long = "graph", value_name = "NAME")]
+    graphs: Vec<Graph>,
 }
 
 /// The flags of `roundhouse restore`.
@@ -37,6 +40,9 @@ pub struct Restore {
     /// Takes up a restore of the same backup that was interrupted.
     #[arg(long)]
     again: bool,
+    /// Restores only this graph. It may be given several times.
+    #[arg(long = "graph", value_name = "NAME")]
+    graphs: Vec<Graph>,
 }
 
 impl Backup {
@@ -46,7 +52,8 @@ impl Backup {
         let plan = Plan::new(&config::read(&path)?)?;
         let manifest = connect::as_guest(&plan, &path, async |host, log| {
             tokio::spawn(explain_silent_log(log.clone()));
-            let source = Source { host, log, kinds: kinds(plan.cluster()), patience: self.target.patience };
+            let source =
+                Source { host, log, kinds: kinds(plan.cluster()), only: self.graphs, patience: self.target.patience };
             source.back_up(self.batch.map(Batch), &Archive::create(&self.to)?).await
         })?;
         report("backed up", &manifest);
@@ -62,8 +69,11 @@ impl Restore {
             plan.cluster().present().filter(|node| plan.roles(node.id).gateway).map(NodeConfig::http_address);
         let client = Client::new(gateways)?;
         let client = client.with_options(Options { patience: self.target.patience, ..Options::default() });
-        let restore =
-            roundhouse_backup::Restore { closes_batches: plan.cluster().manual_batches, is_repeat: self.again };
+        let restore = roundhouse_backup::Restore {
+            closes_batches: plan.cluster().manual_batches,
+            is_repeat: self.again,
+            only: self.graphs,
+        };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.spawn(roundhouse_cli::explain_silence(client.clone(), self.target.patience));
         report("restored", &runtime.block_on(async { restore.run(&Archive::at(&self.from)?, &client).await })?);

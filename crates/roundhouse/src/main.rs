@@ -19,6 +19,7 @@ use clap::Parser;
 /// Keeps a matching and betweenness current on a huge graph that never stops changing.
 #[derive(Parser)]
 #[command(version)]
+#[allow(clippy::large_enum_variant, reason = "a process has one")]
 enum Command {
     /// Starts a cluster on this machine, or starts it again, and leaves it running.
     Up(local::Up),
@@ -36,9 +37,9 @@ enum Command {
     Drain(members::Drain),
     /// Has a new node take over from a log node, which is usually lost.
     Replace(members::Replace),
-    /// Copies both graphs, as of one batch, to a folder or an object store.
+    /// Copies all graphs or some, as of one batch, to a folder or an object store.
     Backup(backup::Backup),
-    /// Loads a backup into an empty cluster of any size, and checks its digests.
+    /// Loads a backup into a cluster of any size where its graphs are empty or missing, and checks their digests.
     Restore(backup::Restore),
     /// Lets a log that waits for lost nodes go on without them. THIS MAY LOSE SAVED UPDATES.
     ForceRecovery(members::ForceRecovery),

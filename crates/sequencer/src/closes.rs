@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use roundhouse_ledger::{Answer, Closing, Command, Obstacle};
 use roundhouse_model::Batch;
-use roundhouse_protocol::{CloseBatch, FromLeader, Refusal};
+use roundhouse_protocol::{CloseBatch, CloseForAll, FromLeader, Refusal};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -33,6 +33,17 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
             }
         }
     });
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |CloseForAll| close_for_all(server.clone()));
+}
+
+async fn close_for_all(log_node: Arc<LogNode>) -> Closed {
+    if log_node.plan.cluster().manual_batches {
+        log_node.confirm().await?;
+        return log_node.lead(|ledger, _| Ok(Batch(ledger.open_batch().0 - 1)));
+    }
+    let joining = log_node.lead(|ledger, _| ledger.measures().collect())?;
+    propose(&log_node, Closing { joining, ..Closing::default() }).await
 }
 
 /// Has the leader's own loop close the open batch.
@@ -55,7 +66,11 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Clos
     if let Some(obstacle) = log_node.lead(|ledger, _| ledger.closing_obstacle())? {
         return Ok(Err(obstacle.into()));
     }
-    match log_node.propose(Command::Close(Closing::default())).await? {
+    propose(log_node, Closing::default()).await
+}
+
+async fn propose(log_node: &LogNode, closing: Closing) -> Closed {
+    match log_node.propose(Command::Close(closing)).await? {
         Answer::Closed(closed) => Ok(closed),
         answer => unreachable!("a close was answered with {answer:?}"),
     }

@@ -9,7 +9,7 @@ It numbers and repeats writes so that each is applied once, and moves on from a 
 
 from ._client import At, Client
 from ._errors import Refused, RoundhouseError, Unavailable
-from ._results import Betweenness, Changes, ClaimOutcome, Claims, Matching, Pairs, Partner, Receipt, Status
+from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
 from ._tables import Capacities, Edges, Graph
 
 __all__ = [
@@ -20,6 +20,7 @@ __all__ = [
     "ClaimOutcome",
     "Claims",
     "Client",
+    "Definition",
     "Edges",
     "Graph",
     "Matching",

@@ -7,11 +7,12 @@ import operator
 import os
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 from urllib3 import BaseHTTPResponse
@@ -21,7 +22,7 @@ from ._errors import Refused
 from ._events import changes_of, claims_of, whole_batches
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways
 from ._producer import Claim, Producer
-from ._results import Betweenness, Changes, ClaimOutcome, Claims, Matching, Pairs, Partner, Receipt, Status
+from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
 from ._tables import (
     ArrowStream,
     Capacities,
@@ -42,6 +43,12 @@ _WAIT_MS = int(FIRST_TIMEOUT_S * 1000 / 2)
 
 _SILENCE_MAX_S = 15.0
 """A gateway sends a subscriber something every 10 s."""
+
+_CATALOGUE_TIMEOUT_S = 10.0
+"""Longer than a gateway works on a change of the catalogue. A late attempt would undo what has been done since."""
+
+_DEFINITION_AGE_MAX_S = 5.0
+"""Someone else may drop a graph, and make another of its name."""
 
 _RESUBSCRIBE_PAUSE_S = 0.1
 _SCORES = pa.schema({"vertex": pa.uint64(), "score": pa.float64()})
@@ -84,7 +91,8 @@ class Client:
         token, ca_file = token or os.getenv("ROUNDHOUSE_TOKEN"), ca_file or os.getenv("ROUNDHOUSE_CA_FILE")
         self._gateways = Gateways(addresses, token, ca_file, patience_s)
         self._producer = Producer(self._gateways, producer, next_seq)
-        self._newest_seen: dict[Graph, int] = {"compat": 0, "routes": 0}
+        self._newest_seen: defaultdict[Graph, int] = defaultdict(int)
+        self._definitions: dict[Graph, tuple[float, Definition]] = {}
         self._seen_lock = threading.Lock()
 
     @classmethod
@@ -103,6 +111,30 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def graphs(self) -> dict[Graph, Definition]:
+        """All graphs, by name."""
+        listed = self._gateways.call("/v1/graphs", BaseHTTPResponse.json)["graphs"]
+        return {graph["name"]: Definition._of(graph) for graph in listed}
+
+    def create_graph(self, graph: Graph, measure: str = "matching", *, weighted: bool | None = None) -> int:
+        """Creates a graph, unless it exists with that definition, and returns the batch at which it was empty.
+
+        Args:
+            graph: Its name: 1 to 64 of `a-z0-9_-`.
+            measure: `matching`, `betweenness`, or another that the cluster's program has.
+            weighted: Whether a matching's edges have weights, whose total it then maximises.
+        """
+        body = json.dumps({"measure": measure} | ({} if weighted is None else {"weighted": weighted})).encode()
+        return int(self._change_catalogue("PUT", graph, body)["batch"])
+
+    def drop_graph(self, graph: Graph) -> None:
+        """Drops a graph, if there is one of that name, with all its edges, results and claims."""
+        try:
+            self._change_catalogue("DELETE", graph, None)
+        except Refused as refusal:
+            if refusal.status != 404:
+                raise
+
     def insert(
         self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None, weight: str | None = None
     ) -> Receipt:
@@ -112,24 +144,31 @@ class Client:
 
         Args:
             graph: Which graph to change.
-            edges: On `compat`, a NetworkX graph's nodes have `bipartite` 0 (left) or 1 (right), or else its edges point
-                from left to right.
+            edges: For a matching, a NetworkX graph's nodes have `bipartite` 0 (left) or 1 (right), or else its edges
+                point from left to right.
             src: The column of left vertices, or of a route's one end. By default `src`, or the first of just two.
             dst: The column of the other ends.
-            weight: The column or edge attribute of a route's weight. By default `weight`, if there is one.
+            weight: The column or edge attribute of the weights. By default `weight`, if there is one.
         """
-        return self._producer.send(graph, edge_updates("insert", graph, edges, src, dst, weight))
+        return self._producer.send(
+            graph, edge_updates("insert", lambda: self._definition(graph), edges, src, dst, weight)
+        )
 
     def delete(self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None) -> Receipt:
         """Removes edges, which are given as for `insert`."""
-        return self._producer.send(graph, edge_updates("delete", graph, edges, src, dst))
+        return self._producer.send(graph, edge_updates("delete", lambda: self._definition(graph), edges, src, dst))
 
-    def delete_vertices(self, kind: Literal["left", "right", "routes"], vertices: Iterable[int]) -> Receipt:
-        """Removes every edge of these vertices, of one side of `compat` or of `routes`."""
+    def delete_vertices(
+        self, kind: Literal["left", "right", "routes"], vertices: Iterable[int], *, graph: Graph | None = None
+    ) -> Receipt:
+        """Removes every edge of these vertices: of one side of a matching's graph, or of an undirected one.
+
+        The graph is `compat` or `routes`, unless another is named.
+        """
         if kind not in ("left", "right", "routes"):
             raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
-        graph, op = ("routes", "delete_vertex") if kind == "routes" else ("compat", f"delete_{kind}")
-        return self._producer.send(graph, vertex_updates(op, vertices))
+        usual, op = ("routes", "delete_vertex") if kind == "routes" else ("compat", f"delete_{kind}")
+        return self._producer.send(graph or usual, vertex_updates(op, vertices))
 
     def apply(self, graph: Graph, updates: ArrowStream | pandas.DataFrame) -> Receipt:
         """Saves a mix of updates: a table of `op`, `src` and, where needed, `dst`, `weight`, `capacity` and `owner`."""
@@ -193,35 +232,39 @@ class Client:
         details = self._gateways.call("/v1/status", BaseHTTPResponse.json)
         return Status(details["healthy"], details["problems"], details)
 
-    def matching(self, **at: Unpack[At]) -> Matching:
+    def matching(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Matching:
         """The matching's summary."""
-        return Matching._of(json.loads(self._read("compat", "matching", at)[1]))
+        return Matching._of(json.loads(self._read(graph, "matching", at)[1]))
 
-    def partner(self, side: Literal["left", "right"], vertex: int, **at: Unpack[At]) -> Partner:
+    def partner(
+        self, side: Literal["left", "right"], vertex: int, *, graph: Graph = "compat", **at: Unpack[At]
+    ) -> Partner:
         """Whom one vertex is matched with."""
         if side not in ("left", "right"):
             raise ValueError(f'the side is "left" or "right", not {side!r}')
-        return Partner._of(json.loads(self._read("compat", f"matching/{side}/{vertex:d}", at)[1]))
+        return Partner._of(json.loads(self._read(graph, f"matching/{side}/{vertex:d}", at)[1]))
 
-    def pairs(self, **at: Unpack[At]) -> Pairs:
+    def pairs(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Pairs:
         """The whole matching. A stream that is cut off is fetched again."""
-        batch, body = self._read("compat", "matching/pairs", at, accept=ARROW)
+        batch, body = self._read(graph, "matching/pairs", at, accept=ARROW)
         return Pairs(batch, pa.ipc.open_stream(body).read_all())
 
-    def changes(self, since: int, **at: Unpack[At]) -> Changes:
+    def changes(self, since: int, *, graph: Graph = "compat", **at: Unpack[At]) -> Changes:
         """The net change from the published batch `since`, which stays readable for a minute after a newer one."""
-        return changes_of(*self._read("compat", "matching/changes", at, {"from": since}))
+        return changes_of(*self._read(graph, "matching/changes", at, {"from": since}))
 
     def claims(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Claims:
         """All claims. A program that starts again finds its own here."""
         return claims_of(*self._read(graph, "matching/claims", at))
 
-    def betweenness(self, k: int = 1000, **at: Unpack[At]) -> Betweenness:
-        """The `k` most central vertices of `routes`, except for any with a score of zero."""
-        answer = json.loads(self._read("routes", "betweenness", at, {"k": k})[1])
+    def betweenness(self, k: int = 1000, *, graph: Graph = "routes", **at: Unpack[At]) -> Betweenness:
+        """The `k` most central vertices, except for any with a score of zero."""
+        answer = json.loads(self._read(graph, "betweenness", at, {"k": k})[1])
         return Betweenness._of({**answer, "table": pa.Table.from_pylist(answer["top"], _SCORES)})
 
-    def subscribe(self, since: int | None = None, *, claims: bool = False) -> Generator[Changes, None, None]:
+    def subscribe(
+        self, since: int | None = None, *, graph: Graph = "compat", claims: bool = False
+    ) -> Generator[Changes, None, None]:
         """Follows the matching for ever: a snapshot, unless you have batch `since`, and then each batch's changes.
 
         It resumes on another gateway when one fails. A reader that falls a minute behind gets a new snapshot.
@@ -231,7 +274,7 @@ class Client:
             query = urlencode(({} if since is None else {"from": since}) | ({"claims": "true"} if claims else {}))
             try:
                 stream = self._gateways.call(
-                    f"/v1/graphs/compat/matching/subscribe?{query}".rstrip("?"),
+                    f"/v1/graphs/{quote(graph)}/matching/subscribe?{query}".rstrip("?"),
                     lambda response: response,
                     timeout_s=_SILENCE_MAX_S,
                 )
@@ -243,11 +286,29 @@ class Client:
             with closing(stream), suppress(HTTPError):
                 for changes in whole_batches(stream):
                     if changes.batch != since:
-                        since = self._note("compat", changes.batch)
+                        since = self._note(graph, changes.batch)
                         yield changes
             # Also after mere quiet, which may be that of a gateway that is cut off.
             self._gateways.move_on()
             time.sleep(_RESUBSCRIBE_PAUSE_S)
+
+    def result(self, graph: Graph, k: int = 1000, **at: Unpack[At]) -> dict[str, Any]:
+        """The result of any graph's measure, as the cluster gives it, with up to `k` vertices if it ranks them."""
+        return dict(json.loads(self._read(graph, self._definition(graph).measure, at, {"k": k})[1]))
+
+    def _change_catalogue(self, method: str, graph: Graph, body: bytes | None) -> Any:
+        self._definitions.pop(graph, None)
+        target = f"/v1/graphs/{quote(graph)}"
+        return self._gateways.call(
+            target, BaseHTTPResponse.json, method=method, body=body, timeout_s=_CATALOGUE_TIMEOUT_S
+        )
+
+    def _definition(self, graph: Graph) -> Definition:
+        known = self._definitions.get(graph)
+        if known is None or time.monotonic() - known[0] > _DEFINITION_AGE_MAX_S:
+            answer = self._gateways.call(f"/v1/graphs/{quote(graph)}", BaseHTTPResponse.json)
+            known = self._definitions[graph] = time.monotonic(), Definition._of(answer)
+        return known[1]
 
     def _read(
         self, graph: Graph, route: str, at: At, query: dict[str, int] | None = None, accept: str = "*/*"
@@ -263,7 +324,7 @@ class Client:
             wanted = at["after"].batch if "after" in at else at["min_batch"]
             query |= {"min_batch": max(wanted, self._newest_seen[graph]), "wait_ms": _WAIT_MS}
         batch, body = self._gateways.call(
-            f"/v1/graphs/{graph}/{route}?{urlencode(query)}".rstrip("?"),
+            f"/v1/graphs/{quote(graph)}/{route}?{urlencode(query)}".rstrip("?"),
             lambda response: (int(response.headers["Roundhouse-Batch"]), response.data),
             headers={"Accept": accept},
         )

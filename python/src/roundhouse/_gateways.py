@@ -55,13 +55,14 @@ class Gateways:
         target: str,
         finish: Callable[[BaseHTTPResponse], T],
         *,
+        method: str | None = None,
         headers: Mapping[str, str] | None = None,
         body: bytes | None = None,
         in_doubt: bool = False,
         is_repeatable: bool = True,
         timeout_s: float = FIRST_TIMEOUT_S,
     ) -> T:
-        """Makes attempts until one gets a 200, and `finish` has read what it needs of it. A `body` is posted.
+        """Makes attempts until one succeeds, and `finish` has read what it needs of it. By default a `body` is posted.
 
         `in_doubt` says that an earlier call has sent the same request, with an unknown outcome.
         """
@@ -71,14 +72,14 @@ class Gateways:
             failures += 1
             try:
                 response = self._pool.request(
-                    "GET" if body is None else "POST",
+                    method or ("GET" if body is None else "POST"),
                     self._urls[self._turn % len(self._urls)] + target,
                     body=body,
                     headers={**self._headers, **(headers or {})},
                     timeout=min(timeout_s, left_s) if is_repeatable else left_s,
                     preload_content=False,
                 )
-                if response.status == 200:
+                if response.status in (200, 201):
                     return finish(response)
                 refusal = _refusal(response.status, response.data)
             except HTTPError as error:

@@ -22,6 +22,14 @@ class _Answer:
         return cls(**{each.name: answer[each.name] for each in fields(cls) if each.name in answer})
 
 
+@dataclass(frozen=True)
+class Definition(_Answer):
+    """What a graph is: its measure, such as `matching` or `betweenness`, and whether its edges have weights."""
+
+    measure: str
+    weighted: bool
+
+
 @dataclass(frozen=True, order=True)
 class Receipt(_Answer):
     """Proof that a write is saved. Receipts sort in the order in which their requests apply."""

@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import os
 import sys
-from collections.abc import Iterable, Mapping, Sequence, Sized
-from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias, cast
+from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
+from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, cast
 
 import pyarrow as pa
 import pyarrow.compute as pc
+
+from ._results import Definition
 
 if TYPE_CHECKING:
     import networkx
@@ -21,11 +23,11 @@ class ArrowStream(Protocol):
     def __arrow_c_stream__(self) -> object: ...
 
 
-Graph: TypeAlias = Literal["compat", "routes"]
-"""`compat` is bipartite, and has a matching. `routes` is undirected and weighted, and has betweenness."""
+Graph: TypeAlias = str
+"""A graph's name. A new cluster has `compat`, with a matching, and `routes`, with weights and betweenness."""
 
 Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[Sequence[int]]"
-"""A table, a dict of columns, a NetworkX graph, or tuples of (src, dst) or, on `routes`, (src, dst, weight)."""
+"""A table, a dict of columns, a NetworkX graph, or tuples of (src, dst) or, with weights, (src, dst, weight)."""
 
 Capacities: TypeAlias = "Mapping[int, int] | pandas.Series[int] | Edges"
 """A dict or a series by right vertex, two columns or tuples of (vertex, capacity), or a NetworkX graph's nodes."""
@@ -34,13 +36,17 @@ _EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
 
 
 def edge_updates(
-    op: str, graph: Graph, edges: Edges, src: str | None, dst: str | None, weight: str | None = None
+    op: str,
+    definition: Callable[[], Definition],
+    edges: Edges,
+    src: str | None,
+    dst: str | None,
+    weight: str | None = None,
 ) -> pa.Table:
-    """The same `op` for every edge."""
-    takes_weights = graph == "routes" and op == "insert"
+    """The same `op` for every edge. The graph's `definition` is asked for only if it matters."""
     if _is_a(edges, "networkx", "Graph"):
-        edges, weight = _graph_edges(edges, graph, weight if takes_weights else None), None
-    columns = _columns(edges, may_have_weights=graph == "routes")
+        edges, weight = _graph_edges(edges, definition(), weight if op == "insert" else None), None
+    columns = _columns(edges, may_have_weights=lambda: definition().weighted)
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
     if src is None:
@@ -48,7 +54,7 @@ def edge_updates(
         if len(columns) != 2 and not {"src", "dst"} <= columns.keys():
             raise ValueError(f"choose src and dst among the columns {list(columns)}")
         src, dst = ("src", "dst") if {"src", "dst"} <= columns.keys() else columns
-    if weight is None and takes_weights and "weight" in columns:
+    if weight is None and op == "insert" and "weight" in columns and definition().weighted:
         weight = "weight"
     chosen = {"src": src, "dst": dst, "weight": weight}
     table = pa.table({role: _ids(columns, name) for role, name in chosen.items() if name is not None})
@@ -104,7 +110,7 @@ def _is_a(value: object, module: str, kind: str) -> bool:
     return module in sys.modules and isinstance(value, getattr(sys.modules[module], kind))
 
 
-def _columns(data: Any, may_have_weights: bool = True) -> dict[str, Any]:
+def _columns(data: Any, may_have_weights: Callable[[], bool] = lambda: True) -> dict[str, Any]:
     """Columns by name. They are converted only if they are chosen."""
     if _is_a(data, "pandas", "DataFrame"):
         return {str(name): column for name, column in data.items()}
@@ -123,8 +129,8 @@ def _columns(data: Any, may_have_weights: bool = True) -> dict[str, Any]:
     if widths not in ({2}, {3}):
         raise ValueError("the edges must all be (src, dst), or all be (src, dst, weight)")
     # They may be the rows of `itertuples()`, which begin with the table's index.
-    if widths == {3} and not may_have_weights:
-        raise ValueError("compat has no weights, so its edges are (src, dst)")
+    if widths == {3} and not may_have_weights():
+        raise ValueError("the graph has no weights, so its edges are (src, dst)")
     return {name: [row[at] for row in rows] for at, name in enumerate(["src", "dst", "weight"][: max(widths)])}
 
 
@@ -159,19 +165,21 @@ def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> An
         raise ValueError(f"{name!r} must hold whole numbers from 0 to 2**64 - 1: {error}") from None
 
 
-def _graph_edges(network: Any, graph: Graph, weight: str | None) -> list[tuple[int, ...]]:
-    if graph == "routes":
+def _graph_edges(network: Any, definition: Definition, weight: str | None) -> list[tuple[int, ...]]:
+    weighted_edges = network.edges(data=weight or "weight", default=None if weight else 1)
+    if definition.measure != "matching":
         if network.is_directed() or network.is_multigraph():
-            raise ValueError("routes has one weight between two vertices, so it takes a plain networkx.Graph")
-        return list(network.edges(data=weight or "weight", default=None if weight else 1))
+            raise ValueError("the graph has one weight between two vertices, so it takes a plain networkx.Graph")
+        return list(weighted_edges)
     sides = dict(network.nodes(data="bipartite"))
     edges: list[tuple[int, ...]] = []
-    for one, other in network.edges():
+    for one, other, edge_weight in weighted_edges:
         ends = (sides[one], sides[other])
         if ends not in ((0, 1), (1, 0)) and not (network.is_directed() and ends == (None, None)):
             raise ValueError(f"{one!r} and {other!r} need bipartite=0 (left) and 1 (right), or a directed graph")
         left, right = (other, one) if ends == (1, 0) else (one, other)
-        edges.append((_bare(left, "left"), _bare(right, "right")))
+        edge = (_bare(left, "left"), _bare(right, "right"))
+        edges.append((*edge, edge_weight) if definition.weighted else edge)
     return edges
 
 

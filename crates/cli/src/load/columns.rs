@@ -6,7 +6,7 @@
 use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use roundhouse_client::{Graph, Op, Update};
+use roundhouse_client::{Definition, Op, Update};
 use roundhouse_gateway::{Fields, Shape, op_named};
 
 use super::input::{Field, Heading, Table};
@@ -54,11 +54,16 @@ pub struct Layout {
 }
 
 impl Choice {
-    pub fn layout(&self, heading: &Heading, graph: Graph) -> Result<Layout> {
-        let is_weighted = graph == Graph::Routes;
+    /// Whether the user has named a column of weights.
+    pub fn has_weight(&self) -> bool {
+        self.weight.is_some()
+    }
+
+    pub fn layout(&self, heading: &Heading, definition: &Definition) -> Result<Layout> {
+        let is_weighted = definition.weighted;
         let chosen = |column: &Option<String>| column.as_deref().map(|column| find(heading, column)).transpose();
         let named = |name| find(heading, name).ok();
-        let shape = if is_weighted { Shape::Undirected } else { Shape::Bipartite };
+        let shape = Shape::of(definition.is_matching(), is_weighted);
         // Two columns would otherwise be taken for an edge's ends.
         let sole_capacity = named("capacity").filter(|_| heading.width() == 2 && self.src.is_none() && !self.delete);
         if let Some(column) = chosen(&self.capacity)?.or(sole_capacity) {

@@ -15,7 +15,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use roundhouse_client::{At, Graph, Update};
+use roundhouse_client::{At, Client, Definition, Update};
 
 use self::report::{Doubt, Report};
 use self::send::Sender;
@@ -47,7 +47,7 @@ pub struct Load {
 impl Load {
     /// Hands the file's updates to `take`, up to the first bad row, and saves nothing.
     pub fn read(&self, mut take: impl FnMut(Update)) -> Result<()> {
-        self.source.read(&ProgressBar::hidden(), |row| {
+        self.source.read(&self.source.likely_definition()?, &ProgressBar::hidden(), |row| {
             row.into_iter().for_each(&mut take);
             true
         })
@@ -58,7 +58,8 @@ impl Load {
     }
 
     async fn count(self, out: &mut impl Write) -> Result<()> {
-        let (mut rows, mut good, mut bad) = (self.source.start(ProgressBar::hidden()), 0, 0);
+        let definition = self.source.likely_definition()?;
+        let (mut rows, mut good, mut bad) = (self.source.start(definition, ProgressBar::hidden()), 0, 0);
         while let Some(row) = rows.recv().await.transpose()? {
             *(if row.is_some() { &mut good } else { &mut bad }) += 1;
         }
@@ -73,25 +74,35 @@ impl Load {
         let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template("{spinner} {msg}")?);
         let report = Report::new(graph, self.source.skip, self.settle);
         let mut sender = Sender::new(&client, graph, report, progress.clone())?;
-        let outcome = sender.send_all(self.source.start(progress.clone())).await;
+        let outcome = async {
+            let definition = sender.stop.unless(prepare(&client, &self.source)).await??;
+            sender.send_all(self.source.start(definition.clone(), progress.clone())).await.map(|()| definition)
+        };
+        let outcome = outcome.await;
         progress.finish_and_clear();
 
         let mut report = sender.report;
         report.error = outcome.as_ref().err().map(|error| format!("{error:#}"));
         let printed = if self.json { write_json(out, &report) } else { writeln!(out, "{report}") };
         let printed = printed.and_then(|()| out.flush());
-        outcome?;
+        let definition = outcome?;
         if let (true, Some(batch)) = (self.wait, report.last_batch) {
-            let shown = async {
-                match graph {
-                    Graph::Compat => client.matching(At::AtLeast(batch)).await.map(drop),
-                    Graph::Routes => client.betweenness(1, At::AtLeast(batch)).await.map(drop),
-                }
-            };
+            let client = client.on(graph);
+            let shown = client.headline(&definition.measure, At::AtLeast(batch));
             sender.stop.unless(shown).await.context("the rows are saved, but no result shows them yet")??;
         }
         Ok(printed?)
     }
+}
+
+/// Creates the graph if that is asked for, and says what it is.
+async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
+    let graph = source.graph;
+    if let Some(definition) = source.asked_definition() {
+        return Ok(client.create_graph(graph, &definition).await.map(|_| definition)?);
+    }
+    let advice = || format!("there is no graph {graph}: add --create matching or --create betweenness to make it");
+    client.definition(graph).await?.with_context(advice)
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 #[derive(Serialize)]
 pub struct Report {
-    graph: &'static str,
+    graph: Graph,
     skipped_rows: u64,
     /// These and the bad rows follow the skipped ones, without a gap.
     pub saved_rows: u64,
@@ -33,7 +33,6 @@ pub struct Doubt {
 
 impl Report {
     pub fn new(graph: Graph, skipped_rows: u64, in_doubt: Option<Doubt>) -> Self {
-        let graph = graph.name();
         Self {
             graph,
             skipped_rows,

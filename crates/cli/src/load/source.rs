@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
 use indicatif::ProgressBar;
-use roundhouse_client::{Body, Graph, Update};
+use roundhouse_client::{Body, Definition, Graph, Update};
 use tokio::sync::mpsc;
 
 use super::columns::Choice;
 use super::csv::Dialect;
 use super::input;
+use crate::graphs::define;
 
 /// Further bad rows are only counted.
 const BAD_ROWS_NAMED_MAX: u64 = 20;
@@ -19,9 +20,15 @@ const BAD_ROWS_NAMED_MAX: u64 = 20;
 pub struct Source {
     /// CSV, gzipped CSV or Parquet, told apart by their first bytes. `-` is standard input.
     file: PathBuf,
-    /// The graph to change: compat or routes.
-    #[arg(long, default_value = "compat", value_parser = graph_named)]
+    /// The graph to change.
+    #[arg(long, default_value = "compat")]
     pub graph: Graph,
+    /// Creates the graph with this measure, such as matching or betweenness, unless it exists already.
+    #[arg(long, value_name = "MEASURE", requires = "graph")]
+    create: Option<String>,
+    /// Gives the matching that is created weights, as --weight does too.
+    #[arg(long, requires = "create")]
+    weighted: bool,
     #[command(flatten)]
     choice: Choice,
     #[command(flatten)]
@@ -37,13 +44,20 @@ pub struct Source {
 /// A row's update, or `None` for a bad row that is left out. That keeps its place, as `--skip` and `--settle` count rows.
 pub type Row = Option<Update>;
 
-fn graph_named(name: &str) -> Result<Graph> {
-    Graph::ALL.into_iter().find(|graph| graph.name() == name).context("it is compat or routes")
-}
-
 impl Source {
+    /// What the graph is to be, if the user has said so.
+    pub fn asked_definition(&self) -> Option<Definition> {
+        self.create.clone().map(|measure| define(measure, self.weighted || self.choice.has_weight()))
+    }
+
+    /// What the graph is, as far as that can be told without a cluster.
+    pub fn likely_definition(&self) -> Result<Definition> {
+        let definition = self.asked_definition().or_else(|| self.graph.first_definition());
+        definition.with_context(|| format!("say what kind of graph {} is with --create", self.graph))
+    }
+
     /// Reads on a thread of its own. Nothing waits for that, since it may be stuck on a quiet pipe.
-    pub fn start(self, progress: ProgressBar) -> mpsc::Receiver<Result<Row>> {
+    pub fn start(self, definition: Definition, progress: ProgressBar) -> mpsc::Receiver<Result<Row>> {
         let (queue, rows) = mpsc::channel(2 * Body::UPDATES_MAX);
         std::thread::spawn(move || {
             let (weak_queue, name) = (queue.downgrade(), self.file.display().to_string());
@@ -51,18 +65,23 @@ impl Source {
                 drop(weak_queue.upgrade().map(|queue| queue.blocking_send(Err(error.context(name.clone())))));
             };
             report_panics(fail.clone());
-            self.read(&progress, |row| queue.blocking_send(Ok(row)).is_ok()).unwrap_or_else(fail);
+            self.read(&definition, &progress, |row| queue.blocking_send(Ok(row)).is_ok()).unwrap_or_else(fail);
         });
         rows
     }
 
     /// Hands the rows to `take` in order, until it says no, the file ends or an error ends the load.
-    pub fn read(&self, progress: &ProgressBar, mut take: impl FnMut(Row) -> bool) -> Result<()> {
+    pub fn read(
+        &self,
+        definition: &Definition,
+        progress: &ProgressBar,
+        mut take: impl FnMut(Row) -> bool,
+    ) -> Result<()> {
         let mut table = input::open(&self.file, &self.dialect, progress)?;
         if table.heading().is_empty() && self.skip == 0 {
             return Ok(());
         }
-        let layout = self.choice.layout(table.heading(), self.graph)?;
+        let layout = self.choice.layout(table.heading(), definition)?;
         table.select(&layout)?;
         for skipped in 0..self.skip {
             anyhow::ensure!(table.advance()?, "it has only {skipped} rows to skip");

@@ -137,12 +137,11 @@ pub(super) async fn list_graphs(State(gateway): Shared) -> Result<Json<Catalogue
 #[utoipa::path(
     get, path = "/v1/graphs/{graph}", tag = "graphs", params(("graph" = String, Path)),
     responses(
-        (status = 200, description = "As the list has it.", body = Listed),
+        (status = 200, description = "It may be stale on a node that is cut off.", body = Listed),
         (status = 404, description = "There is no such graph.", body = ErrorBody),
         (status = 503, description = "No quorum is within reach.", body = ErrorBody),
     ),
 )]
 pub(super) async fn get_graph(State(gateway): Shared, Segment(name): Segment) -> Result<Json<Listed>, Error> {
-    gateway.graphs.confirm().await?;
     Ok(Json(Listed::from(&*gateway.graphs.get(&name).await?.entry)))
 }

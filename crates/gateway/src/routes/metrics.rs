@@ -126,6 +126,8 @@ impl Page {
         self.gauges("waiting_seconds", "The age of the oldest saved update that is in no result yet", waits);
         let lags = measures().map(|(graph, measure)| (graph, measure.freshness_ms as f64 / 1e3));
         self.gauges("freshness_seconds", "The longest time from saving to publishing in the latest result", lags);
+        let sizes = measures().map(|(graph, measure)| (graph, measure.memory_bytes as f64));
+        self.gauges("graph_memory_bytes", "The memory that its cells have, over all their copies", sizes);
         self.gauge("silent_nodes", "Members that have not been heard from lately", status.silent.len() as f64);
         self.gauge("fullness_ratio", "The share of its room that the fullest node has given out", status.fullness);
         self.gauge("log_bytes", "The size of the log since it was last cut", status.log_bytes as f64);

@@ -44,6 +44,8 @@ pub(super) struct ClusterStatus {
     waiting_ms: BTreeMap<String, u64>,
     /// For each graph, the longest time from saving to publishing in the latest result that had updates.
     freshness_ms: BTreeMap<String, u64>,
+    /// For each graph, the memory that its cells have, over all their copies.
+    memory_bytes: BTreeMap<String, u64>,
     /// The nodes that have not been heard from lately.
     silent: Vec<u32>,
     /// The share of its room that the fullest node has given out.
@@ -80,6 +82,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         saved_updates: by_graph(|measure| measure.saved_updates),
         waiting_ms: by_graph(|measure| measure.waiting_ms),
         freshness_ms: by_graph(|measure| measure.freshness_ms),
+        memory_bytes: by_graph(|measure| measure.memory_bytes),
         silent: silent.into_iter().map(|node| node.0).collect(),
         fullness: Some(fullness),
         log_bytes: Some(log_bytes),

@@ -8,7 +8,7 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
-use roundhouse_protocol::{CloseBatch, Refusal};
+use roundhouse_protocol::{CloseBatch, Refusal, Status};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -146,8 +146,29 @@ pub(super) async fn explain(gateway: &Gateway, graph: &Graph, refusal: Error) ->
             Ok(None) => Error::no_graph(name),
             Ok(Some(_)) | Err(_) => Refusal::Behind(format!("the graph {name} has just been replaced")).into(),
         },
+        _ if refusal == Refusal::Full.into() => refusal.reworded(full(graph, gateway.status.ask().await)),
         _ => refusal,
     }
+}
+
+/// Which graph is out of room, how full the cluster is, and what would help.
+fn full(graph: &Graph, status: Option<Status>) -> String {
+    let figures = status.and_then(|Status { measures, fullness, .. }| {
+        let mib = |bytes: u64| bytes.div_ceil(1 << 20);
+        let (own, all) = (measures.get(&graph.id)?.memory_bytes, measures.values().map(|it| it.memory_bytes).sum());
+        let percent = 100. * fullness;
+        Some(format!(
+            " It has {} of the {} MiB that graphs use, and the fullest node is {percent:.0}% full.",
+            mib(own),
+            mib(all)
+        ))
+    });
+    format!(
+        "the cluster is full: the graph {} has no room for these inserts.{} Delete edges, drop a graph, add nodes \
+         (roundhouse add), or restart with more memory (roundhouse up --memory)",
+        graph.entry.name,
+        figures.unwrap_or_default()
+    )
 }
 
 /// The batch that was closed.

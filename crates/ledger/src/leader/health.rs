@@ -13,6 +13,8 @@ use crate::{Duty, Task};
 
 /// The most problems that are spelled out. The rest are counted.
 const PROBLEMS_MAX: usize = 12;
+/// How long a new graph has for its nodes to report.
+const NEW_FOR_MS: u64 = 2_000;
 /// Above this share of its room, the cluster warns.
 const NEARLY_FULL: f64 = 0.9;
 
@@ -26,7 +28,8 @@ impl Survey<'_> {
             (ran_ms > limit_ms)
                 .then(|| format!("{} has worked on batch {batch} for {} s", self.ledger.name(measure), ran_ms / 1000))
         });
-        let shortfalls = self.ledger.seats.duties().filter_map(|duty| self.shortfall(duty));
+        let shortfalls =
+            self.ledger.seats.duties().filter(|&duty| !self.is_new(duty)).filter_map(|duty| self.shortfall(duty));
         let mut all = self.strangers().into_iter().chain(stalls).chain(shortfalls);
         let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
         problems.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
@@ -64,6 +67,12 @@ impl Survey<'_> {
     pub fn vitals(&self) -> BTreeMap<NodeId, Vitals> {
         let live = self.ledger.seats.members.keys().filter(|&&node| self.is_live(node));
         live.filter_map(|&node| Some((node, self.roll.heard(node)?.pulse.vitals))).collect()
+    }
+
+    /// Whether the nodes cannot have said yet that they do `duty`. Until its first checkpoint, the log has all of a graph.
+    fn is_new(&self, duty: Duty) -> bool {
+        self.ledger.track(duty.measure).created_ms.is_some_and(|created_ms| self.now_ms < created_ms + NEW_FOR_MS)
+            && !self.ledger.board().measures[&duty.measure].has_checkpoint()
     }
 
     fn strangers(&self) -> Option<String> {

@@ -51,7 +51,9 @@ pub enum FolderError {
     #[error("another node is running on it")]
     Locked,
     /// Another version of Roundhouse wrote it.
-    #[error("it has format {0}, and this program reads format {FORMAT}")]
+    #[error(
+        "it has format {0}, and this program reads format {FORMAT}. Back the cluster up with the program that wrote it, and restore that into a new one"
+    )]
     Format(u32),
     /// It holds another node's data.
     #[error("it belongs to {found}, and this is {wanted}; a cluster's founding settings must never change")]

@@ -128,7 +128,7 @@ fn the_query_chooses_the_batch() {
         ["/changes", "/changes?from=x", "/left/x", "/right/-1", "/left/18446744073709551616", "/changes?from=2"];
     assert_eq!(tails.map(|tail| gateway.matching(tail).status), [400, 400, 400, 400, 400, 404]);
     assert_eq!(gateway.get("/v1/graphs/other/matching").status, 404);
-    assert!(gateway.get("/openapi.json").json()["paths"]["/v1/graphs/compat/matching/pairs"]["get"].is_object());
+    assert!(gateway.get("/openapi.json").json()["paths"]["/v1/graphs/{graph}/matching/pairs"]["get"].is_object());
 }
 
 #[test]

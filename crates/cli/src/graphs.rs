@@ -1,0 +1,89 @@
+//! `roundhouse graphs`, `create` and `drop`.
+
+use std::io::Write;
+
+use anyhow::{Result, ensure};
+use roundhouse_client::{Definition, Graph, Listed};
+
+use crate::connect::Connect;
+use crate::write_json;
+
+/// The flags of `roundhouse graphs`.
+#[derive(clap::Args)]
+pub struct ListGraphs {
+    /// Prints JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl ListGraphs {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        let graphs = self.connect.client()?.graphs().await?;
+        if self.json {
+            return Ok(write_json(out, &serde_json::json!({ "graphs": graphs }))?);
+        }
+        let width = name_width(graphs.iter().map(|graph| graph.name.name()));
+        writeln!(out, "{:width$}  measure       weights", "graph")?;
+        for Listed { name, definition: Definition { measure, weighted } } in graphs {
+            writeln!(out, "{name:width$}  {measure:12}  {}", if weighted { "yes" } else { "no" })?;
+        }
+        Ok(())
+    }
+}
+
+/// The width of a table's column of graphs.
+pub fn name_width<'a>(names: impl Iterator<Item = &'a str>) -> usize {
+    names.map(str::len).fold("graph".len(), usize::max)
+}
+
+/// The flags of `roundhouse create`.
+#[derive(clap::Args)]
+pub struct CreateGraph {
+    /// Its name: 1 to 64 of a-z0-9_-
+    graph: Graph,
+    /// What to keep current on it: matching, betweenness, or another that the cluster's program has.
+    #[arg(long, default_value = "matching")]
+    measure: String,
+    /// Gives a matching's edges weights, whose total it then maximises.
+    #[arg(long)]
+    weighted: bool,
+    /// Prints JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl CreateGraph {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        let batch = self.connect.client()?.create_graph(self.graph, &define(self.measure, self.weighted)).await?;
+        Ok(match self.json {
+            true => write_json(out, &serde_json::json!({ "batch": batch })),
+            false => writeln!(out, "The graph {} exists, since batch {batch}.", self.graph),
+        }?)
+    }
+}
+
+/// The definition that a user means. Only a matching may be without weights: the others' graphs are undirected.
+pub fn define(measure: String, weighted: bool) -> Definition {
+    let asked = Definition { measure, weighted };
+    Definition { weighted: weighted || !asked.is_matching(), ..asked }
+}
+
+/// The flags of `roundhouse drop`.
+#[derive(clap::Args)]
+pub struct DropGraph {
+    /// Its name.
+    graph: Graph,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl DropGraph {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        ensure!(self.connect.client()?.drop_graph(self.graph).await?, "there is no graph {}", self.graph);
+        Ok(writeln!(out, "The graph {} is dropped.", self.graph)?)
+    }
+}

@@ -1,0 +1,191 @@
+//! Graphs by name: naming, creating, listing and dropping them.
+
+use std::fmt;
+use std::str::FromStr;
+
+use reqwest::Method;
+use roundhouse_model::Batch;
+use serde::{Deserialize, Serialize};
+
+use crate::call::{Call, Repeat};
+use crate::{Client, Error};
+
+const NAME_BYTES_MAX: usize = 64;
+
+/// One of a cluster's graphs, by its name.
+///
+/// ```
+/// use roundhouse_client::Graph;
+///
+/// assert_eq!("berlin".parse::<Graph>()?.name(), "berlin");
+/// assert_eq!("compat".parse::<Graph>()?, Graph::Compat);
+/// assert!("Berlin".parse::<Graph>().is_err());
+/// # Ok::<(), roundhouse_client::Error>(())
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Graph {
+    /// `compat`, the matching that a new cluster has.
+    Compat,
+    /// `routes`, the graph with betweenness that it has.
+    Routes,
+    /// Any other.
+    Named(Name),
+}
+
+/// A graph's name that has been checked. It is kept in place, so that a [`Graph`] can be copied freely.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name {
+    bytes: [u8; NAME_BYTES_MAX],
+    len: u8,
+}
+
+impl Name {
+    fn as_str(&self) -> &str {
+        str::from_utf8(&self.bytes[..self.len.into()]).expect("a name is ASCII")
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.as_str().fmt(f)
+    }
+}
+
+impl Graph {
+    /// The two that a new cluster has.
+    pub const FIRST: [Self; 2] = [Self::Compat, Self::Routes];
+
+    /// Its name in the API.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Compat => "compat",
+            Self::Routes => "routes",
+            Self::Named(name) => name.as_str(),
+        }
+    }
+
+    /// What it is in a new cluster, if that has it.
+    pub fn first_definition(self) -> Option<Definition> {
+        match self {
+            Self::Compat => Some(Definition::matching(false)),
+            Self::Routes => Some(Definition::betweenness()),
+            Self::Named(_) => None,
+        }
+    }
+}
+
+impl FromStr for Graph {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self, Error> {
+        let is_allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || b"_-".contains(&byte);
+        if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.bytes().all(is_allowed) {
+            return Err(Error::BadInput(format!("a graph's name is 1 to 64 of a-z0-9_-, which `{name}` is not")));
+        }
+        let mut bytes = [0; NAME_BYTES_MAX];
+        bytes[..name.len()].copy_from_slice(name.as_bytes());
+        let first = Self::FIRST.into_iter().find(|graph| graph.name() == name);
+        Ok(first.unwrap_or(Self::Named(Name { bytes, len: name.len() as u8 })))
+    }
+}
+
+impl fmt::Display for Graph {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl Serialize for Graph {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.name())
+    }
+}
+
+impl<'de> Deserialize<'de> for Graph {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+/// What a graph is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    /// `matching`, `betweenness`, or another measure that the cluster's program has.
+    pub measure: String,
+    /// Whether its edges have weights.
+    pub weighted: bool,
+}
+
+impl Definition {
+    /// A bipartite graph, whose matching has the most pairs or the most weight.
+    pub fn matching(weighted: bool) -> Self {
+        Self { measure: "matching".into(), weighted }
+    }
+
+    /// An undirected graph with weights, and its betweenness.
+    pub fn betweenness() -> Self {
+        Self { measure: "betweenness".into(), weighted: true }
+    }
+
+    /// Whether its measure is a matching.
+    pub fn is_matching(&self) -> bool {
+        self.measure == "matching"
+    }
+}
+
+/// One graph of a cluster's catalogue.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Its name.
+    pub name: Graph,
+    /// What it is.
+    #[serde(flatten)]
+    pub definition: Definition,
+}
+
+impl Client {
+    /// The same client, whose reads are of `graph`. Without this, they are of `compat` or of `routes`.
+    #[must_use]
+    pub fn on(&self, graph: Graph) -> Self {
+        Self { graph: Some(graph), ..self.clone() }
+    }
+
+    /// All graphs, in order of name.
+    pub async fn graphs(&self) -> Result<Vec<Listed>, Error> {
+        #[derive(Deserialize)]
+        struct Catalogue {
+            graphs: Vec<Listed>,
+        }
+        Ok(self.json::<Catalogue>(Call::get("/v1/graphs".into())).await?.graphs)
+    }
+
+    /// What `graph` is, if there is such a graph.
+    pub async fn definition(&self, graph: Graph) -> Result<Option<Definition>, Error> {
+        unless_missing(self.json(Call::get(format!("/v1/graphs/{graph}"))).await)
+    }
+
+    /// Creates `graph`, unless it exists with that definition. Returns the batch at which it was empty.
+    pub async fn create_graph(&self, graph: Graph, definition: &Definition) -> Result<Batch, Error> {
+        #[derive(Deserialize)]
+        struct Creation {
+            batch: Batch,
+        }
+        let body = Some(serde_json::to_vec(definition).expect("a definition is plain data").into());
+        let call = Call { method: Method::PUT, target: format!("/v1/graphs/{graph}"), body, repeat: Repeat::InTurn };
+        Ok(self.json::<Creation>(call).await?.batch)
+    }
+
+    /// Drops `graph` with all that it holds. Says whether it was there, which it is not after an attempt that got no answer
+    /// has dropped it.
+    pub async fn drop_graph(&self, graph: Graph) -> Result<bool, Error> {
+        let call = Call { method: Method::DELETE, repeat: Repeat::InTurn, ..Call::get(format!("/v1/graphs/{graph}")) };
+        Ok(unless_missing(self.json::<serde_json::Value>(call).await)?.is_some())
+    }
+}
+
+fn unless_missing<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
+    match answer {
+        Err(Error::Refused { status: 404, .. }) => Ok(None),
+        answer => answer.map(Some),
+    }
+}
