@@ -25,6 +25,7 @@ mod error;
 mod gateway;
 mod graphs;
 mod guard;
+mod later;
 mod limits;
 mod origin;
 mod places;

@@ -24,7 +24,7 @@ pub struct Limits {
     pub spool_bytes: usize,
     /// Requests with a body that are being worked on (96 of up to 8 KiB). More wait their turn.
     pub writes_max: usize,
-    /// Claims that wait for their outcome (384 of 2 KiB). At the cap a claim is saved, and gets its 503 early.
+    /// Claims that wait for their outcome (1,024 of 1.5 KiB). At the cap a claim is saved, and gets its 503 early.
     pub claims_max: usize,
     /// Requests without a body that are being worked on (512 of 3 KiB). More wait their turn.
     pub reads_max: usize,
@@ -60,7 +60,7 @@ impl Limits {
             downloads_max: scaled(128),
             spool_bytes: scaled(MIB / 4),
             writes_max: scaled(96),
-            claims_max: scaled(384),
+            claims_max: scaled(1_024),
             reads_max: scaled(512),
             long_polls_max: scaled(384),
             packing_bytes: scaled(3 * MIB),

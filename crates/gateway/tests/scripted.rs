@@ -397,7 +397,7 @@ fn a_refused_claim_is_given_the_reason_that_is_true_of_its_result() {
 #[test]
 fn p7_only_so_many_claims_wait_and_none_for_over_thirty_seconds() {
     let mut stage = Stage::new(&[0]);
-    let mut claims: Vec<_> = (0..500).map(|_| stage.begin_claim()).collect();
+    let mut claims: Vec<_> = (0..1_100).map(|_| stage.begin_claim()).collect();
     for (wait_s, waiting_count) in [(29, Limits::within(8 << 20).claims_max), (2, 0)] {
         stage.world.run_for(Duration::from_secs(wait_s));
         claims.retain_mut(|claim| claim.poll().inspect(|answer| assert_eq!(answer.as_ref().unwrap().0, 503)).is_none());

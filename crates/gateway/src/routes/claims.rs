@@ -4,11 +4,12 @@
 //! of its job, and reads the outcome there. It decides nothing and remembers nothing: a repeat gets the first receipt from
 //! the log, and so the first answer from the same result.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::State;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use roundhouse_matching::{Side, Table};
 use roundhouse_model::{Batch, Update};
@@ -25,8 +26,8 @@ use super::updates::{Declared, Receipt, Sender, explain};
 use super::{Shared, labelled};
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
+use crate::later::{Later, MayAnswerLater};
 use crate::read::{Patience, Wanted};
-use crate::server::HeldTurn;
 use crate::write::{Number, decimal};
 use crate::{Format, Gateway, Limits};
 
@@ -39,14 +40,14 @@ const IMPORT_BYTES_MAX: usize = IMPORTED_MAX * 64;
 
 /// The memory for claims that are saved and not yet answered.
 pub(crate) struct WaitingClaims {
-    places: Semaphore,
+    places: Arc<Semaphore>,
     /// A result wakes all of its claims at once, and one that asks a cell takes more memory than one that waits.
     lookups: Semaphore,
 }
 
 impl WaitingClaims {
     pub fn within(Limits { claims_max, .. }: Limits) -> Self {
-        Self { places: Semaphore::new(claims_max), lookups: Semaphore::new(claims_max.div_ceil(6)) }
+        Self { places: Arc::new(Semaphore::new(claims_max)), lookups: Semaphore::new(claims_max.div_ceil(16)) }
     }
 }
 
@@ -115,40 +116,33 @@ pub(super) async fn claim(
     OfMatching(graph): OfMatching,
     Params(sender): Params<Sender>,
     format: Declared,
-    turn: Option<Extension<HeldTurn>>,
+    may_answer_later: Option<Extension<MayAnswerLater>>,
     body: Body,
 ) -> Result<Response, Error> {
-    let (graph, deadline) = (&*graph, Instant::now() + OUTCOME_TIMEOUT);
-    // The steps are boxed so that a claim that waits does not keep their memory.
-    let (claim, receipt) = Box::pin(async {
-        let sender = sender.checked()?;
-        format.must_be(Format::Json, "application/json")?;
-        let body = to_bytes(body, CLAIM_BYTES_MAX).await.map_err(|_| Error::larger_than(CLAIM_BYTES_MAX))?;
-        let claim = parse_claim(&body)?;
-        Ok::<_, Error>((claim, save(&gateway, graph, sender, &[claim]).await?))
-    })
-    .await?;
+    let (sender, deadline) = (sender.checked()?, Instant::now() + OUTCOME_TIMEOUT);
+    format.must_be(Format::Json, "application/json")?;
+    let claim = parse_claim(&to_bytes(body, CLAIM_BYTES_MAX).await.map_err(|_| Error::larger_than(CLAIM_BYTES_MAX))?)?;
+    let receipt = save(&gateway, &graph, sender, &[claim]).await?;
 
-    let _place = match graph.results.at_hand() {
-        Some(newest) if newest.batch >= receipt.batch => None,
-        _ => {
-            let crowded =
-                |_| Error::unavailable("the claim is saved, but too many are waiting: repeat it to hear how it went");
-            let place = gateway.claims.places.try_acquire().map_err(crowded)?;
-            // Or updates would queue behind claims that are only waiting.
-            turn.inspect(|turn| turn.give_up());
-            Some(place)
-        }
+    let is_published = graph.results.at_hand().is_some_and(|newest| newest.batch >= receipt.batch);
+    let crowded = |_| Error::unavailable("the claim is saved, but too many are waiting: repeat it to hear how it went");
+    let place =
+        (!is_published).then(|| gateway.claims.places.clone().try_acquire_owned()).transpose().map_err(crowded)?;
+    let answer = async move {
+        let outcome = async {
+            let judging = graph.results.first_from(receipt.batch).await;
+            let _lookup = gateway.claims.lookups.acquire().await;
+            // Boxed, so that it takes no memory while the claim waits.
+            Box::pin(outcome(&gateway, &graph, claim, judging)).await
+        };
+        let late = |_| Err(Error::unavailable("the claim is saved, and its outcome is not published yet: repeat it"));
+        let outcome = timeout_at(deadline, outcome).await.unwrap_or_else(late);
+        drop(place);
+        let place_in_log = [("roundhouse-receipt", format!("{},{}", receipt.batch, receipt.position))];
+        outcome.map(|outcome| labelled(Batch(outcome.batch), (place_in_log, Json(outcome)))).into_response()
     };
-    let outcome = async {
-        let judging = graph.results.first_from(receipt.batch).await;
-        let _lookup = gateway.claims.lookups.acquire().await;
-        Box::pin(outcome(&gateway, graph, claim, judging)).await
-    };
-    let late = |_| Error::unavailable("the claim is saved, and its outcome is not published yet: repeat it");
-    let outcome = timeout_at(deadline, outcome).await.map_err(late)??;
-    let place_in_log = [("roundhouse-receipt", format!("{},{}", receipt.batch, receipt.position))];
-    Ok(labelled(Batch(outcome.batch), (place_in_log, Json(outcome))))
+    // A claim without a place keeps its turn, which is what caps those.
+    Ok(if may_answer_later.is_some() && !is_published { Later(Box::pin(answer)).into_response() } else { answer.await })
 }
 
 fn parse_claim(body: &[u8]) -> Result<Update, Error> {

@@ -7,6 +7,7 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 use super::Shared;
 use super::matching::figures;
 use crate::Gateway;
+use crate::later::Later;
 
 const BUCKETS_SECONDS: [f64; 11] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 2.0, 10.0];
 
@@ -41,11 +43,17 @@ impl Default for Traffic {
 /// Counts and times a request to a known route.
 pub(super) async fn observe(State(gateway): Shared, path: MatchedPath, request: Request, next: Next) -> Response {
     let began = Instant::now();
-    let response = next.run(request).await;
-    let (route, status) = (("route", path.as_str().to_owned()), ("status", response.status().as_str().to_owned()));
-    gateway.traffic.durations.get_or_create(std::array::from_ref(&route)).observe(began.elapsed().as_secs_f64());
-    gateway.traffic.answers.get_or_create(&[route, status]).inc();
-    response
+    let mut response = next.run(request).await;
+    let note = move |response: Response| {
+        let (route, status) = (("route", path.as_str().to_owned()), ("status", response.status().as_str().to_owned()));
+        gateway.traffic.durations.get_or_create(std::array::from_ref(&route)).observe(began.elapsed().as_secs_f64());
+        gateway.traffic.answers.get_or_create(&[route, status]).inc();
+        response
+    };
+    match Later::take_from(&mut response) {
+        Some(Later(answer)) => Later(answer.map(note).boxed()).into_response(),
+        None => note(response),
+    }
 }
 
 /// Metrics for Prometheus.

@@ -22,8 +22,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::Method;
-use axum::response::IntoResponse;
-use parking_lot::Mutex;
+use axum::response::{IntoResponse, Response};
 use roundhouse_host::Disk;
 use roundhouse_keys::Tokens;
 use rustix::process::{Resource, getrlimit};
@@ -40,6 +39,7 @@ use self::spool::Spooler;
 pub use self::tls::serve_tls;
 use crate::Limits;
 use crate::guard::{guarded, trust_after};
+use crate::later::{Later, MayAnswerLater};
 use crate::places::{ANONYMOUS_SHARE, Places, Trust};
 
 /// Thousands of clients may connect at once after a restart, and one whose SYN is dropped loses a second.
@@ -51,15 +51,11 @@ const ANONYMOUS_TURNS: usize = 8;
 /// The right to have a request worked on.
 type Turn = OwnedSemaphorePermit;
 
-/// A request's turn, for a route that has a cap of its own on a long wait. It comes as an extension of a POST.
-#[derive(Clone)]
-pub(crate) struct HeldTurn(Arc<Mutex<Option<Turn>>>);
-
-impl HeldTurn {
-    /// Lets the next request be worked on.
-    pub fn give_up(&self) {
-        self.0.lock().take();
-    }
+/// How far a connection's next request has come.
+enum Stage {
+    Asking(Start),
+    /// Its route had promised the response for [`Later`].
+    Answered(Box<Response>, Manners),
 }
 
 struct Server {
@@ -118,7 +114,7 @@ pub async fn serve(
                 for Arrival { socket, trust, framing } in arrivals? {
                     match framing.ok().filter(Framing::is_small) {
                         Some(framing) => drop(queues[kind(trust, framing)].try_send((socket, trust, framing))),
-                        None => drop(tokio::spawn(server.clone().attend(socket, trust, Start::Head(framing)))),
+                        None => drop(tokio::spawn(server.clone().attend(socket, trust, Stage::Asking(Start::Head(framing))))),
                     }
                 }
                 // Lets the new tasks take their places, and displace others, before there are more of them.
@@ -160,43 +156,57 @@ impl Server {
         while let Some((socket, trust, framing)) = queued.recv().await
             && let Ok(turn) = turns.clone().acquire_owned().await
         {
-            tokio::spawn(self.clone().attend(socket, trust, Start::Whole(framing, turn)));
+            tokio::spawn(self.clone().attend(socket, trust, Stage::Asking(Start::Whole(framing, turn))));
         }
     }
 
     /// Answers a request, and sends its connection back to the lobby if it can take another.
-    async fn attend(self: Arc<Self>, socket: IdleSocket, trust: Trust, start: Start) -> io::Result<()> {
-        let (socket, mut next) = (TcpStream::from_std(socket)?, Some(start));
-        while let Some(start) = next {
-            if !self.answer(&socket, trust, start).await?.keeps_alive {
+    async fn attend(self: Arc<Self>, socket: IdleSocket, trust: Trust, mut stage: Stage) -> io::Result<()> {
+        let socket = TcpStream::from_std(socket)?;
+        loop {
+            let (mut response, manners, is_refused) = match stage {
+                Stage::Asking(start) => self.route(&socket, trust, start).await?,
+                Stage::Answered(response, manners) => (*response, manners, false),
+            };
+            if let Some(later) = Later::take_from(&mut response) {
+                self.await_answer(socket.into_std()?, trust, later, manners);
                 return Ok(());
             }
-            next = Start::left_over(&socket);
+            let mut client = Client::new(&socket, trust, &self.downloads);
+            send::respond(&mut client, &self.spooler, response, manners).await?;
+            if is_refused {
+                client.hear_out().await?;
+            }
+            if !manners.keeps_alive {
+                return Ok(());
+            }
+            let Some(start) = Start::left_over(&socket) else { break };
+            stage = Stage::Asking(start);
         }
         let _ = self.to_lobby.send((socket.into_std()?, trust));
         Ok(())
     }
 
-    async fn answer(&self, socket: &TcpStream, trust: Trust, start: Start) -> io::Result<Manners> {
-        let received = self.receive(socket, trust, start).await;
-        let is_refused = received.is_err();
-        let (response, manners) = match received {
-            Ok(Received { mut request, manners, turn }) => {
-                let turn = HeldTurn(Arc::new(Mutex::new(Some(turn))));
+    /// The response to the request that begins with `start`, and whether it was refused before it was all read.
+    async fn route(&self, socket: &TcpStream, trust: Trust, start: Start) -> io::Result<(Response, Manners, bool)> {
+        match self.receive(socket, trust, start).await {
+            Ok(Received { mut request, manners, turn: _turn }) => {
                 if request.method() == Method::POST {
-                    request.extensions_mut().insert(turn.clone());
+                    request.extensions_mut().insert(MayAnswerLater);
                 }
                 let Ok(response) = Box::pin(self.router.clone().oneshot(request)).await;
-                (response, manners)
+                Ok((response, manners, false))
             }
-            Err(Failure::Refused(error)) => (error.into_response(), Manners::LAST),
-            Err(Failure::Disconnected(error)) => return Err(error),
-        };
-        let mut client = Client::new(socket, trust, &self.downloads);
-        send::respond(&mut client, &self.spooler, response, manners).await?;
-        if is_refused {
-            client.hear_out().await?;
+            Err(Failure::Refused(error)) => Ok((error.into_response(), Manners::LAST, true)),
+            Err(Failure::Disconnected(error)) => Err(error),
         }
-        Ok(manners)
+    }
+
+    /// Waits in a task of its own, which is far smaller than one that attends to a connection.
+    fn await_answer(self: Arc<Self>, socket: IdleSocket, trust: Trust, Later(answer): Later, manners: Manners) {
+        tokio::spawn(async move {
+            let stage = Stage::Answered(Box::new(answer.await), manners);
+            tokio::spawn(self.attend(socket, trust, stage));
+        });
     }
 }
