@@ -48,7 +48,7 @@ async fn load_part(args: &Args, (part, parts): (usize, usize)) -> Result<()> {
         "a part needs --cluster or --gateways"
     );
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let ((session, mut background), started) = (target.open().await?, Instant::now());
+    let ((session, mut background), started) = (target.open(planted.is_weighted()).await?, Instant::now());
     let places = planted.place_count() * (part - 1) / parts..planted.place_count() * part / parts;
     background.during(session.load_planted(planted, places, args.producers)).await?;
     background.during(session.caught_up()).await?;
@@ -59,7 +59,7 @@ async fn load_part(args: &Args, (part, parts): (usize, usize)) -> Result<()> {
 
 async fn measure_routes_alone(args: &Args, shape: Family) -> Result<RoutesAlone> {
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let (session, mut background) = target.open().await?;
+    let (session, mut background) = target.open(false).await?;
     eprintln!("loading the routes");
     let before_load = target.usage().await?;
     let routes = Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?;
@@ -79,11 +79,12 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     let source = Source::generate(args).await?;
 
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let Measured { record, milestones, readings, traffic, routes_clients } = measure(args, &target, source).await?;
+    let Measured { graph, record, milestones, readings, traffic, routes_clients } =
+        measure(args, &target, source).await?;
     if let Some(path) = &args.writes {
         let routes = routes_clients.as_ref().map(|clients| clients.record.lock());
         let routes = routes.as_ref().map_or(&[][..], |routes| &routes.sent);
-        writes::save(path, [(Graph::Compat, &record.sent), (Graph::Routes, routes)]).context("saving the writes")?;
+        writes::save(path, [(graph, &record.sent), (Graph::Routes, routes)]).context("saving the writes")?;
     }
     drop(target);
 
@@ -160,6 +161,7 @@ impl Source {
 
 /// What a run of the matching leaves to be checked and reported.
 struct Measured {
+    graph: Graph,
     record: Record,
     milestones: Milestones,
     readings: Option<Readings>,
@@ -168,8 +170,7 @@ struct Measured {
 }
 
 async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measured> {
-    let is_weighted = source.is_weighted();
-    let (session, mut background) = target.open().await?;
+    let (session, mut background) = target.open(source.is_weighted()).await?;
     let routes = match args.routes.routes {
         Some(shape) => {
             eprintln!("loading the routes");
@@ -215,7 +216,7 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     let traffic = first_counts.zip(Counts::take(&client).await).map(|(first, last)| Traffic::between(&first, &last));
     let readings = target.readings(before_load, before_stream).await?;
     let planted = planted.map(|(found, start, changing)| PlantedRun { found, start, end: changing.lock().clone() });
-    let record = Record { is_weighted, planted, ..std::mem::take(&mut *session.record.lock()) };
+    let record = Record { planted, ..std::mem::take(&mut *session.record.lock()) };
     let milestones = Milestones { load_start, loaded, stream_start: pace.start };
-    Ok(Measured { record, milestones, readings, traffic, routes_clients })
+    Ok(Measured { graph: session.graph, record, milestones, readings, traffic, routes_clients })
 }

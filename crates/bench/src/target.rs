@@ -36,9 +36,9 @@ impl Target {
     }
 
     /// Opens a session, and starts watching the nodes.
-    pub async fn open(&self) -> Result<(Session, Background)> {
+    pub async fn open(&self, is_weighted: bool) -> Result<(Session, Background)> {
         let mut background = Background::default();
-        let session = Session::open(self.gateways.clone(), &mut background).await?;
+        let session = Session::open(self.gateways.clone(), is_weighted, &mut background).await?;
         if let Some(processes) = &self.processes {
             background.spawn(processes.clone().watch());
         }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
-use roundhouse_client::{At, Batch, Body, Client, Graph, Options};
+use roundhouse_client::{At, Batch, Body, Client, Definition, Graph, Options};
 use roundhouse_workload::Workload;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -29,6 +29,8 @@ pub use readers::Loads;
 const PATIENCE: Duration = Duration::from_secs(180);
 /// A cluster that publishes nothing for this long has come to rest.
 const REST: Duration = Duration::from_secs(3);
+
+const WEIGHTED_GRAPH: &str = "weighted";
 
 /// What the clients of a run share.
 #[derive(Clone)]
@@ -104,19 +106,31 @@ impl Load {
 }
 
 impl Session {
-    /// Starts watching the results of a cluster.
-    pub async fn open(gateways: Vec<String>, background: &mut Background) -> Result<Self> {
-        let client = Client::new(&gateways)?;
+    /// Starts watching the results of a cluster's matching: that of `compat`, or of a weighted graph that is
+    /// created if it is not there.
+    pub async fn open(gateways: Vec<String>, is_weighted: bool, background: &mut Background) -> Result<Self> {
+        let graph = if is_weighted { WEIGHTED_GRAPH.parse()? } else { Graph::Compat };
+        let client = Client::new(&gateways)?.on(graph);
+        if is_weighted {
+            client
+                .create_graph(graph, &Definition::matching(true))
+                .await
+                .context("creating a weighted graph failed")?;
+        }
         let first = Seen { matching: client.matching(At::Latest).await?, at: Instant::now() };
         let (publish, newest) = watch::channel(first);
-        let record = Arc::new(Mutex::new(Record { seen: vec![first], ..Record::default() }));
+        let record = Arc::new(Mutex::new(Record { is_weighted, seen: vec![first], ..Record::default() }));
         background.spawn(results::watch(client, record.clone(), publish));
-        Ok(Self { gateways: gateways.into(), graph: Graph::Compat, record, newest })
+        Ok(Self { gateways: gateways.into(), graph, record, newest })
     }
 
-    /// A client with connections of its own.
+    /// A client of the matching, with connections of its own.
     pub fn client(&self, sticky: bool) -> Result<Client> {
-        Ok(Client::new(&*self.gateways)?.with_options(Options { patience: PATIENCE, sticky, ..Options::default() }))
+        Ok(Client::new(&*self.gateways)?.on(self.graph).with_options(Options {
+            patience: PATIENCE,
+            sticky,
+            ..Options::default()
+        }))
     }
 
     /// Sends the load as fast as the cluster takes it, and returns the first result that has all of it.

@@ -36,7 +36,7 @@ pub struct RoutesClients {
 
 impl RoutesClients {
     pub(super) async fn open(shape: Family, session: &Session, background: &mut Background) -> Result<Self> {
-        let client = session.client(false)?;
+        let client = session.client(false)?.on(Graph::Routes);
         let first = client.betweenness(1, At::Latest).await?;
         ensure!(first.edges == 0, "the cluster holds routes already, so its answers could not be checked");
         let (publish, newest) = watch::channel(first.batch);

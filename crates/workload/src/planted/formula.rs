@@ -105,7 +105,8 @@ impl Formula {
         let (coin, tight, profit) = (self.coin.with(left), self.tight(load), self.profit(load));
         // The degree goes with the place, which keeps the graph's size steady.
         let degree = -(1.0 - unit(self.coin.with(4).toss(place as u64))).ln() * (self.degree - 2) as f64;
-        let decoys = (0..(degree.round() as usize).min(DEGREE_MAX - 3)).map(|at| self.decoy(place, coin.toss(at as u64)));
+        let decoys =
+            (0..(degree.round() as usize).min(DEGREE_MAX - 3)).map(|at| self.decoy(place, coin.toss(at as u64)));
         let hub = (place * self.hub_degree % self.places < self.hub_degree).then_some(HUB);
         let mut carriers: Vec<usize> = decoys.chain(tight).chain(hub).collect();
         carriers.sort_unstable();
