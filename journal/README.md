@@ -66,6 +66,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | clients and operators | |
 |---|---|
 | [gateway-reads](gateway-reads.md) | reads that never go backward, and writes that are never sent twice |
+| [reading-edges](reading-edges.md) | a vertex's edges as of a batch, while its cells have gone on |
 | [far-reads](far-reads.md) | reading a large matching over a slow network |
 | [slow-clients](slow-clients.md) | why the HTTP server is our own |
 | [loading](loading.md) | loading files, and what it costs the nodes |

@@ -10,6 +10,7 @@
 
 mod claims;
 mod connect;
+mod edges;
 mod graphs;
 mod load;
 mod results;
@@ -40,6 +41,8 @@ pub enum Command {
     Claim(claims::MakeClaim),
     /// Ends a claim.
     Release(claims::Booking),
+    /// Prints one vertex's heaviest edges.
+    Edges(edges::ShowEdges),
     /// Prints the most central vertices.
     Top(results::ShowTop),
     /// Follows the matching as it changes.
@@ -60,6 +63,7 @@ impl Command {
                 Self::Matching(matching) => matching.run(out).await,
                 Self::Claim(claim) => claim.run(out).await,
                 Self::Release(booking) => booking.release(out).await,
+                Self::Edges(edges) => edges.run(out).await,
                 Self::Top(top) => top.run(out).await,
                 Self::Watch(watch) => watch.run(out).await,
             }

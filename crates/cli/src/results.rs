@@ -4,9 +4,10 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use roundhouse_client::{At, Batch, Betweenness, Claim, Graph, Lookup, Matching, Pair, Rows};
+use roundhouse_client::{At, Batch, Betweenness, Claim, Explanation, Graph, Lookup, Matching, Pair, Rows};
 
 use crate::connect::Connect;
+use crate::edges::describe_options;
 use crate::write_json;
 
 /// Which batch answers. Without either flag, the latest does.
@@ -38,11 +39,14 @@ pub struct ShowMatching {
     #[arg(long, default_value = "compat")]
     graph: Graph,
     /// Prints the partner of this left vertex.
-    #[arg(long, value_name = "ID", group = "part")]
+    #[arg(long, value_name = "ID", groups = ["part", "vertex"])]
     left: Option<u64>,
     /// Prints the partners of this right vertex.
-    #[arg(long, value_name = "ID", group = "part")]
+    #[arg(long, value_name = "ID", groups = ["part", "vertex"])]
     right: Option<u64>,
+    /// Adds that vertex's heaviest edges, and who holds their other ends.
+    #[arg(long, requires = "vertex", conflicts_with = "batch")]
+    explain: bool,
     /// Prints all the pairs, as CSV or as lines of JSON.
     #[arg(long, group = "part")]
     pairs: bool,
@@ -62,6 +66,8 @@ impl ShowMatching {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let (client, at) = (self.connect.client()?.on(self.graph), self.which.at());
         let lookup = match (self.left, self.right) {
+            (Some(left), _) if self.explain => return self.explain(out, client.explain_left(left, at).await?),
+            (_, Some(right)) if self.explain => return self.explain(out, client.explain_right(right, at).await?),
             (Some(left), _) => client.left(left, at).await?,
             (_, Some(right)) => client.right(right, at).await?,
             _ if self.pairs => return self.list(out, client.pairs(at).await?).await,
@@ -69,6 +75,14 @@ impl ShowMatching {
             _ => return Ok(write_summary(out, &client.matching(at).await?, self.json)?),
         };
         Ok(if self.json { write_json(out, &lookup) } else { describe_lookup(out, lookup) }?)
+    }
+
+    fn explain(&self, out: &mut impl Write, explanation: Explanation) -> Result<()> {
+        if self.json {
+            return Ok(write_json(out, &explanation)?);
+        }
+        describe_lookup(out, explanation.lookup.clone())?;
+        Ok(describe_options(out, &explanation, self.left.is_some())?)
     }
 
     async fn list(&self, out: &mut impl Write, mut rows: Rows<Pair>) -> Result<()> {

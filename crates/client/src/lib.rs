@@ -24,6 +24,7 @@ mod call;
 mod claims;
 mod client;
 mod cluster_file;
+mod edges;
 mod error;
 mod graphs;
 mod producer;
@@ -36,6 +37,7 @@ pub use answers::{Betweenness, Change, Headline, Lookup, Matching, Member, Pair,
 pub use claims::{Claim, ClaimOutcome, Reason};
 pub use client::{Client, Options};
 pub use cluster_file::{ClusterFile, NodeEntry};
+pub use edges::{Alternative, Edge, Edges, Explanation, Holder, Vertex};
 pub use error::Error;
 pub use graphs::{Definition, Graph, Listed, Name};
 pub use producer::{Body, Producer};

@@ -8,6 +8,7 @@ It numbers and repeats writes so that each is applied once, and moves on from a 
 """
 
 from ._client import At, Client
+from ._edges import Explanation, Holder, Option, VertexEdges
 from ._errors import Refused, RoundhouseError, Unavailable
 from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
 from ._tables import Capacities, Edges, Graph
@@ -22,8 +23,11 @@ __all__ = [
     "Client",
     "Definition",
     "Edges",
+    "Explanation",
     "Graph",
+    "Holder",
     "Matching",
+    "Option",
     "Pairs",
     "Partner",
     "Receipt",
@@ -31,4 +35,5 @@ __all__ = [
     "RoundhouseError",
     "Status",
     "Unavailable",
+    "VertexEdges",
 ]

@@ -8,7 +8,7 @@ import os
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
@@ -18,6 +18,7 @@ import pyarrow as pa
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
 
+from ._edges import Explanation, VertexEdges
 from ._errors import Refused
 from ._events import changes_of, claims_of, whole_batches
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways
@@ -244,6 +245,33 @@ class Client:
             raise ValueError(f'the side is "left" or "right", not {side!r}')
         return Partner._of(json.loads(self._read(graph, f"matching/{side}/{vertex:d}", at)[1]))
 
+    def explain(
+        self, side: Literal["left", "right"], vertex: int, *, graph: Graph = "compat", **at: Unpack[At]
+    ) -> Explanation:
+        """As `partner`, with the vertex's best edges and who holds their other ends. It takes no `batch`."""
+        if side not in ("left", "right"):
+            raise ValueError(f'the side is "left" or "right", not {side!r}')
+        return Explanation._of(json.loads(self._read(graph, f"matching/{side}/{vertex:d}", at, {"explain": "true"})[1]))
+
+    def edges(
+        self,
+        kind: Literal["left", "right", "routes"],
+        vertex: int,
+        limit: int = 100,
+        *,
+        graph: Graph | None = None,
+        **at: Unpack[At],
+    ) -> VertexEdges:
+        """Up to 10,000 of a vertex's edges, heaviest first. It takes no `batch`.
+
+        The vertex is on one side of a matching's graph (by default `compat`), or in an undirected one (`routes`).
+        """
+        if kind not in ("left", "right", "routes"):
+            raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
+        usual, name = ("routes", "vertex") if kind == "routes" else ("compat", kind)
+        query = {name: operator.index(vertex), "limit": limit}
+        return VertexEdges._of(json.loads(self._read(graph or usual, "edges", at, query)[1]))
+
     def pairs(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Pairs:
         """The whole matching. A stream that is cut off is fetched again."""
         batch, body = self._read(graph, "matching/pairs", at, accept=ARROW)
@@ -311,7 +339,7 @@ class Client:
         return known[1]
 
     def _read(
-        self, graph: Graph, route: str, at: At, query: dict[str, int] | None = None, accept: str = "*/*"
+        self, graph: Graph, route: str, at: At, query: Mapping[str, int | str] | None = None, accept: str = "*/*"
     ) -> tuple[int, bytes]:
         if len(at) > 1 or not at.keys() <= At.__annotations__.keys():
             raise TypeError(f"give at most one of after, min_batch and batch, not {list(at)}")

@@ -1,0 +1,82 @@
+//! `roundhouse edges`, and what `roundhouse matching --explain` adds.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use indicatif::HumanCount;
+use roundhouse_client::{Alternative, At, Batch, Edge, Explanation, Graph, Holder, Vertex};
+
+use crate::connect::Connect;
+use crate::write_json;
+
+/// The flags of `roundhouse edges`.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("whose").required(true))]
+pub struct ShowEdges {
+    /// The graph. By default `compat`, or with --vertex `routes`.
+    #[arg(long)]
+    graph: Option<Graph>,
+    /// A left vertex of a matching's graph.
+    #[arg(long, value_name = "ID", group = "whose")]
+    left: Option<u64>,
+    /// A right vertex of a matching's graph.
+    #[arg(long, value_name = "ID", group = "whose")]
+    right: Option<u64>,
+    /// A vertex of an undirected graph.
+    #[arg(long, value_name = "ID", group = "whose")]
+    vertex: Option<u64>,
+    /// How many edges to list, up to 10,000.
+    #[arg(long, default_value_t = 100)]
+    limit: usize,
+    /// Waits for this batch or a later one, and takes a stale result if the gateway is cut off.
+    #[arg(long, value_name = "BATCH")]
+    min_batch: Option<u64>,
+    /// Prints JSON, and not CSV.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl ShowEdges {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        let vertex = self.left.map(Vertex::Left).or(self.right.map(Vertex::Right));
+        let vertex = vertex.or(self.vertex.map(Vertex::Undirected)).expect("one of them is required");
+        let client = self.graph.into_iter().fold(self.connect.client()?, |client, graph| client.on(graph));
+        let found = client.edges(vertex, self.limit, self.min_batch.map(Batch).map_or(At::Latest, At::AtLeast)).await?;
+        if self.json {
+            return Ok(write_json(out, &found)?);
+        }
+        let [listed, degree] = [found.edges.len() as u64, found.degree].map(HumanCount);
+        eprintln!("Batch {}: {listed} of its {degree} edges.", found.batch);
+        writeln!(out, "src,dst,weight")?;
+        Ok(found.edges.iter().try_for_each(|Edge { src, dst, weight }| writeln!(out, "{src},{dst},{weight}"))?)
+    }
+}
+
+/// Lists the options of a vertex, which `is_left` or right.
+pub fn describe_options(out: &mut impl Write, explanation: &Explanation, is_left: bool) -> io::Result<()> {
+    let Explanation { known, degree, capacity, options, .. } = explanation;
+    if !known {
+        return writeln!(out, "It has no edges, so the graph does not know it.");
+    }
+    let capacity = capacity.filter(|&it| it != 1).map(|it| format!(" and a capacity of {it}")).unwrap_or_default();
+    writeln!(out, "It has {} edges{capacity}. The heaviest:\n", HumanCount(*degree))?;
+    let (own_side, other_side) = if is_left { ("left", "right") } else { ("right", "left") };
+    let other = |option: &Alternative| if is_left { option.right } else { option.left };
+    let width = options.iter().map(|option| other(option).to_string().len()).fold(other_side.len(), usize::max);
+    writeln!(out, "  {other_side:>width$}      weight       price  held by")?;
+    for option in options {
+        let holder = |&Holder { left, right, owner, .. }: &Holder| {
+            let claim = owner.map(|owner| format!(" (claimed by {owner})")).unwrap_or_default();
+            format!("{own_side} {}{claim}", if is_left { left } else { right })
+        };
+        let mut notes = Vec::from_iter(option.held_by.iter().map(holder));
+        notes.extend(option.held_by.is_empty().then(|| "nobody".into()));
+        notes.extend(option.held_by_more.then(|| "and more".into()));
+        notes.extend(option.capacity.filter(|&it| it != 1).map(|it| format!("of a capacity of {it}")));
+        let price = option.price.map_or("?".into(), |price| format!("{price:.2}"));
+        writeln!(out, "  {:width$}  {:10}  {price:>10}  {}", other(option), option.weight, notes.join(", "))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! A vertex's edges, and why it is matched as it is. Neither can be read at [`At::Exactly`].
+
+use roundhouse_model::Batch;
+use serde::{Deserialize, Serialize};
+
+use crate::{At, Client, Error, Graph, Lookup};
+
+/// A vertex of any graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vertex {
+    /// On the left of a matching's graph, such as a load.
+    Left(u64),
+    /// On its right, such as a carrier.
+    Right(u64),
+    /// Of an undirected graph.
+    Undirected(u64),
+}
+
+/// One vertex's edges.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edges {
+    /// They are exactly as of this batch.
+    pub batch: Batch,
+    /// How many it has, listed or not.
+    pub degree: u64,
+    /// The heaviest first, and equal ones by the other end's ascending id.
+    pub edges: Vec<Edge>,
+}
+
+/// One edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edge {
+    /// Its left end, or in an undirected graph the vertex that was asked about.
+    pub src: u64,
+    /// Its other end.
+    pub dst: u64,
+    /// 1 in a graph without weights.
+    pub weight: u32,
+}
+
+/// A vertex's partner, and what else it could have. Prices and capacities may be a little newer than the batch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Explanation {
+    /// The vertex and its partner.
+    #[serde(flatten)]
+    pub lookup: Lookup,
+    /// Whether it has any edge.
+    pub known: bool,
+    /// How many.
+    pub degree: u64,
+    /// Its own price, in units of weight.
+    pub price: Option<f64>,
+    /// How many pairs it may be in.
+    pub capacity: Option<u32>,
+    /// Its heaviest few edges.
+    pub options: Vec<Alternative>,
+}
+
+/// One edge of a vertex, and the state of its other end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Alternative {
+    /// The edge's left end.
+    pub left: u64,
+    /// Its right end.
+    pub right: u64,
+    /// Its weight.
+    pub weight: u32,
+    /// The other end's price: about what the matching would lose by giving it up.
+    pub price: Option<f64>,
+    /// How many pairs the other end may be in.
+    pub capacity: Option<u32>,
+    /// The first few pairs that the other end is in.
+    pub held_by: Vec<Holder>,
+    /// Whether it is in more than those.
+    pub held_by_more: bool,
+}
+
+/// A pair of the matching.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// Its left end.
+    pub left: u64,
+    /// Its right end.
+    pub right: u64,
+    /// Whether it is claimed, and so gives way to no other.
+    pub claimed: bool,
+    /// By whom.
+    pub owner: Option<u64>,
+}
+
+impl Client {
+    /// Up to `limit` of a vertex's edges, which is at most 10,000.
+    pub async fn edges(&self, vertex: Vertex, limit: usize, at: At) -> Result<Edges, Error> {
+        let (usual, name, id) = match vertex {
+            Vertex::Left(id) => (Graph::Compat, "left", id),
+            Vertex::Right(id) => (Graph::Compat, "right", id),
+            Vertex::Undirected(id) => (Graph::Routes, "vertex", id),
+        };
+        self.read(usual, &format!("edges?{name}={id}&limit={limit}&"), at).await
+    }
+
+    /// As [`Self::left`], with the vertex's best edges and who holds their other ends.
+    pub async fn explain_left(&self, id: u64, at: At) -> Result<Explanation, Error> {
+        self.read(Graph::Compat, &format!("matching/left/{id}?explain=true&"), at).await
+    }
+
+    /// The same for a right vertex.
+    pub async fn explain_right(&self, id: u64, at: At) -> Result<Explanation, Error> {
+        self.read(Graph::Compat, &format!("matching/right/{id}?explain=true&"), at).await
+    }
+}

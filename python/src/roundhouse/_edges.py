@@ -1,0 +1,73 @@
+"""The answers about one vertex's edges."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, Self
+
+import pyarrow as pa
+
+from ._results import Partner, _Answer, _Tabular
+
+_EDGES = pa.schema({"src": pa.uint64(), "dst": pa.uint64(), "weight": pa.uint32()})
+
+
+@dataclass(frozen=True)
+class VertexEdges(_Tabular):
+    """The heaviest of a vertex's `degree` edges, in order, with the columns `src`, `dst` and `weight`."""
+
+    degree: int
+
+    @classmethod
+    def _of(cls, answer: Mapping[str, Any]) -> Self:
+        return super()._of({**answer, "table": pa.Table.from_pylist(answer["edges"], _EDGES)})
+
+    def __iter__(self) -> Iterator[tuple[int, int, int]]:
+        return self._rows()
+
+
+@dataclass(frozen=True)
+class Holder(_Answer):
+    """A pair of the matching. One that is `claimed` gives way to no other."""
+
+    left: int
+    right: int
+    claimed: bool
+    owner: int | None
+
+
+@dataclass(frozen=True)
+class Option(_Answer):
+    """One edge of a vertex. The other fields are about its other end."""
+
+    left: int
+    right: int
+    weight: int
+    price: float | None
+    """About what the matching would lose by giving the other end up."""
+    capacity: int | None
+    held_by: list[Holder]
+    """The first few pairs that it is in."""
+    held_by_more: bool
+
+    @classmethod
+    def _of(cls, answer: Mapping[str, Any]) -> Self:
+        return super()._of({**answer, "held_by": [Holder._of(pair) for pair in answer["held_by"]]})
+
+
+@dataclass(frozen=True, kw_only=True)
+class Explanation(Partner):
+    """A vertex's partner, and what else it could have. Prices and capacities may be a little newer than `batch`."""
+
+    known: bool
+    """Whether it has any edge."""
+    degree: int
+    price: float | None
+    capacity: int | None
+    options: list[Option]
+    """Its heaviest few edges."""
+
+    @classmethod
+    def _of(cls, answer: Mapping[str, Any]) -> Self:
+        return super()._of({**answer, "options": [Option._of(option) for option in answer["options"]]})
