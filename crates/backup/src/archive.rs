@@ -44,6 +44,12 @@ pub struct Contents {
     pub definition: Option<Definition>,
     /// How many parts it has.
     pub parts: u64,
+    /// How many further parts hold its claims.
+    #[serde(default)]
+    pub claim_parts: u64,
+    /// How many claims those are.
+    #[serde(default)]
+    pub claims: u64,
     /// How many edges the cluster said that it had.
     pub edges: u64,
     /// The digest that the cluster gave for it, in hex.
@@ -54,6 +60,15 @@ impl Manifest {
     pub(crate) fn new(batch: Batch, graphs: Vec<Contents>) -> Self {
         Self { format: FORMAT, batch, graphs }
     }
+}
+
+/// The parts that are numbered together.
+#[derive(Clone, Copy)]
+pub(crate) enum Series {
+    /// A graph's inserts and capacities.
+    Updates(Graph),
+    /// Its claims, as lines `claim,left,right,owner`.
+    Claims(Graph),
 }
 
 /// A folder, or a prefix in a bucket.
@@ -105,15 +120,23 @@ impl Archive {
 
     /// One request's worth of the updates of `graph`.
     pub async fn part(&self, graph: Graph, number: u64) -> Result<Body> {
-        let (path, mut csv) = (self.part_path(graph, number), Vec::new());
+        self.read(Series::Updates(graph), number).await
+    }
+
+    pub(crate) async fn read(&self, series: Series, number: u64) -> Result<Body> {
+        let (path, mut csv) = (self.part_path(series, number), Vec::new());
         let packed = self.store.get(&path).await?.bytes().await?;
         let unpacked = GzDecoder::new(&packed[..]).take(PART_BYTES_MAX + 1).read_to_end(&mut csv);
         unpacked.with_context(|| format!("{path} is damaged"))?;
         Ok(Body::of_csv(csv.into()))
     }
 
-    fn part_path(&self, graph: Graph, number: u64) -> Path {
-        self.path(&format!("{}-{number:08}.csv.gz", graph.name()))
+    fn part_path(&self, series: Series, number: u64) -> Path {
+        self.path(&match series {
+            Series::Updates(graph) => format!("{graph}-{number:08}.csv.gz"),
+            // No graph has a dot in its name.
+            Series::Claims(graph) => format!("{graph}.claims-{number:08}.csv.gz"),
+        })
     }
 
     fn path(&self, name: &str) -> Path {
@@ -124,14 +147,14 @@ impl Archive {
 /// Cuts one graph's updates into parts.
 pub(crate) struct Parts<'a> {
     archive: &'a Archive,
-    graph: Graph,
+    series: Series,
     unwritten: Vec<Update>,
     count: u64,
 }
 
 impl<'a> Parts<'a> {
-    pub fn new(archive: &'a Archive, graph: Graph) -> Self {
-        Self { archive, graph, unwritten: Vec::new(), count: 0 }
+    pub fn new(archive: &'a Archive, series: Series) -> Self {
+        Self { archive, series, unwritten: Vec::new(), count: 0 }
     }
 
     pub async fn extend(&mut self, updates: impl Iterator<Item = Update>) -> Result<()> {
@@ -155,7 +178,7 @@ impl<'a> Parts<'a> {
     async fn write(&mut self) -> Result<()> {
         let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
         packer.write_all(Body::new(&self.unwritten).as_ref())?;
-        self.archive.store.put(&self.archive.part_path(self.graph, self.count), packer.finish()?.into()).await?;
+        self.archive.store.put(&self.archive.part_path(self.series, self.count), packer.finish()?.into()).await?;
         self.unwritten.clear();
         self.count += 1;
         Ok(())

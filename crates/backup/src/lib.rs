@@ -16,6 +16,7 @@
 
 mod archive;
 mod checkpoints;
+mod claims;
 mod graph;
 mod net;
 mod restore;

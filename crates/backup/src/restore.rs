@@ -5,6 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Body, Client, Definition, Error, Graph, Producer};
 use roundhouse_protocol::RESTORE_PREFIX;
 
+use crate::claims::Reclaim;
 use crate::{Archive, Contents, Manifest};
 
 const PARTS_AHEAD: usize = 8;
@@ -50,13 +51,18 @@ impl Restore {
         for contents @ &Contents { graph, .. } in &manifest.graphs {
             let (definition, mut at) = (definition(contents)?, At::Latest);
             client.create_graph(graph, &definition).await?;
+            let mut reclaim = Reclaim::read(archive, contents).await?;
             let part = async |number: u64| archive.part(graph, number).await.map(|body| (number + 1, body));
             let mut parts = stream::iter(0..contents.parts).map(part).buffered(PARTS_AHEAD);
             while let Some((count, body)) = parts.try_next().await? {
+                reclaim.note(body.as_ref());
                 at = send_in_pieces(&mut producer, graph, body.as_ref()).await?;
                 if self.closes_batches && (count % PARTS_PER_BATCH == 0 || count == contents.parts) {
                     client.close_batch().await?;
                 }
+            }
+            if contents.claims > 0 {
+                at = reclaim.run(client, &mut producer, self.closes_batches).await?;
             }
             let result = client.on(graph).headline(&definition.measure, at).await?;
             let found = (result.edges, format!("{:016x}", result.graph_digest));

@@ -12,12 +12,12 @@ use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{Definition, Graph};
 use roundhouse_host::Host;
-use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{CloseForAll, GetStatus, GraphEntry, Heartbeats, LogClient, Newest};
+use roundhouse_model::{Batch, MeasureId, Update};
+use roundhouse_protocol::{CloseForAll, GetStatus, GraphEntry, Heartbeats, LogClient, MeasureBoard, Newest};
 use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::archive::Parts;
+use crate::archive::{Parts, Series};
 use crate::graph::Makings;
 use crate::tail::Tail;
 use crate::{Archive, Contents, Manifest, Missed};
@@ -98,23 +98,30 @@ impl Source {
         let copying = copies.buffered(GRAPHS_AT_ONCE).try_collect::<Vec<_>>();
         let following = async {
             let (batch, jobs) = self.follow(&mut tails, wanted, named).await?;
-            let each = chosen.iter().zip(jobs).map(|(&(&id, part), job)| self.describe(id, &part.graph, job));
+            let each = chosen.iter().zip(jobs).map(|(&(&id, part), job)| self.describe(id, part, job));
             anyhow::Ok((batch, try_join_all(each).await?))
         };
         let closing = self.close_for_all_after(named.filter(|_| needs_close));
         let following = timeout(self.patience, try_join(following, closing));
         let following = async { following.await.with_context(|| format!("batch {wanted} has not been published"))? };
-        let (checkpoints, ((batch, mut graphs), ())) = try_join(copying, following).await?;
+        let (checkpoints, ((batch, described), ())) = try_join(copying, following).await?;
+        let (mut graphs, claims): (Vec<_>, Vec<_>) = described.into_iter().unzip();
 
         let updates = tails.iter().map(|tail| tail.through(batch)).collect::<Result<Vec<_>>>();
         // A graph that had too many jobs in hand could not take the batch that was closed for all.
         let updates = updates
             .map_err(|error| if named.is_some() { error } else { error.context(Missed("a common batch".into())) })?;
         for (index, (checkpoints, updates)) in checkpoints.into_iter().zip(updates).enumerate() {
-            let (entry, mut parts) = (&chosen[index].1.graph, Parts::new(archive, graphs[index].graph));
+            let (entry, mut parts) =
+                (&chosen[index].1.graph, Parts::new(archive, Series::Updates(graphs[index].graph)));
             let (measure, is_undirected) = (&*self.measure(entry)?, !self.kind(entry)?.is_bipartite());
             Makings { measure, is_undirected, checkpoints, updates }.write(&mut parts, self.host.disk()).await?;
             graphs[index].parts = parts.finish().await?;
+        }
+        for (contents, claims) in graphs.iter_mut().zip(claims) {
+            let mut parts = Parts::new(archive, Series::Claims(contents.graph));
+            parts.extend(claims.into_iter()).await?;
+            contents.claim_parts = parts.finish().await?;
         }
         let manifest = Manifest::new(batch, graphs);
         archive.seal(&manifest).await.map(|()| manifest)
@@ -160,8 +167,9 @@ impl Source {
         Ok((batch, jobs))
     }
 
-    /// What the cluster says of a graph once `job` is published.
-    async fn describe(&self, measure: MeasureId, graph: &GraphEntry, job: Batch) -> Result<Contents> {
+    /// What the cluster says of a graph once `job` is published, and its claims.
+    async fn describe(&self, measure: MeasureId, board: &MeasureBoard, job: Batch) -> Result<(Contents, Vec<Update>)> {
+        let graph = &board.graph;
         let call = Newest { measure, after: job.0.checked_sub(1).map(Batch), wait_ms: WAIT_MS };
         let result = loop {
             if let Some(first) =
@@ -173,15 +181,22 @@ impl Source {
         ensure!(result.batch == job, "batch {job} is no longer readable");
         let figures = self.kind(graph)?.figures(&result.summary);
         let Figures { edges, graph_digest, .. } = figures.context("the cluster runs another version of Roundhouse")?;
-        Ok(Contents {
+        let claims = match self.kind(graph)?.claims(&result.summary) {
+            Some(table) => self.copy_claims((measure, board), job, table).await?,
+            None => Vec::new(),
+        };
+        let contents = Contents {
             graph: graph.name.parse()?,
             definition: Some(Definition {
                 measure: graph.definition.measure.clone(),
                 weighted: graph.definition.is_weighted,
             }),
             parts: 0,
+            claim_parts: 0,
+            claims: claims.len() as u64,
             edges,
             graph_digest: format!("{graph_digest:016x}"),
-        })
+        };
+        Ok((contents, claims))
     }
 }

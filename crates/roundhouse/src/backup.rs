@@ -91,6 +91,7 @@ async fn explain_silent_log(log: LogClient) {
 fn report(deed: &str, manifest: &Manifest) {
     say!("{deed} batch {}", manifest.batch);
     for contents in &manifest.graphs {
-        say!("{}: {} edges, digest {}", contents.graph, contents.edges, contents.graph_digest);
+        let claims = if contents.claims > 0 { format!(", {} claims", contents.claims) } else { String::new() };
+        say!("{}: {} edges{claims}, digest {}", contents.graph, contents.edges, contents.graph_digest);
     }
 }

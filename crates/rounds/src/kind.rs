@@ -26,6 +26,20 @@ pub trait Kind: Send + Sync {
 
     /// What an [`Outcome::summary`](crate::Outcome::summary) says, or `None` if it is not this kind's.
     fn figures(&self, summary: &[u8]) -> Option<Figures>;
+
+    /// Where the result with this summary has its claims, if this kind has any. Backups keep them.
+    fn claims(&self, _summary: &[u8]) -> Option<ClaimsTable> {
+        None
+    }
+}
+
+/// The claims of one result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClaimsTable {
+    /// The table of the cells' views that maps each claimed edge to its owner.
+    pub table: u8,
+    /// How many entries that has in all cells together.
+    pub count: u64,
 }
 
 /// What a client chooses when it creates a graph.

@@ -34,7 +34,7 @@ mod saved;
 mod view;
 
 pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, Neighbour, Side};
-pub use kind::{Definition, Figures, Kind, Kinds, Layout};
+pub use kind::{ClaimsTable, Definition, Figures, Kind, Kinds, Layout};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};
 pub use need::{Need, Ramp, Slope};

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use roundhouse_matching::{Matching, Summary};
-use roundhouse_rounds::{Figures, Kind, Layout, Measure};
+use roundhouse_matching::{Matching, Summary, Table};
+use roundhouse_rounds::{ClaimsTable, Figures, Kind, Layout, Measure};
 
 /// `{"measure": "matching"}`.
 pub struct MatchingKind;
@@ -38,5 +38,9 @@ impl Kind for MatchingKind {
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {
         Summary::decode(summary).map(|Summary { edges, graph_digest, .. }| Figures { edges, graph_digest })
+    }
+
+    fn claims(&self, summary: &[u8]) -> Option<ClaimsTable> {
+        Some(ClaimsTable { table: Table::Claims as u8, count: Summary::decode(summary)?.claimed })
     }
 }

@@ -1,0 +1,121 @@
+//! Claims in a backup.
+//!
+//! The log says only what was asked for, and who got it depends on where batches ended. So a backup reads the claims from
+//! the result of its batch, and a restore makes them again once the edges are in place.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use roundhouse_client::{At, Claim, Client, Graph, Producer, Row};
+use roundhouse_model::{Batch, CellId, MeasureId, NodeId, Update};
+use roundhouse_protocol::{Holding, MeasureBoard, Scan, ScanPage};
+use roundhouse_rounds::{ClaimsTable, Key};
+
+use crate::archive::{Archive, Series};
+use crate::{Contents, Missed, Source};
+
+const CELLS_AT_ONCE: usize = 16;
+const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Source {
+    /// Every claim in the result of `batch`.
+    pub(crate) async fn copy_claims(
+        &self,
+        (measure, board): (MeasureId, &MeasureBoard),
+        batch: Batch,
+        ClaimsTable { table, count }: ClaimsTable,
+    ) -> Result<Vec<Update>> {
+        let cells = (0..).map(CellId).zip(&board.runners).filter(|_| count > 0);
+        let copies = cells.map(|(cell, runners)| self.claims_in(Holding { measure, cell, batch }, table, runners));
+        let claims = stream::iter(copies).buffered(CELLS_AT_ONCE).try_concat().await?;
+        ensure!(claims.len() as u64 == count, Missed(format!("all claims of {}", board.graph.name)));
+        Ok(claims)
+    }
+
+    async fn claims_in(&self, view: Holding, table: u8, runners: &[NodeId]) -> Result<Vec<Update>> {
+        let (mut claims, mut next, mut runners) = (Vec::new(), Some(Key::first(table, 0)), runners);
+        while let Some(start) = next {
+            let &runner = runners.first().ok_or_else(|| Missed(format!("the claims of cell {}", view.cell)))?;
+            let scan = Scan { view, since: Batch(0), start, changes_max: ScanPage::CHANGES_MAX as u16 };
+            let Ok(Ok(page)) = self.host.call(runner, &scan, PAGE_TIMEOUT).await else {
+                runners = &runners[1..];
+                continue;
+            };
+            claims.extend(page.changes.iter().filter_map(|it| Some(Update::claim(it.key.id, it.key.second, it.new?))));
+            next = page.next;
+        }
+        Ok(claims)
+    }
+}
+
+/// One graph's claims on their way back into a cluster.
+pub(crate) struct Reclaim {
+    graph: Graph,
+    /// In order.
+    claims: Vec<Claim>,
+    /// The capacity that each claimed right vertex is to end with.
+    capacities: HashMap<u64, u32>,
+}
+
+impl Reclaim {
+    pub async fn read(archive: &Archive, contents: &Contents) -> Result<Self> {
+        let (graph, mut claims) = (contents.graph, Vec::new());
+        for number in 0..contents.claim_parts {
+            let part = archive.read(Series::Claims(graph), number).await?;
+            for line in str::from_utf8(part.as_ref())?.lines() {
+                claims.push(line.strip_prefix("claim,").and_then(Claim::parse).context("a claim is damaged")?);
+            }
+        }
+        ensure!(claims.len() as u64 == contents.claims, "the backup lacks some claims of {graph}");
+        claims.sort_unstable();
+        Ok(Self { graph, capacities: claims.iter().map(|claim| (claim.right, 1)).collect(), claims })
+    }
+
+    /// Notes the capacities among the lines of one of the graph's parts.
+    pub fn note(&mut self, csv: &[u8]) {
+        let lines = csv.split(|&byte| byte == b'\n').filter_map(|line| line.strip_prefix(b"capacity,"));
+        for (right, capacity) in lines.filter_map(|line| <(u64, u64)>::parse(str::from_utf8(line).ok()?)) {
+            self.capacities.entry(right).and_modify(|known| *known = capacity as u32);
+        }
+    }
+
+    /// Makes the claims, once all edges and capacities are saved, and fails unless the graph then has just those.
+    /// Says when all of it shows.
+    ///
+    /// A vertex keeps its claims when its capacity is lowered, and so may have more than it could be granted now. Its
+    /// capacity is raised until they are.
+    pub async fn run(self, client: &Client, producer: &mut Producer, closes_batches: bool) -> Result<At> {
+        let (graph, mut counts, mut at) = (self.graph, BTreeMap::<u64, u32>::new(), At::Latest);
+        self.claims.iter().for_each(|claim| *counts.entry(claim.right).or_default() += 1);
+        counts.retain(|right, count| *count > self.capacities[right]);
+        let close = async || if closes_batches { client.close_batch().await.map(drop) } else { Ok(()) };
+        let set_capacities = async |producer: &mut Producer, capacity: &dyn Fn(u64) -> u32, mut at| {
+            let updates = Vec::from_iter(counts.keys().map(|&right| Update::capacity(right, capacity(right))));
+            for piece in updates.chunks(Claim::IMPORTED_MAX) {
+                at = At::showing(producer.send(graph, piece).await?);
+                close().await?;
+            }
+            anyhow::Ok(at)
+        };
+        set_capacities(producer, &|right| counts[&right], at).await?;
+        for piece in self.claims.chunks(Claim::IMPORTED_MAX) {
+            at = At::showing(producer.import_claims(graph, piece).await?);
+            close().await?;
+        }
+        // Claims are judged after the other updates of their batch, so the capacities must wait for a later one.
+        client.on(graph).matching(at).await?;
+        let at = set_capacities(producer, &|right| self.capacities[&right], at).await?;
+
+        let (_, mut found) = client.on(graph).all_claims(at).await?;
+        found.sort_unstable();
+        ensure!(
+            found == self.claims,
+            "{graph} has {} claims, which are not the backup's {}",
+            found.len(),
+            self.claims.len()
+        );
+        Ok(at)
+    }
+}
