@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use roundhouse_client::{Batch, Change, Claim, ClaimOutcome, Lookup, Matching, Op, Receipt, Update};
+use roundhouse_client::{Batch, Change, Claim, ClaimOutcome, Edges, Lookup, Matching, Op, Receipt, Update, Vertex};
 use roundhouse_model::NodeId;
 use roundhouse_workload::planted::{Planted, Totals};
 
@@ -70,6 +70,19 @@ pub struct Read {
     pub answer: Lookup,
 }
 
+/// One read of a vertex's edges.
+pub struct EdgeRead {
+    /// From when it was due.
+    pub latency: Duration,
+    pub vertex: Vertex,
+    pub answer: Edges,
+}
+
+impl EdgeRead {
+    /// How many edges are asked for.
+    pub const LIMIT: usize = 100;
+}
+
 /// One claim by a dispatcher.
 pub struct Booking {
     pub due: Instant,
@@ -108,6 +121,7 @@ pub struct Record {
     pub seen: Vec<Seen>,
     pub steps: Vec<Step>,
     pub reads: Vec<Read>,
+    pub edge_reads: Vec<EdgeRead>,
     pub bookings: Vec<Booking>,
     pub fetches: Vec<Fetched>,
     pub failures: Vec<Failure>,

@@ -134,6 +134,9 @@ pub struct ReaderArgs {
     /// Has them read with min_batch, which allows a stale answer, instead of plainly.
     #[arg(long)]
     pub stale_reads: bool,
+    /// Reads the edges of so many vertices a second, loads and carriers by turns.
+    #[arg(long, default_value = "0", value_parser = parse_count_or_zero)]
+    pub edge_reads: usize,
     /// How many clients follow every change of the matching.
     #[arg(long, default_value_t = 0)]
     pub followers: usize,

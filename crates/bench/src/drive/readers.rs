@@ -5,41 +5,45 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use roundhouse_client::{At, Change, Error, Pair};
+use roundhouse_client::{At, Change, Error, Pair, Vertex};
 use roundhouse_workload::reference::digest;
 use tokio::time::timeout_at;
 
 use super::{Background, Pace, Session};
 use crate::ReaderArgs;
-use crate::record::{Fetched, Read};
+use crate::record::{EdgeRead, Fetched, Read};
 use crate::runtime::FollowerThreads;
 
 /// So many that no cache of answers helps.
 const LOADS_MAX: usize = 1 << 20;
 
-/// Loads that are matched, or were lately.
+/// Loads that are matched, or were lately, with their carriers.
 #[derive(Clone)]
-pub struct Loads(Arc<Mutex<Vec<u64>>>);
+pub struct Loads(Arc<Mutex<Vec<Pair>>>);
 
 impl Loads {
     pub(super) fn new(pairs: &[Pair]) -> Self {
-        let sample = pairs.iter().step_by(pairs.len() / LOADS_MAX + 1).map(|&(left, _)| left);
+        let sample = pairs.iter().step_by(pairs.len() / LOADS_MAX + 1).copied();
         // One that surely does not exist is asked about too, so the list is never empty.
-        Self(Arc::new(Mutex::new(sample.chain([u64::MAX]).collect())))
+        Self(Arc::new(Mutex::new(sample.chain([(u64::MAX, u64::MAX)]).collect())))
     }
 
     pub(super) fn refresh(&self, changes: &[Change]) {
         let mut loads = self.0.lock();
         for change in changes.iter().rev().take(LOADS_MAX / 128) {
-            if let Change::Added((left, _)) = *change {
+            if let Change::Added(pair) = *change {
                 let at = fastrand::usize(..loads.len());
-                loads[at] = left;
+                loads[at] = pair;
             }
         }
     }
 
     /// One of them, at random.
     pub fn pick(&self) -> u64 {
+        self.pick_pair().0
+    }
+
+    fn pick_pair(&self) -> Pair {
         let loads = self.0.lock();
         loads[fastrand::usize(..loads.len())]
     }
@@ -60,6 +64,24 @@ impl Session {
         for _ in 0..args.followers {
             let following = self.clone().follow_changes();
             tasks.spawn(threads.run(async move { timeout_at(end.into(), following).await.unwrap_or(Ok(())) }));
+        }
+        tasks.spawn(self.clone().read_edges(loads.clone(), at, args.edge_reads as f64, pace));
+        tasks.finish().await
+    }
+
+    async fn read_edges(self, loads: Loads, at: At, reads_per_s: f64, pace: Pace) -> Result<()> {
+        let (client, mut tasks) = (self.client(false)?, Background::default());
+        for number in 0..(reads_per_s * pace.duration.as_secs_f64()) as u32 {
+            let due = pace.start + Duration::from_secs_f64(f64::from(number) / reads_per_s);
+            tokio::time::sleep_until(due.into()).await;
+            let ((left, right), client, record) = (loads.pick_pair(), client.clone(), self.record.clone());
+            let vertex = if number % 2 == 0 { Vertex::Left(left) } else { Vertex::Right(right) };
+            tasks.reap()?;
+            tasks.spawn(async move {
+                let answer = client.edges(vertex, EdgeRead::LIMIT, at).await.context("reading edges failed")?;
+                record.lock().edge_reads.push(EdgeRead { latency: due.elapsed(), vertex, answer });
+                Ok(())
+            });
         }
         tasks.finish().await
     }

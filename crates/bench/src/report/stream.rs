@@ -73,6 +73,9 @@ pub struct Readers {
     pub lookups: usize,
     pub lookups_checked: usize,
     pub lookup_ms: Option<Spread>,
+    pub edge_reads: usize,
+    pub edge_reads_checked: usize,
+    pub edge_read_ms: Option<Spread>,
     /// From when a result was first seen until a follower had its changes.
     pub follower_lag_ms: Option<Spread>,
 }
@@ -196,10 +199,13 @@ impl Readers {
         let lags = record.fetches.iter().filter_map(|fetched| {
             Some(millis(fetched.at.saturating_duration_since(record.showing(fetched.from.next())?.at)))
         });
-        (!record.reads.is_empty() || !record.fetches.is_empty()).then(|| Self {
+        (!record.reads.is_empty() || !record.fetches.is_empty() || !record.edge_reads.is_empty()).then(|| Self {
             lookups: record.reads.len(),
             lookups_checked: verified.reads_checked,
             lookup_ms: Spread::of(record.reads.iter().map(|read| millis(read.latency))),
+            edge_reads: record.edge_reads.len(),
+            edge_reads_checked: verified.edge_reads_checked,
+            edge_read_ms: Spread::of(record.edge_reads.iter().map(|read| millis(read.latency))),
             follower_lag_ms: Spread::of(lags),
         })
     }

@@ -99,14 +99,6 @@ impl Stream {
             let healthy = or_dash(healthy_after_s, 1, " s");
             line(f, "fault", format_args!("{at_s:.0} s, {what}: {cost}, healthy after {healthy}"))?;
         }
-        if let Some(Readers { lookups, lookups_checked, lookup_ms, follower_lag_ms }) = self.readers {
-            if let Some(spread) = lookup_ms {
-                line(f, "lookups", format_args!("{spread} ({lookups}, {lookups_checked} of them checked)"))?;
-            }
-            if let Some(spread) = follower_lag_ms {
-                line(f, "followers", format_args!("behind by {spread}"))?;
-            }
-        }
         line(f, "saved", self.saved_ms)
     }
 
@@ -131,6 +123,7 @@ impl Stream {
             line(f, "faults", format_args!("{}, with freshness {worst:.0} ms at worst", self.faults.len()))?;
         }
         line(f, "gap", format_args!("{:.0} ms at most between {} results", self.gap_max_ms, self.results))?;
+        self.readers.iter().try_for_each(|readers| readers.fmt(f))?;
         self.claims.iter().try_for_each(|claims| claims.fmt(f))?;
         self.pair_wait.fmt(f)?;
         line(f, "freshness", self.freshness_ms)
@@ -147,5 +140,18 @@ impl Display for PairWait {
             0 => Ok(()),
             unserved => line(f, "WARNING", format_args!("{unserved} of those were still waiting at the last result")),
         }
+    }
+}
+
+impl Display for Readers {
+    fn fmt(&self, f: &mut Formatter) -> Result {
+        let lookups = ("lookups", self.lookup_ms, self.lookups, self.lookups_checked);
+        let edge_reads = ("edge reads", self.edge_read_ms, self.edge_reads, self.edge_reads_checked);
+        for (label, spread, count, checked) in [lookups, edge_reads] {
+            spread
+                .iter()
+                .try_for_each(|spread| line(f, label, format_args!("{spread} ({count}, {checked} checked)")))?;
+        }
+        self.follower_lag_ms.iter().try_for_each(|spread| line(f, "followers", format_args!("behind by {spread}")))
     }
 }

@@ -6,6 +6,7 @@
 //! readers were told. Some are compared with the exact optimum, and with greedy.
 
 mod claims;
+mod edges;
 mod held;
 mod pairs;
 mod planted;
@@ -46,6 +47,7 @@ pub struct Verified {
     pub waits: Waits,
     /// How many lookups were answered by a batch whose pairs are known.
     pub reads_checked: usize,
+    pub edge_reads_checked: usize,
 }
 
 /// How many threads to compute on.
@@ -89,6 +91,7 @@ pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verifi
     }
 
     let mut verified = Verified { waits, reads_checked: followed.reads_checked, ..Verified::default() };
+    verified.edge_reads_checked = edges::check_edge_reads(record, &shares)?;
     let one_in = record.planted.as_ref().map_or(1, |run| run.start.loads_per_followed());
     let unforced = |step: usize| one_in * shares.iter().map(|share| share.unforced[step]).sum::<u64>();
     verified.unforced = (0..record.steps.len()).map(unforced).collect();

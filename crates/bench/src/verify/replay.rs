@@ -8,6 +8,7 @@ use roundhouse_workload::WeightedEdge;
 use roundhouse_workload::reference::Graph;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::edges::Tally;
 use crate::record::{Record, Sent, Step};
 
 /// What one share of the left vertices went through.
@@ -21,6 +22,8 @@ pub struct Share {
     pub weights: Vec<u64>,
     /// Its edges and capacities at each sample.
     pub snapshots: Vec<Snapshot>,
+    /// What it says of each read of edges.
+    pub tallies: Vec<Tally>,
     /// The first published pair that was not an edge.
     pub first_phantom: Option<(Batch, Pair)>,
 }
@@ -48,6 +51,9 @@ pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], is_own: im
     let (mut requests, mut steps) = (requests.iter().peekable(), record.steps.iter().peekable());
     let mut replay = Replay { graph: Graph::new(record.is_weighted), ..Replay::default() };
     replay.graph.extend(record.followed_inserts());
+    replay.share.tallies = vec![Tally::default(); record.edge_reads.len()];
+    let mut reads = FxHashMap::<Batch, Vec<usize>>::default();
+    (0..).zip(&record.edge_reads).for_each(|(index, read)| reads.entry(read.answer.batch).or_default().push(index));
     for batch in record.seen.iter().map(|seen| seen.matching.batch) {
         while let Some(sent) = requests.next_if(|sent| sent.receipt.batch <= batch) {
             let own = sent.updates.iter().filter(|update| update.op == Op::DeleteRight || is_own(update.src));
@@ -55,6 +61,9 @@ pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], is_own: im
         }
         let Replay { graph, share, .. } = &mut replay;
         share.totals.push((graph.edge_count() as u64, graph.digest()));
+        for index in reads.remove(&batch).unwrap_or_default() {
+            share.tallies[index] = Tally::of(&record.edge_reads[index], graph);
+        }
         if samples.contains(&batch) {
             let (edges, capacities) = (graph.weighted_edges().collect(), graph.capacities().collect());
             share.snapshots.push(Snapshot { edges, capacities });

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use roundhouse_client::{Batch, Change::*, Claim, ClaimOutcome, Lookup, Matching, Op, Pair, Receipt, Update};
+use roundhouse_client::{
+    Batch, Change::*, Claim, ClaimOutcome, Edge, Edges, Lookup, Matching, Op, Pair, Receipt, Update, Vertex,
+};
 use roundhouse_workload::reference::digest;
 
 use super::verify;
-use crate::record::{Booking, Fetched, Read, Record, Seen, Sent, Step};
+use crate::record::{Booking, EdgeRead, Fetched, Read, Record, Seen, Sent, Step};
 
 const FIRST_PAIRS: [Pair; 2] = [(1, 10), (3, 30)];
 const SECOND_PAIRS: [Pair; 2] = [(1, 20), (2, 10)];
@@ -157,4 +159,18 @@ fn a_claimed_pair_must_stay_until_its_edge_goes_or_its_owner_releases_it() {
     let mut twice = with_claim((1, 10), [2, 2]);
     twice.bookings.extend(with_claim((1, 20), [0, 0]).bookings);
     assert!(complaint(twice).contains("that load was claimed"));
+}
+
+#[test]
+fn a_read_of_edges_must_have_the_degree_and_the_edges_of_its_batch_in_order() {
+    let is_accepted = |degree, lefts: &[u64]| {
+        let (mut record, edges) = (true_record(), lefts.iter().map(|&src| Edge { src, dst: 10, weight: 1 }).collect());
+        let answer = Edges { batch: Batch(3), degree, edges };
+        record.edge_reads.push(EdgeRead { latency: Duration::ZERO, vertex: Vertex::Right(10), answer });
+        verify(&record, &[], 0.1).is_ok()
+    };
+    assert!(is_accepted(2, &[1, 2]));
+    for (degree, lefts) in [(3, &[1, 2][..]), (2, &[1]), (2, &[2, 1]), (2, &[1, 3]), (2, &[1, 1])] {
+        assert!(!is_accepted(degree, lefts), "{degree} {lefts:?}");
+    }
 }
