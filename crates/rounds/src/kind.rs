@@ -27,6 +27,12 @@ pub trait Kind: Send + Sync {
     /// What an [`Outcome::summary`](crate::Outcome::summary) says, or `None` if it is not this kind's.
     fn figures(&self, summary: &[u8]) -> Option<Figures>;
 
+    /// Whether its result lists the best vertices. They are then in table 0 of the view of cell 0: the vertex of rank r,
+    /// from 0, at id 2r, and the bits of its score, an `f64`, at id 2r + 1.
+    fn ranks_vertices(&self) -> bool {
+        false
+    }
+
     /// Where the result with this summary has its claims, if this kind has any. Backups keep them.
     fn claims(&self, _summary: &[u8]) -> Option<ClaimsTable> {
         None
@@ -71,6 +77,8 @@ pub struct Figures {
     pub edges: u64,
     /// The contract's digest of the graph. It proves a restore.
     pub graph_digest: u64,
+    /// Further fields of `GET /v1/graphs/{graph}/{measure}`, for a kind that has no route of its own.
+    pub others: Vec<(&'static str, u64)>,
 }
 
 /// The kinds that a program knows.

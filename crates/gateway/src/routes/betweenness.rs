@@ -31,6 +31,13 @@ pub(super) struct HowMany {
     k: Option<usize>,
 }
 
+impl HowMany {
+    pub fn checked(self) -> Result<usize, Error> {
+        let ranks = Some(self.k.unwrap_or(RANKS_USUAL)).filter(|ranks| (1..=RANKS_MAX).contains(ranks));
+        ranks.ok_or_else(|| Error::bad_request(format!("k is from 1 to {RANKS_MAX}")))
+    }
+}
+
 /// The betweenness of one batch.
 #[derive(Serialize, ToSchema)]
 struct Betweenness {
@@ -70,32 +77,40 @@ struct Scored {
 )]
 pub(super) async fn top(
     Named(graph): Named,
-    Params(HowMany { k }): Params<HowMany>,
+    Params(how_many): Params<HowMany>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
-    let ranks = Some(k.unwrap_or(RANKS_USUAL)).filter(|ranks| (1..=RANKS_MAX).contains(ranks));
-    let ranks = ranks.ok_or_else(|| Error::bad_request(format!("k is from 1 to {RANKS_MAX}")))?;
+    let ranks = how_many.checked()?;
     if graph.kind.name() != "betweenness" {
         return Err(graph.has_other_measure());
     }
-    let Graph { results, pager, .. } = &*graph;
-    let result = results.choose(wanted).await?;
+    let result = graph.results.choose(wanted).await?;
     let summary = Summary::decode(&result.summary);
     let Summary { vertices, edges, graph_digest, samples, error_bound, confidence, .. } =
         summary.ok_or_else(|| Error::unavailable("this result is in an unknown format"))?;
     let (batch, rounds, graph_digest, top) = (result.batch.0, result.rounds, hex(graph_digest), Vec::new());
     let answer = Betweenness { batch, vertices, edges, graph_digest, samples, error_bound, confidence, rounds, top };
+    with_ranking(&graph, result.batch, answer, if vertices > 0 { ranks } else { 0 }).await
+}
+
+/// Sends `answer`, whose last field is an empty list, with the first `ranks` vertices of the graph's ranking in that.
+pub(super) async fn with_ranking(
+    graph: &Graph,
+    batch: Batch,
+    answer: impl Serialize,
+    ranks: usize,
+) -> Result<Response, Error> {
     let mut head = serde_json::to_vec(&answer).expect("it is plain data");
     head.truncate(head.len() - END.len());
 
-    let scan = (vertices > 0).then_some(Scan {
-        view: Holding { measure: graph.id, cell: RANKING_CELL, batch: result.batch },
+    let scan = (ranks > 0).then_some(Scan {
+        view: Holding { measure: graph.id, cell: RANKING_CELL, batch },
         since: Batch(0),
         start: Key::first(RANKING_TABLE, 0),
         changes_max: ScanPage::CHANGES_MAX as u16,
     });
-    let ranking = Ranking { pager: pager.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
-    ranking.respond(result.batch).await.map_err(|error| results.explain(result.batch, error))
+    let ranking = Ranking { pager: graph.pager.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
+    ranking.respond(batch).await.map_err(|error| graph.results.explain(batch, error))
 }
 
 /// The vertices of an answer that are still to come.

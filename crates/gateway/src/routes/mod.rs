@@ -9,6 +9,7 @@ mod explain;
 mod extract;
 mod graphs;
 mod matching;
+mod measure;
 mod metrics;
 mod nodes;
 mod operate;
@@ -66,6 +67,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(subscribe::subscribe))
         .routes(routes!(edges::edges))
         .routes(routes!(betweenness::top))
+        .routes(routes!(measure::result))
         .routes(routes!(operate::healthz))
         .routes(routes!(nodes::nodes))
         .routes(routes!(metrics::metrics))

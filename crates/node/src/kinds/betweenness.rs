@@ -43,7 +43,11 @@ impl Kind for BetweennessKind {
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {
-        Summary::decode(summary).map(|Summary { edges, graph_digest, .. }| Figures { edges, graph_digest })
+        Summary::decode(summary).map(|Summary { edges, graph_digest, .. }| Figures {
+            edges,
+            graph_digest,
+            others: Vec::new(),
+        })
     }
 }
 

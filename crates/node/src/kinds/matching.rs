@@ -37,7 +37,11 @@ impl Kind for MatchingKind {
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {
-        Summary::decode(summary).map(|Summary { edges, graph_digest, .. }| Figures { edges, graph_digest })
+        Summary::decode(summary).map(|Summary { edges, graph_digest, .. }| Figures {
+            edges,
+            graph_digest,
+            others: Vec::new(),
+        })
     }
 
     fn claims(&self, summary: &[u8]) -> Option<ClaimsTable> {
