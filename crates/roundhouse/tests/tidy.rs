@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The crates that are values and functions alone.
-const PURE: &[&str] = &["betweenness", "ledger", "matching", "model", "plan", "rounds", "workload"];
+const PURE: &[&str] = &["betweenness", "degree", "ledger", "matching", "model", "plan", "rounds", "workload"];
 /// The crates that reach the outside only through a `Host` and tokio's clock, so that the simulation can run them.
 const HOSTED: &[&str] = &["consensus", "gateway", "host", "node", "protocol", "pulse", "sequencer", "store", "worker"];
 /// Has clippy refuse what `clippy.toml` lists. The gateway's sockets *expect* that, so the lint fails if it goes blind.

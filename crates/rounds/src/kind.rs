@@ -70,6 +70,13 @@ pub struct Layout {
     pub urgent_grid: Grid,
 }
 
+impl Layout {
+    /// That of cells which have their nodes to themselves, as in a test.
+    pub fn alone(setup: Setup) -> Self {
+        Self { setup, working_room_bytes: setup.cell_bytes_max, shared_room_bytes: None, urgent_grid: setup.grid }
+    }
+}
+
 /// The headline of a result.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Figures {

@@ -11,5 +11,8 @@ pub use matching::MatchingKind;
 
 /// All of them. A new kind of measure is one more line here.
 pub fn kinds(cluster: &Cluster) -> Kinds {
-    Kinds::default().with(MatchingKind).with(BetweennessKind::with_delay(cluster.round_delay_ms))
+    Kinds::default()
+        .with(MatchingKind)
+        .with(BetweennessKind::with_delay(cluster.round_delay_ms))
+        .with(roundhouse_degree::DegreeKind)
 }

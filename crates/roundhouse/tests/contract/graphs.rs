@@ -101,3 +101,22 @@ fn a_name_that_is_used_again_shows_nothing_of_the_old_graph_on_any_node() {
         cluster.await_health();
     }
 }
+
+#[test]
+fn a_third_measure_is_served_and_restarted_like_the_first_two() {
+    let mut cluster = Cluster::new(3, "--checkpoint-every 1KiB");
+    let created = create(cluster.gateway(0), "hubs", r#"{"measure": "degree"}"#);
+    assert_eq!(read(cluster.gateway(1), "hubs/degree", created).json()["top"], json!([]));
+    let lines = String::from_iter((1..=500).map(|other| format!("insert,{},{other}\n", 1_000 + other % 3 / 2)));
+    let batch = write(cluster.gateway(1), "hubs", "", &lines).number("batch");
+    for _ in 0..2 {
+        let result = read(cluster.gateway(2), "hubs/degree", batch).json();
+        assert_eq!(json!([result["vertices"], result["edges"]]), json!([502, 500]));
+        let top = result["top"].as_array().unwrap();
+        assert_eq!(top[..2], [json!({"vertex": 1000, "score": 333.0}), json!({"vertex": 1001, "score": 167.0})]);
+        cluster.down();
+        cluster.up();
+    }
+    assert_eq!(cluster.gateway(0).get("/v1/graphs/hubs/betweenness").status, 404);
+    assert_eq!(cluster.gateway(0).get("/v1/graphs/compat/degree").status, 404);
+}
