@@ -31,4 +31,5 @@ At first a backup was the checkpoints' edges and then the log's updates as they 
   but needs the whole grid in memory at once.
 - A full cluster's backup did not fit an equal one: 5.10M of 5.13M edges went in, and 699,000 of 720,000 routes. A request must fit at its
   worst case, and the restore's were larger than those that had filled the source. It now halves a request that gets 507. That is not a
-  guarantee, since a graph's need also depends on the seed and on the order of its updates. So ordinary inserts leave 3% of the room.
+  guarantee, since a graph's need also depends on the seed and on the order of its updates. So ordinary inserts stop once 97% of the room is
+  given out. At first a request's worst case had to fit in that 97% too, and one node no longer took an open batch of 200,000 routes and then as many edges.

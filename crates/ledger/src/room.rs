@@ -21,13 +21,13 @@ use crate::{Ledger, Obstacle, Precedence, Task};
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
 
-/// What `request` may fill of `member`'s room.
+/// Whether `request` must be refused, however small it is, once `member` has given out `claimed_bytes`.
 ///
-/// A graph's need depends a little on the seed and on the order of its updates. So 3% is kept for restores, or a full
-/// cluster's backup might not fit its equal. None is kept of the first mebibytes, which empty cells need.
-fn room_for(member: &Member, request: &Request) -> u64 {
+/// A graph's need depends a little on the seed and on the order of its updates. So the last 3% is kept for restores, or
+/// a full cluster's backup might not fit its equal. None is kept of the first mebibytes, which empty cells need.
+fn is_kept_from(request: &Request, member: &Member, claimed_bytes: u64) -> bool {
     let is_restore = request.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX));
-    member.room_bytes() - if is_restore { 0 } else { member.room_bytes().saturating_sub(4 << 20) / 32 }
+    !is_restore && claimed_bytes > member.room_bytes() - member.room_bytes().saturating_sub(4 << 20) / 32
 }
 
 impl Ledger {
@@ -40,7 +40,8 @@ impl Ledger {
         let claims = depths.map(|depth| [Some(request), None].map(|request| self.claims_bytes(depth, request)));
         let overflows = |member: &Member, depth: Depth| {
             let [after_bytes, before_bytes] = claims[depth as usize].each_ref().map(|claims| claims.on(member));
-            after_bytes > room_for(member, request) && after_bytes > before_bytes
+            (after_bytes > member.room_bytes() || is_kept_from(request, member, before_bytes))
+                && after_bytes > before_bytes
         };
         // Cells give back the room of deletes in their next jobs, and under manual batches there may be none.
         let is_freeing = !self.is_manual && self.track(request.measure).is_freeing();
@@ -74,7 +75,7 @@ impl Ledger {
         let mut is_in_the_way = false;
         for member in self.seats.members.values().filter(|member| cells(member, first.measure) > 0) {
             // Then `first` is refused for good, and nobody has to wait for it.
-            let Some(left_bytes) = room_for(member, request).checked_sub(least.on(member)) else { return false };
+            let Some(left_bytes) = member.room_bytes().checked_sub(least.on(member)) else { return false };
             let shares = self.measures().filter(|&measure| cells(member, measure) > 0).count() as u64;
             is_in_the_way |= more_bytes.saturating_mul(cells(member, request.measure)) > left_bytes / shares;
         }
