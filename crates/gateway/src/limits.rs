@@ -35,7 +35,7 @@ pub struct Limits {
     /// Pages of the matching that have been asked for (1.25 MiB); another measure has a quarter as much. More wait
     /// their turn, for a while. It is also what a stream can fetch in one round trip.
     pub fetching_bytes: usize,
-    /// Edges that have been asked for (640 KiB). More reads of edges wait their turn, for a while.
+    /// Edges that have been asked for (1 MiB). More reads of edges wait their turn, for a while.
     pub edges_bytes: usize,
     /// Pages that wait in memory for their streams (256 KiB). The rest wait on disk, in up to three files a stream.
     pub backlog_bytes: usize,
@@ -65,7 +65,7 @@ impl Limits {
             long_polls_max: scaled(384),
             packing_bytes: scaled(3 * MIB),
             fetching_bytes: scaled(5 * MIB / 4),
-            edges_bytes: scaled(5 * MIB / 8),
+            edges_bytes: scaled(MIB),
             backlog_bytes: scaled(MIB / 4),
             tls_max: scaled(1_024),
         }

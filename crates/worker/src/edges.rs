@@ -89,8 +89,8 @@ impl EdgeReader {
         drop(hubs);
 
         let mut last = timeout(TURN_TIMEOUT, hub_turn.0.lock()).await.map_err(too_busy)?;
-        if let Some((_, edges)) = last.answer.as_ref().filter(|(answered, _)| *answered == call) {
-            return Ok(edges.clone());
+        if let Some(edges) = last.answer_to(call) {
+            return Ok(edges);
         }
         loop {
             sleep_until(last.rests_until.unwrap_or_else(Instant::now)).await;
@@ -101,6 +101,20 @@ impl EdgeReader {
                 Err(next) => heaviest = next,
             }
         }
+    }
+}
+
+impl LastHub {
+    fn answer_to(&self, call: ReadEdges) -> Option<CellEdges> {
+        let (answered, CellEdges { degree, neighbours, terms }) = self.answer.as_ref()?;
+        // Terms go with the whole list.
+        let limit = if call.wants_terms { call.limit } else { call.limit.max(answered.limit) };
+        let neighbours = neighbours.iter().copied().take(call.limit.into());
+        (*answered == ReadEdges { limit, ..call }).then(|| CellEdges {
+            degree: *degree,
+            neighbours: neighbours.collect(),
+            terms: terms.clone(),
+        })
     }
 }
 

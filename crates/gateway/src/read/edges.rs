@@ -17,6 +17,8 @@ use crate::graphs::Graph;
 /// A call, and each edge of its answer both on the wire and unpacked.
 const CALL_BYTES: usize = 2 << 10;
 const EDGE_BYTES: usize = 32;
+/// The longest list that counts as short.
+const SHORT_MAX: u16 = 128;
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A cell that is in a step answers after it, and then so would its twin.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
@@ -45,13 +47,13 @@ pub(crate) struct Edges<'a> {
 /// The memory for edges that have been asked for. It is apart from the pages', so that a hub holds up no subscriber.
 pub(crate) struct EdgeReader {
     cells: Arc<Cells>,
-    memory: Semaphore,
-    memory_bytes: usize,
+    /// For short lists, and apart from that for long ones, so that those hold up nobody else.
+    memory: [(Semaphore, usize); 2],
 }
 
 impl EdgeReader {
     pub fn new(cells: Arc<Cells>, memory_bytes: usize) -> Self {
-        Self { cells, memory: Semaphore::new(memory_bytes), memory_bytes }
+        Self { cells, memory: [memory_bytes / 2; 2].map(|bytes| (Semaphore::new(bytes), bytes)) }
     }
 
     pub async fn read(&self, graph: &Graph, wanted: Wanted, of: EdgesOf) -> Result<Edges<'_>, Error> {
@@ -61,36 +63,44 @@ impl EdgeReader {
         if matches!(wanted, Wanted::Exactly(_)) {
             return Err(Error::bad_request("edges are read at the newest batch: give min_batch, and not batch"));
         }
-        let result = graph.results.choose(wanted).await?;
-        let cells = cells_of(graph, of);
-        let merged_bytes = 2 * usize::from(of.limit) * size_of::<Neighbour>();
-        let call_bytes = CALL_BYTES + usize::from(of.limit) * EDGE_BYTES * if of.wants_terms { 4 } else { 1 };
-        let at_once = (self.memory_bytes.saturating_sub(merged_bytes) / call_bytes).clamp(1, cells.len());
-        let bytes = (merged_bytes + at_once * call_bytes).min(self.memory_bytes);
-        let Ok(Ok(_memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(bytes as u32)).await else {
-            return Err(Error::unavailable("this gateway has too many reads of edges in hand"));
-        };
-        let (neighbours, terms, own_terms) = Default::default();
-        let mut edges = Edges { result, degree: 0, neighbours, terms, own_terms, _memory };
-        // Cells remember only their latest jobs, so a read that has failed goes on with a newer batch.
-        if self.gather(graph, &cells, at_once, of, &mut edges).await.is_err() {
-            self.gather(graph, &cells, at_once, of, &mut edges).await?;
+        let (chosen, cells) = (graph.results.choose(wanted).await?, cells_of(graph, of));
+        // Most vertices have few edges, whatever the limit. So memory for many is taken only once they have shown.
+        let (mut limit, mut has_failed) = (of.limit.min(SHORT_MAX), false);
+        loop {
+            match self.gather(graph, &chosen, &cells, EdgesOf { limit, ..of }).await {
+                Ok(edges) if limit == of.limit || edges.degree <= limit.into() => return Ok(edges),
+                Ok(edges) => limit = (2 * edges.degree).min(of.limit.into()) as u16,
+                // Cells remember only their latest jobs, so it may do better with the batch that is newest by now.
+                Err(_) if !has_failed => has_failed = true,
+                Err(error) => return Err(error),
+            }
         }
-        Ok(edges)
     }
 
+    /// Memory for the edges of a read, and how many of `cell_count` cells it can ask at once.
+    async fn reserve(&self, of: EdgesOf, cell_count: usize) -> Result<(SemaphorePermit<'_>, usize), Error> {
+        let (memory, memory_bytes) = &self.memory[usize::from(of.limit > SHORT_MAX)];
+        let merged_bytes = 2 * usize::from(of.limit) * size_of::<Neighbour>();
+        let call_bytes = CALL_BYTES + usize::from(of.limit) * EDGE_BYTES * if of.wants_terms { 4 } else { 1 };
+        let at_once = (memory_bytes.saturating_sub(merged_bytes) / call_bytes).min(cell_count).max(1);
+        let bytes = (merged_bytes + at_once * call_bytes).min(*memory_bytes);
+        match timeout(TURN_TIMEOUT, memory.acquire_many(bytes as u32)).await {
+            Ok(Ok(permit)) => Ok((permit, at_once)),
+            _ => Err(Error::unavailable("this gateway has too many reads of edges in hand")),
+        }
+    }
+
+    /// Asks all `cells` about the `chosen` result, or a newer one.
     async fn gather(
         &self,
         graph: &Graph,
+        chosen: &Published,
         cells: &[CellId],
-        at_once: usize,
-        EdgesOf { side, vertex, limit, wants_terms }: EdgesOf,
-        edges: &mut Edges<'_>,
-    ) -> Result<(), Error> {
-        if let Some(newer) = graph.results.at_hand().filter(|newer| newer.batch > edges.result.batch) {
-            edges.result = newer;
-        }
-        let batch = edges.result.batch;
+        of: EdgesOf,
+    ) -> Result<Edges<'_>, Error> {
+        let (_memory, at_once) = self.reserve(of, cells.len()).await?;
+        let result = graph.results.at_hand().filter(|it| it.batch > chosen.batch).unwrap_or_else(|| chosen.clone());
+        let (batch, EdgesOf { side, vertex, limit, wants_terms }) = (result.batch, of);
         let ask = |cell| async move {
             let view = Holding { measure: graph.id, cell, batch };
             self.cells
@@ -98,7 +108,8 @@ impl EdgeReader {
                 .await
         };
         let mut answers = stream::iter(cells.iter().copied()).map(ask).buffer_unordered(at_once);
-        (edges.degree, edges.neighbours, edges.terms) = Default::default();
+        let (neighbours, terms, own_terms) = Default::default();
+        let mut edges = Edges { result, degree: 0, neighbours, terms, own_terms, _memory };
         while let Some((CellEdges { degree, neighbours, terms }, _)) = answers.try_next().await? {
             edges.own_terms = terms.last().copied().filter(|_| degree > 0).unwrap_or(edges.own_terms);
             edges.degree += degree;
@@ -108,7 +119,7 @@ impl EdgeReader {
             edges.neighbours.sort_unstable();
             edges.neighbours.truncate(limit.into());
         }
-        Ok(())
+        Ok(edges)
     }
 }
 
