@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use roundhouse_model::{NodeId, Update, mix};
+use roundhouse_model::{Grid, NodeId, Update, mix};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
 
@@ -145,4 +145,19 @@ fn on_600_nodes() {
     let longest = cut_off(&mut sim, &away, 10 * SECOND);
     println!("a zone of 600 nodes: {longest:?}");
     assert!(longest < 2 * SECOND);
+}
+
+/// Were every replica to post to every replica, three would send nine times as many messages as one.
+#[test]
+fn a_worker_sends_little_more_for_a_third_replica() {
+    let [two, three] = [2, 3].map(|replicas| {
+        let grid = Some(Grid::new(3, 4));
+        let mut sim = start(Cluster { replicas: Some(replicas), matching_grid: grid, ..Cluster::of_size(40) }, 1);
+        let worker = sim.machines.plan.first_board(1).measures[&MATCHING].runners[5][0];
+        let count = |sim: &Simulation| sim.machines.world.enter(worker, |host| host.vitals().messages);
+        let before = count(&sim);
+        work(&mut sim, &[], 5 * SECOND);
+        count(&sim) - before
+    });
+    assert!(2 * three < 3 * two, "{two} messages with two replicas, and {three} with three");
 }

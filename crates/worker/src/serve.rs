@@ -49,7 +49,8 @@ pub(crate) fn register(shared: &Arc<Shared>) {
         hub_turn: HubTurn::default(),
     });
     shared.host.listen(with(&server, Server::take_letter));
-    shared.host.listen(with(&server, Server::hear_twin));
+    let listener = server.clone();
+    shared.host.listen(move |twin, posted| listener.hear_twin(twin, posted));
     shared.host.serve(with(&server, Server::resend));
     shared.host.serve(with(&server, Server::piece));
     shared.host.serve(with(&server, Server::weigh));
@@ -71,9 +72,9 @@ impl Server {
         }
     }
 
-    fn hear_twin(self: Arc<Self>, posted: Posted) {
+    fn hear_twin(&self, twin: NodeId, posted: Posted) {
         if let Some(handle) = self.shared.handle(posted.measure, posted.from) {
-            handle.twin.hear(posted);
+            handle.twin.hear(twin, posted);
         }
     }
 

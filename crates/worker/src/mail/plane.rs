@@ -13,7 +13,7 @@ pub(super) struct Plane {
     board_version: u64,
     /// The other copies of the same sender.
     pub(super) twins: Vec<NodeId>,
-    /// Whether it shares the posting with one twin.
+    /// Whether it shares the posting with them.
     pub(super) is_paired: bool,
     /// One for each of the copy's receivers.
     pub(super) ways: Vec<Way>,
@@ -26,8 +26,8 @@ pub(super) struct Way {
     pub(super) to: CellId,
     /// Those that this copy always posts to.
     pub(super) partners: Vec<NodeId>,
-    /// The one that its twin posts to.
-    pub(super) other: Option<NodeId>,
+    /// Those that its twins post to.
+    pub(super) others: Vec<NodeId>,
 }
 
 impl Plane {
@@ -45,10 +45,12 @@ impl Plane {
         let copies = part.copies(handle.sender);
         // On a slow network the word between twins, which is held like any message, would always come too late.
         let place = copies.iter().position(|&node| node == here);
-        let place = place.filter(|_| copies.len() == 2 && shared.round_delay < GRACE);
+        let place = place.filter(|_| copies.len() > 1 && shared.round_delay < GRACE);
         let way = |&to: &CellId| match (part.copies(Sender::Cell(to)), place) {
-            (pair @ [_, _], Some(place)) => Way { to, partners: vec![pair[place]], other: Some(pair[1 - place]) },
-            (all, _) => Way { to, partners: all.to_vec(), other: None },
+            (all, Some(place)) if all.len() == copies.len() => {
+                Way { to, partners: vec![all[place]], others: [&all[..place], &all[place + 1..]].concat() }
+            }
+            (all, _) => Way { to, partners: all.to_vec(), others: Vec::new() },
         };
         let ways: Vec<_> = handle.receivers.iter().map(way).collect();
         let twins: Vec<_> = copies.iter().copied().filter(|&node| node != here).collect();

@@ -4,7 +4,9 @@
 //! posts to its *partner*, the receiver's copy in the same place on the board, and tells its twin that it has. Only when
 //! its twin has not said the same a moment later does it post to the other copies as well. A dead, paused or slow twin
 //! thus costs its receivers that moment, once, and on a slow network, where messages are few, both always post to all.
+//! With three replicas it is the same: a copy stands in for both of the others if either is late.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -21,21 +23,21 @@ use crate::shared::Shared;
 /// How far a twin may lag before this copy stands in for it.
 pub(super) const GRACE: Duration = Duration::from_millis(25);
 
-/// What a copy knows of its twin.
+/// What a copy knows of its twins.
 #[derive(Default)]
 pub(crate) struct Twin {
-    /// The last that it has posted.
-    posted: watch::Sender<Option<Stamp>>,
-    /// Whether it missed its last moment. Then it is not waited for.
+    /// The last that each has posted.
+    posted: watch::Sender<BTreeMap<NodeId, Stamp>>,
+    /// Whether one missed its last moment. Then they are not waited for.
     is_late: AtomicBool,
     /// The last word of whichever twin is ahead, for the other's to be checked against.
     leading: Mutex<Option<Posted>>,
 }
 
 impl Twin {
-    pub(crate) fn hear(&self, posted: Posted) {
+    pub(crate) fn hear(&self, twin: NodeId, posted: Posted) {
         self.compare(posted);
-        self.posted.send_replace(Some(posted.stamp));
+        self.posted.send_modify(|last| _ = last.insert(twin, posted.stamp));
     }
 
     /// # Panics
@@ -51,10 +53,14 @@ impl Twin {
         }
     }
 
-    async fn keeps_up_with(&self, stamp: Stamp) -> bool {
+    async fn keep_up_with(&self, twins: &[NodeId], stamp: Stamp) -> bool {
         let mut posted = self.posted.subscribe();
-        tokio::time::timeout(GRACE, posted.wait_for(|&posted| posted >= Some(stamp))).await.is_ok()
+        tokio::time::timeout(GRACE, posted.wait_for(|posted| have_posted(posted, twins, stamp))).await.is_ok()
     }
+}
+
+fn have_posted(posted: &BTreeMap<NodeId, Stamp>, twins: &[NodeId], stamp: Stamp) -> bool {
+    twins.iter().all(|twin| posted.get(twin) >= Some(&stamp))
 }
 
 /// Posts the letters of one copy of a cell or a relay.
@@ -77,25 +83,25 @@ impl<'a> Poster<'a> {
         let posted = Posted { measure, from, stamp, digest };
         handle.twin.compare(posted);
         // The others are long past a replay's letters. Another replay that wants them asks.
-        let twin_posted = *handle.twin.posted.borrow();
-        if twin_posted.is_some_and(|twin| twin.after > stamp.after.next()) {
+        if handle.twin.posted.borrow().values().any(|twin| twin.after > stamp.after.next()) {
             return;
         }
 
         plane.refresh(shared, handle);
-        let is_twin_ahead = twin_posted >= Some(stamp);
+        let is_twin_ahead = have_posted(&handle.twin.posted.borrow(), &plane.twins, stamp);
         let is_twin_trusted = is_twin_ahead || !handle.twin.is_late.load(Ordering::Relaxed);
         let mut withheld = Vec::new();
         for (way, letter) in plane.ways.iter().zip(letters).filter(|(way, _)| is_wanted(handle, way.to, stamp)) {
             let post = Post(Route { measure, from, to: way.to }, letter);
-            shared.host.tell(way.partners.iter().copied().chain(way.other.filter(|_| !is_twin_trusted)), &post);
-            withheld.extend(way.other.filter(|_| is_twin_trusted && !is_twin_ahead).map(|node| (node, post)));
+            let others = way.others.iter().copied();
+            shared.host.tell(way.partners.iter().copied().chain(others.clone().filter(|_| !is_twin_trusted)), &post);
+            withheld.extend(others.filter(|_| is_twin_trusted && !is_twin_ahead).map(|node| (node, post.clone())));
         }
         shared.host.tell(plane.twins.iter().copied(), &posted);
         if is_twin_ahead {
             handle.twin.is_late.store(false, Ordering::Relaxed);
         } else if plane.is_paired {
-            tokio::spawn(stand_in(shared.clone(), handle.clone(), stamp, withheld));
+            tokio::spawn(stand_in(shared.clone(), handle.clone(), plane.twins.clone(), stamp, withheld));
         }
     }
 }
@@ -105,8 +111,14 @@ fn is_wanted(handle: &CopyHandle, to: CellId, stamp: Stamp) -> bool {
     Sender::Cell(to) != handle.sender && heard.is_none_or(|heard| heard.after <= stamp.after.next())
 }
 
-async fn stand_in(shared: Arc<Shared>, handle: Arc<CopyHandle>, stamp: Stamp, withheld: Vec<(NodeId, Post)>) {
-    let is_late = !handle.twin.keeps_up_with(stamp).await;
+async fn stand_in(
+    shared: Arc<Shared>,
+    handle: Arc<CopyHandle>,
+    twins: Vec<NodeId>,
+    stamp: Stamp,
+    withheld: Vec<(NodeId, Post)>,
+) {
+    let is_late = !handle.twin.keep_up_with(&twins, stamp).await;
     handle.twin.is_late.store(is_late, Ordering::Relaxed);
     if is_late {
         withheld.iter().for_each(|(node, post)| shared.host.tell([*node], post));
