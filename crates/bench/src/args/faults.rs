@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use humantime::parse_duration;
 use serde::Serialize;
 
-/// Failures while the stream runs, one node at a time.
+/// Failures while the stream runs, one after another.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Faults")]
 pub struct FaultArgs {
@@ -52,4 +52,8 @@ pub enum Victim {
     Gateway,
     /// Any node.
     Any,
+    /// All nodes in the leader's zone, at once. It needs --up-arg=--zones=3. To the others, a pause is like a cut cable.
+    Zone,
+    /// A random tenth of all nodes, at once. They cannot be wiped, as they may have every copy of something.
+    Tenth,
 }

@@ -1,9 +1,10 @@
-//! Killing, pausing and wiping nodes, one at a time.
+//! Killing, pausing and wiping nodes, alone or together.
 
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use procfs::process::Process;
 use roundhouse_client::{Client, Graph, NodeEntry};
 use rustix::process::{Pid, Signal, kill_process};
@@ -35,10 +36,13 @@ pub async fn inject_faults(
     let mut due = pace.start + args.fault_every / 2;
     while let Some((fault, victim)) = turns.next().filter(|_| due < end) {
         sleep_until(due.into()).await;
-        let index = choose(victim, &client, processes, &mut rng).await?;
-        let (node, at) = (processes.nodes[index].id, Instant::now());
-        eprintln!("{:5.1} s: {fault:?} node {node} ({victim:?})", (at - pace.start).as_secs_f64());
-        fail(fault, index, args.fault_for, processes).await.with_context(|| format!("cannot make node {node} fail"))?;
+        ensure!((fault, victim) != (Fault::Wipe, Victim::Tenth), "a random tenth cannot be wiped");
+        let indexes = choose(victim, &client, processes, &mut rng).await?;
+        let (node, at) = (processes.nodes[indexes[0]].id, Instant::now());
+        let more = if indexes.len() > 1 { format!(" and {} more", indexes.len() - 1) } else { String::new() };
+        eprintln!("{:5.1} s: {fault:?} node {node}{more} ({victim:?})", (at - pace.start).as_secs_f64());
+        let failing = indexes.into_iter().map(|index| fail(fault, index, args.fault_for, processes));
+        try_join_all(failing).await.with_context(|| format!("cannot make node {node}{more} fail"))?;
 
         // Only a minority of disks may be lost between two healthy states, and a disk that is away is as good as lost.
         let must_heal = fault == Fault::Wipe || turns.peek().is_some_and(|&(next, _)| next == Fault::Wipe);
@@ -60,27 +64,34 @@ async fn healthy(client: &Client, not_before: Instant) {
     }
 }
 
-/// The index of a running node that fits.
-async fn choose(victim: Victim, client: &Client, processes: &Processes, rng: &mut fastrand::Rng) -> Result<usize> {
+/// The indexes of as many running nodes as `victim` stands for.
+async fn choose(victim: Victim, client: &Client, processes: &Processes, rng: &mut fastrand::Rng) -> Result<Vec<usize>> {
     let (mut leader, asked) = (None, Instant::now());
-    while matches!(victim, Victim::Leader | Victim::Log) && leader.is_none() {
+    while matches!(victim, Victim::Leader | Victim::Log | Victim::Zone) && leader.is_none() {
         ensure!(asked.elapsed() < HEALTH_PATIENCE, "the cluster's status names no leader");
         leader = client.status().await?.leader;
         sleep(if leader.is_none() { ASK_EVERY } else { Duration::ZERO }).await;
     }
     let runners = if victim == Victim::Routes { client.runners(Graph::Routes).await? } else { Vec::new() };
     let has_plain_worker = processes.nodes.iter().any(|node| node.has_role("worker") && !node.has_role("log"));
+    let zone = processes.nodes.iter().find(|node| Some(node.id) == leader).and_then(|node| node.zone);
     let fits = |node: &NodeEntry| match victim {
         Victim::Worker => node.has_role("worker") && !(has_plain_worker && node.has_role("log")),
         Victim::Routes => runners.contains(&node.id),
         Victim::Log => node.has_role("log") && Some(node.id) != leader,
         Victim::Leader => Some(node.id) == leader,
         Victim::Gateway => node.http.is_some(),
-        Victim::Any => true,
+        Victim::Zone => zone.is_some() && node.zone == zone,
+        Victim::Any | Victim::Tenth => true,
     };
     let running = (0..processes.nodes.len()).filter(|&index| processes.pid(index).is_some());
     let candidates: Vec<usize> = running.filter(|&index| fits(&processes.nodes[index])).collect();
-    rng.choice(candidates).with_context(|| format!("no running node fits --victim {victim:?}"))
+    ensure!(!candidates.is_empty(), "no running node fits --victim {victim:?}");
+    Ok(match victim {
+        Victim::Zone => candidates,
+        Victim::Tenth => rng.choose_multiple(candidates, processes.nodes.len().div_ceil(10)),
+        _ => Vec::from_iter(rng.choice(candidates)),
+    })
 }
 
 /// Continues a paused process when dropped, so that an interrupted run does not leave it paused.
