@@ -12,8 +12,13 @@ const BETWEENNESS: &str = r#"{"measure": "betweenness"}"#;
 #[track_caller]
 fn create(gateway: &Gateway, name: &str, definition: &str) -> u64 {
     let answer = gateway.put(&format!("/v1/graphs/{name}"), definition);
-    assert_eq!(answer.status, 201, "{name}: {}", answer.body);
+    assert!(answer.status == 201 || (answer.is_repeat && answer.status == 200), "{name}: {answer:?}");
     serde_json::from_str::<Value>(&answer.body).unwrap()["batch"].as_u64().unwrap()
+}
+
+fn drop_graph(gateway: &Gateway, name: &str) {
+    let answer = gateway.delete(&format!("/v1/graphs/{name}"));
+    assert!(answer.status == 200 || (answer.is_repeat && answer.status == 404), "{name}: {answer:?}");
 }
 
 fn insist(attempt: impl Fn() -> Answer) -> Answer {
@@ -70,7 +75,7 @@ fn a_definition_is_checked_and_may_be_repeated() {
 fn a_name_that_is_used_again_shows_nothing_of_the_old_graph_on_any_node() {
     for flags in ["", "--manual-batches"] {
         let mut cluster = Cluster::new(3, flags);
-        assert_eq!(cluster.gateway(0).delete("/v1/graphs/compat").status, 200);
+        drop_graph(cluster.gateway(0), "compat");
         for turn in 0..6 {
             let [one, two, three] = [0, 1, 2].map(|more| cluster.gateway(turn + more));
             let created = create(one, "compat", MATCHING);
@@ -90,7 +95,7 @@ fn a_name_that_is_used_again_shows_nothing_of_the_old_graph_on_any_node() {
             assert_eq!(read(one, "compat/matching/pairs", receipt.0).text(), format!("{turn},7\n"));
             assert_eq!(two.matching(&format!("/changes?from={created}")).text(), format!("+,{turn},7\n"));
 
-            assert_eq!(two.delete("/v1/graphs/compat").status, 200);
+            drop_graph(two, "compat");
             assert_eq!(three.matching("?min_batch=0").status, 404);
             assert_eq!(write(one, "compat", "", &line).status, 404);
             assert_eq!(write(one, "compat", &producer, &line).receipt(), receipt, "a repeat is never refused");

@@ -1,4 +1,7 @@
-//! A client with no cleverness: one request, one answer.
+//! A client with next to no cleverness: one request, one answer.
+//!
+//! The exception is a stalled leader. On a busy machine any node may stand still for a second, and the contract then
+//! allows a 503. So a request is sent again if its 503 is for want of a quorum, or was long in coming. Any other stands.
 
 use std::time::{Duration, Instant};
 
@@ -7,14 +10,20 @@ use ureq::Agent;
 
 pub const UPDATES: &str = "/v1/graphs/compat/updates";
 pub const MATCHING: &str = "/v1/graphs/compat/matching";
+const BATCHES: &str = "/v1/batches";
 /// Every wait ends long before this, even on a small and busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(180);
+/// A stall is over by then, so the 503 is passed on.
+const STALL_MAX: Duration = Duration::from_secs(30);
+/// A gateway waits longer than this for a node that it needs.
+const SLOW_ANSWER: Duration = Duration::from_secs(2);
 
 /// One node that serves clients.
 #[derive(Clone)]
 pub struct Gateway {
     pub address: String,
     agent: Agent,
+    stall_max: Duration,
 }
 
 #[derive(Debug)]
@@ -23,12 +32,31 @@ pub struct Answer {
     pub label: Option<u64>,
     pub retry_after: Option<u64>,
     pub body: String,
+    /// Whether the request was sent before, and may have been carried out then.
+    pub is_repeat: bool,
 }
 
 impl Gateway {
     pub fn new(address: &str) -> Self {
         let config = Agent::config_builder().http_status_as_error(false).proxy(None).timeout_global(Some(PATIENCE));
-        Self { address: address.into(), agent: config.build().into() }
+        Self { address: address.into(), agent: config.build().into(), stall_max: STALL_MAX }
+    }
+
+    /// The same gateway, with no request ever sent again.
+    pub fn once(&self) -> Self {
+        Self { stall_max: Duration::ZERO, ..self.clone() }
+    }
+
+    fn despite_stalls(&self, send: impl Fn() -> Answer) -> Answer {
+        let (began, mut is_repeat) = (Instant::now(), false);
+        loop {
+            let (sent, answer) = (Instant::now(), send());
+            let is_stall = answer.status == 503 && (answer.body.contains("quorum") || sent.elapsed() >= SLOW_ANSWER);
+            if !is_stall || began.elapsed() >= self.stall_max {
+                return Answer { is_repeat, ..answer };
+            }
+            is_repeat = true;
+        }
     }
 
     pub fn try_get(&self, path: &str) -> Result<Answer, ureq::Error> {
@@ -36,12 +64,13 @@ impl Gateway {
     }
 
     pub fn get(&self, path: &str) -> Answer {
-        self.try_get(path).unwrap()
+        self.despite_stalls(|| self.try_get(path).unwrap())
     }
 
     /// The body of a 200, to be read as it comes.
     pub fn open(&self, path: &str, (name, value): (&str, &str)) -> impl std::io::Read + use<> {
-        let response = self.agent.get(format!("http://{}{path}", self.address)).header(name, value).call().unwrap();
+        let send = || self.agent.get(format!("http://{}{path}", self.address)).header(name, value).call().unwrap();
+        let response = eventually("a stream", || Some(send()).filter(|response| response.status() != 503));
         assert_eq!(response.status(), 200);
         response.into_body().into_reader()
     }
@@ -51,18 +80,23 @@ impl Gateway {
         self.get(&format!("{MATCHING}{tail}"))
     }
 
+    /// Updates that are applied twice in a row make the same graph. A close must not be repeated blindly.
     pub fn post(&self, path: &str, content_type: &str, body: impl AsRef<[u8]>) -> Answer {
-        let request = self.agent.post(format!("http://{}{path}", self.address)).content_type(content_type);
-        Answer::read(request.send(body.as_ref()).unwrap()).unwrap()
+        let send = || {
+            let request = self.agent.post(format!("http://{}{path}", self.address)).content_type(content_type);
+            Answer::read(request.send(body.as_ref()).unwrap()).unwrap()
+        };
+        if path == BATCHES { send() } else { self.despite_stalls(send) }
     }
 
     pub fn put(&self, path: &str, json: &str) -> Answer {
-        let request = self.agent.put(format!("http://{}{path}", self.address)).content_type("application/json");
-        Answer::read(request.send(json).unwrap()).unwrap()
+        let request = || self.agent.put(format!("http://{}{path}", self.address)).content_type("application/json");
+        self.despite_stalls(|| Answer::read(request().send(json).unwrap()).unwrap())
     }
 
     pub fn delete(&self, path: &str) -> Answer {
-        Answer::read(self.agent.delete(format!("http://{}{path}", self.address)).call().unwrap()).unwrap()
+        let request = || self.agent.delete(format!("http://{}{path}", self.address));
+        self.despite_stalls(|| Answer::read(request().call().unwrap()).unwrap())
     }
 
     /// Posts lines to `compat`.
@@ -78,8 +112,14 @@ impl Gateway {
         })
     }
 
+    /// Closes the open batch and no other, provided that nobody else is closing any.
     pub fn close_batch(&self) -> u64 {
-        self.post("/v1/batches", "text/plain", "").number("batch")
+        let open_batch = || eventually("a leader", || self.get("/v1/status").json()["open_batch"].as_u64());
+        let batch = open_batch();
+        eventually("a close", || match self.post(BATCHES, "text/plain", "") {
+            answer if answer.status == 503 => (open_batch() > batch).then_some(batch),
+            answer => Some(answer.number("batch")),
+        })
     }
 
     /// The first summary that includes `batch`.
@@ -95,7 +135,7 @@ impl Answer {
         let number = |name| response.headers().get(name).map(|value| value.to_str().unwrap().parse().unwrap());
         let (label, retry_after) = (number("Roundhouse-Batch"), number("Retry-After"));
         let body = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
-        let answer = Self { status: response.status().as_u16(), label, retry_after, body };
+        let answer = Self { status: response.status().as_u16(), label, retry_after, body, is_repeat: false };
         if ![200, 201].contains(&answer.status) {
             let error = &serde_json::from_str::<Value>(&answer.body).unwrap()["error"];
             assert!(error["code"].is_string() && error["message"].is_string(), "{answer:?}");

@@ -79,7 +79,8 @@ fn the_arrow_library_reads_the_pairs() {
 /// Three nodes that have published one pair.
 fn small_cluster() -> Cluster {
     let cluster = Cluster::new(3, "");
-    let (batch, _) = cluster.gateway(0).csv("", "insert,18446744073709551615,40\ndelete,1,2").receipt();
+    let (batch, _) =
+        cluster.gateway(0).csv("?producer=p&seq=1", "insert,18446744073709551615,40\ndelete,1,2").receipt();
     cluster.gateway(0).await_batch(batch);
     cluster
 }

@@ -137,6 +137,7 @@ fn without_a_quorum_a_write_gets_503_and_its_retry_is_applied_once() {
     let (batch, _) = gateway.csv("", "insert,1,1").receipt();
     let seen = gateway.await_batch(batch).number("batch");
     (1..3).for_each(|node| cluster.pause(node));
+    let gateway = &gateway.once();
     assert_eq!(gateway.csv("?producer=p&seq=1", "insert,2,2").status, 503);
     assert_eq!([gateway.matching("").status, gateway.matching("?batch=1000").status], [503, 503]);
     assert_eq!(gateway.matching(&format!("?min_batch={seen}")).number("edges"), 1);
@@ -147,4 +148,20 @@ fn without_a_quorum_a_write_gets_503_and_its_retry_is_applied_once() {
     assert_eq!(receipts, [receipts[0]; 3]);
     assert_eq!(gateway.await_batch(receipts[0].0).number("edges"), 2);
     eventually("a plain read", || (gateway.matching("").status == 200).then_some(()));
+}
+
+/// A busy machine does this to any test now and then.
+#[test]
+fn a_leader_that_stalls_in_the_middle_of_a_request_fails_no_calm_test() {
+    let cluster = Cluster::new(3, "--manual-batches");
+    let requests: [fn(&Gateway) -> u64; 2] =
+        [|gateway| gateway.csv("", "insert,1,1").number("batch"), Gateway::close_batch];
+    for request in requests {
+        let leader = eventually("a leader", || cluster.gateway(0).get("/v1/status").json()["leader"].as_u64()) as usize;
+        cluster.pause(leader);
+        assert_eq!(request(cluster.gateway(leader + 1)), 1);
+        cluster.signal(leader, Signal::CONT);
+        cluster.await_health();
+    }
+    assert_eq!(cluster.gateway(0).await_batch(1).number("edges"), 1);
 }
