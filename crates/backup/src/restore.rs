@@ -50,7 +50,10 @@ impl Restore {
         let mut producer = client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?;
         for contents @ &Contents { graph, .. } in &manifest.graphs {
             let (definition, mut at) = (definition(contents)?, At::Latest);
-            client.create_graph(graph, &definition).await?;
+            // Creating takes the admin's token, even if there is nothing to create.
+            if client.definition(graph).await?.is_none() {
+                client.create_graph(graph, &definition).await?;
+            }
             let mut reclaim = Reclaim::read(archive, contents).await?;
             let part = async |number: u64| archive.part(graph, number).await.map(|body| (number + 1, body));
             let mut parts = stream::iter(0..contents.parts).map(part).buffered(PARTS_AHEAD);
