@@ -4,16 +4,22 @@ const POLL_MS = 500;
 const TIMEOUT_MS = 2500;
 const SAMPLES_MAX = 120;
 /** A result is stale once a saved update has waited this long to be in one. */
-const DEADLINE_MS = { compat: 2000, routes: 30000 };
+const DEADLINE_MS = { matching: 2000, betweenness: 30000 };
 /** The rate is averaged over this many polls, as requests come in lumps. */
 const RATE_POLLS = 5;
-const MATCHING = "/v1/graphs/compat/matching";
+const QUERY = new URLSearchParams(location.search);
+/** The graph of each measure that the cards show. It is kept in the address, so that it can be sent as a link. */
+const SHOWN = { matching: QUERY.get("matching") ?? "compat", betweenness: QUERY.get("betweenness") ?? "routes" };
+const route = (measure) => `/v1/graphs/${encodeURIComponent(SHOWN[measure])}/${measure}`;
+const MATCHING = route("matching");
 const LOOK_UP = /^#(left|right)\/(\d+)$/;
 
 const $ = (selector) => document.querySelector(selector);
 const count = (number) => Math.round(number).toLocaleString("en");
 const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(0)} MiB`;
 const samples = [];
+/** The measure of each graph, as last heard. */
+let measures = new Map();
 
 function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), { className });
@@ -53,14 +59,14 @@ function show(card, figure, note) {
 }
 
 function takeSample(status, matching) {
-  const saved = status.saved_updates?.compat === undefined
+  const saved = !Number.isInteger(status.leader)
     ? undefined
-    : Object.values(status.saved_updates).reduce((sum, more) => sum + more);
+    : Object.values(status.saved_updates).reduce((sum, more) => sum + more, 0);
   const [atMs, earlier] = [performance.now(), samples.at(-RATE_POLLS) ?? samples[0]];
   const rate = (1000 * (saved - earlier?.saved)) / (atMs - earlier?.atMs);
   // While no updates come, the latest result's freshness is old news.
   const isBusy = matching.batch !== samples.at(-1)?.batch && rate > 0;
-  const freshnessMs = Math.max(status.waiting_ms?.compat, isBusy ? status.freshness_ms.compat : 0);
+  const freshnessMs = Math.max(status.waiting_ms?.[SHOWN.matching], isBusy ? status.freshness_ms[SHOWN.matching] : 0);
   samples.push({ atMs, saved, rate, freshnessMs, ...matching });
   samples.splice(0, samples.length - SAMPLES_MAX);
   return samples.at(-1);
@@ -76,22 +82,24 @@ function showHealth(status) {
   const problems = [...(status.problems ?? [status.error.message]), ...(status.warnings ?? [])];
   $("#problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
   $("#problems").hidden = problems.length === 0;
-  for (const [graph, deadlineMs] of Object.entries(DEADLINE_MS)) {
-    const isStale = !isKnown || status.waiting_ms[graph] > deadlineMs;
-    document.querySelectorAll(`.of-${graph}`).forEach((card) => card.classList.toggle("stale", isStale));
+  for (const [measure, deadlineMs] of Object.entries(DEADLINE_MS)) {
+    const isStale = !isKnown || status.waiting_ms[SHOWN[measure]] > deadlineMs;
+    document.querySelectorAll(`.of-${measure}`).forEach((card) => card.classList.toggle("stale", isStale));
   }
 }
 
 function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, upper_bound: bound, edges }) {
   show("#freshness", Number.isFinite(freshnessMs) ? `${count(freshnessMs)} ms` : "unknown");
-  $("#freshness").classList.toggle("late", !(freshnessMs <= DEADLINE_MS.compat));
+  $("#freshness").classList.toggle("late", !(freshnessMs <= DEADLINE_MS.matching));
   show("#rate", Number.isFinite(rate) ? count(rate) : "–", saved === undefined ? undefined : `${count(saved)} saved in all`);
-  if (!error) {
-    show("#rounds", rounds, `batch ${count(batch)} · ${count(edges)} edges`);
+  if (error?.code === "not_found") {
+    for (const card of ["#rounds", "#size"]) show(card, "–", `There is no matching ${SHOWN.matching}: choose a graph below.`);
+  } else if (!error) {
+    show("#rounds", rounds, `${SHOWN.matching} · batch ${count(batch)} · ${count(edges)} edges`);
     const share = bound === 0 ? 100 : Math.floor((1000 * size) / bound) / 10;
     show("#size", count(size), `${share}% of the proved bound, ${count(bound)}`);
   }
-  chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.compat);
+  chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.matching);
   chart("#rate", (sample) => sample.rate);
   chart("#rounds", (sample) => sample.rounds);
   chart("#size", (sample) => sample.size, (sample) => sample.upper_bound);
@@ -116,7 +124,7 @@ function showNodes({ error, nodes, grids, memory_bytes_max: capBytes }) {
     : [block(title, element("div", "row loose", ...members.map((node) => cell([node.id]))))];
   const running = new Set(Object.values(grids).flat(3));
   $("#grids").replaceChildren(
-    ...Object.entries(grids).map(([graph, rows]) => block(
+    ...Object.entries(grids).filter(([graph]) => Object.values(SHOWN).includes(graph)).map(([graph, rows]) => block(
       `${graph}: the nodes of ${rows.length} × ${rows[0].length} cells`,
       ...rows.map((row) => element("div", "row", ...row.map(cell))),
     )),
@@ -131,13 +139,31 @@ function showNodes({ error, nodes, grids, memory_bytes_max: capBytes }) {
     : `${live.length} of ${nodes.length} are heard from. Bars show memory: the largest has ${largest} of ${mebibytes(capBytes)}.`;
 }
 
+/** Lists every graph. Its name leads to the cards of its measure, or to its result if that has none. */
+function showGraphs(status, { graphs }) {
+  if (graphs) measures = new Map(graphs.map(({ name, measure }) => [name, measure]));
+  if (!Number.isInteger(status.leader)) return;
+  const row = (tag, ...cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
+  $("#graphs table").replaceChildren(
+    row("th", "graph", "measure", "batch", "updates", "freshness", "memory"),
+    ...Object.entries(status.published).map(([name, batch]) => {
+      const measure = measures.get(name) ?? "";
+      const href = measure in SHOWN ? `?${new URLSearchParams({ ...SHOWN, [measure]: name })}` : `/v1/graphs/${name}/${measure}`;
+      const title = SHOWN[measure] === name ? element("b", "", name) : Object.assign(element("a", "", name), { href });
+      const freshness = `${count(Math.max(status.waiting_ms[name], status.freshness_ms[name]))} ms`;
+      const memory = `${(status.memory_bytes[name] / 2 ** 20).toFixed(1)} MiB`;
+      return row("td", title, measure, count(batch), count(status.saved_updates[name]), freshness, memory);
+    }),
+  );
+}
+
 function showDepots({ error, batch, vertices, error_bound: bound, top }) {
   if (error) {
     if ($("#depots table").rows.length === 0) $("#depots .note").textContent = error.message;
     return;
   }
   const exactness = bound > 0 ? `within ${bound.toPrecision(2)}` : "exact";
-  $("#depots .note").textContent = vertices === 0 ? "The route graph is empty." : `batch ${count(batch)} · ${count(vertices)} depots · ${exactness}`;
+  $("#depots .note").textContent = vertices === 0 ? "The route graph is empty." : `${SHOWN.betweenness} · batch ${count(batch)} · ${count(vertices)} depots · ${exactness}`;
   $("#depots table").replaceChildren(...top.map(({ vertex, score }) =>
     element("tr", "", element("td", "", vertex), element("td", "", score.toFixed(4)))));
 }
@@ -155,13 +181,16 @@ async function lookUp() {
 }
 
 async function poll() {
-  const paths = ["/v1/status", `${MATCHING}?min_batch=0`, "/v1/nodes", "/v1/graphs/routes/betweenness?k=10&min_batch=0"];
+  const paths = ["/v1/status", `${MATCHING}?min_batch=0`, "/v1/nodes", `${route("betweenness")}?k=10&min_batch=0`];
   const [status, matching, layout, depots] = await Promise.all([...paths.map(get), lookUp()]);
   setTimeout(poll, POLL_MS);
   showHealth(status);
   showFigures(takeSample(status, matching));
   showNodes(layout);
   showDepots(depots);
+  // Only the leader can list the graphs, so they are asked for when one is new, and never hold up the rest.
+  const names = Object.keys(status.published ?? {});
+  showGraphs(status, names.every((name) => measures.has(name)) ? {} : await get("/v1/graphs"));
 }
 
 const form = $("#lookup form");

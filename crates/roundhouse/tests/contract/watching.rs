@@ -157,9 +157,12 @@ fn the_console_shows_a_lost_node_and_a_stale_result_in_a_real_browser() {
         });
     };
     let pair = "Load 18446744073709551615 goes with carrier 40";
-    await_page(&[">healthy<", "100% of the proved bound, 1", "3 of 3 are heard from", pair], "stale");
+    await_page(
+        &[">healthy<", "100% of the proved bound, 1", "3 of 3 are heard from", pair, "<td class=\"\">betweenness<"],
+        "stale",
+    );
     cluster.kill(2..3);
     await_page(&[">degraded<", "node silent", "2 of 3 are heard from"], ">healthy<");
     cluster.kill(1..2);
-    await_page(&[">out of touch<", "of-compat stale", "100% of the proved bound, 1"], "node live");
+    await_page(&[">out of touch<", "of-matching stale", "100% of the proved bound, 1"], "node live");
 }
