@@ -10,7 +10,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use roundhouse_keys::{Right, Tokens};
+use roundhouse_keys::{Grant, Right, Tokens};
 
 use crate::error::Error;
 use crate::places::Trust;
@@ -32,18 +32,35 @@ pub(crate) fn trust_after(trust: Trust, tokens: Option<&Tokens>, bytes: &[u8]) -
     if trust == Trust::Trusted || tokens.is_none_or(shows_token) { Trust::Trusted } else { Trust::Anonymous }
 }
 
-async fn check(State(tokens): State<Arc<Tokens>>, request: Request, next: Next) -> Response {
+async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Next) -> Response {
     let Some(needed) = needed(request.method(), request.uri().path()) else { return next.run(request).await };
     let header = request.headers().get(AUTHORIZATION).and_then(|header| header.to_str().ok());
     let message =
         || format!("this needs a token with the right to {}, as `Authorization: Bearer TOKEN`", needed.name());
     match header.and_then(|header| granted(&tokens, header)) {
-        Some(right) if right >= needed => next.run(request).await,
+        Some(grant) if !reaches(&grant, request.uri().path()) => {
+            let graphs = grant.graphs.unwrap_or_default().join(", ");
+            Error::new(StatusCode::FORBIDDEN, "forbidden", format!("this token is only for the graphs {graphs}"))
+                .into_response()
+        }
+        Some(grant) if grant.right >= needed => {
+            request.extensions_mut().insert(grant);
+            next.run(request).await
+        }
         Some(_) => Error::new(StatusCode::FORBIDDEN, "forbidden", message()).into_response(),
         None => {
             let error = Error::new(StatusCode::UNAUTHORIZED, "unauthorized", message());
             ([(WWW_AUTHENTICATE, "Basic realm=\"Roundhouse\"")], error).into_response()
         }
+    }
+}
+
+/// Whether `path` is open to `grant`. The status, the metrics and the console tell of all graphs, and batches are everyone's.
+fn reaches(grant: &Grant, path: &str) -> bool {
+    match path.strip_prefix("/v1/graphs/") {
+        // A name that is percent-encoded is covered only if its plain beginning is, which decoding leaves as it is.
+        Some(rest) => grant.covers(rest.split('/').next().unwrap_or_default()),
+        None => grant.graphs.is_none() || ["/v1/graphs", "/openapi.json"].contains(&path),
     }
 }
 
@@ -63,14 +80,14 @@ fn needed(method: &Method, path: &str) -> Option<Right> {
     }
 }
 
-fn granted(tokens: &Tokens, header: &str) -> Option<Right> {
+fn granted(tokens: &Tokens, header: &str) -> Option<Grant> {
     let (scheme, credentials) = header.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("bearer") {
-        return tokens.right_of(credentials.trim().as_bytes());
+        return tokens.grant_of(credentials.trim().as_bytes());
     }
     // For the console: a browser asks for a password. It then sends it unasked, for any site, so it may only read.
     let login = BASE64_STANDARD.decode(credentials).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
-    tokens.right_of(login.splitn(2, |&byte| byte == b':').nth(1)?).map(|_| Right::Read)
+    tokens.grant_of(login.splitn(2, |&byte| byte == b':').nth(1)?).map(|grant| Grant { right: Right::Read, ..grant })
 }
 
 #[cfg(test)]

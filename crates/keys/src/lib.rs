@@ -5,6 +5,7 @@
 //! | `node.pem` | every node, and whoever changes the members | the key by which nodes know each other |
 //! | `gateway.pem` | gateways | their certificate and key; one from any other issuer will do |
 //! | `read.token`, `write.token`, `admin.token` | gateways; a client needs one token | a token a line |
+//! | `limited.tokens`, if there are any | gateways | tokens for some graphs only, as lines like `TOKEN write berlin,acme-*` |
 //! | `ca.pem` | clients | the issuer of `gateway.pem`, and the only file that is no secret |
 //!
 //! ```
@@ -26,10 +27,11 @@ mod tokens;
 use std::path::{Path, PathBuf};
 
 pub use tls::{NodeTls, client_tls, cryptography};
-pub use tokens::{Right, Tokens};
+pub use tokens::{Grant, Right, Tokens};
 
 const NODE_FILE: &str = "node.pem";
 const GATEWAY_FILE: &str = "gateway.pem";
+const LIMITED_FILE: &str = "limited.tokens";
 const ISSUER_FILE: &str = "ca.pem";
 
 /// The folder.

@@ -11,7 +11,8 @@ use rcgen::{
 };
 
 use crate::tls::{NODE_NAME, cryptography};
-use crate::{Cause, GATEWAY_FILE, ISSUER_FILE, KeyError, Keys, NODE_FILE, Right};
+use crate::tokens::parse_graphs;
+use crate::{Cause, GATEWAY_FILE, ISSUER_FILE, KeyError, Keys, LIMITED_FILE, NODE_FILE, Right};
 
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
@@ -34,6 +35,16 @@ impl Keys {
         make(GATEWAY_FILE, &|| gateway_key(hosts, &self.0.join(ISSUER_FILE)))?;
         Right::ALL.into_iter().try_for_each(|right| make(&right.file_name(), &token))?;
         Ok(made)
+    }
+
+    /// Makes a further token with `right`, only for the `graphs` in a list like `berlin,acme-*`, and returns it.
+    pub fn add_token(&self, right: Right, graphs: &str) -> Result<String, KeyError> {
+        self.with_file(LIMITED_FILE, |path| {
+            let token = parse_graphs(graphs).and_then(|_| token())?.trim().to_owned();
+            let mut file = OpenOptions::new().append(true).create(true).mode(SECRET).open(path)?;
+            file.write_all(format!("{token} {} {graphs}\n", right.name()).as_bytes())?;
+            Ok(file.sync_all().map(|()| token)?)
+        })
     }
 }
 

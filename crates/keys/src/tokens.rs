@@ -1,8 +1,10 @@
 //! What a client may do.
 
+use std::sync::Arc;
+
 use subtle::ConstantTimeEq;
 
-use crate::{KeyError, Keys};
+use crate::{Cause, KeyError, Keys, LIMITED_FILE};
 
 /// A shorter token could be guessed.
 const TOKEN_BYTES_MIN: usize = 16;
@@ -14,12 +16,13 @@ pub enum Right {
     Read,
     /// Updates.
     Write,
-    /// Closing batches.
+    /// Creating and dropping graphs, and closing batches.
     Admin,
 }
 
 impl Right {
-    pub(crate) const ALL: [Self; 3] = [Self::Read, Self::Write, Self::Admin];
+    /// From the least to the greatest.
+    pub const ALL: [Self; 3] = [Self::Read, Self::Write, Self::Admin];
 
     /// The word for it.
     pub fn name(self) -> &'static str {
@@ -35,13 +38,63 @@ impl Right {
     }
 }
 
+/// What one token allows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// What it may do.
+    pub right: Right,
+    /// The graphs that it may do that to, if not all: names, or beginnings of names that end in `*`.
+    pub graphs: Option<Arc<[String]>>,
+}
+
+impl Grant {
+    /// Whether it is for the graph called `name`.
+    pub fn covers(&self, name: &str) -> bool {
+        let matches =
+            |pattern: &String| pattern.strip_suffix('*').map_or(pattern == name, |start| name.starts_with(start));
+        self.graphs.as_ref().is_none_or(|patterns| patterns.iter().any(matches))
+    }
+}
+
 /// Every token that a gateway honours.
-pub struct Tokens(Vec<(Right, String)>);
+pub struct Tokens(Vec<(Grant, String)>);
 
 impl Tokens {
     /// What `offered` allows. The time that it takes does not tell how near a guess was.
+    pub fn grant_of(&self, offered: &[u8]) -> Option<Grant> {
+        let found = self.0.iter().filter(|(_, token)| token.as_bytes().ct_eq(offered).into());
+        found.map(|(grant, _)| grant).max_by_key(|grant| grant.right).cloned()
+    }
+
+    /// The same, without the graphs.
     pub fn right_of(&self, offered: &[u8]) -> Option<Right> {
-        self.0.iter().filter(|(_, token)| token.as_bytes().ct_eq(offered).into()).map(|&(right, _)| right).max()
+        self.grant_of(offered).map(|grant| grant.right)
+    }
+}
+
+/// The names in a list like `berlin,acme-*`.
+pub(crate) fn parse_graphs(list: &str) -> Result<Arc<[String]>, Cause> {
+    let is_allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || b"_-".contains(&byte);
+    let is_pattern =
+        |pattern: &str| !pattern.is_empty() && pattern.strip_suffix('*').unwrap_or(pattern).bytes().all(is_allowed);
+    match list.split(',').all(is_pattern) {
+        true => Ok(list.split(',').map(String::from).collect()),
+        false => Err(format!("`{list}` is no list of graphs, like berlin,acme-*").into()),
+    }
+}
+
+/// One line of the file of limited tokens, like `TOKEN write berlin,acme-*`.
+fn parse_limited(line: &str) -> Result<(Grant, String), Cause> {
+    let form = "a line is a token, then read, write or admin, and then its graphs, like berlin,acme-*";
+    let [token, right, graphs] = line.split_whitespace().collect::<Vec<_>>()[..] else { return Err(form.into()) };
+    let right = Right::ALL.into_iter().find(|known| known.name() == right).ok_or(form)?;
+    Ok((Grant { right, graphs: Some(parse_graphs(graphs)?) }, checked(token)?))
+}
+
+fn checked(token: &str) -> Result<String, Cause> {
+    match token.len() {
+        TOKEN_BYTES_MIN.. => Ok(token.into()),
+        _ => Err(format!("a token has at least {TOKEN_BYTES_MIN} characters").into()),
     }
 }
 
@@ -52,14 +105,36 @@ impl Keys {
         for right in Right::ALL {
             self.with_file(&right.file_name(), |path| {
                 for token in std::fs::read_to_string(path)?.split_whitespace() {
-                    if token.len() < TOKEN_BYTES_MIN {
-                        return Err(format!("a token has at least {TOKEN_BYTES_MIN} characters").into());
-                    }
-                    tokens.push((right, token.to_owned()));
+                    tokens.push((Grant { right, graphs: None }, checked(token)?));
                 }
                 Ok(())
             })?;
         }
+        self.with_file(LIMITED_FILE, |path| {
+            let text = if path.try_exists()? { std::fs::read_to_string(path)? } else { String::new() };
+            text.lines()
+                .filter(|line| !line.trim().is_empty())
+                .try_for_each(|line| parse_limited(line).map(|it| tokens.push(it)))
+        })?;
         Ok(Tokens(tokens))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limited_token_covers_its_graphs_and_a_slip_is_refused() {
+        let covered = |line: &str| {
+            let (grant, _) = parse_limited(&line.replace("TOKEN", "0123456789abcdef")).ok()?;
+            Some(["berlin", "berlin-2", "acme-", "acme-x"].map(|name| grant.covers(name)))
+        };
+        assert_eq!(covered("TOKEN read berlin,acme-*"), Some([true, false, true, true]));
+        for slip in
+            ["TOKEN read", "TOKEN all berlin", "TOKEN read a, b", "TOKEN read a,", "TOKEN read *a", "short read a"]
+        {
+            assert_eq!(covered(slip), None, "{slip}");
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use roundhouse_keys::Keys;
+use roundhouse_keys::{Keys, Right};
 use roundhouse_machine::Port;
 use roundhouse_plan::Cluster;
 
@@ -67,6 +67,16 @@ pub struct MakeKeys {
     /// Another name or address by which clients reach a gateway, such as a load balancer's. May be repeated.
     #[arg(long)]
     host: Vec<String>,
+    /// Makes and prints a further token with this right (read, write or admin), which is only for --graphs.
+    #[arg(long, value_name = "RIGHT", requires = "graphs", conflicts_with = "host", value_parser = right_named)]
+    token: Option<Right>,
+    /// Names, or beginnings of names, such as 'berlin,acme-*'. Gateways honour the token from their next start.
+    #[arg(long, value_name = "A,B,..", requires = "token")]
+    graphs: Option<String>,
+}
+
+fn right_named(name: &str) -> Result<Right> {
+    Right::ALL.into_iter().find(|right| right.name() == name).context("it is read, write or admin")
 }
 
 impl MakeKeys {
@@ -75,6 +85,10 @@ impl MakeKeys {
         let cluster = config::read(&self.config)?;
         let keys = Security::of(&cluster, &self.config).keys;
         let keys = keys.context(r#"name a folder in the configuration first, as in "keys": "keys""#)?;
+        if let Some((right, graphs)) = self.token.zip(self.graphs) {
+            say!("{}", keys.add_token(right, &graphs)?);
+            return Ok(());
+        }
         let mut hosts = BTreeSet::from_iter(self.host);
         for node in cluster.present() {
             for address in [&node.address, &node.http_address()] {

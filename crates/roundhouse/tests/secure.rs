@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
-use roundhouse_client::{Access, At, Batch, Client, Error, Graph, Options, Update};
+use roundhouse_client::{Access, At, Batch, Client, Definition, Error, Graph, Options, Update};
 use roundhouse_keys::client_tls;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
@@ -37,11 +37,17 @@ impl Site {
 
     /// Three running nodes, on an address that belongs to this process and to the test of this `number`.
     fn with_keys(number: u8) -> Self {
+        Self::with_keys_and(number, |_| {})
+    }
+
+    /// The same, with something done once the keys are made.
+    fn with_keys_and(number: u8, prepare: impl FnOnce(&Self)) -> Self {
         let [.., high, low] = std::process::id().to_be_bytes();
         let host = format!("127.{number}.{high}.{low}");
         let settings = json!({"hosts": [host], "nodes_per_host": 3, "keys": "keys", "manual_batches": true});
         let mut site = Self::new(host, &settings);
         assert!(site.run("keys").status.success());
+        prepare(&site);
         let start = |id| site.command(&format!("node --dir . --id {id}")).stderr(Stdio::null()).spawn().unwrap();
         site.nodes = (0..3).map(start).collect();
         site
@@ -173,4 +179,33 @@ async fn half_sent_handshakes_leave_a_node_serving_and_under_its_cap() {
     let facts = fs::read_to_string(format!("/proc/{}/status", site.nodes[0].id())).unwrap();
     let peak = facts.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")?.parse().ok());
     assert!(peak.is_some_and(|kib: u64| kib < 64 << 10), "{peak:?} KiB");
+}
+
+#[tokio::test]
+async fn a_limited_token_reaches_its_graphs_and_learns_of_no_others() {
+    let mut tokens = Vec::new();
+    let site = Site::with_keys_and(41, |site| {
+        for words in ["admin --graphs acme-*", "write --graphs acme-berlin,compat"] {
+            tokens.push(String::from_utf8(site.run(&format!("keys --token {words}")).stdout).unwrap());
+        }
+    });
+    let [admin, writer] = [0, 1].map(|place| site.client(Some(tokens[place].clone())));
+    let (berlin, paris, matching) =
+        ("acme-berlin".parse().unwrap(), "acme-paris".parse().unwrap(), Definition::matching(false));
+    for graph in [berlin, paris] {
+        admin.create_graph(graph, &matching).await.unwrap();
+    }
+    writer.producer().send(berlin, &[Update::insert(1, 2)]).await.unwrap();
+    writer.on(berlin).matching(At::Latest).await.unwrap();
+    assert_eq!(Vec::from_iter(writer.graphs().await.unwrap().iter().map(|graph| graph.name)), [berlin, Graph::Compat]);
+    let refusals = [
+        writer.producer().send(paris, &[Update::insert(1, 2)]).await.err(),
+        writer.on(paris).matching(At::Latest).await.err(),
+        writer.drop_graph(berlin).await.err(),
+        site.client(Some(site.token("write"))).create_graph(berlin, &matching).await.err(),
+        admin.drop_graph(Graph::Compat).await.err(),
+        admin.close_batch().await.err(),
+        admin.status().await.err(),
+    ];
+    assert!(refusals.iter().all(|error| matches!(error, Some(Error::Refused { status: 403, .. }))), "{refusals:?}");
 }

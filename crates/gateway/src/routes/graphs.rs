@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::{Body, to_bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
+use roundhouse_keys::Grant;
 use roundhouse_protocol::{CreateError, CreateGraph, DropGraph, GraphEntry};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -118,7 +119,7 @@ impl From<&GraphEntry> for Listed {
     }
 }
 
-/// List the graphs.
+/// List the graphs, or those that the token is for.
 #[utoipa::path(
     get, path = "/v1/graphs", tag = "graphs",
     responses(
@@ -126,9 +127,13 @@ impl From<&GraphEntry> for Listed {
         (status = 503, description = "No quorum is within reach.", body = ErrorBody),
     ),
 )]
-pub(super) async fn list_graphs(State(gateway): Shared) -> Result<Json<Catalogue>, Error> {
+pub(super) async fn list_graphs(
+    State(gateway): Shared,
+    grant: Option<Extension<Grant>>,
+) -> Result<Json<Catalogue>, Error> {
     gateway.graphs.confirm().await?;
     let mut graphs = Vec::from_iter(gateway.graphs.at_hand().iter().map(|graph| Listed::from(&*graph.entry)));
+    graphs.retain(|graph| grant.as_ref().is_none_or(|grant| grant.covers(&graph.name)));
     graphs.sort_by(|one, other| one.name.cmp(&other.name));
     Ok(Json(Catalogue { graphs }))
 }
