@@ -75,7 +75,8 @@ impl Producer {
     /// whether it is: that is a repeat, and is not judged twice.
     pub async fn claim(&mut self, graph: Graph, claim: Claim) -> Result<ClaimOutcome, Error> {
         let body = serde_json::to_vec(&claim).expect("a claim is plain data").into();
-        let post = Post::new(graph, "matching/claims", body);
+        let mut post = Post::new(graph, "matching/claims", body);
+        post.is_slow = true;
         if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }
     }
 

@@ -16,6 +16,7 @@ use crate::{Access, Error, Graph, Member, Status};
 #[derive(Clone, Debug)]
 pub struct Options {
     /// After this long without an answer, the same request also goes to another gateway. The first answer wins.
+    /// A claim, whose answer takes a whole job, waits twice as long.
     pub hedge_after: Duration,
     /// After this long, a call gives up with [`Error::Unavailable`].
     pub patience: Duration,

@@ -55,11 +55,13 @@ impl Body {
 pub(crate) struct Post {
     path: String,
     body: Bytes,
+    /// Whether its answer comes only with the result of its batch.
+    pub is_slow: bool,
 }
 
 impl Post {
     pub fn new(graph: Graph, route: &str, body: Bytes) -> Self {
-        Self { path: format!("/v1/graphs/{}/{route}", graph.name()), body }
+        Self { path: format!("/v1/graphs/{}/{route}", graph.name()), body, is_slow: false }
     }
 }
 
@@ -151,9 +153,15 @@ impl Producer {
         self.post(post, Repeat::Owed).await
     }
 
-    async fn post<T: DeserializeOwned>(&mut self, Post { path, body }: Post, repeat: Repeat) -> Result<T, Error> {
+    async fn post<T: DeserializeOwned>(
+        &mut self,
+        Post { path, body, is_slow }: Post,
+        repeat: Repeat,
+    ) -> Result<T, Error> {
         let target = format!("{path}?producer={}&seq={}", self.name, self.next_seq);
-        let outcome = self.client.json(Call::post(target, body, repeat)).await;
+        let mut client = self.client.clone();
+        client.options.hedge_after *= if is_slow { 2 } else { 1 };
+        let outcome = client.json(Call::post(target, body, repeat)).await;
         if matches!(outcome, Ok(_) | Err(Error::Refused { .. })) {
             self.unsettled = None;
             self.next_seq += u64::from(outcome.is_ok());
