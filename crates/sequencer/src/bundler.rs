@@ -6,7 +6,7 @@ use std::time::Duration;
 use roundhouse_ledger::{Answer, Command, Ledger, REQUESTS_PER_ENTRY_MAX};
 use roundhouse_protocol::{FromLeader, NotServed, Receipt, Refusal, Request};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::log_node::LogNode;
 
@@ -16,6 +16,10 @@ const ENTRIES_IN_FLIGHT_MAX: usize = 4;
 const ENTRY_BYTES: u64 = 512 << 10;
 /// How long requests are gathered for one entry while the log is running out of entries.
 const SPARING_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long claims wait for others to share their entry. They are answered only after their job anyway, and with an entry
+/// each, a few thousand a second would call for a checkpoint every few seconds.
+const CLAIMS_PAUSE: Duration = Duration::from_millis(10);
 
 /// What became of a request.
 pub(crate) type Saved = FromLeader<Result<Receipt, Refusal>>;
@@ -57,10 +61,16 @@ async fn bundle(log_node: Arc<LogNode>, mut queue: mpsc::UnboundedReceiver<Queue
             sleep(SPARING_PAUSE).await;
         }
         let mut entry = vec![first];
+        let is_claim = |queued: &Queued| queued.request.job_share > 0;
+        if let Ok(Some(next)) = timeout(CLAIMS_PAUSE, fill(&mut entry, &mut queue, is_claim)).await {
+            left_over = Some(next);
+            tokio::spawn(commit(log_node.clone(), entry, None));
+            continue;
+        }
         // A full entry gains nothing by waiting, and its requests have their memory already.
         let place = tokio::select! {
             biased;
-            next = fill(&mut entry, &mut queue) => {
+            next = fill(&mut entry, &mut queue, |_| true) => {
                 left_over = next;
                 None
             }
@@ -70,10 +80,16 @@ async fn bundle(log_node: Arc<LogNode>, mut queue: mpsc::UnboundedReceiver<Queue
     }
 }
 
-/// Adds requests to `entry` until it is full, and returns the one that did not fit, if any. It is safe to cancel.
-async fn fill(entry: &mut Vec<Queued>, queue: &mut mpsc::UnboundedReceiver<Queued>) -> Option<Queued> {
+/// Adds requests to `entry` until it is full or its last cannot wait, and returns the one that did not fit, if any.
+///
+/// It is safe to cancel.
+async fn fill(
+    entry: &mut Vec<Queued>,
+    queue: &mut mpsc::UnboundedReceiver<Queued>,
+    can_wait: fn(&Queued) -> bool,
+) -> Option<Queued> {
     let mut entry_bytes: u64 = entry.iter().map(|queued| queued.request.weight_bytes()).sum();
-    while entry.len() < REQUESTS_PER_ENTRY_MAX {
+    while entry.len() < REQUESTS_PER_ENTRY_MAX && entry.last().is_some_and(can_wait) {
         let next = queue.recv().await?;
         entry_bytes += next.request.weight_bytes();
         if entry_bytes > ENTRY_BYTES {
