@@ -69,6 +69,7 @@ impl Censuses {
 
     pub fn shape(&self) -> Shape {
         let (edges, excess_degree) = (self.sum(|cell| cell.stored.edges), self.sum(|cell| cell.excess_degree));
-        Shape { vertices: self.vertices(), edges, excess_degree }
+        let load_bytes_max = self.max(|cell| Shape::load_bytes(cell.stored.edges, cell.stored.vertices)) as u64;
+        Shape { vertices: self.vertices(), edges, excess_degree, load_bytes_max }
     }
 }

@@ -73,8 +73,8 @@ pub(crate) struct Directory {
 impl Directory {
     /// What [`Directory::count_degrees`] takes for each added or removed edge.
     pub const COUNTING_BYTES: usize = 2 * size_of::<DegreeChange>();
-    /// What each added edge can bring a home: two residents, as newcomers, each with a question and an answer.
-    pub const WELCOME_BYTES: usize = 2 * (size_of::<Resident>() + size_of::<Newcomer>() + size_of::<Place>() + 2);
+    /// What a new vertex brings its home: a resident, as a newcomer, with a question and an answer.
+    pub const WELCOME_BYTES: usize = size_of::<Resident>() + size_of::<Newcomer>() + size_of::<Place>() + 2;
 
     pub fn new(layout: Layout) -> Self {
         Self { layout, table: Table::new(HASHED_SHELVES) }

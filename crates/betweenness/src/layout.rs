@@ -15,7 +15,6 @@ pub(crate) enum Purpose {
     Sample,
     Source,
     Noise,
-    Weight,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -89,9 +89,22 @@ impl Measure for Betweenness {
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
-        let inserts = request.iter().filter(|update| update.op == Op::Insert).count();
-        let growth_bytes = self.layout.room.growth_bytes(inserts as u64);
-        cell_bytes.iter_mut().for_each(|bytes| *bytes += growth_bytes);
+        let inserts = request.iter().filter(|update| update.op == Op::Insert);
+        let (layout, mut loads_bytes) = (&self.layout, vec![0; self.layout.cells]);
+        // A hub is in most lines of its request, and is charged only once if it is still remembered here.
+        let mut recent = [None; 256];
+        for &Update { src, dst, .. } in inserts.clone() {
+            loads_bytes[layout.store_of(src, dst)] += Shape::load_bytes(1, 0);
+            for end in [src, dst] {
+                if recent[layout.shelf(end) % recent.len()].replace(end) != Some(end) {
+                    loads_bytes[layout.home(end)] += Shape::load_bytes(0, 1);
+                }
+            }
+        }
+        let count = inserts.count() as u64;
+        for (bytes, load_bytes) in cell_bytes.iter_mut().zip(loads_bytes) {
+            *bytes += layout.room.growth_bytes(layout.room.inserts_for(load_bytes).max(count));
+        }
     }
 
     fn weighed(&self, weights: &[Bytes]) -> Option<Need> {

@@ -19,7 +19,10 @@
 //!
 //! All but waves and exact scores is optional. Each such stage works out what it needs before it allocates, and is
 //! skipped or given up if that is more than is free. The figures come from lengths, never from the allocator, so every
-//! replay decides alike. Edges and vertices are spread by a keyed hash, and the promise relies on its being even.
+//! replay decides alike.
+//!
+//! Edges and vertices are spread by a keyed hash, but whoever knows the seed can choose ids that all go to one cell. So
+//! the first figure is that of the fullest cell, and a request is charged for the cells that it really goes to.
 
 use bytemuck::{Pod, Zeroable};
 use roundhouse_rounds::{Need, Outcome, Ramp, Setup, Slope};
@@ -54,8 +57,10 @@ const SMALL_GRAPH_BYTES: u64 = 1 << 20;
 /// Comfort leaves this much of a node for reservations: of changing weights, which are inserts too, or of the largest
 /// request on three nodes. Without that, no graph could grow beyond comfort.
 const SPARE_BYTES: u64 = 6 << 20;
-/// What an insert takes in the stores before its job starts, over all cells, with a quarter more for an uneven hash.
-const STORED_BYTES: u64 = 32;
+/// What an insert takes in its store before its job starts.
+const STORED_BYTES: u64 = 26;
+/// The same for each insert that a cell is charged for, which may stand for twice as many between known vertices.
+const STORED_CHARGE_BYTES: u64 = (STORED_BYTES * EDGE_BYTES).div_ceil(WAVES_EDGE_BYTES);
 /// A degree up to this is not counted in [`Shape::excess_degree`].
 const USUAL_DEGREE: u64 = 32;
 
@@ -67,6 +72,8 @@ pub(crate) struct Shape {
     pub edges: u64,
     /// The sum of [`Shape::excess`] over the vertices.
     pub excess_degree: u64,
+    /// The [`Shape::load_bytes`] of the fullest cell.
+    pub load_bytes_max: u64,
 }
 
 impl Shape {
@@ -75,10 +82,19 @@ impl Shape {
         u64::from(degree).min(EXACT_VERTICES_MAX).saturating_sub(USUAL_DEGREE)
     }
 
-    /// The worst that `inserts` can make of it.
-    pub fn after(self, inserts: u64) -> Self {
-        let Self { vertices, edges, excess_degree } = self;
-        Self { vertices: vertices + 2 * inserts, edges: edges + inserts, excess_degree: excess_degree + 2 * inserts }
+    /// What a cell is given that stores `edges` and is the home of `vertices`.
+    pub fn load_bytes(edges: u64, vertices: u64) -> u64 {
+        edges * WAVES_EDGE_BYTES + vertices * WAVES_VERTEX_BYTES
+    }
+
+    /// The worst that `inserts` can make of it, if they are spread evenly over `cells`.
+    pub fn after(self, inserts: u64, cells: u64) -> Self {
+        Self {
+            vertices: self.vertices + 2 * inserts,
+            edges: self.edges + inserts,
+            excess_degree: self.excess_degree + 2 * inserts,
+            load_bytes_max: self.load_bytes_max + inserts * EDGE_BYTES / cells,
+        }
     }
 
     /// The most edges that such a graph could have, if deletions made it of this one.
@@ -130,6 +146,11 @@ impl Room {
         (inserts * self.edge_bytes).div_ceil(self.cells).max(exact_bytes)
     }
 
+    /// How many inserts, spread evenly, would bring each cell `load_bytes`.
+    pub fn inserts_for(&self, load_bytes: u64) -> u64 {
+        (load_bytes * self.cells).div_ceil(EDGE_BYTES)
+    }
+
     fn exact_bytes(&self, edges: u64) -> u64 {
         edges * EXACT_GATHERED_BYTES + (edges * EXACT_SPREAD_BYTES).div_ceil(self.cells)
     }
@@ -160,8 +181,7 @@ impl Room {
 
     /// What the searches need that cannot be skipped.
     fn needed_bytes(&self, shape: Shape) -> u64 {
-        let waves_bytes = shape.edges * WAVES_EDGE_BYTES + shape.vertices * WAVES_VERTEX_BYTES;
-        let waves_bytes = waves_bytes.min(shape.edges * self.waves_edge_bytes()).div_ceil(self.cells);
+        let waves_bytes = shape.load_bytes_max.min(shape.edges * self.waves_edge_bytes());
         EMPTY_BYTES + waves_bytes.max(self.exact_bytes(shape.exact_edges_max()))
     }
 
@@ -177,10 +197,10 @@ impl Room {
             thousandths: (1000 * insert_bytes * self.cells).div_ceil(self.growth_bytes(self.cells)),
         };
         // On a lone cell, the need grows faster than this until the graph has vertices enough.
-        let shape = if self.cells == 1 { Shape { vertices: 2 * shape.edges, ..shape } } else { shape };
+        let shape = if self.cells == 1 { Shape { load_bytes_max: u64::MAX, ..shape } } else { shape };
         [
             slope(self.needed_bytes(shape), self.waves_edge_bytes().div_ceil(self.cells).max(self.exact_bytes(1))),
-            slope(self.comfortable_bytes_max(), STORED_BYTES.div_ceil(self.cells)),
+            slope(self.comfortable_bytes_max(), STORED_CHARGE_BYTES.div_ceil(self.cells)),
         ]
     }
 
@@ -192,9 +212,10 @@ impl Room {
     }
 
     /// What a cell needs that stores the inserts which make `after` of `before`, and has yet to run their job.
-    pub fn before_job(&self, before: Shape, after: Shape) -> Need {
+    /// The store with the most of them has `added_max`.
+    pub fn before_job(&self, before: Shape, after: Shape, added_max: u64) -> Need {
         // Until the job begins, they come on top of all that is optional.
-        let stored_bytes = ((after.edges - before.edges) * STORED_BYTES).div_ceil(self.cells);
+        let stored_bytes = added_max * STORED_BYTES;
         let mut need = self.outcome(&Summary::default(), after).need();
         need.cell_bytes = need.cell_bytes.max(self.bytes(before) as u64 + stored_bytes);
         need.ramp.ceiling.iter_mut().for_each(|[_, comfort]| comfort.start_bytes += stored_bytes);
@@ -222,7 +243,8 @@ mod tests {
     fn comfort_and_its_ramp_leave_the_other_measures_their_part() {
         let setup = Setup { seed: 1, grid: Grid::new(3, 4), cell_bytes_max: 48 << 20, epsilon_thousandths: 100 };
         let room = Room::new(setup).on_shared_nodes(45 << 20, 12 << 20);
-        let outcome = room.outcome(&Summary::default(), Shape { edges: 800_000, vertices: 270_000, excess_degree: 0 });
+        let outcome =
+            room.outcome(&Summary::default(), Shape { edges: 800_000, load_bytes_max: 8 << 20, ..Shape::default() });
         assert_eq!(outcome.cell_bytes + outcome.ramp.bytes_max, 33 << 20);
     }
 
@@ -233,13 +255,19 @@ mod tests {
             let grid = Grid::new(rows, columns);
             let room = Room::new(Setup { seed: 1, grid, cell_bytes_max: node_bytes, epsilon_thousandths: 100 });
             let counts = || std::iter::successors(Some(0), |count| Some(count * 5 / 4 + 100)).take(50);
-            let dense = |edges| Shape { edges, vertices: 0, excess_degree: 2 * edges };
-            let lone = |edges| Shape { edges, vertices: 2 * edges, excess_degree: 0 };
+            let dense = |edges| Shape {
+                edges,
+                vertices: 0,
+                excess_degree: 2 * edges,
+                load_bytes_max: Shape::load_bytes(edges, 0) / room.cells,
+            };
+            let lone = |edges| Shape { excess_degree: 0, ..Shape::default().after(edges, room.cells) };
             for (room, edges) in counts().flat_map(|edges| [(room, edges), (room.on_own_nodes(), edges)]) {
                 for (shape, inserts) in counts().flat_map(|inserts| [(dense(edges), inserts), (lone(edges), inserts)]) {
                     let (outcome, reserved) = (room.outcome(&Summary::default(), shape), room.growth_bytes(inserts));
                     let claim_bytes = outcome.need().claim_bytes(reserved);
-                    let is_kept = claim_bytes > node_bytes || room.bytes(shape.after(inserts)) as u64 <= claim_bytes;
+                    let is_kept =
+                        claim_bytes > node_bytes || room.bytes(shape.after(inserts, room.cells)) as u64 <= claim_bytes;
                     assert!(is_kept, "{room:?}, {shape:?} and {inserts} inserts");
                 }
             }
@@ -258,14 +286,16 @@ mod tests {
                 let ramp = Ramp { ceiling: Some(room.ceiling(shape)), ..Ramp::default() };
                 Need { cell_bytes: u64::MAX, ramp }.claim_bytes(reserved)
             };
-            for shape in counts().flat_map(|edges| [Shape::default().after(edges), Shape { edges, ..Shape::default() }])
+            for shape in counts()
+                .flat_map(|edges| [Shape::default().after(edges, room.cells), Shape { edges, ..Shape::default() }])
             {
                 for (first, second) in counts().flat_map(|first| counts().map(move |second| (first, second))) {
                     let [early, late] = [first, second].map(|inserts| room.growth_bytes(inserts));
-                    let (between, promised_bytes) = (shape.after(first), ceiling_bytes(shape, early + late));
+                    let (between, promised_bytes) =
+                        (shape.after(first, room.cells), ceiling_bytes(shape, early + late));
                     assert!(ceiling_bytes(between, late) <= promised_bytes);
-                    assert!(room.bytes(between) as u64 + second * STORED_BYTES / room.cells <= promised_bytes);
-                    assert!(room.bytes(between.after(second)) as u64 <= promised_bytes);
+                    assert!(room.bytes(between) as u64 + second * STORED_CHARGE_BYTES / room.cells <= promised_bytes);
+                    assert!(room.bytes(between.after(second, room.cells)) as u64 <= promised_bytes);
                 }
             }
         }

@@ -3,12 +3,12 @@
 //! This is the only state that cannot be worked out again. Changes are marked in place, so that deletions, for which no
 //! room is reserved, take none.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_rounds::{Loader, Saver};
-use rustc_hash::FxHashMap;
 
 use crate::layout::Layout;
 use crate::table::{HASHED_SHELVES, Keyed, Table};
@@ -115,7 +115,7 @@ pub(crate) struct Store {
     layout: Layout,
     table: Table<Stored>,
     /// Deleted vertices whose edges are still to be found, each with the number of its latest deletion.
-    doomed: FxHashMap<u64, u16>,
+    doomed: BTreeMap<u64, u16>,
     deletions: u16,
 }
 
@@ -124,7 +124,7 @@ impl Store {
     const DELETIONS_PER_SCAN: u16 = 1_500;
 
     pub fn new(layout: Layout) -> Self {
-        Self { layout, table: Table::new(HASHED_SHELVES), doomed: FxHashMap::default(), deletions: 0 }
+        Self { layout, table: Table::new(HASHED_SHELVES), doomed: BTreeMap::new(), deletions: 0 }
     }
 
     pub fn table(&self) -> &Table<Stored> {

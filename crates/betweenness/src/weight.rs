@@ -1,8 +1,8 @@
 //! What the updates of a job that has not begun yet have really added.
 //!
 //! A store knows which of its edges are new, but only the homes know which vertices are, and asking them takes a round.
-//! So all cells name the vertices that one seeded coin picks, and the new ones among those stand for the rest. Like the
-//! spread of edges over cells, this relies on the keyed hash.
+//! So a cell counts an end of a new edge as a new vertex unless it knows better from its own edges and vertices. A
+//! seeded sample of the vertices would be closer, but chosen ids could all avoid it.
 
 use std::collections::BTreeSet;
 
@@ -10,53 +10,68 @@ use bytes::Bytes;
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::Purpose;
 use crate::room::{Room, Shape};
 use crate::share::Share;
 
-/// One vertex in so many is picked.
-const VERTICES_PER_PICK: u64 = 128;
-/// How many standard deviations the count of picks is given. It falls further short once in a billion weighings.
-const DEVIATIONS: u64 = 6;
-/// The most known vertices that a cell names. The others then count as new.
-const KNOWN_MAX: usize = 1 << 14;
+/// New ends are looked up this many at a time, or more where a cell has the edges to pay for it.
+const ENDS_AT_ONCE_MIN: usize = 4_096;
 
 /// One cell's part.
 #[derive(Serialize, Deserialize)]
 struct Weight {
     /// The whole graph before the job.
-    shape: [u64; 3],
+    shape: [u64; 4],
     /// The edges that are new here, even if they were deleted again.
     added: u64,
-    /// The picked ends of those.
-    touched: BTreeSet<u64>,
-    /// The picked vertices whose home this is.
-    known: Vec<u64>,
+    /// What it has with those, but without new vertices.
+    load_bytes: u64,
+    /// For each home, the most new vertices that those edges bring it.
+    newcomers: Vec<u64>,
+}
+
+/// The `count` least of `ids`, in order and each once.
+fn least(ids: impl Iterator<Item = u64>, count: usize) -> Vec<u64> {
+    let mut least = BTreeSet::new();
+    for id in ids {
+        if least.len() < count || Some(&id) < least.last() {
+            least.insert(id);
+        }
+        if least.len() > count {
+            least.pop_last();
+        }
+    }
+    least.into_iter().collect()
 }
 
 /// The weight of one cell.
-pub(crate) fn of(share: &Share) -> Bytes {
-    let coin = share.layout.coin(Purpose::Weight);
-    let is_picked = |&vertex: &u64| coin.below(vertex, VERTICES_PER_PICK) == 0;
-    let added = share.store.table().iter().filter(|edge| edge.is_new());
-    let weight = Weight {
-        shape: bytemuck::cast(share.shape),
-        added: added.clone().count() as u64,
-        touched: added.flat_map(|edge| [edge.a, edge.b]).filter(is_picked).collect(),
-        known: share.directory.table().iter().map(|resident| resident.id).filter(is_picked).take(KNOWN_MAX).collect(),
-    };
+pub(crate) fn of(Share { layout, store, directory, shape, .. }: &Share) -> Bytes {
+    let ends =
+        |is_new| store.table().iter().filter(move |edge| edge.is_new() == is_new).flat_map(|edge| [edge.a, edge.b]);
+    let count_max = (store.table().len() / 16).max(ENDS_AT_ONCE_MIN);
+    let (mut last, mut newcomers) = (None, vec![0; layout.cells]);
+    loop {
+        let ids = least(ends(true).filter(|&id| Some(id) > last), count_max);
+        last = ids.last().copied();
+        if last.is_none() {
+            break;
+        }
+        let mut is_known = vec![false; ids.len()];
+        let known = ends(false).chain(directory.table().iter().map(|resident| resident.id));
+        known.filter_map(|id| ids.binary_search(&id).ok()).for_each(|at| is_known[at] = true);
+        ids.iter().zip(is_known).filter(|it| !it.1).for_each(|(&id, _)| newcomers[layout.home(id)] += 1);
+    }
+    let load_bytes = Shape::load_bytes(store.table().len() as u64, directory.table().len() as u64);
+    let weight = Weight { shape: bytemuck::cast(*shape), added: ends(true).count() as u64 / 2, load_bytes, newcomers };
     postcard::to_stdvec(&weight).expect("a weight is plain data").into()
 }
 
 /// Adds up the weights of all cells.
 pub(crate) fn need(room: &Room, weights: &[Bytes]) -> Option<Need> {
     let weights: Vec<Weight> = weights.iter().map(|weight| postcard::from_bytes(weight).ok()).collect::<Option<_>>()?;
-    let mut newcomers: BTreeSet<u64> = weights.iter().flat_map(|weight| &weight.touched).copied().collect();
-    weights.iter().flat_map(|weight| &weight.known).for_each(|vertex| _ = newcomers.remove(vertex));
-    let picks = newcomers.len() as u64;
-    let vertices_max = (picks + DEVIATIONS * (picks.isqrt() + DEVIATIONS)) * VERTICES_PER_PICK;
-
-    let before: Shape = bytemuck::cast(weights.first()?.shape);
-    let worst = before.after(weights.iter().map(|weight| weight.added).sum());
-    Some(room.before_job(before, Shape { vertices: worst.vertices.min(before.vertices + vertices_max), ..worst }))
+    let load_bytes = |(home, weight): (usize, &Weight)| {
+        weight.load_bytes + Shape::load_bytes(0, weights.iter().filter_map(|other| other.newcomers.get(home)).sum())
+    };
+    let (before, added): (Shape, _) = (bytemuck::cast(weights.first()?.shape), weights.iter().map(|it| it.added));
+    let load_bytes_max = weights.iter().enumerate().map(load_bytes).max()?;
+    Some(room.before_job(before, Shape { load_bytes_max, ..before.after(added.clone().sum(), 1) }, added.max()?))
 }

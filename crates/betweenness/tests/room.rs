@@ -3,7 +3,7 @@
 mod support;
 
 use roundhouse_betweenness::Effort;
-use roundhouse_model::{Op, Update};
+use roundhouse_model::{Coin, Lane, Op, Update};
 use roundhouse_rounds::Measure;
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Route, Traffic};
@@ -44,6 +44,42 @@ fn an_empty_cell_promises_little() {
 #[test]
 fn separate_edges() {
     survive((0..EDGES).map(|at| (2 * at, 2 * at + 1, 1)).collect());
+}
+
+/// Ids that all have the first cell as their home, under the seed 1, on up to sixteen cells.
+fn ids_of_one_home() -> impl Iterator<Item = u64> {
+    let homes = Coin::new(1).with(u64::from_be_bytes(*b"routes\0\0")).with(0);
+    (0..).filter(move |&id| homes.below(id, 16) == 0)
+}
+
+#[test]
+fn ids_that_were_chosen_to_have_one_home() {
+    let ids: Vec<u64> = ids_of_one_home().take(EDGES as usize).collect();
+    for (rows, columns) in [(1, 3), (4, 4)] {
+        let lone: Vec<Route> = ids.chunks(2).map(|ends| (ends[0], ends[1], 1)).collect();
+        let roads =
+            routes::roads(60_000, 1).into_iter().map(|(a, b, weight)| (ids[a as usize], ids[b as usize], weight));
+        for routes in [lone, roads.collect()] {
+            for measure in [cramped(rows, columns, 1), measure(rows, columns, 1)] {
+                let mut rig = Rig::new(measure.with_effort(HASTY));
+                let updates = inserts(routes.clone());
+                for part in [0..2_000, 2_000..20_000, 20_000..60_000, 60_000..62_000] {
+                    rig.run(&updates[part]);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn edges_that_were_chosen_to_have_one_store() {
+    for measure in [cramped(4, 4, 1), measure(4, 4, 1)] {
+        let all = (0..3_000).flat_map(|a| (3_000..3_700).map(move |b| Update::insert(a, b)));
+        let chosen: Vec<Update> = all.filter(|update| measure.lane(update) == Lane(0)).collect();
+        let mut rig = Rig::new(measure.with_effort(HASTY));
+        rig.run(&inserts(routes::roads(10_000, 1).into_iter().map(|(a, b, weight)| (!a, !b, weight)).collect()));
+        chosen.chunks(50_000).for_each(|updates| drop(rig.run(updates)));
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ mod brandes;
 mod graph;
 mod strata;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::collections::BTreeMap;
 
 use self::brandes::{Flows, Search};
 use self::graph::{Graph, Span};
@@ -20,7 +20,7 @@ use crate::link::Link;
 use crate::ranking::Best;
 use crate::regions::{Listed, Regions, Shortcut};
 
-/// What the table from ids to numbers takes for a vertex, just after it has doubled.
+/// The most that the tree from ids to numbers takes for a vertex. In a hash table, chosen ids could all collide.
 const NUMBERING_BYTES: usize = 40;
 
 /// The window of each of the three rounds.
@@ -103,7 +103,7 @@ impl Gathering {
         let (vertex_count, edge_count) = (self.total().vertices as usize, self.total().edges as usize);
         let (mut spans, mut counts) = (vec![Span::default(); edge_count], vec![Count::ZERO; edge_count]);
         let (mut numbers, mut masses) = (vec![0; vertex_count], vec![0; vertex_count]);
-        let mut known = FxHashMap::with_capacity_and_hasher(vertex_count, FxBuildHasher);
+        let mut known = BTreeMap::new();
         let mut next = self.starts.clone();
 
         // A vertex travels as a loop whose length is its mass, so that all goes in one stream.

@@ -17,7 +17,7 @@ impl Job<'_> {
         let Self { share, link, total, allowance, .. } = self;
         let (added_max, drift) = (openings.max(|cell| cell.tally.added), total.added + total.removed);
         let counting_bytes = openings.max(|cell| cell.tally.added + cell.tally.removed) * Directory::COUNTING_BYTES
-            + added_max * Directory::WELCOME_BYTES;
+            + openings.newcomers_max() * Directory::WELCOME_BYTES;
         let lookup_bytes = openings.max(|cell| cell.tally.changed) * Ends::<Place>::EDGE_BYTES;
         let working_bytes = counting_bytes + lookup_bytes + Regions::uncontracted_bytes(added_max, added_max);
         let window_bytes = allowance.less(openings.max(|cell| cell.held_bytes)).window_beside(working_bytes);

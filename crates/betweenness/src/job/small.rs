@@ -42,8 +42,7 @@ impl Job<'_> {
         if self.share.regions.is_some() || self.total.edges > SECOND_EXCHANGE_FACTOR * layout.effort.small_edges_max {
             return None;
         }
-        // Each edge may bring two vertices of its own, and the hash may be uneven.
-        let directory_bytes = grown_bytes::<Resident>((3 * edges).div_ceil(layout.cells));
+        let directory_bytes = grown_bytes::<Resident>(openings.newcomers_max());
         let bytes = edges * EDGE_BYTES + directory_bytes + EXACT_VERTICES_MAX as usize * Exact::VERTEX_BYTES;
         let message_bytes = openings.max(|cell| cell.tally.edges) * size_of::<Road>();
         let window_bytes = openings.granted().less(openings.max(|cell| cell.vital_bytes)).window_beside(bytes)?;
@@ -76,16 +75,21 @@ impl Job<'_> {
         (share.regions, share.directory) = (None, Directory::new(layout));
         share.shape = Shape { edges: roads.len() as u64, ..Shape::default() };
 
-        let mut ids = Vec::with_capacity(2 * roads.len());
+        let (mut ids, mut loads_bytes) = (Vec::with_capacity(2 * roads.len()), vec![0; layout.cells]);
+        roads
+            .iter()
+            .for_each(|&Road { ends: [a, b], .. }| loads_bytes[layout.store_of(a, b)] += Shape::load_bytes(1, 0));
         roads.iter().for_each(|road| ids.extend(road.ends));
         ids.sort_unstable();
         for (id, degree) in ids.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)) {
             share.shape.vertices += 1;
             share.shape.excess_degree += Shape::excess(degree);
+            loads_bytes[layout.home(id)] += Shape::load_bytes(0, 1);
             if layout.home(id) == layout.me {
                 share.directory.insert(id, degree);
             }
         }
+        share.shape.load_bytes_max = loads_bytes.into_iter().max().unwrap_or(0);
         ids.dedup();
         ids
     }

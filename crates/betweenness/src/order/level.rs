@@ -214,10 +214,17 @@ impl Level {
         let parts = group((0..labels.len()).map(part));
         let nodes = Nodes { labels, ..nodes };
         let arcs = crossings.into_iter().flat_map(|arc| [arc, Note { node: arc.other, other: arc.node, ..arc }]);
-        let (mut next_nodes, mut next_arcs) = (Vec::new(), Vec::new());
+        let (mut next_nodes, mut next_arcs, mut notes_max) = (Vec::new(), Vec::new(), nodes.ids.len() + 256);
         let notes = parts.into_iter().chain(arcs).map(|note| (layout.home(note.node), note));
         link.shuffle(notes, |_, note: Note| match note.load() {
-            Some(_) => grow(&mut next_nodes).push(note),
+            Some(_) => {
+                // Every cell may send a note about each cluster of this home, and chosen ids can make that happen.
+                if next_nodes.len() >= notes_max {
+                    next_nodes = group(std::mem::take(&mut next_nodes));
+                    notes_max = notes_max.max(next_nodes.len() + next_nodes.len() / 8);
+                }
+                grow(&mut next_nodes).push(note);
+            }
             None if next_arcs.len() < crossings_max => grow(&mut next_arcs).push(note),
             None => {}
         })

@@ -38,7 +38,7 @@ pub(super) struct Numbering<'a> {
 impl<'a> Numbering<'a> {
     pub fn new(layout: Layout, directory: &'a Directory, censuses: &Censuses) -> Self {
         let home_starts: Vec<u32> = censuses.starts(|cell| cell.stored).iter().map(|it| it.vertices as u32).collect();
-        let lengths = (0..HASHED_SHELVES).map(|shelf| directory.table().shelf(shelf).len() as u32);
+        let lengths = (0..HASHED_SHELVES).map(|shelf| directory.table().shelf(shelf).count() as u32);
         let advance = |start: &mut u32, length| Some(std::mem::replace(start, *start + length));
         Self { layout, directory, shelf_starts: lengths.scan(home_starts[layout.me], advance).collect(), home_starts }
     }
@@ -62,8 +62,8 @@ impl<'a> Numbering<'a> {
     pub fn look_up<'l>(&'l self, link: &'l mut Link, store: &Store, degree_max: u32) -> Rounds<'l, Ends<End>> {
         self.directory.look_up(link, store.table().iter(), move |id| {
             let (table, shelf) = (self.directory.table(), self.layout.shelf(id));
-            let at = table.search(shelf, id).expect("a vertex is known at its home");
-            End((self.shelf_starts[shelf] + at as u32) << 1 | u32::from(table.shelf(shelf)[at].degree > degree_max))
+            let (at, resident) = table.position(shelf, id).expect("a vertex is known at its home");
+            End((self.shelf_starts[shelf] + at as u32) << 1 | u32::from(resident.degree > degree_max))
         })
     }
 }

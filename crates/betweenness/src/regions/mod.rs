@@ -177,8 +177,7 @@ impl Regions {
             _ => Standing::Kept,
         };
         let tables_bytes = members.bytes() + roads.bytes() + self.cut.strata as usize * size_of::<Listed>();
-        let work =
-            tree.contract(|leaf| roads.shelf(leaf).iter().map(edge), standing, bytes_max.checked_sub(tables_bytes)?)?;
+        let work = tree.contract(|leaf| roads.shelf(leaf).map(edge), standing, bytes_max.checked_sub(tables_bytes)?)?;
 
         // The list may be copied as it grows.
         let listed_max = (bytes_max - tables_bytes - tree.bytes()) / (2 * size_of::<Listed>());

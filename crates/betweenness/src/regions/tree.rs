@@ -80,7 +80,7 @@ impl Tree {
     }
 
     /// Contracts the regions that were touched, and returns the work that it took. `None` if it would pass `bytes_max`.
-    pub fn contract<I: ExactSizeIterator<Item = Shortcut>>(
+    pub fn contract<I: Iterator<Item = Shortcut>>(
         &mut self,
         edges_of: impl Fn(usize) -> I,
         standing: impl Fn(u64, u8) -> Standing,
@@ -97,8 +97,9 @@ impl Tree {
                 let old_output = old.into_output();
                 let fits = |count: usize| (Contraction::bytes_min(count) <= free_bytes).then_some(count);
                 let input = if level == 0 {
-                    fits(edges_of(index).len())?;
-                    edges_of(index).collect()
+                    let mut input = Vec::with_capacity(fits(edges_of(index).count())?);
+                    input.extend(edges_of(index));
+                    input
                 } else {
                     let parts = self.parts(level, index).map(|part| &self.region(level - 1, part).output[..]);
                     fits(parts.clone().map(<[_]>::len).sum())?;

@@ -112,7 +112,7 @@ impl Rig {
     pub fn run(&mut self, updates: &[Update]) -> Published {
         let mut charges = vec![0; self.measure.setup().grid.cell_count()];
         self.measure.reserve(updates, &mut charges);
-        let charge = charges.into_iter().min().unwrap();
+        let charge = charges.into_iter().max().unwrap();
         let granted =
             Need { cell_bytes: self.meter.room_bytes.load(Ordering::Relaxed), ramp: self.ramp }.claim_bytes(charge);
         self.meter.room_bytes.store(granted, Ordering::Relaxed);
