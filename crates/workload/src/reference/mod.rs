@@ -9,6 +9,7 @@ mod lists;
 mod network;
 mod pairs;
 mod problem;
+mod random_paths;
 
 pub use estimate::Estimate;
 pub use graph::Graph;

@@ -77,6 +77,12 @@ impl Network {
         Estimate::new(&self.vertices(), edges, sources, seed, threads)
     }
 
+    /// Every vertex's score, estimated from so many random `pairs`. It is the better way for a small world.
+    pub fn estimate_by_pairs(&self, pairs: usize, seed: u64) -> BTreeMap<u64, f64> {
+        let edges = self.weights.iter().map(|(&(a, b), &weight)| (a, b, weight));
+        super::random_paths::scores(&self.vertices(), edges, pairs, seed)
+    }
+
     /// Every vertex's score, as the mean over the paths from `sources` alone.
     pub fn betweenness_from(&self, sources: &[u64]) -> BTreeMap<u64, f64> {
         let vertices = self.vertices();
