@@ -49,7 +49,7 @@ struct Arguments {
     /// After the load, run a job of each of these numbers of updates.
     #[arg(long, value_delimiter = ',')]
     updates: Vec<usize>,
-    /// Judge the first result by a file of lines `vertex,score`, by the mean of two such files, or by `exact` scores.
+    /// Judge the first result by a file of lines `vertex,score`, by the mean of several such files, or by `exact` scores.
     #[arg(long, value_delimiter = ',')]
     truth: Vec<String>,
     /// Draw this many samples whatever time and memory they cost, and print the first result as a file for --truth.
@@ -58,9 +58,6 @@ struct Arguments {
     /// Print the first result as lines `vertex,score`.
     #[arg(long)]
     print_scores: bool,
-    /// Hold the job to the rounds that it would have with this `--round-delay`, in milliseconds.
-    #[arg(long, conflicts_with = "samples")]
-    round_delay_ms: Option<u64>,
     /// Print the graph as lines `u,v,weight`, and do nothing else.
     #[arg(long)]
     print_graph: bool,
@@ -93,15 +90,25 @@ fn scores(source: &str, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
     Ok(text.lines().filter_map(|line| scored(line.split_once(',')?)).collect())
 }
 
-/// The scores of one source, or the mean of two.
+/// The scores of one source, or the mean of several.
 fn truth(sources: &[String], routes: &[Route]) -> Result<Option<BTreeMap<u64, f64>>> {
-    let mut halves = sources.iter().map(|source| scores(source, Traffic::new(routes.to_vec(), 1)));
-    let (first, second) = (halves.next().transpose()?, halves.next().transpose()?);
-    let (Some(first), Some(second)) = (&first, &second) else { return Ok(first) };
-    let mut best: Vec<u64> = first.keys().copied().collect();
-    best.sort_by(|a, b| first[b].total_cmp(&first[a]));
-    eprintln!("the halves of the truth agree on {:.3} of the top 1,000", recall(best, second, 1_000));
-    Ok(Some(first.iter().filter_map(|(&vertex, score)| Some((vertex, (score + second.get(&vertex)?) / 2.0))).collect()))
+    let all = sources.iter().map(|source| scores(source, Traffic::new(routes.to_vec(), 1)));
+    let all: Vec<BTreeMap<u64, f64>> = all.collect::<Result<_>>()?;
+    let mean = |parts: &[BTreeMap<u64, f64>]| {
+        let mut mean = BTreeMap::<u64, f64>::new();
+        parts
+            .iter()
+            .flatten()
+            .for_each(|(&vertex, score)| *mean.entry(vertex).or_default() += score / parts.len() as f64);
+        mean
+    };
+    if all.len() > 1 {
+        let (first, second) = (mean(&all[..all.len() / 2]), mean(&all[all.len() / 2..]));
+        let mut best: Vec<u64> = first.keys().copied().collect();
+        best.sort_by(|a, b| first[b].total_cmp(&first[a]));
+        eprintln!("the halves of the truth agree on {:.3} of the top 1,000", recall(best, &second, 1_000));
+    }
+    Ok((!all.is_empty()).then(|| mean(&all)))
 }
 
 fn judge(result: &Published, truth: &BTreeMap<u64, f64>) {
@@ -125,14 +132,16 @@ fn run(rig: &mut Rig, updates: &[roundhouse_model::Update]) -> Published {
     let ((peak, room), summary) = (rig.peak_and_room_bytes(), result.summary);
     let megabytes = |bytes: u64| bytes as f64 / 1e6;
     eprintln!(
-        "{} updates: {} vertices, {} edges, core {}, {} samples, bound {:.5}, work {}, {} rounds, {:.1} CPU-s, \
+        "{} updates: {} vertices, {} edges, {}, core {}, {} samples, bound {:.5}{}, work {}, {} rounds, {:.1} CPU-s, \
          sent {:.0} MB, peak {:.1} of {:.1} MB",
         updates.len(),
         summary.vertices,
         summary.edges,
+        summary.method().name(),
         summary.core_edges,
         summary.samples,
         summary.error_bound,
+        if summary.is_rough() { " (rough)" } else { "" },
         summary.contraction_work,
         result.rounds,
         cpu_s() - start,
@@ -156,9 +165,6 @@ fn main() -> Result<()> {
         let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
         if let Some(samples) = arguments.samples {
             measure = measure.with_effort(Effort { samples, ..Effort::USUAL });
-        }
-        if let Some(round_delay_ms) = arguments.round_delay_ms {
-            measure = measure.with_effort(Effort::with_delay(round_delay_ms));
         }
         if arguments.own_nodes {
             measure = measure.on_own_nodes();

@@ -7,26 +7,28 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::Update;
-use roundhouse_rounds::{Cell, Moment, Outcome, Step, View};
+use roundhouse_rounds::{Cell, MemoryScratch, Moment, Outcome, Scratch, Step, View};
 
 use crate::job::{self, Ending};
 use crate::link::{Link, Mailbox, Rounds};
+use crate::paged::Result;
 use crate::share::Share;
 use crate::store::Road;
 use crate::{ranking, weight};
 
 /// A job owns the cell's share while it runs.
-type Job = Rounds<'static, (Share, Ending)>;
+type Job = Rounds<'static, (Share, Result<Ending>)>;
 
 pub(crate) struct RoutesCell {
     resting: Option<Share>,
     running: Option<Job>,
     mailbox: Arc<Mutex<Mailbox>>,
+    scratch: Arc<dyn Scratch>,
 }
 
 impl RoutesCell {
     pub fn new(share: Share) -> Self {
-        Self { resting: Some(share), running: None, mailbox: Arc::default() }
+        Self { resting: Some(share), running: None, mailbox: Arc::default(), scratch: Arc::new(MemoryScratch) }
     }
 }
 
@@ -46,11 +48,16 @@ impl Cell for RoutesCell {
         weight::of(self.resting.as_ref().expect("a cell is weighed between jobs"))
     }
 
+    fn use_scratch(&mut self, scratch: Arc<dyn Scratch>) {
+        self.scratch = scratch;
+    }
+
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         if let Some(mut share) = self.resting.take() {
             let mut link = Link::new(share.layout.me, share.layout.cells, self.mailbox.clone());
+            let scratch = self.scratch.clone();
             self.running = Some(Box::pin(async move {
-                let ending = job::run(&mut share, &mut link, at.batch).await;
+                let ending = job::run(&mut share, &mut link, scratch, at.batch).await;
                 (share, ending)
             }));
         } else {
@@ -60,6 +67,8 @@ impl Cell for RoutesCell {
         let Poll::Ready((share, ending)) = job.as_mut().poll(&mut Context::from_waker(Waker::noop())) else {
             return Step::Send(self.mailbox.lock().outbox.take().expect("a job waits only for an exchange"));
         };
+        // After a failure of the disk, the runtime drops the cell and this step.
+        let Ok(ending) = ending else { return Step::Send(Vec::new()) };
         if let Some(old) = ending.replaced {
             ranking::publish(&old, &share.ranking, view);
         }

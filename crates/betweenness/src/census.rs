@@ -24,8 +24,7 @@ impl Part {
 pub(crate) struct Census {
     pub stored: Part,
     pub held_bytes: u64,
-    /// Its vertices' part of [`Shape::excess_degree`], and the most edges that one of them has.
-    pub excess_degree: u64,
+    /// The most edges that one of its vertices has.
     pub degree_max: u64,
     /// Its part of the core, and what that took. All zero if it has no regions, or they did not contract in their room.
     pub core: Part,
@@ -68,8 +67,7 @@ impl Censuses {
     }
 
     pub fn shape(&self) -> Shape {
-        let (edges, excess_degree) = (self.sum(|cell| cell.stored.edges), self.sum(|cell| cell.excess_degree));
         let load_bytes_max = self.max(|cell| Shape::load_bytes(cell.stored.edges, cell.stored.vertices)) as u64;
-        Shape { vertices: self.vertices(), edges, excess_degree, load_bytes_max }
+        Shape { vertices: self.vertices(), edges: self.sum(|cell| cell.stored.edges), load_bytes_max }
     }
 }

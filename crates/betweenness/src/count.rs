@@ -33,17 +33,6 @@ impl Count {
         }
     }
 
-    /// A number that is known to be between 2^-128 and 2^128.
-    #[inline]
-    pub fn of(number: f64) -> Self {
-        Self { mantissa: number, scale: 0 }
-    }
-
-    #[inline]
-    pub fn inverse(self) -> Self {
-        Self::new(1.0 / self.mantissa, -self.scale)
-    }
-
     /// The share that this is of `whole`.
     #[inline]
     pub fn share_of(self, whole: Self) -> f64 {
@@ -52,7 +41,7 @@ impl Count {
 
     /// A number that is known to be below 2^128. One below 2^-128 becomes zero.
     #[inline]
-    pub fn to_f64(self) -> f64 {
+    fn to_f64(self) -> f64 {
         debug_assert!(self.scale <= 0);
         if self.scale == 0 { self.mantissa } else { 0.0 }
     }
@@ -98,7 +87,6 @@ mod tests {
         for _ in 0..5_000 {
             let tripled = count + count + count + Count::ZERO;
             assert!((count.share_of(tripled) - 1.0 / 3.0).abs() < 1e-15);
-            assert!(((tripled * count.inverse()).to_f64() - 3.0).abs() < 1e-14);
             count = tripled;
         }
         assert_eq!(Count::ONE.share_of(count), 0.0);

@@ -1,5 +1,6 @@
 //! What every way of searching comes to.
 
+use crate::Method;
 use crate::ranking::Ranked;
 
 /// The probability that is claimed for an error bound.
@@ -12,9 +13,18 @@ const SOURCES_MIN: u64 = 16;
 /// The result of a search. All cells have the same figures, and one has the ranking.
 pub(crate) struct Estimate {
     pub ranking: Vec<Ranked>,
+    pub method: Method,
     pub samples: u64,
     /// Zero if the scores are exact.
     pub error_bound: f64,
+    /// It may be left at zero then too.
+    pub best_score: f64,
+}
+
+impl Estimate {
+    pub fn exact(ranking: Vec<Ranked>, vertices: u64) -> Self {
+        Self { ranking, method: Method::Exact, samples: vertices, error_bound: 0.0, best_score: 0.0 }
+    }
 }
 
 /// How many of `candidates` to take as sources, when `affordable` is what there is time for.

@@ -41,9 +41,9 @@ impl Peaks {
     }
 
     /// What one more lane would very likely stay under, over the vertices of all `cells`.
-    pub fn ceiling(cells: &[Self]) -> f64 {
+    pub fn ceiling(cells: impl Iterator<Item = Self>) -> f64 {
         let mut all = Self::default();
-        cells.iter().for_each(|cell| all.note(cell.0));
+        cells.for_each(|cell| all.note(cell.0));
         let peaks = all.0.map(f64::from);
         let mean = peaks.iter().sum::<f64>() / LANES as f64;
         let variance = peaks.iter().map(|peak| (peak - mean) * (peak - mean)).sum::<f64>() / (LANES - 1) as f64;

@@ -11,7 +11,7 @@
 //!
 //! Up to 4,096 vertices all are sources, and the scores are exact. Such a job mostly takes three exchanges. Up to about
 //! 2,000 edges it takes one, as does any job that changes nothing. A graph that does not contract is searched as it is,
-//! in the same room: a small world between random pairs, and a grid in bands of many hops, from fewer sources.
+//! by every cell alone and with the help of its disk: a small world between random pairs, and a grid from random sources.
 //!
 //! | modules, in the order to read them | |
 //! |---|---|
@@ -19,10 +19,10 @@
 //! | `share`, `store`, `directory`, `layout` | what a cell keeps between jobs, and which cell keeps what |
 //! | `job`, `census` | one job, and how all cells choose the same way to search |
 //! | `order`, `regions`, `gathered`, `flow` | the five steps above |
-//! | `plain` | graphs that are searched as they are |
+//! | `plain`, `paged` | graphs that are searched as they are, and arrays that overflow to the disk |
 //! | `estimate`, `ranking`, `summary` | the result |
 //! | `room`, `weight`, `allowance`, `effort` | the limits of memory and of work |
-//! | `adjacency`, `count`, `fold`, `queue`, `table` | small structures whose size is known |
+//! | `count`, `fold`, `queue`, `table` | small structures whose size is known |
 //!
 //! ```
 //! use std::sync::Arc;
@@ -43,7 +43,6 @@
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod adjacency;
 mod allowance;
 mod cell;
 mod census;
@@ -59,6 +58,7 @@ mod layout;
 mod link;
 mod measure;
 mod order;
+mod paged;
 mod plain;
 mod queue;
 mod ranking;
@@ -73,4 +73,4 @@ mod weight;
 pub use effort::Effort;
 pub use measure::Betweenness;
 pub use ranking::{ENTRIES_PER_RANK, RANKING_CELL, RANKING_TABLE, RANKS_MAX, Ranked};
-pub use summary::Summary;
+pub use summary::{Method, Summary};

@@ -80,6 +80,10 @@ impl Best {
         }
     }
 
+    pub fn score_max(&self) -> f64 {
+        self.0.iter().map(|ranked| ranked.score).fold(0.0, f64::max)
+    }
+
     /// Merges the best of all cells. The ranking's cell gets the result, and the others nothing.
     pub async fn merge(self, link: &mut Link) -> Vec<Ranked> {
         let nothing = Self(BinaryHeap::new());

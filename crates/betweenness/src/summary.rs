@@ -24,6 +24,30 @@ pub struct Summary {
     pub core_edges: u64,
     /// How many edges contraction looked at for this result, over all cells.
     pub contraction_work: u64,
+    /// See [`Summary::method`].
+    pub(crate) method: u32,
+    /// See [`Summary::is_rough`].
+    pub(crate) is_rough: u32,
+}
+
+/// How the scores were found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    /// From all shortest paths.
+    Exact,
+    /// From the paths between sample vertices, on what is left after the others were contracted away.
+    Contraction,
+    /// From the paths from sample vertices to all others.
+    Sources,
+    /// From the paths between random pairs.
+    Pairs,
+}
+
+impl Method {
+    /// What clients are told.
+    pub fn name(self) -> &'static str {
+        ["exact", "contraction", "sources", "pairs"][self as usize]
+    }
 }
 
 impl Default for Summary {
@@ -34,6 +58,16 @@ impl Default for Summary {
 }
 
 impl Summary {
+    /// How the scores were found.
+    pub fn method(&self) -> Method {
+        [Method::Exact, Method::Contraction, Method::Sources, Method::Pairs][self.method as usize % 4]
+    }
+
+    /// Whether `error_bound` is more than half of the best score, so that the ranking may say little.
+    pub fn is_rough(&self) -> bool {
+        self.is_rough != 0
+    }
+
     /// The form that an [`Outcome`](roundhouse_rounds::Outcome) carries.
     pub fn encode(&self) -> Bytes {
         Bytes::copy_from_slice(bytemuck::bytes_of(self))

@@ -100,10 +100,10 @@ impl<T: Keyed> Table<T> {
         (block, self.shelves[shelf][block].binary_search_by(|record| record.key().cmp(&key)))
     }
 
-    /// The record of a key, and how many come before it on its shelf.
-    pub fn position(&self, shelf: usize, key: T::Key) -> Option<(usize, &T)> {
+    /// How many records come before that of a key on its shelf.
+    pub fn position(&self, shelf: usize, key: T::Key) -> Option<usize> {
         let ((block, at), blocks) = (self.search(shelf, key), &self.shelves[shelf]);
-        at.ok().map(|at| (blocks[..block].iter().map(Vec::len).sum::<usize>() + at, &blocks[block][at]))
+        at.ok().map(|at| blocks[..block].iter().map(Vec::len).sum::<usize>() + at)
     }
 
     pub fn get(&self, shelf: usize, key: T::Key) -> Option<&T> {

@@ -20,7 +20,7 @@ const ENDS_AT_ONCE_MIN: usize = 4_096;
 #[derive(Serialize, Deserialize)]
 struct Weight {
     /// The whole graph before the job.
-    shape: [u64; 4],
+    shape: [u64; 3],
     /// The edges that are new here, even if they were deleted again.
     added: u64,
     /// What it has with those, but without new vertices.

@@ -103,7 +103,7 @@ fn equal_scores_go_by_id() {
     }
 }
 
-/// Deletions reserve nothing, so the room must have been enough to gather the dense part all along.
+/// Deletions reserve nothing, so there is no room to gather the dense part in memory.
 #[test]
 fn a_dense_graph_is_gathered_in_the_least_room_even_if_deletions_made_it_small() {
     let updates = inserts(complete(520, 12).into_iter().chain(tail(520, 3_600)).collect());

@@ -137,8 +137,8 @@ fn measures() -> impl Strategy<Value = Betweenness> {
             _ => measure(rows, columns, seed).on_shared_nodes(kib << 10, 0),
         });
     let few = Effort { samples: 512, samples_max: 512, visits_per_cell: 1_000_000, ..HASTY };
-    let spread = Effort { small_edges_max: 0, gathered_edges_max: 0, sent_bytes_per_cell: 8 << 20, ..few };
-    let efforts = select(vec![few, Effort { samples: 4_096, samples_max: 4_096, ..few }, spread]);
+    let uncontracted = Effort { small_edges_max: 0, samples: 0, ..few };
+    let efforts = select(vec![few, Effort { samples: 4_096, samples_max: 4_096, ..few }, uncontracted]);
     (rooms, efforts).prop_map(|(measure, effort)| measure.with_effort(effort))
 }
 

@@ -1,24 +1,23 @@
-//! Graphs that do not contract: each way of searching them is unbiased and honest, and ends in bounded rounds.
+//! Graphs that do not contract: pairs and sources are unbiased and honest, in few rounds, with or without the disk.
 
 mod support;
 
-use roundhouse_betweenness::{Betweenness, Effort};
+use roundhouse_betweenness::{Betweenness, Effort, Method};
 use roundhouse_model::mix;
 use roundhouse_workload::reference::recall;
-use roundhouse_workload::routes::{self, Route};
+use roundhouse_workload::routes::{self, Route, Tiers};
 
 use self::support::{Rig, assert_covered, cramped, inserts, measure, tail, true_scores};
 
-const GATHERED: Effort = Effort { samples: 256, samples_max: 256, visits_per_cell: 500_000, ..Effort::USUAL };
-const FETCHED: Effort = Effort { gathered_edges_max: 0, ..GATHERED };
-const BANDS: Effort = Effort { visits_per_cell: 1_000_000, rim_hops_max: 8, ..FETCHED };
-const WAVES: Effort = Effort { pairs_max: 0, rim_hops_max: 0, sent_bytes_per_cell: 32 << 20, ..FETCHED };
+/// So few samples are not worth a contraction, however well the graph would take it.
+const USUAL: Effort = Effort { samples: 0, visits_per_cell: 500_000, ..Effort::USUAL };
+const SOURCES: Effort = Effort { pairs_max: 0, ..USUAL };
 
 fn with(effort: Effort) -> impl Fn(u64) -> Betweenness {
     move |seed| measure(2, 2, seed).with_effort(effort)
 }
 
-/// A small world with many ties, a hub too large for one home, and a few vertices apart from the rest.
+/// A small world with many ties, a large hub, and a few vertices apart from the rest.
 fn small_world() -> Vec<Route> {
     let spokes = (0..4_200).step_by(14).map(|vertex| (5_000, vertex, 2));
     let apart = (6_000..6_020).map(|vertex| (vertex, vertex + 1, 1));
@@ -26,35 +25,36 @@ fn small_world() -> Vec<Route> {
 }
 
 #[test]
-fn a_small_world_is_covered_by_pairs_and_by_waves() {
+fn a_small_world_is_covered_by_pairs_and_by_sources() {
     let routes = small_world();
     let graph = (&routes[..], &true_scores(&routes));
-    let gathered = assert_covered(graph, with(GATHERED), 0.05);
-    assert!(gathered.summary.samples > 2_000 && gathered.rounds <= 40, "{:?}", gathered.summary);
-    let fetched = assert_covered(graph, with(FETCHED), 0.08);
-    assert!(fetched.summary.samples > 500 && (40..150).contains(&fetched.rounds), "{:?}", fetched.summary);
-    let waves = assert_covered(graph, with(WAVES), 0.25);
-    assert!(waves.summary.samples >= 40 && waves.error(graph.1) < 0.06, "{:?}", waves.summary);
+    let pairs = assert_covered(graph, with(USUAL), 0.05);
+    assert!(pairs.summary.method() == Method::Pairs && pairs.summary.samples > 2_000, "{:?}", pairs.summary);
+    let sources = assert_covered(graph, with(SOURCES), 0.25);
+    assert!(sources.summary.method() == Method::Sources && sources.error(graph.1) < 0.06, "{:?}", sources.summary);
+    assert!(pairs.rounds <= 12 && sources.rounds <= 12, "{} and {} rounds", pairs.rounds, sources.rounds);
 }
 
 /// With this many samples, a bias of a twentieth of the best score would pass the bound.
 #[test]
 fn many_samples_find_the_best_vertices() {
-    let routes = small_world();
-    let truth = true_scores(&routes);
-    for effort in [GATHERED, FETCHED, Effort { sent_bytes_per_cell: 256 << 20, rounds_max: 20_000, ..WAVES }] {
-        let effort = Effort { visits_per_cell: 8_000_000, ..effort };
-        let result = Rig::new(measure(2, 2, 1).on_own_nodes().with_effort(effort)).run(&inserts(routes.clone()));
-        assert!(result.error(&truth) <= result.summary.error_bound, "{:?}", result.summary);
-        assert!(recall(result.top.iter().map(|ranked| ranked.vertex), &truth, 100) >= 0.8, "{:?}", result.summary);
+    for routes in [small_world(), routes::tiered(6_000, Tiers::USUAL, 1), routes::tiered(6_000, Tiers::LEGS, 1)] {
+        let truth = true_scores(&routes);
+        for effort in [USUAL, SOURCES] {
+            let result =
+                Rig::new(with(Effort { visits_per_cell: 2_000_000, ..effort })(1)).run(&inserts(routes.clone()));
+            let summary = result.summary;
+            assert!(result.error(&truth) <= summary.error_bound && !summary.is_rough(), "{summary:?}");
+            assert!(recall(result.top.iter().map(|ranked| ranked.vertex), &truth, 100) >= 0.8, "{summary:?}");
+        }
     }
 }
 
 #[test]
 fn a_grid_is_covered_by_sources() {
     let routes = routes::grid(4_300, 1, 1);
-    let result = assert_covered((&routes, &true_scores(&routes)), with(GATHERED), 0.05);
-    assert!(result.summary.core_edges == 0 && result.summary.samples < 200, "{:?}", result.summary);
+    let result = assert_covered((&routes, &true_scores(&routes)), with(USUAL), 0.05);
+    assert!(result.summary.method() == Method::Sources && result.summary.samples < 250, "{:?}", result.summary);
 }
 
 /// A grid with many ties, a wall with one gate, a few long edges, and a few vertices apart from the rest.
@@ -73,46 +73,24 @@ fn town(side: u64) -> Vec<Route> {
 }
 
 #[test]
-fn a_grid_is_covered_in_bands() {
+fn a_town_is_covered_by_sources() {
     let routes = town(70);
     let truth = true_scores(&routes);
-    let result = assert_covered((&routes, &truth), with(BANDS), 0.3);
+    let result = assert_covered((&routes, &truth), with(USUAL), 0.3);
     // Sources at even steps err far less than the bound, which takes them to be independent.
-    assert!(result.error(&truth) < 0.03 && result.rounds < 200, "{:?}", result.summary);
+    assert!(result.error(&truth) < 0.03 && result.rounds <= 12, "{:?}", result.summary);
 }
 
-/// The sources are the same, so only rounding may differ. Distances pass 32 bits, too.
+/// The fringe has no labels, so its scores are found in another way. In the last graph, some of its weights add up to
+/// more than 32 bits.
 #[test]
-fn the_width_of_the_bands_changes_no_score() {
-    let updates = inserts(town(90).into_iter().map(|(a, b, weight)| (a, b, weight << 26)).collect());
-    let [narrow, wide] = [7, 20].map(|rim_hops_max| {
-        let effort = Effort { rim_hops_max, visits_per_cell: 1 << 30, ..BANDS };
-        Rig::new(measure(2, 2, 1).on_own_nodes().with_effort(effort)).run(&updates)
-    });
-    assert!(narrow.summary.samples == 256 && wide.summary.samples == 256 && narrow.rounds != wide.rounds);
-    let scores = wide.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
-    assert!(narrow.top.len() == wide.top.len() && narrow.error(&scores) < 1e-7, "{}", narrow.error(&scores));
-}
-
-#[test]
-fn bands_turn_back_and_say_how_much_they_missed() {
-    let routes = town(70);
-    let result = Rig::new(with(Effort { rounds_max: 16, ..BANDS })(1)).run(&inserts(routes.clone()));
-    let error = result.error(&true_scores(&routes));
-    assert!(0.2 < error && error <= result.summary.error_bound, "{error}, {:?}", result.summary);
-}
-
-/// The first few sources are likely to be on lone edges, whose bands fit. They once made up the whole sample.
-#[test]
-fn bands_give_way_if_only_a_few_sources_fit() {
-    let apart = (0..20_000).map(|at| (100_000 + 2 * at, 100_001 + 2 * at, 1));
-    let updates = inserts(routes::ring(14_000, 4, 1, 1).into_iter().chain(apart).collect());
-    for seed in 0..4 {
-        let summary =
-            Rig::new(with(Effort { rim_hops_max: 48, visits_per_cell: 8_000_000, pairs_max: 8_000, ..BANDS })(seed))
-                .run(&updates)
-                .summary;
-        assert!(summary.core_edges == 0 && summary.samples > 1_000 && summary.error_bound < 0.01, "{summary:?}");
+fn with_time_for_all_sources_the_scores_are_exact() {
+    let heavy = small_world().into_iter().map(|(a, b, weight)| (a, b, weight << 27)).collect();
+    for routes in [town(66), routes::tiered(4_500, Tiers::LEGS, 1), heavy] {
+        let (truth, effort) = (true_scores(&routes), Effort { visits_per_cell: 1 << 40, ..USUAL });
+        let result = Rig::new(with(effort)(1)).run(&inserts(routes));
+        assert!(result.summary.method() == Method::Exact && result.error(&truth) < 1e-11, "{:?}", result.summary);
+        assert_eq!(result.top.len(), truth.values().filter(|&&score| score > 1e-30).count());
     }
 }
 
@@ -121,36 +99,65 @@ fn bands_give_way_if_only_a_few_sources_fit() {
 fn every_source_of_a_torus_gives_the_true_sum() {
     const SIDE: u64 = 66;
     let steps = |at: u64| [(at, at / SIDE * SIDE + (at + 1) % SIDE, 7), (at, (at + SIDE) % (SIDE * SIDE), 7)];
-    let updates = inserts((0..SIDE * SIDE).flat_map(steps).collect());
+    let result = Rig::new(with(USUAL)(1)).run(&inserts((0..SIDE * SIDE).flat_map(steps).collect()));
     let mean_hops = (SIDE * SIDE * SIDE / 2) as f64 / (SIDE * SIDE - 1) as f64;
-    // Between bands, flow travels in single precision.
-    for (effort, rounding) in
-        [(GATHERED, 1e-9), (BANDS, 1e-5), (Effort { sent_bytes_per_cell: 2 << 20, ..WAVES }, 1e-9)]
-    {
-        let result = Rig::new(with(effort)(1)).run(&updates);
-        let sum: f64 = result.top.iter().map(|ranked| ranked.score).sum();
-        assert!(result.summary.core_edges == 0 && (sum - (mean_hops - 1.0)).abs() < rounding, "{sum}");
+    let sum: f64 = result.top.iter().map(|ranked| ranked.score).sum();
+    assert!(result.summary.method() == Method::Sources && (sum - (mean_hops - 1.0)).abs() < 1e-9, "{sum}");
+}
+
+/// The samples are the same. The cramped cells have a small part of the graph in memory, and overflow their queues.
+#[test]
+fn the_disk_changes_no_score() {
+    let few = Effort { samples_max: 20, pairs_max: 4_000, visits_per_cell: 1 << 28, ..USUAL };
+    let graphs = [
+        (town(200), few, Method::Sources),
+        (routes::small_world(60_000, 2, 3, 1), Effort { pairs_max: 0, ..few }, Method::Sources),
+        (routes::tiered(100_000, Tiers::USUAL, 1), Effort { visits_per_cell: 1 << 26, ..few }, Method::Pairs),
+    ];
+    for (routes, effort, method) in graphs {
+        let [(paged, files), (resident, no_files)] = [cramped(2, 4, 1), measure(2, 4, 1).on_own_nodes()].map(|it| {
+            let mut rig = Rig::new(it.with_effort(effort));
+            (rig.run(&inserts(routes.clone())), rig.files())
+        });
+        assert!(files > no_files && paged.summary.method() == method, "{files} files, {:?}", paged.summary);
+        assert_eq!((paged.summary.samples, paged.top.len()), (resident.summary.samples, resident.top.len()));
+        let scores = resident.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
+        assert!(paged.top.len() > 1_000 && paged.error(&scores) < 1e-12, "{}", paged.error(&scores));
     }
 }
 
-/// The sources are the same, so only rounding may differ.
+/// Lone edges once hid a small world from the choice of method.
 #[test]
-fn a_lane_for_only_the_reached_vertices_changes_no_score() {
-    let apart = (0..120_000).map(|at| (100_000 + 2 * at, 100_001 + 2 * at, 1));
-    let updates = inserts(routes::small_world(30_000, 2, 3, 1).into_iter().chain(apart).collect());
-    let effort = Effort { sent_bytes_per_cell: 512 << 20, rounds_max: 20_000, ..WAVES };
-    let [short, whole] = [cramped(1, 1, 1), measure(1, 1, 1)].map(|it| Rig::new(it.with_effort(effort)).run(&updates));
-    let scores = whole.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
-    assert_eq!((short.summary.samples, short.top.len()), (whole.summary.samples, whole.top.len()));
-    assert!(short.top.len() > 1_000 && short.error(&scores) < 1e-12, "{}", short.error(&scores));
+fn a_small_world_beside_lone_edges_is_searched_by_pairs() {
+    let apart = (0..20_000).map(|at| (100_000 + 2 * at, 100_001 + 2 * at, 1));
+    let updates = inserts(routes::ring(14_000, 4, 1, 1).into_iter().chain(apart).collect());
+    for seed in 0..4 {
+        let effort = Effort { visits_per_cell: 8_000_000, pairs_max: 8_000, ..USUAL };
+        let summary = Rig::new(with(effort)(seed)).run(&updates).summary;
+        assert!(
+            summary.method() == Method::Pairs && summary.samples > 1_000 && summary.error_bound < 0.01,
+            "{summary:?}"
+        );
+    }
+}
+
+/// A search that took a round for each hop had to turn back here, with an error of 0.4 and a bound of 1.
+#[test]
+fn a_long_path_costs_no_rounds_and_the_bound_says_something() {
+    let routes: Vec<Route> = routes::small_world(4_000, 4, 3, 1).into_iter().chain(tail(4_000, 1_500)).collect();
+    let truth = true_scores(&routes);
+    let effort = Effort { visits_per_cell: 2_000_000, ..USUAL };
+    let result = assert_covered((&routes, &truth), |seed| cramped(2, 2, seed).with_effort(effort), 0.2);
+    assert!(result.rounds <= 20 && result.error(&truth) < 0.05, "{} rounds, {:?}", result.rounds, result.summary);
 }
 
 #[test]
-fn waves_turn_back_on_a_long_path_and_say_how_much_they_missed() {
-    let routes: Vec<Route> = routes::small_world(4_000, 4, 3, 1).into_iter().chain(tail(4_000, 1_500)).collect();
-    let effort = Effort { rounds_max: 200, sent_bytes_per_cell: 16 << 20, ..WAVES };
-    let result = Rig::new(with(effort)(1)).run(&inserts(routes.clone()));
-    let error = result.error(&true_scores(&routes));
-    assert!(result.rounds < 260, "{} rounds", result.rounds);
-    assert!(0.3 < error && error <= result.summary.error_bound, "{error}, {:?}", result.summary);
+fn a_result_is_rough_if_its_bound_is_over_half_of_the_best_score() {
+    let updates = inserts(routes::grid(4_300, 1, 1));
+    let roughness = [1, 100_000, 1_000_000, 4_000_000, 1 << 40].map(|visits_per_cell| {
+        let result = Rig::new(with(Effort { visits_per_cell, ..USUAL })(1)).run(&updates);
+        assert_eq!(result.summary.is_rough(), result.summary.error_bound > result.top[0].score / 2.0);
+        result.summary.is_rough()
+    });
+    assert!(roughness[0] && !roughness[3] && !roughness[4], "{roughness:?}");
 }

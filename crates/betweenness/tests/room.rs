@@ -41,6 +41,16 @@ fn an_empty_cell_promises_little() {
     assert!(measure(1, 3, 1).empty().cell_bytes < 3 << 18);
 }
 
+/// A cluster of three nodes must hold dozens of such graphs.
+#[test]
+fn a_graph_of_a_thousand_edges_takes_little_room_and_no_disk() {
+    for routes in [routes::roads(850, 1), (0..1_000).map(|at| (2 * at, 2 * at + 1, 1)).collect()] {
+        let mut rig = Rig::new(measure(1, 1, 1));
+        rig.run(&inserts(routes.into_iter().take(1_000).collect()));
+        assert!(rig.peak_and_room_bytes().1 < 600 << 10 && rig.files() == 0);
+    }
+}
+
 #[test]
 fn separate_edges() {
     survive((0..EDGES).map(|at| (2 * at, 2 * at + 1, 1)).collect());
@@ -94,18 +104,13 @@ fn a_weighing_charges_little_for_vertices_that_are_known_and_nothing_for_new_wei
     assert_eq!(rig.weighed_bytes, rig.peak_and_room_bytes().1);
 }
 
-/// A lone cell is tightest with somewhat more vertices than edges, where it changes from a whole lane to a short one.
+/// A lone cell is tightest with somewhat more vertices than edges.
 #[test]
 fn one_hub_beside_separate_edges_on_a_lone_cell() {
     const EDGES: u64 = 240_000;
     for percent in [2, 18, 24, 28, 32, 50] {
         let edge = |at: u64| (if at % 100 < percent { 2 * at + 1 } else { 0 }, 2 * at + 2, 1);
-        let mut rig = Rig::new(cramped(1, 1, 1).with_effort(Effort {
-            gathered_edges_max: 0,
-            pairs_max: 0,
-            rim_hops_max: 0,
-            ..HASTY
-        }));
+        let mut rig = Rig::new(cramped(1, 1, 1).with_effort(Effort { pairs_max: 0, ..HASTY }));
         rig.run(&inserts((0..EDGES).map(edge).collect()));
         let (peak_bytes, room_bytes) = rig.peak_and_room_bytes();
         assert!(peak_bytes <= room_bytes, "{peak_bytes} of {room_bytes} with {percent}% apart");
@@ -169,8 +174,7 @@ fn every_room_between_the_least_and_the_comfortable() {
     ];
     for (routes, first_kib) in shapes.into_iter().zip((0..).step_by(100)) {
         for node_kib in (3_000 + first_kib..7_000).step_by(400) {
-            let measure =
-                measure(2, 2, 1).on_shared_nodes(node_kib << 10, 0).with_effort(Effort { rounds_max: 20, ..HASTY });
+            let measure = measure(2, 2, 1).on_shared_nodes(node_kib << 10, 0).with_effort(HASTY);
             let mut rig = Rig::new(measure);
             // A load has its reservations to spare, which later jobs do not.
             rig.run(&inserts(routes.clone()));

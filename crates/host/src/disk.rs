@@ -47,6 +47,9 @@ pub trait File: Send + Sync {
     /// Adds `bytes` at the end. After an error some of them may be there.
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
 
+    /// Puts `bytes` at `offset`, which is not beyond the end. It is only for a file with no name.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
     /// Fills `buffer` from `offset`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 

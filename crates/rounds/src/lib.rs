@@ -31,6 +31,7 @@ mod lockstep;
 mod measure;
 mod need;
 mod saved;
+mod scratch;
 mod view;
 
 pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, Neighbour, Side};
@@ -39,4 +40,5 @@ pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};
 pub use need::{Need, Ramp, Slope};
 pub use saved::{Format, Loader, Saver, ensure};
+pub use scratch::{MemoryScratch, Scratch, ScratchFailed, ScratchFile};
 pub use view::{Change, Key, View};

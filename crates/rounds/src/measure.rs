@@ -2,12 +2,13 @@
 
 use std::any::Any;
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeChange, EdgeSource, Key, Need, Neighbour, Ramp, Side, View};
+use crate::{EdgeChange, EdgeSource, Key, Need, Neighbour, Ramp, Scratch, Side, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +113,9 @@ pub trait Cell: Send {
 
     /// Tells [`Measure::weighed`] what the updates since the last job have really added. It takes under 512 KiB.
     fn weigh(&self) -> Bytes;
+
+    /// Gives it a disk for the working data of its coming job. A cell that is given none keeps all of that in memory.
+    fn use_scratch(&mut self, _scratch: Arc<dyn Scratch>) {}
 
     /// Does one round's work. `inbox` has a message from each of [`Measure::peers`], in that order; in round 0 it is
     /// empty, and all the job's updates have been applied.

@@ -221,6 +221,12 @@ impl File for OpenFile {
         if is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (inside, beyond) = bytes.split_at(bytes.len().min((self.len_bytes()? - offset) as usize));
+        self.inode.lock().bytes[offset as usize..][..inside.len()].copy_from_slice(inside);
+        self.append(beyond)
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let _mounted = self.mount.reading()?;
         let contents = self.inode.lock();

@@ -136,7 +136,7 @@ impl Scenario {
             mischief,
             slowness_ms: pick(rng, &[1, 1, 3, 10]),
             length,
-            effort: Effort::with_delay(cluster.round_delay_ms),
+            effort: Effort::USUAL,
             cluster,
         }
     }

@@ -52,7 +52,7 @@ pub struct Report {
 impl Simulation {
     /// Starts every node of `cluster`.
     pub fn start(cluster: &Cluster, seed: u64) -> Self {
-        Self::start_with(cluster, seed, Effort::with_delay(cluster.round_delay_ms))
+        Self::start_with(cluster, seed, Effort::USUAL)
     }
 
     /// The same, with another `effort` for betweenness than the configuration calls for.

@@ -11,7 +11,7 @@ use roundhouse_host::Crew;
 use roundhouse_model::{Batch, CellId, Round, Update};
 use roundhouse_protocol::{Finished, Holding, Job, Letter, Page, Sender, Stage, Stamp};
 use roundhouse_rounds::{Cell, EdgeSource, Moment, Outcome, Step};
-use roundhouse_store::{History, UndoLog, checkpoint, record_edge};
+use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, record_edge};
 use tokio::time::Instant;
 
 use crate::checkpoints;
@@ -147,13 +147,15 @@ impl RunningCell<'_> {
         let own_place = peers.binary_search(&self.id).expect("a cell is its own peer");
         let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
         let (mut page, mut inbox, mut round) = (Some(last_page), Vec::new(), Round(0));
+        let scratch = Arc::new(DiskScratch::new(self.shared.host.disk().clone()));
         loop {
-            let (handle, page) = (self.handle.clone(), page.take());
+            let (handle, page, scratch) = (self.handle.clone(), page.take(), scratch.clone());
             let stamp = Stamp { after, stage: Stage::Round(round) };
             let stable = self.shared.with_board(handle.measure, |board| board.stable.batch);
             let stepped = self.compute(move |state| {
                 if let Some(page) = page {
                     state.apply(&page);
+                    state.cell.use_scratch(scratch.clone());
                     state.history.begin(job.batch);
                     let State { cell, history, .. } = state;
                     cell.changed_edges(&mut |ends, was_present, weight| {
@@ -161,7 +163,9 @@ impl RunningCell<'_> {
                     });
                     handle.outbox.trim(stable);
                 }
-                match state.cell.step(Moment { batch: job.batch, round }, inbox, &mut state.history) {
+                let step = state.cell.step(Moment { batch: job.batch, round }, inbox, &mut state.history);
+                scratch.check()?;
+                match step {
                     Step::Send(mut bodies) => {
                         // A replay makes this one again, so it is neither kept nor posted.
                         let own = std::mem::take(&mut bodies[own_place]);

@@ -1,6 +1,5 @@
 //! The core, as every cell has it.
 
-use crate::adjacency::Adjacency;
 use crate::count::Count;
 
 /// One way along a shortcut.
@@ -19,7 +18,9 @@ pub(super) struct Span {
 }
 
 pub(super) struct Graph {
-    hops: Adjacency<Hop>,
+    /// Where the hops of each vertex begin, and where the last ones end.
+    starts: Vec<u32>,
+    hops: Vec<Hop>,
     /// How many paths each edge stands for.
     pub counts: Vec<Count>,
     /// How many targets each vertex stands for.
@@ -32,16 +33,22 @@ impl Graph {
     }
 
     pub fn new(spans: Vec<Span>, counts: Vec<Count>, masses: Vec<u32>) -> Self {
-        let mut hops = Adjacency::with_ends(masses.len(), spans.iter().flat_map(|span| span.ends));
+        let mut starts = vec![0; masses.len() + 1];
+        spans.iter().flat_map(|span| span.ends).for_each(|end| starts[end as usize] += 1);
+        (1..starts.len()).for_each(|vertex| starts[vertex] += starts[vertex - 1]);
+        // Each list is filled from its end.
+        let mut hops = vec![Hop::default(); 2 * spans.len()];
         for (Span { ends: [a, b], length }, edge) in spans.into_iter().zip(0..) {
-            hops.push(a, Hop { to: b, edge, length });
-            hops.push(b, Hop { to: a, edge, length });
+            for (from, to) in [(a, b), (b, a)] {
+                starts[from as usize] -= 1;
+                hops[starts[from as usize] as usize] = Hop { to, edge, length };
+            }
         }
-        Self { hops, counts, masses }
+        Self { starts, hops, counts, masses }
     }
 
     #[inline]
     pub fn hops(&self, vertex: usize) -> &[Hop] {
-        self.hops.of(vertex as u32)
+        &self.hops[self.starts[vertex] as usize..self.starts[vertex + 1] as usize]
     }
 }

@@ -7,9 +7,12 @@ mod strata;
 
 use std::collections::BTreeMap;
 
+use bytemuck::{Pod, Zeroable};
+
 use self::brandes::{Flows, Search};
 use self::graph::{Graph, Span};
 use self::strata::{Spread, Strata, pair_count};
+use crate::Method;
 use crate::allowance::Allowance;
 use crate::census::{Censuses, Part};
 use crate::count::Count;
@@ -28,6 +31,14 @@ pub(crate) struct Windows {
     core_bytes: usize,
     flows_bytes: usize,
     best_bytes: usize,
+}
+
+/// What a cell has found among its own vertices.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Findings {
+    peaks: Peaks,
+    best_score: f64,
 }
 
 /// One search of the core.
@@ -92,10 +103,12 @@ impl Gathering {
         regions.expand(edge_flows, &mut credit);
         drop(own_flows);
         link.set_window(windows.best_bytes);
-        link.post(peaks);
+        link.post(Findings { peaks, best_score: best.score_max() });
         let ranking = best.merge(link).await;
-        let error_bound = spread.error_bound(self.vertices, Peaks::ceiling(&link.notices()));
-        Estimate { ranking, samples: spread.sources, error_bound }
+        let findings: Vec<Findings> = link.notices();
+        let error_bound = spread.error_bound(self.vertices, Peaks::ceiling(findings.iter().map(|cell| cell.peaks)));
+        let best_score = findings.iter().map(|cell| cell.best_score).fold(0.0, f64::max);
+        Estimate { ranking, method: Method::Contraction, samples: spread.sources, error_bound, best_score }
     }
 
     /// Returns the graph, and the number in it of each listed vertex, cell after cell.

@@ -10,7 +10,6 @@ use crate::gathered::Gathering;
 use crate::layout::{Layout, Purpose};
 use crate::order::{self, Place};
 use crate::regions::{Cut, Listed, Regions};
-use crate::room::Shape;
 
 /// With fewer samples than this, contraction is not worth having.
 const SAMPLES_MIN: u64 = 512;
@@ -24,7 +23,6 @@ impl Job<'_> {
         let degrees = share.directory.table().iter().map(|resident| resident.degree);
         let mut own = Census {
             stored: Part { vertices: share.directory.table().len() as u64, edges: share.store.table().len() as u64 },
-            excess_degree: degrees.clone().map(Shape::excess).sum(),
             degree_max: degrees.max().unwrap_or(0).into(),
             ..Census::zeroed()
         };
@@ -92,7 +90,7 @@ impl Job<'_> {
         if core.edges > (self.total.edges / 2).max(CORE_EDGES_PER_SAMPLE * samples) {
             return None;
         }
-        let mut wanted = samples * effort.samples_factor(samples, core.size() as u64, bare.shape(), cells as u64);
+        let mut wanted = samples * effort.samples_factor(samples, core.size() as u64, bare, cells as u64);
         loop {
             if wanted != samples {
                 drop(listed);

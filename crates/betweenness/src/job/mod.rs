@@ -12,7 +12,10 @@ mod contracted;
 mod opening;
 mod small;
 
+use std::sync::Arc;
+
 use roundhouse_model::Batch;
+use roundhouse_rounds::Scratch;
 
 use self::opening::{Opening, Openings};
 use crate::Summary;
@@ -21,6 +24,7 @@ use crate::census::{Census, Censuses};
 use crate::estimate::{CONFIDENCE, EXACT_VERTICES_MAX, Estimate};
 use crate::layout::Purpose;
 use crate::link::Link;
+use crate::paged::Result;
 use crate::plain::Plain;
 use crate::ranking::{Best, Ranked};
 use crate::share::Share;
@@ -28,8 +32,6 @@ use crate::store::{Road, Tally};
 
 /// A graph that did not contract is tried again once one edge in this many has changed.
 const EDGES_PER_PATIENCE: u64 = 4;
-/// After a job of more exchanges than this, trying again at once costs little beside it.
-const SLOW_EXCHANGES: u32 = 400;
 
 /// What a job leaves besides the cell's share.
 pub(crate) struct Ending {
@@ -42,6 +44,7 @@ pub(crate) struct Ending {
 struct Job<'a> {
     share: &'a mut Share,
     link: &'a mut Link,
+    scratch: Arc<dyn Scratch>,
     batch: u64,
     total: Tally,
     /// The room that contraction may count on.
@@ -51,7 +54,7 @@ struct Job<'a> {
 }
 
 /// Brings the summary and the ranking of `share` up to date.
-pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> Ending {
+pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scratch>, batch: Batch) -> Result<Ending> {
     let opening = Opening::close(share);
     link.post(opening);
     let roads = small::exchange(share, link, opening.tally.edges).await;
@@ -59,18 +62,20 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, batch: Batch) -> End
     let total = openings.total;
     if total.changed == 0 {
         share.summary.contraction_work = 0;
-        return Ending { replaced: None, peak_bytes: openings.peak_bytes(share.shape) };
+        return Ok(Ending { replaced: None, peak_bytes: openings.peak_bytes(share.shape) });
     }
     share.patience = share.patience.saturating_sub(total.changed);
     let summary = Summary { edges: total.edges, graph_digest: total.digest, ..Summary::default() };
     let allowance = Allowance::new(share.layout.room.comfortable_bytes(total.edges));
-    let mut job = Job { share, link, batch: batch.0, total, allowance, summary };
+    let mut job = Job { share, link, scratch, batch: batch.0, total, allowance, summary };
 
-    let Estimate { ranking, samples, error_bound } = job.estimate(&openings, roads).await;
+    let Estimate { ranking, method, samples, error_bound, best_score } = job.estimate(&openings, roads).await?;
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
-    share.summary = Summary { vertices: job.share.shape.vertices, samples, error_bound, confidence, ..job.summary };
+    let (vertices, method, is_rough) =
+        (job.share.shape.vertices, method as u32, (error_bound > best_score / 2.0).into());
+    share.summary = Summary { vertices, samples, error_bound, confidence, method, is_rough, ..job.summary };
     let replaced = Some(std::mem::replace(&mut share.ranking, ranking));
-    Ending { replaced, peak_bytes: openings.peak_bytes(share.shape) }
+    Ok(Ending { replaced, peak_bytes: openings.peak_bytes(share.shape) })
 }
 
 /// What `allowance` leaves free on the cell with the most `kept_bytes`, but for picking the best.
@@ -80,15 +85,15 @@ fn left_of(allowance: Allowance, censuses: &Censuses, kept_bytes: fn(&Census) ->
 
 impl Job<'_> {
     /// Takes the first way that works. `roads` came with the `openings`.
-    async fn estimate(&mut self, openings: &Openings, roads: Vec<Road>) -> Estimate {
+    async fn estimate(&mut self, openings: &Openings, roads: Vec<Road>) -> Result<Estimate> {
         if roads.len() as u64 == self.total.edges {
             return self.search_alone(roads);
         }
         drop(roads);
         match self.window_for_all_edges(openings) {
             Some(window_bytes) => {
-                if let Some(estimate) = self.search_together(window_bytes).await {
-                    return estimate;
+                if let Some(estimate) = self.search_together(window_bytes).await? {
+                    return Ok(estimate);
                 }
             }
             None => self.pass_on_changes(openings).await,
@@ -96,13 +101,13 @@ impl Job<'_> {
         if let Some(cut) = self.share.regions.as_ref().map(|regions| regions.cut)
             && let Some(estimate) = self.search_again(cut).await
         {
-            return estimate;
+            return Ok(estimate);
         }
         self.share.regions = None;
         let (bare, _) = self.contract().await;
-        if bare.vertices() > EXACT_VERTICES_MAX && self.share.patience == 0 {
+        if bare.vertices() > EXACT_VERTICES_MAX && self.share.patience == 0 && self.share.layout.effort.samples > 0 {
             if let Some(estimate) = self.search_anew(&bare).await {
-                return estimate;
+                return Ok(estimate);
             }
             (self.share.regions, self.share.patience) = (None, self.total.edges / EDGES_PER_PATIENCE);
         }
@@ -110,15 +115,11 @@ impl Job<'_> {
     }
 
     /// `bare` is what the cells have without regions. This may take all the room, and not just what is comfortable.
-    async fn search_as_it_is(&mut self, bare: &Censuses) -> Estimate {
+    async fn search_as_it_is(&mut self, bare: &Censuses) -> Result<Estimate> {
         let layout = self.share.layout;
         let coin = layout.coin(Purpose::Source).with(self.batch);
         let allowance = left_of(Allowance::new(layout.room.bytes(bare.shape())), bare, |cell| cell.held_bytes);
-        let estimate =
-            Plain::new(self.share, bare, self.total.lightest as u32, coin).search(self.link, allowance).await;
-        if self.link.exchanges() > SLOW_EXCHANGES {
-            self.share.patience = 0;
-        }
-        estimate
+        let plain = Plain::new(self.share, bare, self.total.lightest as u32, coin);
+        plain.search(self.link, allowance, self.scratch.clone()).await
     }
 }

@@ -8,9 +8,11 @@
 
 use super::Job;
 use super::opening::Openings;
+use crate::allowance::Allowance;
 use crate::directory::{Directory, Resident};
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::link::Link;
+use crate::paged::{Memory, Result};
 use crate::plain::Exact;
 use crate::ranking::RANKING_CELL;
 use crate::room::Shape;
@@ -20,7 +22,7 @@ use crate::table::{grow, grown_bytes};
 
 /// The second exchange may carry this many times as many edges as the first.
 const SECOND_EXCHANGE_FACTOR: u64 = 16;
-/// An edge as it arrives, and then its two ends or its two hops.
+/// An edge as it arrives, and its two ends.
 const EDGE_BYTES: usize = size_of::<Road>() + 2 * size_of::<u64>();
 
 /// The first exchange of a job. Returns the edges that the cells have sent. This one has `own_count`.
@@ -50,22 +52,31 @@ impl Job<'_> {
     }
 
     /// For a graph whose `roads` have all come with the first exchange.
-    pub(super) fn search_alone(&mut self, roads: Vec<Road>) -> Estimate {
-        let (ids, is_ranking) = (self.take_in(&roads), self.link.me == RANKING_CELL.index());
-        let ranking = if is_ranking { Exact::new(ids, roads).rank_alone() } else { Vec::new() };
-        Estimate { ranking, samples: self.share.shape.vertices, error_bound: 0.0 }
+    pub(super) fn search_alone(&mut self, roads: Vec<Road>) -> Result<Estimate> {
+        let (ids, mut ranking) = (self.take_in(&roads), Vec::new());
+        if self.link.me == RANKING_CELL.index() && !roads.is_empty() {
+            ranking = Exact::search(ids, roads, [0, 1], &self.free_memory())?.into_ranking();
+        }
+        Ok(Estimate::exact(ranking, self.share.shape.vertices))
     }
 
     /// Sends all edges to all cells. If they have too many vertices for exact scores, that has only mended the directory.
-    pub(super) async fn search_together(&mut self, window_bytes: usize) -> Option<Estimate> {
+    pub(super) async fn search_together(&mut self, window_bytes: usize) -> Result<Option<Estimate>> {
         let mut roads = Vec::with_capacity(self.total.edges as usize);
         self.link.set_window(window_bytes);
         self.link.broadcast(self.share.store.roads(), |_, road| roads.push(road)).await;
         let (ids, samples) = (self.take_in(&roads), self.share.shape.vertices);
         if samples > EXACT_VERTICES_MAX {
-            return None;
+            return Ok(None);
         }
-        Some(Estimate { ranking: Exact::new(ids, roads).rank_together(self.link).await, samples, error_bound: 0.0 })
+        let sums = Exact::search(ids, roads, [self.link.me, self.link.cells], &self.free_memory())?;
+        Ok(Some(Estimate::exact(sums.add_up(self.link).await.into_ranking(), samples)))
+    }
+
+    /// What this cell has free, once it knows the shape of the graph.
+    fn free_memory(&self) -> Memory {
+        let allowance = Allowance::new(self.share.layout.room.bytes(self.share.shape)).less(self.share.vital_bytes());
+        Memory::new(self.scratch.clone(), allowance.free_bytes())
     }
 
     /// Brings the share up to date, given all `roads` of the graph. Returns their ends, in order and each once.
@@ -83,7 +94,6 @@ impl Job<'_> {
         ids.sort_unstable();
         for (id, degree) in ids.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)) {
             share.shape.vertices += 1;
-            share.shape.excess_degree += Shape::excess(degree);
             loads_bytes[layout.home(id)] += Shape::load_bytes(0, 1);
             if layout.home(id) == layout.me {
                 share.directory.insert(id, degree);
@@ -91,6 +101,7 @@ impl Job<'_> {
         }
         share.shape.load_bytes_max = loads_bytes.into_iter().max().unwrap_or(0);
         ids.dedup();
+        ids.shrink_to_fit();
         ids
     }
 }

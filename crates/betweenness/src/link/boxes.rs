@@ -29,12 +29,6 @@ impl Outbox {
         has_room
     }
 
-    /// Adds a record to the message for cell `to` if that has room, and returns whether it had.
-    #[inline]
-    pub fn offer<T: Pod>(&mut self, to: usize, record: &T) -> bool {
-        self.has_room::<T>(to, 1).then(|| self.push(to, record)).is_some()
-    }
-
     /// Adds a record to a message that has room for it.
     #[inline]
     pub fn push<T: Pod>(&mut self, to: usize, record: &T) {
@@ -67,10 +61,6 @@ impl Inbox {
     /// Every record with its sender, in the order of the senders.
     pub fn records<T: Pod>(&self) -> impl Iterator<Item = (usize, T)> {
         (0..self.messages.len()).flat_map(move |sender| self.records_from(sender).map(move |record| (sender, record)))
-    }
-
-    pub fn count<T>(&self) -> usize {
-        self.messages.iter().map(Bytes::len).sum::<usize>() / size_of::<T>()
     }
 
     /// Hands over every record, and returns whether more are coming.

@@ -1,6 +1,6 @@
 //! Talking to the other cells, so that a job can be written as straight-line code.
 //!
-//! A job is a future that is polled once a round, and each [`Link::exchange`] ends a round. No executor, clock or thread
+//! A job is a future that is polled once a round, and each exchange ends a round. No executor, clock or thread
 //! is involved. Every cell must make the same calls in the same order.
 //!
 //! Memory is bounded by a *window*: no outbox and no inbox is ever larger, whatever is sent and however it is skewed.
@@ -52,14 +52,12 @@ pub(crate) struct Link {
     /// The notice that waits for the next exchange, and those of all cells that came with the last that had any.
     posted: Vec<u8>,
     notices: Vec<u8>,
-    exchanges: u32,
-    sent_bytes: u64,
 }
 
 impl Link {
     pub fn new(me: usize, cells: usize, mailbox: Arc<Mutex<Mailbox>>) -> Self {
         let (posted, notices) = Default::default();
-        Self { me, cells, mailbox, message_bytes_max: MESSAGE_BYTES_MIN, posted, notices, exchanges: 0, sent_bytes: 0 }
+        Self { me, cells, mailbox, message_bytes_max: MESSAGE_BYTES_MIN, posted, notices }
     }
 
     /// Caps every outbox, and so every inbox if all cells do the same.
@@ -67,18 +65,8 @@ impl Link {
         self.message_bytes_max = (window_bytes / self.cells).clamp(MESSAGE_BYTES_MIN, MESSAGE_BYTES_MAX);
     }
 
-    /// How many exchanges the job has had.
-    pub fn exchanges(&self) -> u32 {
-        self.exchanges
-    }
-
-    /// How much this cell has sent in the job, counting once what went to all. The runtime keeps that much on disk.
-    pub fn sent_bytes(&self) -> u64 {
-        self.sent_bytes
-    }
-
     /// An empty outbox.
-    pub fn outbox(&self) -> Outbox {
+    fn outbox(&self) -> Outbox {
         Outbox { messages: vec![Vec::new(); self.cells], message_bytes_max: self.message_bytes_max, more: false }
     }
 
@@ -100,13 +88,8 @@ impl Link {
         self.notices()
     }
 
-    /// The least of all cells' figures. One round.
-    pub async fn least(&mut self, own: u64) -> u64 {
-        self.share(own).await.into_iter().fold(own, u64::min)
-    }
-
     /// Sends `outbox`, and waits for the next round's inbox.
-    pub async fn exchange(&mut self, outbox: Outbox) -> Inbox {
+    async fn exchange(&mut self, outbox: Outbox) -> Inbox {
         let messages = outbox.messages.into_iter().map(|message| self.seal(message, outbox.more)).collect();
         self.swap(messages).await
     }
@@ -207,7 +190,6 @@ impl Link {
 
     /// Adds the trailer. A message that says nothing stays empty.
     fn seal(&mut self, mut message: Vec<u8>, more: bool) -> Bytes {
-        self.sent_bytes += message.len() as u64;
         if !message.is_empty() || !self.posted.is_empty() || more {
             message.reserve_exact(self.posted.len() + TRAILER_BYTES);
             message.extend_from_slice(&self.posted);
@@ -221,7 +203,6 @@ impl Link {
         if !std::mem::take(&mut self.posted).is_empty() {
             self.notices.clear();
         }
-        self.exchanges += 1;
         self.mailbox.lock().outbox = Some(outbox);
         let messages = poll_fn(|_| self.mailbox.lock().inbox.take().map_or(Poll::Pending, Poll::Ready)).await;
         let mut inbox = Inbox { messages, more: false };

@@ -20,7 +20,6 @@ use roundhouse_model::Coin;
 pub(crate) use place::Place;
 
 use self::level::{Level, Nodes};
-use self::note::Note;
 use crate::allowance::Allowance;
 use crate::link::Link;
 use crate::share::Share;
@@ -49,22 +48,6 @@ struct Size {
 /// What ordering takes at first, on a cell that has `edges` and `vertices`.
 pub(crate) fn bytes(edges: usize, vertices: usize) -> usize {
     Level::first_bytes(edges, vertices)
-}
-
-/// What [`line_up`] takes for that many records.
-pub(crate) fn lining_bytes(records: usize) -> usize {
-    merge::bytes(records) + records * size_of::<Note>()
-}
-
-/// Orders a small graph on this cell alone. A record is two nodes and the edges between them, or one node twice and its
-/// load. Returns the nodes in order of number, each with the start of its stretch.
-pub(crate) fn line_up(records: impl ExactSizeIterator<Item = ([u32; 2], u32)>) -> impl Iterator<Item = [u32; 2]> {
-    let mut merger = merge::Merger::new(records.len());
-    for (ends, weight) in records {
-        let [node, other] = ends.map(u64::from);
-        merger.push(if node == other { Note::of_node(node, 0, weight) } else { Note { node, other, weight } });
-    }
-    merger.line_up().into_iter().map(|note| [note.node as u32, note.weight])
 }
 
 /// Gives every vertex of the directory a new place. The window must leave [`bytes()`] for `edges_max` edges.

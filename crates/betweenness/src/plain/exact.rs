@@ -1,55 +1,59 @@
 //! The exact scores of a small graph that every cell has been sent.
 
-use super::Whole;
-use super::moments::Moments;
+use bytemuck::{Pod, Zeroable};
+
+use super::lists::Sorter;
+use super::reduced::Reduced;
 use super::sources::{Scaling, Search};
 use crate::link::Link;
+use crate::paged::{Access, Memory, Result};
 use crate::ranking::{Best, RANKING_CELL, Ranked};
 use crate::store::Road;
 
-pub(crate) struct Exact {
-    ids: Vec<u64>,
-    graph: Whole,
+/// The id of each vertex, and the shares that the sources of this cell have given it.
+pub(crate) struct Exact(Vec<Sum>);
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Sum {
+    id: u64,
+    shares: f64,
 }
 
 impl Exact {
-    /// What a vertex takes besides its hops: its id, its list, its search, its sums twice, and its rank.
-    pub const VERTEX_BYTES: usize = 12 + Search::VERTEX_BYTES + 2 * size_of::<Moments>() + size_of::<Ranked>();
+    /// What it takes for a vertex once the search is over, with its rank.
+    pub const VERTEX_BYTES: usize = size_of::<Sum>() + size_of::<Ranked>();
 
-    /// `ids` are the ends of `roads`, in order and each once.
-    pub fn new(mut ids: Vec<u64>, roads: Vec<Road>) -> Self {
-        ids.shrink_to_fit();
-        let numbers = |road: &Road| { road.ends }.map(|id| ids.binary_search(&id).expect("every end is listed") as u32);
-        let mut graph = Whole::with_ends(ids.len(), roads.iter().flat_map(numbers));
-        roads.into_iter().for_each(|road| graph.join(numbers(&road), road.weight));
-        Self { ids, graph }
+    /// Follows every `step`-th source from `first` on. `ids` are the ends of `roads`, in order and each once.
+    pub fn search(ids: Vec<u64>, roads: Vec<Road>, [first, step]: [usize; 2], memory: &Memory) -> Result<Self> {
+        let _ids = memory.lease(ids.capacity() * size_of::<u64>(), 100);
+        let roads_lease = memory.lease(roads.capacity() * size_of::<Road>(), 100);
+        let number = |id| ids.binary_search(&id).expect("every end is listed") as u32;
+        let mut sorter = Sorter::new(2 * roads.len(), memory, 80)?;
+        roads.into_iter().try_for_each(|road| sorter.join({ road.ends }.map(number), road.weight, 0))?;
+        drop(roads_lease);
+        let graph = Reduced::unchanged(sorter.into_lists(ids.len(), Access::Random, memory)?, memory)?;
+        let mut search = Search::new(graph, memory)?;
+        (first..ids.len()).step_by(step).try_for_each(|source| search.run(source as u32, Scaling::Even))?;
+        let (mut moments, mut sums) = ({ search }.moments, Vec::new());
+        sums.reserve_exact(ids.len());
+        for (vertex, id) in ids.into_iter().enumerate() {
+            sums.push(Sum { id, shares: moments.get(vertex)?.mean(1.0) });
+        }
+        Ok(Self(sums))
     }
 
-    /// The ranking, with no exchange.
-    pub fn rank_alone(self) -> Vec<Ranked> {
-        self.rank(self.search(0, 1))
+    /// Adds up the sums of all cells at the one that keeps the ranking. The others are left with none. One round.
+    pub async fn add_up(mut self, link: &mut Link) -> Self {
+        let sent = if link.me == RANKING_CELL.index() { Vec::new() } else { std::mem::take(&mut self.0) };
+        let stream_for = |cell| sent.iter().map(|sum| sum.shares).filter(move |_| cell == RANKING_CELL.index());
+        link.scatter(stream_for, |at, shares| self.0[at].shares += shares).await;
+        self
     }
 
-    /// Searches this cell's share of the sources, and gives the ranking to the cell that keeps it. One round.
-    pub async fn rank_together(self, link: &mut Link) -> Vec<Ranked> {
-        let own = self.search(link.me, link.cells);
-        let count_for = |cell| if cell == RANKING_CELL.index() { own.len() } else { 0 };
-        let mut sums = vec![Moments::default(); count_for(link.me)];
-        link.scatter(|to| own[..count_for(to)].iter().copied(), |at, moments| sums[at].merge(moments)).await;
-        self.rank(sums)
-    }
-
-    /// Follows every `step`-th source from `first` on.
-    fn search(&self, first: usize, step: usize) -> Vec<Moments> {
-        let count = self.ids.len();
-        let (mut search, mut moments) = (Search::new(&self.graph, count), vec![Moments::default(); count]);
-        (first..count).step_by(step).for_each(|source| search.run(source as u32, Scaling::Even, &mut moments));
-        moments
-    }
-
-    fn rank(&self, sums: Vec<Moments>) -> Vec<Ranked> {
-        let mut best = Best::new(sums.len() as u64);
-        self.ids.iter().zip(sums).for_each(|(&id, moments)| best.offer(id, moments.mean(self.ids.len() as f64)));
+    pub fn into_ranking(self) -> Vec<Ranked> {
+        let mut best = Best::new(self.0.len() as u64);
+        self.0.iter().for_each(|sum| best.offer(sum.id, sum.shares / self.0.len() as f64));
         best.into_ranking()
     }
 }

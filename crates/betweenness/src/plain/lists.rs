@@ -1,114 +1,166 @@
-//! A graph that no cell can gather, with each vertex's hops at its home.
-//!
-//! The hash evens that out only if no list is long. So the hops of a *giant* stay where its edges are stored, in pieces,
-//! and whoever needs them has to ask all cells.
+//! The hops of numbered vertices, list after list, and the external sort that puts them so.
 
+use std::cmp::Reverse;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::numbering::End;
-use super::{Hop, Plain};
-use crate::adjacency::{Adjacency, degree_list};
-use crate::allowance::Allowance;
-use crate::directory::{Ends, Resident};
-use crate::link::{Link, Rounds};
-use crate::table::grow;
+use crate::paged::{Access, Lease, Memory, Paged, Result};
 
-/// A list that is no giant's has at most one in this many of an average home's hops, unless it is short.
-const LISTS_PER_HOME_MIN: usize = 64;
-const SHORT_LIST_HOPS: usize = 16;
-
-/// A giant, with one of its hops.
-pub(super) type Piece = [u32; 3];
-
-/// What one cell's lists come to.
+/// One way along an edge.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-struct Size {
-    bytes: u64,
-    pieces: u64,
-    hops: u64,
+pub(super) struct Hop {
+    pub weight: u32,
+    pub to: u32,
 }
 
+/// Each list is sorted, the lightest hop first.
 pub(super) struct Lists {
-    /// The number of this cell's first vertex.
-    pub first: u32,
-    /// No home has a longer list.
-    pub degree_max: usize,
-    /// How many hops all giants have.
-    pub giant_hops: usize,
-    /// The hops of giants along the edges that this cell stores, as giant, weight and neighbour, in order.
-    pub pieces: Vec<Piece>,
-    /// The most hops that any home has, and those of this one.
-    pub hops_max: usize,
-    pub hops: Adjacency<Hop>,
+    /// Where each list begins, and where the last one ends.
+    starts: Paged<u32>,
+    pub hops: Paged<Hop>,
+    /// For each hop, the vertex that it bypasses, or zero. Only the hops of a shortest path are looked up.
+    pub vias: Paged<u32>,
 }
 
 impl Lists {
-    /// Sends each hop to its home, in four rounds and more for a narrow window. Also returns what is still free.
-    pub async fn spread(plain: &Plain<'_>, link: &mut Link, allowance: Allowance) -> (Self, Allowance) {
-        // A list must also fit one message of the narrowest window, with room for others.
-        let message_hops = allowance.narrowest_window_bytes() / link.cells / size_of::<Hop>();
-        let degree_max = (2 * plain.edges / link.cells / LISTS_PER_HOME_MIN).min(message_hops / 2).max(SHORT_LIST_HOPS);
-        let ends_bytes = plain.stored_max() * Ends::<End>::EDGE_BYTES;
-        link.set_window(allowance.window_beside_vital(ends_bytes));
-        let ends = plain.numbering.look_up(link, plain.store, degree_max as u32).await;
+    pub fn count(&self) -> usize {
+        self.starts.len() - 1
+    }
 
-        let first = plain.numbering.of(link.me).start as u32;
-        let kept_hops = |resident: &Resident| if resident.degree as usize > degree_max { 0 } else { resident.degree };
-        let degrees = degree_list(plain.numbering.of(link.me).len(), plain.numbering.residents().map(kept_hops));
-        let hop_count = degrees.iter().sum::<u32>() as usize;
-        let ways = plain.store.table().iter().flat_map(|edge| {
-            let [a, b] = ends.of(edge);
-            [(a, b), (b, a)].map(|(from, to)| (from.is_giant(), [from.number(), edge.weight, to.number()]))
-        });
-        let mut pieces = Vec::new();
-        if plain.censuses.max(|cell| cell.degree_max) > degree_max {
-            ways.clone().filter(|&(is_giant, _)| is_giant).for_each(|(_, piece)| grow(&mut pieces).push(piece));
-            pieces.shrink_to_fit();
-            pieces.sort_unstable();
+    /// As [`Paged::refit`].
+    pub fn refit(&mut self, percent: usize) -> Result<()> {
+        self.starts.refit(percent / 2)?;
+        self.hops.refit(percent)
+    }
+
+    /// Where the hops of `vertex` are.
+    #[inline(always)]
+    pub fn places(&mut self, vertex: u32) -> Result<Range<usize>> {
+        Ok(*self.starts.get(vertex as usize)? as usize..*self.starts.get(vertex as usize + 1)? as usize)
+    }
+
+    #[inline(always)]
+    pub fn for_each(&mut self, vertex: u32, mut visit: impl FnMut(Hop) -> Result<()>) -> Result<()> {
+        let mut places = self.places(vertex)?;
+        while !places.is_empty() {
+            self.hops.take(&mut places)?.iter().try_for_each(|&hop| visit(hop))?;
         }
-        let bytes = Adjacency::<Hop>::bytes(degrees.len(), hop_count) + size_of_val(&pieces[..]);
-        let sizes = link.share(Size { bytes: bytes as u64, pieces: pieces.len() as u64, hops: hop_count as u64 }).await;
-        let most = |figure: fn(&Size) -> u64| sizes.iter().map(figure).max().unwrap_or(0) as usize;
-        let (allowance, hops_max) = (allowance.less(most(|size| size.bytes)), most(|size| size.hops));
-
-        let mut hops = Adjacency::with_degrees(degrees);
-        let records = ways.filter(|&(is_giant, _)| !is_giant).map(|(_, way)| (plain.numbering.home(way[0]), way));
-        link.set_window(allowance.window_beside_vital(ends_bytes));
-        link.shuffle(records, |_, [from, weight, to]| hops.push(from - first, Hop { weight, to })).await;
-        hops.sort_lists();
-        let giant_hops = sizes.iter().map(|size| size.pieces as usize).sum();
-        (Self { first, degree_max, giant_hops, pieces, hops_max, hops }, allowance)
+        Ok(())
     }
 
-    /// Where the hops of one of this cell's vertices are. A giant has none here, and any other vertex has some.
+    /// Copies the hops of a vertex into `buffer`, unless it has too many.
+    #[inline(always)]
+    pub fn short<'a>(&mut self, vertex: u32, buffer: &'a mut [Hop]) -> Result<Option<&'a [Hop]>> {
+        let places = self.places(vertex)?;
+        let Some(buffer) = buffer.get_mut(..places.len()) else { return Ok(None) };
+        for (hop, at) in buffer.iter_mut().zip(places) {
+            *hop = *self.hops.get(at)?;
+        }
+        Ok(Some(buffer))
+    }
+}
+
+/// From the highest 32 bits down: a vertex, the weight of one of its hops, where that leads, and what it bypasses.
+type Entry = u128;
+
+/// Takes hops in any order. Those that overflow its buffer go to disk in sorted runs, which are merged at the end.
+pub(super) struct Sorter {
+    buffer: Vec<Entry>,
+    runs: Paged<Entry>,
+    /// How many hops are in the runs. Each but the last is as long as the buffer.
+    spilled: usize,
+    _lease: Lease,
+}
+
+impl Sorter {
+    /// One for up to `hops_max`, which takes at most `percent` of the `memory` that is free.
+    pub fn new(hops_max: usize, memory: &Memory, percent: usize) -> Result<Self> {
+        let lease = memory.lease(hops_max * size_of::<Entry>(), percent);
+        // Merging needs a place in the buffer for each run.
+        let capacity = (lease.bytes / size_of::<Entry>()).max(hops_max.isqrt() + 1);
+        let runs = Paged::new(if capacity < hops_max { hops_max } else { 0 }, Access::Sequential, memory, 0)?;
+        Ok(Self { buffer: Vec::with_capacity(capacity), runs, spilled: 0, _lease: lease })
+    }
+
     #[inline]
-    pub fn places(&self, vertex: u32) -> Range<usize> {
-        self.hops.places(vertex - self.first)
+    pub fn push(&mut self, from: u32, Hop { weight, to }: Hop, via: u32) -> Result<()> {
+        if self.buffer.len() == self.buffer.capacity() {
+            self.spill()?;
+        }
+        self.buffer.push([from, weight, to, via].into_iter().fold(0, |entry, part| entry << 32 | Entry::from(part)));
+        Ok(())
     }
 
-    #[inline]
-    pub fn of(&self, vertex: u32) -> &[Hop] {
-        self.hops.of(vertex - self.first)
+    pub fn join(&mut self, [a, b]: [u32; 2], weight: u32, via: u32) -> Result<()> {
+        self.push(a, Hop { weight, to: b }, via)?;
+        self.push(b, Hop { weight, to: a }, via)
     }
 
-    /// For each of some vertices of this home, none a giant, lets all its neighbours `hear` a word at their homes.
-    pub fn tell_neighbours<'a>(
-        &'a self,
-        plain: &'a Plain<'_>,
-        link: &'a mut Link,
-        words: impl Iterator<Item = [u32; 2]> + Send + 'a,
-        mut hear: impl FnMut(u32, u32) + Send + 'a,
-    ) -> Rounds<'a, ()> {
-        let told = words.flat_map(|[vertex, word]| self.of(vertex).iter().map(move |hop| [hop.to, word]));
-        link.shuffle(told.map(|it| (plain.numbering.home(it[0]), it)), move |_, [vertex, word]| hear(vertex, word))
+    fn spill(&mut self) -> Result<()> {
+        self.buffer.sort_unstable();
+        for entry in self.buffer.drain(..) {
+            *self.runs.get_mut(self.spilled)? = entry;
+            self.spilled += 1;
+        }
+        Ok(())
     }
 
-    /// This cell's piece of the hops of any giant.
-    pub fn piece_of(&self, giant: u32) -> impl Iterator<Item = Hop> {
-        let pieces = self.pieces[self.pieces.partition_point(|piece| piece[0] < giant)..].iter();
-        pieces.take_while(move |piece| piece[0] == giant).map(|&[_, weight, to]| Hop { weight, to })
+    /// The lists of `count` vertices.
+    pub fn into_lists(mut self, count: usize, access: Access, memory: &Memory) -> Result<Lists> {
+        let hop_count = self.spilled + self.buffer.len();
+        let mut starts = Paged::new(count + 1, access, memory, 25)?;
+        let mut hops = Paged::new(hop_count, access, memory, 50)?;
+        let (mut vias, mut started, mut filled) = (Paged::new(hop_count, Access::Random, memory, 5)?, 0, 0);
+        self.drain(|entry| {
+            let [from, weight, to, via] = [96, 64, 32, 0].map(|shift| (entry >> shift) as u32);
+            if via > 0 {
+                *vias.get_mut(filled)? = via;
+            }
+            while started <= from as usize {
+                (*starts.get_mut(started)?, started) = (filled as u32, started + 1);
+            }
+            (*hops.get_mut(filled)?, filled) = (Hop { weight, to }, filled + 1);
+            Ok(())
+        })?;
+        (started..=count).try_for_each(|vertex| starts.get_mut(vertex).map(|start| *start = filled as u32))?;
+        Ok(Lists { starts, hops, vias })
+    }
+
+    /// Hands out all hops in order.
+    fn drain(&mut self, mut receive: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+        if self.spilled == 0 {
+            self.buffer.sort_unstable();
+            return self.buffer.drain(..).try_for_each(receive);
+        }
+        self.spill()?;
+        // Each run gets an equal part of the buffer. Of each, some hops are on disk and some in that part.
+        let (run_len, spilled) = (self.buffer.capacity(), self.spilled);
+        let on_disk = (0..spilled).step_by(run_len).map(|start| start..spilled.min(start + run_len));
+        let mut runs: Vec<[Range<usize>; 2]> = on_disk.map(|on_disk| [on_disk, 0..0]).collect();
+        let (run_count, part_len) = (runs.len(), run_len / runs.len());
+        self.buffer.resize(run_len, 0);
+        let mut next_of = |run: usize| {
+            let [on_disk, buffered] = &mut runs[run];
+            if buffered.start == buffered.end {
+                *buffered = run * part_len..run * part_len + part_len.min(on_disk.len());
+                for (place, at) in buffered.clone().zip(on_disk) {
+                    self.buffer[place] = *self.runs.get(at)?;
+                }
+            }
+            Ok(buffered.next().map(|place| Reverse((self.buffer[place], run))))
+        };
+        let mut heads: BinaryHeap<_> =
+            (0..run_count).filter_map(|run| next_of(run).transpose()).collect::<Result<_>>()?;
+        while let Some(mut head) = heads.peek_mut() {
+            receive(head.0.0)?;
+            match next_of(head.0.1)? {
+                Some(next) => *head = next,
+                None => _ = PeekMut::pop(head),
+            }
+        }
+        Ok(())
     }
 }

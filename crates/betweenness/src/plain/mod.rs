@@ -1,65 +1,49 @@
 //! Searching a graph as it is, because it is small enough for exact scores or does not contract.
 //!
-//! | | every cell can gather it ([`whole`]) | it stays spread ([`lists`]) |
-//! |---|---|---|
-//! | searches from both ends meet early: a small world | random pairs | random pairs, on fetched lists ([`pairs`]) |
-//! | they do not: a grid, a long path | all targets of random [`sources`] | the same in [`bands`], or failing that by [`waves`] |
+//! Every cell is sent all the edges, and then searches its share of the samples alone, however many hops that takes. What
+//! does not fit in its memory goes to its disk (see [`crate::paged`]), so there is no size at which the method changes.
 //!
-//! A pair costs about the root of what a source does in a small world, and nearly as much in a grid. No statistic of
-//! the degrees tells the two apart, so some pairs are simply tried.
+//! A sample is a random pair, searched from both ends ([`meet`]), or a source with all its targets ([`sources`]). A pair
+//! costs about the root of what a source does in a small world, and nearly as much in a grid. No statistic of the
+//! degrees tells the two apart, so some pairs are simply tried.
 
-mod bands;
-mod deadline;
 mod exact;
 mod lists;
 mod meet;
 mod moments;
 mod numbering;
-mod pairs;
+mod reduced;
 mod sources;
-mod waves;
-mod whole;
 
-use bytemuck::{Pod, Zeroable};
+use std::sync::Arc;
+
 use roundhouse_model::Coin;
+use roundhouse_rounds::Scratch;
 
-use self::bands::Patch;
 pub(crate) use self::exact::Exact;
-use self::lists::Lists;
+use self::lists::{Lists, Sorter};
+use self::meet::Meeting;
+use self::moments::{Drawn, Moments, Shares};
 use self::numbering::Numbering;
-use crate::adjacency::Adjacency;
+use self::reduced::Reduced;
+use self::sources::{Scaling, Search};
 use crate::allowance::Allowance;
 use crate::census::Censuses;
-use crate::estimate::Estimate;
+use crate::directory::Ends;
+use crate::estimate::{EXACT_VERTICES_MAX, Estimate, source_count};
 use crate::layout::Layout;
 use crate::link::Link;
+use crate::paged::{Access, Memory, Paged, Result};
 use crate::share::Share;
 use crate::store::Store;
 
-/// One way along an edge. A vertex's hops are sorted, the lightest first.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
-#[repr(C)]
-struct Hop {
-    weight: u32,
-    to: u32,
-}
-
-/// A graph that one cell has all of.
-type Whole = Adjacency<Hop>;
-
-impl Whole {
-    #[inline]
-    fn join(&mut self, [a, b]: [u32; 2], weight: u32) {
-        self.push(a, Hop { weight, to: b });
-        self.push(b, Hop { weight, to: a });
-    }
-}
-
-/// The least weight among the `hops` of a vertex, but for the one back to `from`.
-#[inline]
-fn lightest_onward(hops: &[Hop], from: u32) -> u32 {
-    hops.iter().find(|hop| hop.to != from).map_or(u32::MAX, |hop| hop.weight)
-}
+/// How many pairs are tried, on every cell alike, to choose between pairs and sources.
+const TRIAL_PAIRS: u64 = 64;
+/// A source tells about as much as this many pairs.
+const PAIRS_PER_SOURCE: u64 = 24;
+/// Work is counted in visits. These are what a step of a pair's search, and reading or writing a page, cost in those.
+const VISITS_PER_STEP: u64 = 3;
+const VISITS_PER_TRANSFER: u64 = 30;
 
 /// A graph that has an edge, and what all its searches need to know.
 pub(crate) struct Plain<'a> {
@@ -83,34 +67,45 @@ impl<'a> Plain<'a> {
     }
 
     /// `allowance` is what is free on the fullest cell.
-    pub async fn search(&self, link: &mut Link, allowance: Allowance) -> Estimate {
-        if self.edges as u64 <= self.layout.effort.gathered_edges_max
-            && let Some(estimate) = whole::search(self, link, allowance).await
-        {
-            return estimate;
+    pub async fn search(&self, link: &mut Link, allowance: Allowance, scratch: Arc<dyn Scratch>) -> Result<Estimate> {
+        let memory = Memory::new(scratch, allowance.free_bytes());
+        let mut graph = Reduced::unchanged(self.gather(link, allowance, &memory).await?, &memory)?;
+        let (mut numbers, mut takes_pairs) = (None, false);
+        if self.vertices as u64 > EXACT_VERTICES_MAX {
+            // Only sources gain from tiles. But setting the fringe aside makes pairs cheaper, so they get a second trial.
+            let is_tiled = !self.are_pairs_cheap(&mut graph, &memory)?;
+            let (reduced, old_numbers) = Reduced::new(graph.kept, is_tiled, &memory)?;
+            (graph, numbers) = (reduced, Some(old_numbers));
+            takes_pairs = self.are_pairs_cheap(&mut graph, &memory)?;
         }
-        let (mut lists, beside_lists) = Lists::spread(self, link, allowance).await;
-        if let Some(patch) = Patch::gather(self, &lists, link, beside_lists, allowance).await {
-            drop(lists);
-            if let Some(estimate) = bands::search(self, patch, link, allowance).await {
-                return estimate;
-            }
-            (lists, _) = Lists::spread(self, link, allowance).await;
-        }
-        match pairs::search(self, &lists, link, beside_lists).await {
-            Some(estimate) => estimate,
-            None => waves::search(self, &lists, link, beside_lists).await,
-        }
+        let (moments, drawn) = if takes_pairs {
+            self.search_pairs(graph, &memory)?
+        } else {
+            self.search_sources(link, graph, &memory).await?
+        };
+        let shares = Shares { moments, numbers };
+        moments::conclude(self, link, allowance, shares, drawn).await
     }
 
-    /// The most vertices that one cell is the home of.
-    fn residents_max(&self) -> usize {
-        self.censuses.max(|cell| cell.stored.vertices)
-    }
+    /// Asks the homes for the numbers of the ends, and sends every edge to every cell.
+    async fn gather(&self, link: &mut Link, allowance: Allowance, memory: &Memory) -> Result<Lists> {
+        let stored_max = self.censuses.max(|cell| cell.stored.edges);
+        link.set_window(allowance.window_beside_vital(stored_max * Ends::<u32>::EDGE_BYTES));
+        let ends = self.numbering.look_up(link, self.store).await;
+        let ends_lease = memory.lease(Ends::<u32>::bytes(self.vertices.min(2 * stored_max)), 100);
 
-    /// The most edges that one cell stores.
-    fn stored_max(&self) -> usize {
-        self.censuses.max(|cell| cell.stored.edges)
+        let window_bytes = allowance.window_beside_vital(allowance.free_bytes() - memory.part_bytes(60));
+        let window_lease = memory.lease(window_bytes + 2 * window_bytes / link.cells, 100);
+        let (mut sorter, mut outcome) = (Sorter::new(2 * self.edges, memory, 100)?, Ok(()));
+        let edges = self.store.table().iter().map(|edge| {
+            let [a, b] = ends.of(edge);
+            [a, b, edge.weight]
+        });
+        link.set_window(window_bytes);
+        link.broadcast(edges, |_, [a, b, weight]| outcome = outcome.and_then(|()| sorter.join([a, b], weight, 0)))
+            .await;
+        drop((ends, ends_lease, window_lease));
+        outcome.and_then(|()| sorter.into_lists(self.vertices, Access::Random, memory))
     }
 
     /// Two different vertices, each such pair being as likely. `drawer` and `at` name the draw.
@@ -119,4 +114,88 @@ impl<'a> Plain<'a> {
         let first = coin.below(2 * at, vertices);
         [first, (first + 1 + coin.below(2 * at + 1, vertices - 1)) % vertices].map(|vertex| vertex as u32)
     }
+
+    /// How many visits each cell may spend.
+    fn visits(&self) -> u64 {
+        self.layout.effort.visits_on_whole_graph(self.edges as u64, self.layout.cells as u64)
+    }
+
+    /// Whether pairs would tell more than sources for the same work. All cells come to the same answer.
+    fn are_pairs_cheap(&self, graph: &mut Reduced, memory: &Memory) -> Result<bool> {
+        let (Layout { cells, effort, .. }, source_visits) = (self.layout, graph.source_visits());
+        // The error of sources vanishes as they come to be all the vertices.
+        if self.visits() * cells as u64 / source_visits >= self.vertices as u64 / 2 || effort.pairs_max == 0 {
+            return Ok(false);
+        }
+        graph.kept.refit(60)?;
+        let (mut meeting, visits_max) =
+            (Meeting::new(memory, self.lightest), TRIAL_PAIRS * source_visits / PAIRS_PER_SOURCE);
+        for at in 0..TRIAL_PAIRS {
+            if !meeting.run(graph, self.pair(cells, at))? || meeting.steps * VISITS_PER_STEP > visits_max {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Searches between this cell's pairs.
+    fn search_pairs(&self, mut graph: Reduced, memory: &Memory) -> Result<(Paged<Moments>, Drawn)> {
+        let Layout { me, cells, effort, .. } = self.layout;
+        let mut meeting = Meeting::new(memory, self.lightest);
+        graph.fringe.refit(0)?;
+        graph.kept.refit(95)?;
+        let mut moments = Paged::<Moments>::new(self.vertices, Access::Random, memory, 100)?;
+        let (mut count, mut abandoned, count_max) = (0, 0, effort.pairs_max.div_ceil(cells as u64));
+        let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
+        let spent_max = spent(&meeting) + self.visits();
+        while count < TRIAL_PAIRS || (count < count_max && spent(&meeting) < spent_max) {
+            if meeting.run(&mut graph, self.pair(me, count))? {
+                meeting.credit(&mut graph, |vertex, share| {
+                    moments.get_mut(vertex as usize).map(|moments| moments.note(share))
+                })?;
+            } else {
+                abandoned += 1;
+            }
+            count += 1;
+        }
+        Ok((moments, Drawn::of_pairs(count, abandoned)))
+    }
+
+    /// Searches from this cell's sources.
+    async fn search_sources(
+        &self,
+        link: &mut Link,
+        graph: Reduced,
+        memory: &Memory,
+    ) -> Result<(Paged<Moments>, Drawn)> {
+        let (Layout { me, cells, effort, .. }, vertices) = (self.layout, self.vertices as u64);
+        let source_visits = graph.source_visits();
+        let mut search = Search::new(graph, memory)?;
+        let affordable = |visits: u64| (self.visits() / visits).max(1) * cells as u64;
+        let is_exact = vertices <= EXACT_VERTICES_MAX || affordable(source_visits) >= vertices;
+        let mut sources = evenly_spread(vertices, self.coin).enumerate().skip(me).step_by(cells).peekable();
+        let mut count = vertices;
+        if !is_exact {
+            // Only a search shows how often it goes to the disk. The first is never left out, which would be a bias.
+            let before = memory.transfers();
+            sources.next().into_iter().try_for_each(|(_, source)| search.run(source, Scaling::Cubic))?;
+            let transfers = link.share(memory.transfers() - before).await.into_iter().max().unwrap_or(0);
+            let affordable = affordable(source_visits + transfers * VISITS_PER_TRANSFER).min(effort.samples_max);
+            count = source_count(vertices, affordable.max(cells as u64));
+        }
+        let scaling = if is_exact { Scaling::Even } else { Scaling::Cubic };
+        sources.take_while(|&(at, _)| at < count as usize).try_for_each(|(_, source)| search.run(source, scaling))?;
+        let own_count = count.saturating_sub(me as u64).div_ceil(cells as u64);
+        Ok((search.moments, Drawn::of_sources(own_count)))
+    }
+}
+
+/// Every number below `count` once, from a random start, in steps of the golden ratio. So any first few are spread evenly.
+fn evenly_spread(count: u64, coin: Coin) -> impl Iterator<Item = u32> {
+    let shares_no_factor = |&step: &u64| {
+        std::iter::successors(Some((count, step)), |&(a, b)| (b > 0).then(|| (b, a % b))).any(|(a, _)| a == 1)
+    };
+    let step = (count * 618_034 / 1_000_000..).find(shares_no_factor).expect("one less than the count shares none");
+    let start = coin.below(0, count);
+    (0..count).map(move |at| ((start + at * step) % count) as u32)
 }

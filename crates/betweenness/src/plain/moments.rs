@@ -4,16 +4,16 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::Plain;
+use super::{Plain, evenly_spread};
+use crate::Method;
 use crate::allowance::Allowance;
 use crate::estimate::{CONFIDENCE, Estimate};
 use crate::link::Link;
+use crate::paged::{Paged, Result};
 use crate::ranking::Best;
 
-/// Samples that make up this share of all possible ones go unseen one time in twenty, and no variance shows them.
-pub(super) fn unseen_share(count: u64) -> f64 {
-    3.0 / count as f64
-}
+/// So many numbers in a row are sent before another home has its turn.
+const STRETCH: usize = 512;
 
 /// The shares that one vertex got, and their squares.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -38,81 +38,112 @@ impl Moments {
     pub fn mean(self, count: f64) -> f64 {
         self.sum / count
     }
+}
 
-    /// Adds another part of the shares of the *same* samples. By Minkowski's inequality, the squares are then too large
-    /// if anything.
-    pub fn merge_part(&mut self, other: Self) {
-        let root = self.squares.sqrt() + other.squares.sqrt();
-        *self = Self { sum: self.sum + other.sum, squares: root * root };
+/// The moments that one cell's samples gave all vertices.
+pub(super) struct Shares {
+    pub moments: Paged<Moments>,
+    /// Which vertex each is of, unless they are in the order of their numbers.
+    pub numbers: Option<Paged<u32>>,
+}
+
+impl Shares {
+    /// The vertex and the moments at one place, if it got any share.
+    fn get(&mut self, at: usize) -> Result<Option<Credit>> {
+        let moments = *self.moments.get(at)?;
+        let vertex = self.numbers.as_mut().map_or(Ok(at as u32), |numbers| numbers.get(at).copied())?;
+        Ok((moments.sum > 0.0).then_some(Credit { vertex, moments }))
     }
 }
 
-/// What all cells together have drawn.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Credit {
+    vertex: u32,
+    moments: Moments,
+}
+
+/// What one cell has drawn, or all together.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
 pub(super) struct Drawn {
-    count: u64,
-    /// What share of all possible samples that leaves out, if none was drawn twice. Otherwise one.
-    uncovered: f64,
-    /// How far a score may be short for reasons that no variance shows.
-    hidden: f64,
+    /// No source is drawn twice.
+    sources: u64,
+    pairs: u64,
+    /// The pairs whose search outgrew its memory.
+    abandoned: u64,
 }
 
 impl Drawn {
-    /// `count` pairs, of which the paths of the `abandoned` were not found.
-    pub fn of_pairs(count: u64, abandoned: u64) -> Self {
-        Self { count, uncovered: 1.0, hidden: unseen_share(count) + abandoned as f64 / count as f64 }
+    pub fn of_pairs(pairs: u64, abandoned: u64) -> Self {
+        Self { pairs, abandoned, sources: 0 }
     }
 
-    /// `count` different sources among `vertices`, each with all its targets.
-    pub fn of_different_sources(count: u64, vertices: usize) -> Self {
-        let uncovered = 1.0 - count as f64 / vertices as f64;
-        Self { count, uncovered, hidden: unseen_share(count) * uncovered }
+    pub fn of_sources(sources: u64) -> Self {
+        Self { sources, ..Self::default() }
     }
 
-    /// `count` sources among `vertices`, from which `unsettled` targets in all were not reached.
-    ///
-    /// Vertices that were not seen as sources were still seen as targets, and a path is the same from either end. So
-    /// what they hide is the pairs among themselves, and at most twice what lies beyond a vertex from the other sources.
-    /// `exposure` is the most that this came to for any vertex, summed over the sources, if it was kept.
-    pub fn of_sources(count: u64, vertices: usize, unsettled: u64, exposure: Option<f64>) -> Self {
-        let (unseen, sources) = (unseen_share(count), count as f64);
-        let hidden = exposure.map_or(unseen, |exposure| unseen.min(unseen * unseen + 2.0 * exposure / sources));
-        Self { count, uncovered: 1.0, hidden: hidden + unsettled as f64 / (vertices - 1) as f64 / sources }
+    fn add(self, other: Self) -> Self {
+        let Self { sources, pairs, abandoned } = other;
+        Self { sources: self.sources + sources, pairs: self.pairs + pairs, abandoned: self.abandoned + abandoned }
     }
 }
 
-/// Ranks the vertices, given the moments of this cell's own. `allowance` need not leave room for those.
+/// Adds up the `shares` of all cells at the homes of their vertices, and ranks those.
 pub(super) async fn conclude(
     plain: &Plain<'_>,
     link: &mut Link,
     allowance: Allowance,
-    moments: Vec<Moments>,
+    mut shares: Shares,
     drawn: Drawn,
-) -> Estimate {
-    let (mut best, count) = (Best::new(plain.vertices as u64), drawn.count as f64);
+) -> Result<Estimate> {
+    shares.moments.refit(25)?;
+    let (own, mut outcome) = (plain.numbering.of(link.me), Ok(()));
+    let mut sums = vec![Moments::default(); own.len()];
+    let sums_bytes = plain.censuses.max(|cell| cell.stored.vertices) * size_of::<Moments>();
+    link.set_window(allowance.window_beside_vital(allowance.free_bytes() * 3 / 8 + sums_bytes));
+    link.post(drawn);
+    // Neighbouring numbers have the same home, whose message would be full while all the others are empty.
+    let stretches = evenly_spread(plain.vertices.div_ceil(STRETCH) as u64, plain.coin).map(|at| at as usize * STRETCH);
+    let places = stretches.flat_map(|start| start..plain.vertices.min(start + STRETCH));
+    let credits = places.map_while(|at| shares.get(at).map_err(|error| outcome = Err(error)).ok());
+    let records = credits.flatten().map(|credit| (plain.numbering.home(credit.vertex), credit));
+    link.shuffle(records, |_, credit| sums[credit.vertex as usize - own.start].merge(credit.moments)).await;
+    outcome?;
+    drop(shares);
+
+    let drawn = link.notices().into_iter().fold(Drawn::default(), Drawn::add);
+    let (mut best, samples) = (Best::new(plain.vertices as u64), drawn.sources + drawn.pairs);
     let (mut variance_max, mut variance_sum) = (0f64, 0.0);
-    for (resident, moments) in plain.numbering.residents().zip(moments) {
-        let score = moments.mean(count);
-        let variance = (f64::from(moments.squares) / count - score * score).max(0.0);
+    for (resident, moments) in plain.numbering.residents().zip(sums) {
+        let score = moments.mean(samples as f64);
+        let variance = (f64::from(moments.squares) / samples as f64 - score * score).max(0.0);
         (variance_max, variance_sum) = (variance_max.max(variance), variance_sum + variance);
         // One sample's share may pass 1, which no score does.
         best.offer(resident.id, score.min(1.0));
     }
     link.set_window(allowance.window_beside_vital(0));
-    link.post([variance_max, variance_sum]);
+    link.post([variance_max, variance_sum, best.score_max()]);
     let ranking = best.merge(link).await;
-    let join = |(max, sum): (f64, f64), [cell_max, cell_sum]: [f64; 2]| (max.max(cell_max), sum + cell_sum);
-    let (variance_max, variance_sum) = link.notices().into_iter().fold((0.0, 0.0), join);
-    Estimate { ranking, samples: drawn.count, error_bound: error_bound(drawn, variance_max, variance_sum) }
+    let join = |[a, b, c]: [f64; 3], [x, y, z]: [f64; 3]| [a.max(x), b + y, c.max(z)];
+    let [variance_max, variance_sum, best_score] = link.notices().into_iter().fold([0.0; 3], join);
+    let method = match drawn.sources {
+        0 => Method::Pairs,
+        all if all == plain.vertices as u64 => Method::Exact,
+        _ => Method::Sources,
+    };
+    let error_bound = error_bound(drawn, plain.vertices, variance_max, variance_sum);
+    Ok(Estimate { ranking, method, samples, error_bound, best_score })
 }
 
 /// A union bound over normal tails. Those fall so fast with the variance that all vertices together are no more likely
 /// to pass it than `variance_sum / variance_max` vertices of the largest variance, however many there are.
-fn error_bound(drawn: Drawn, variance_max: f64, variance_sum: f64) -> f64 {
-    let (count, uncovered) = (drawn.count as f64, drawn.uncovered);
+fn error_bound(drawn: Drawn, vertices: usize, variance_max: f64, variance_sum: f64) -> f64 {
+    let (count, uncovered) = ((drawn.sources + drawn.pairs) as f64, 1.0 - drawn.sources as f64 / vertices as f64);
     let tails = 2.0 * (variance_sum / variance_max).max(1.0) / (1.0 - CONFIDENCE);
     // The logarithm is taken in whole numbers, as a library's last bits may differ between machines.
     let logarithm = f64::from((tails as u64).ilog2() + 1) * std::f64::consts::LN_2;
     let deviation = (2.0 * logarithm * variance_max * uncovered / (count - 1.0).max(1.0)).sqrt();
-    (deviation + drawn.hidden).min(1.0)
+    // Samples that make up 3 / count of all possible ones go unseen one time in twenty, and no variance shows them.
+    (deviation + (3.0 * uncovered + drawn.abandoned as f64) / count).min(1.0)
 }

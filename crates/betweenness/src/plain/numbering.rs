@@ -2,29 +2,12 @@
 
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable};
-
 use crate::census::Censuses;
 use crate::directory::{Directory, Ends, Resident};
 use crate::layout::Layout;
 use crate::link::{Link, Rounds};
 use crate::store::Store;
 use crate::table::HASHED_SHELVES;
-
-/// The number of a vertex, and whether it has too many edges for one cell to hold.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(transparent)]
-pub(super) struct End(u32);
-
-impl End {
-    pub fn number(self) -> u32 {
-        self.0 >> 1
-    }
-
-    pub fn is_giant(self) -> bool {
-        self.0 & 1 == 1
-    }
-}
 
 pub(super) struct Numbering<'a> {
     layout: Layout,
@@ -58,12 +41,12 @@ impl<'a> Numbering<'a> {
         self.directory.table().iter()
     }
 
-    /// Asks the homes for the numbers of all ends in `store`. Those of a degree above `degree_max` are giants.
-    pub fn look_up<'l>(&'l self, link: &'l mut Link, store: &Store, degree_max: u32) -> Rounds<'l, Ends<End>> {
+    /// Asks the homes for the numbers of all ends in `store`.
+    pub fn look_up<'l>(&'l self, link: &'l mut Link, store: &Store) -> Rounds<'l, Ends<u32>> {
         self.directory.look_up(link, store.table().iter(), move |id| {
             let (table, shelf) = (self.directory.table(), self.layout.shelf(id));
-            let (at, resident) = table.position(shelf, id).expect("a vertex is known at its home");
-            End((self.shelf_starts[shelf] + at as u32) << 1 | u32::from(resident.degree > degree_max))
+            let at = table.position(shelf, id).expect("a vertex is known at its home");
+            self.shelf_starts[shelf] + at as u32
         })
     }
 }

@@ -1,13 +1,17 @@
 //! A measure whose cells are held to the promise of room, byte by byte, at every step.
 
+use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use roundhouse_betweenness::{ENTRIES_PER_RANK, RANKS_MAX};
 use roundhouse_model::{CellId, Lane, Update};
-use roundhouse_rounds::{Cell, Change, Key, Measure, Moment, Need, Outcome, Setup, Step, View};
+use roundhouse_rounds::{
+    Cell, Change, Key, Measure, Moment, Need, Outcome, Scratch, ScratchFailed, ScratchFile, Setup, Step, View,
+};
 
 const MESSAGE_BYTES_MAX: usize = 4 << 20;
 
@@ -17,6 +21,32 @@ pub struct Meter {
     pub room_bytes: AtomicU64,
     /// The most that any cell has taken.
     pub peak_bytes: AtomicU64,
+    /// How many temporary files the cells have made.
+    pub files: AtomicU64,
+}
+
+/// Real files, so that they take no heap and cost what they do on a node.
+impl Scratch for Meter {
+    fn create(&self, page_bytes: usize) -> Result<Box<dyn ScratchFile>, ScratchFailed> {
+        self.files.fetch_add(1, Ordering::Relaxed);
+        Ok(Box::new(Pages { file: tempfile::tempfile().unwrap(), buffer: vec![0; page_bytes] }))
+    }
+}
+
+struct Pages {
+    file: File,
+    /// As large as a node's.
+    buffer: Vec<u8>,
+}
+
+impl ScratchFile for Pages {
+    fn write(&mut self, page: usize, bytes: &[u8]) -> Result<(), ScratchFailed> {
+        self.file.write_all_at(bytes, (page * self.buffer.len()) as u64).map_err(|error| panic!("{error}"))
+    }
+
+    fn read(&mut self, page: usize, bytes: &mut [u8]) -> Result<(), ScratchFailed> {
+        self.file.read_exact_at(bytes, (page * self.buffer.len()) as u64).map_err(|error| panic!("{error}"))
+    }
 }
 
 pub struct Metered {
@@ -35,7 +65,7 @@ struct MeteredCell {
 impl Metered {
     fn wrap(&self, make: impl FnOnce() -> Box<dyn Cell>) -> Box<dyn Cell> {
         let mut cell = MeteredCell { inner: None, meter: self.meter.clone(), held_bytes: 0, outbox_bytes: 0 };
-        cell.run("loading", |inner| *inner = Some(make()));
+        cell.run("loading", |inner| inner.insert(make()).use_scratch(self.meter.clone()));
         Box::new(cell)
     }
 }

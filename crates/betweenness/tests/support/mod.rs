@@ -16,8 +16,7 @@ use roundhouse_workload::routes::Route;
 use self::metered::{Meter, Metered};
 
 /// For tests of anything but accuracy.
-pub const HASTY: Effort =
-    Effort { visits_per_cell: 20_000, sent_bytes_per_cell: 1 << 20, rounds_max: 400, ..Effort::USUAL };
+pub const HASTY: Effort = Effort { visits_per_cell: 20_000, ..Effort::USUAL };
 
 /// What one job came to, and what it cost.
 #[derive(Debug, PartialEq)]
@@ -42,7 +41,7 @@ pub fn measure(rows: u16, columns: u16, seed: u64) -> Betweenness {
     Betweenness::new(Setup { seed, grid: Grid::new(rows, columns), cell_bytes_max: 47 << 20, epsilon_thousandths: 100 })
 }
 
-/// Cells that never get more room than their graph needs for waves or for exact scores.
+/// Cells that never get more room than their graph needs.
 pub fn cramped(rows: u16, columns: u16, seed: u64) -> Betweenness {
     Betweenness::new(Setup { cell_bytes_max: 1 << 20, ..measure(rows, columns, seed).setup() })
 }
@@ -134,6 +133,11 @@ impl Rig {
     /// Replaces every cell by what its checkpoint loads as, and returns the checkpoints.
     pub fn reload(&mut self) -> Vec<Vec<u8>> {
         self.measure.setup().grid.cells().map(|cell| self.cells.reload(cell)).collect()
+    }
+
+    /// How many temporary files the cells have made so far.
+    pub fn files(&self) -> u64 {
+        self.meter.files.load(Ordering::Relaxed)
     }
 
     /// The most that a cell took in the last job, and its room now.

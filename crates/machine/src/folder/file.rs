@@ -95,6 +95,13 @@ impl File for OpenFile {
         Ok(())
     }
 
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file().write_all_at(bytes, offset)?;
+        let end = offset + bytes.len() as u64;
+        self.janitor.note_written(end.saturating_sub(self.appended_bytes.fetch_max(end, Ordering::Relaxed)));
+        Ok(())
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file().read_exact_at(buffer, offset)
     }

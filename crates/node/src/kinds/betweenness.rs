@@ -9,13 +9,6 @@ use roundhouse_rounds::{Figures, Kind, Layout, Measure, Setup};
 /// `{"measure": "betweenness"}`, with what its jobs may spend.
 pub struct BetweennessKind(pub Effort);
 
-impl BetweennessKind {
-    /// With the effort that suits a network on which every message takes `round_delay_ms`.
-    pub fn with_delay(round_delay_ms: u64) -> Self {
-        Self(Effort::with_delay(round_delay_ms))
-    }
-}
-
 impl Kind for BetweennessKind {
     fn name(&self) -> &'static str {
         "betweenness"

@@ -3,6 +3,7 @@
 mod betweenness;
 mod matching;
 
+use roundhouse_betweenness::Effort;
 use roundhouse_plan::Cluster;
 use roundhouse_rounds::Kinds;
 
@@ -10,9 +11,6 @@ pub use betweenness::BetweennessKind;
 pub use matching::MatchingKind;
 
 /// All of them. A new kind of measure is one more line here.
-pub fn kinds(cluster: &Cluster) -> Kinds {
-    Kinds::default()
-        .with(MatchingKind)
-        .with(BetweennessKind::with_delay(cluster.round_delay_ms))
-        .with(roundhouse_degree::DegreeKind)
+pub fn kinds(_: &Cluster) -> Kinds {
+    Kinds::default().with(MatchingKind).with(BetweennessKind(Effort::USUAL)).with(roundhouse_degree::DegreeKind)
 }

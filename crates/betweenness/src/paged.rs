@@ -1,0 +1,260 @@
+//! Arrays that lie in memory if there is room, and otherwise on disk behind a cache.
+//!
+//! This is what lets one search serve graphs of every size: less memory makes it slower, and changes nothing else. Each
+//! array has a direct-mapped cache of its own. All sizes follow from lengths, so every replay has the same misses, and
+//! a search may count them as work.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use bytemuck::{Pod, cast_slice, cast_slice_mut};
+use roundhouse_rounds::{Scratch, ScratchFailed, ScratchFile};
+
+pub(crate) type Result<T> = std::result::Result<T, ScratchFailed>;
+
+/// How an array is mostly used. The number is the most bytes in one of its pages.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Access {
+    /// A system call costs as much as copying a few kilobytes, so smaller pages would gain nothing.
+    Random = 1 << 10,
+    /// A cache would be of no use, so such an array has a few pages in memory, or all.
+    Sequential = 8 << 10,
+}
+
+const SEQUENTIAL_SLOTS: usize = 4;
+
+/// The memory of one search, and the disk behind it.
+#[derive(Clone)]
+pub(crate) struct Memory(Arc<Pool>);
+
+struct Pool {
+    scratch: Arc<dyn Scratch>,
+    free_bytes: AtomicUsize,
+    transfers: AtomicU64,
+}
+
+/// Memory that is given back when this is dropped.
+pub(crate) struct Lease {
+    memory: Memory,
+    pub bytes: usize,
+}
+
+impl Memory {
+    /// An array has one page however little is free, and its file a buffer for another.
+    const SLACK_BYTES: usize = 64 << 10;
+
+    pub fn new(scratch: Arc<dyn Scratch>, bytes: usize) -> Self {
+        let free_bytes = bytes.saturating_sub(Self::SLACK_BYTES).into();
+        Self(Arc::new(Pool { scratch, free_bytes, transfers: 0.into() }))
+    }
+
+    /// So many `percent` of what is free.
+    pub fn part_bytes(&self, percent: usize) -> usize {
+        self.0.free_bytes.load(Relaxed) * percent / 100
+    }
+
+    /// Takes `wanted_bytes`, but no more than `percent` of what is free.
+    pub fn lease(&self, wanted_bytes: usize, percent: usize) -> Lease {
+        let bytes = wanted_bytes.min(self.part_bytes(percent));
+        self.0.free_bytes.fetch_sub(bytes, Relaxed);
+        Lease { memory: self.clone(), bytes }
+    }
+
+    /// How many pages have been read or written so far.
+    pub fn transfers(&self) -> u64 {
+        self.0.transfers.load(Relaxed)
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.memory.0.free_bytes.fetch_add(self.bytes, Relaxed);
+    }
+}
+
+/// An array whose records are all zero at first.
+pub(crate) struct Paged<T> {
+    len: usize,
+    access: Access,
+    /// A page has 2^`shift` records.
+    shift: u32,
+    /// All records if there are no slots, and otherwise a page for each slot.
+    records: Vec<T>,
+    slots: Vec<Slot>,
+    /// It has the first `written_pages` pages. The others are zero, unless they are in memory.
+    file: Option<Box<dyn ScratchFile>>,
+    written_pages: usize,
+    lease: Lease,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    page: u32,
+    is_dirty: bool,
+}
+
+const VACANT: Slot = Slot { page: u32::MAX, is_dirty: false };
+
+impl<T: Pod> Paged<T> {
+    /// One of `len` records, which takes at most `percent` of the `memory` that is free.
+    pub fn new(len: usize, access: Access, memory: &Memory, percent: usize) -> Result<Self> {
+        let (shift, lease) = ((access as usize / size_of::<T>()).ilog2(), memory.lease(0, 0));
+        let mut array =
+            Self { len, access, shift, records: vec![], slots: vec![], file: None, written_pages: 0, lease };
+        array.refit(percent).map(|()| array)
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    /// Gives its memory back, and takes at most `percent` of what is then free.
+    pub fn refit(&mut self, percent: usize) -> Result<()> {
+        let (memory, all_bytes) = (self.lease.memory.clone(), self.len * size_of::<T>());
+        self.lease = memory.lease(0, 0);
+        let (bytes_max, slot_bytes) = (memory.part_bytes(percent), (size_of::<T>() << self.shift) + size_of::<Slot>());
+        let fits = all_bytes <= bytes_max.max(slot_bytes);
+        let slot_count = match self.access {
+            _ if fits => 0,
+            Access::Random => (bytes_max / slot_bytes).max(1),
+            Access::Sequential => (bytes_max / slot_bytes).clamp(1, SEQUENTIAL_SLOTS),
+        };
+        self.lease = memory.lease(if fits { all_bytes } else { slot_count * slot_bytes }, 100);
+        if slot_count == self.slots.len() && !self.records.is_empty() {
+            return Ok(());
+        }
+        if self.is_in_memory() {
+            let pages = self.records.len().div_ceil(1 << self.shift);
+            (0..pages).try_for_each(|page| self.write(page, page << self.shift))?;
+        }
+        (0..self.slots.len()).try_for_each(|slot| self.evict(slot))?;
+        (self.records, self.slots) = (Vec::new(), Vec::new());
+        self.records = vec![T::zeroed(); if fits { self.len } else { slot_count << self.shift }];
+        self.slots = vec![VACANT; slot_count];
+        (0..if fits { self.written_pages } else { 0 }).try_for_each(|page| self.read(page, page << self.shift))
+    }
+
+    /// Makes all records zero again.
+    pub fn clear(&mut self) {
+        if self.is_in_memory() {
+            self.records.fill(T::zeroed());
+        }
+        self.slots.fill(VACANT);
+        self.written_pages = 0;
+    }
+
+    #[inline(always)]
+    pub fn get(&mut self, at: usize) -> Result<&T> {
+        self.locate(at, false).map(|at| &self.records[at])
+    }
+
+    #[inline(always)]
+    pub fn get_mut(&mut self, at: usize) -> Result<&mut T> {
+        self.locate(at, true).map(|at| &mut self.records[at])
+    }
+
+    /// Takes as many records off the front of `range` as lie together in memory. It must not be empty.
+    #[inline(always)]
+    pub fn take(&mut self, range: &mut Range<usize>) -> Result<&[T]> {
+        let page_end = if self.is_in_memory() { self.len } else { ((range.start >> self.shift) + 1) << self.shift };
+        let (first, count) = (self.locate(range.start, false)?, range.end.min(page_end) - range.start);
+        range.start += count;
+        Ok(&self.records[first..first + count])
+    }
+
+    /// Where in `records` a record is, once its page has been fetched.
+    #[inline(always)]
+    fn locate(&mut self, at: usize, will_change: bool) -> Result<usize> {
+        if self.is_in_memory() {
+            return Ok(at);
+        }
+        let page = (at >> self.shift) as u32;
+        let slot = (page % self.slots.len() as u32) as usize;
+        if self.slots[slot].page != page {
+            self.fetch(page, slot)?;
+        }
+        self.slots[slot].is_dirty |= will_change;
+        Ok(slot << self.shift | at & ((1 << self.shift) - 1))
+    }
+
+    #[cold]
+    fn fetch(&mut self, page: u32, slot: usize) -> Result<()> {
+        self.evict(slot)?;
+        self.read(page as usize, slot << self.shift)?;
+        self.slots[slot].page = page;
+        Ok(())
+    }
+
+    fn evict(&mut self, slot: usize) -> Result<()> {
+        let Slot { page, is_dirty } = std::mem::replace(&mut self.slots[slot], VACANT);
+        if is_dirty { self.write(page as usize, slot << self.shift) } else { Ok(()) }
+    }
+
+    /// Where a page is in `records`, if it begins at `start`. The last one may be short.
+    fn span(&self, page: usize, start: usize) -> Range<usize> {
+        start..start + (self.len - (page << self.shift)).min(1 << self.shift)
+    }
+
+    fn read(&mut self, page: usize, start: usize) -> Result<()> {
+        let span = self.span(page, start);
+        let Some(file) = self.file.as_mut().filter(|_| page < self.written_pages) else {
+            self.records[span].fill(T::zeroed());
+            return Ok(());
+        };
+        self.lease.memory.0.transfers.fetch_add(1, Relaxed);
+        file.read(page, cast_slice_mut(&mut self.records[span]))
+    }
+
+    fn write(&mut self, page: usize, start: usize) -> Result<()> {
+        const ZEROS: &[u8] = &[0; Access::Sequential as usize];
+        let (span, page_bytes, pool) = (self.span(page, start), size_of::<T>() << self.shift, &self.lease.memory.0);
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(pool.scratch.create(page_bytes)?),
+        };
+        (self.written_pages..page).try_for_each(|skipped| file.write(skipped, &ZEROS[..page_bytes]))?;
+        pool.transfers.fetch_add(1 + page.saturating_sub(self.written_pages) as u64, Relaxed);
+        self.written_pages = self.written_pages.max(page + 1);
+        file.write(page, cast_slice(&self.records[span]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::mix;
+    use roundhouse_rounds::MemoryScratch;
+
+    use super::*;
+
+    #[test]
+    fn an_array_reads_as_a_vector_would_however_its_memory_changes() -> Result<()> {
+        const LEN: usize = 30_001;
+        let memory = Memory::new(Arc::new(MemoryScratch), 400 << 10);
+        for access in [Access::Random, Access::Sequential] {
+            let (mut array, mut model) = (Paged::<u64>::new(LEN, access, &memory, 5)?, vec![0; LEN]);
+            for (round, percent) in (0..).zip([0, 100, 100, 30, 10, 100, 1, 0, 100]) {
+                for at in (0..300).map(|step| mix(round << 32 | step) as usize % LEN) {
+                    (*array.get_mut(at)?, model[at]) = (round + 1, round + 1);
+                }
+                array.refit(percent)?;
+                assert_eq!(array.is_in_memory(), percent == 100);
+                let (mut rest, mut found) = (7..LEN, Vec::new());
+                while !rest.is_empty() {
+                    found.extend_from_slice(array.take(&mut rest)?);
+                }
+                assert!(found == model[7..] && *array.get(3)? == model[3]);
+                if round % 3 == 2 || round == 6 {
+                    array.clear();
+                    model.fill(0);
+                }
+            }
+        }
+        assert_eq!(memory.part_bytes(100), (400 << 10) - Memory::SLACK_BYTES);
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! A graph laid out for searches from one source to all targets, in little memory.
+//!
+//! Such a search needs a label for each vertex, and reads the labels in no useful order. Two things keep it off the disk:
+//!
+//! - Vertices of low degree, no two of them neighbours, are set aside as the *fringe*, and get no label. Each is replaced
+//!   by a hop between every two of its neighbours, and its own distance follows from theirs. In a freight network the
+//!   customers go, and the depots and hubs stay.
+//! - The vertices are numbered tile by tile, a tile being a small ball of neighbours. The frontier of a search on a map
+//!   then touches few pages.
+
+use std::collections::VecDeque;
+
+use bytemuck::Zeroable;
+
+use super::lists::{Hop, Lists, Sorter};
+use crate::paged::{Access, Memory, Paged, Result};
+
+/// A vertex of a higher degree would be replaced by far more hops than it has.
+pub(super) const FRINGE_DEGREE_MAX: usize = 4;
+const TILE_VERTICES: usize = 128;
+
+/// What is known of a vertex: its class, whether it waits to start a tile, or at last `NUMBERED` plus its new number.
+const UNDECIDED: u32 = 0;
+const KEPT: u32 = 1;
+const FRINGE: u32 = 2;
+const LEAF: u32 = 3;
+const WAITING: u32 = 4;
+const NUMBERED: u32 = 8;
+
+/// The vertices that are kept have the first numbers, and the fringe's leaves the last.
+pub(super) struct Reduced {
+    pub kept: Lists,
+    /// The lists of the other vertices, from 0 on. All their hops lead to kept ones.
+    pub fringe: Lists,
+    /// How many of those are no leaves, and so can lie on a path.
+    pub inner_fringe: usize,
+}
+
+impl Reduced {
+    /// The graph with no fringe, and with its own numbers.
+    pub fn unchanged(graph: Lists, memory: &Memory) -> Result<Self> {
+        let fringe = Sorter::new(0, memory, 0)?.into_lists(0, Access::Sequential, memory)?;
+        Ok(Self { kept: graph, fringe, inner_fringe: 0 })
+    }
+
+    /// Also returns the old number for each new one. Making tiles takes a look at each list, in no order.
+    pub fn new(mut graph: Lists, is_tiled: bool, memory: &Memory) -> Result<(Self, Paged<u32>)> {
+        graph.refit(50)?;
+        let mut marks = Paged::new(graph.count(), Access::Random, memory, 90)?;
+        let Fringe { count, leaves, hops, bypasses } = Fringe::choose(&mut graph, &mut marks)?;
+        let kept_count = graph.count() - count;
+        let old_numbers = Paged::new(graph.count(), Access::Sequential, memory, 10)?;
+        let next = [0, kept_count, graph.count() - leaves].map(|first| first as u32);
+        let mut numbering = Numbering { marks, old_numbers, next };
+        if is_tiled {
+            numbering.by_tiles(&mut graph, memory)?;
+        } else {
+            (0..graph.count() as u32).try_for_each(|vertex| numbering.assign(vertex))?;
+        }
+
+        let Numbering { mut marks, old_numbers, .. } = numbering;
+        graph.refit(10)?;
+        let mut kept = Sorter::new(graph.hops.len() - 2 * hops + bypasses, memory, 50)?;
+        let (mut fringe, kept_count) = (Sorter::new(hops, memory, 80)?, kept_count as u32);
+        let mut own = Vec::with_capacity(FRINGE_DEGREE_MAX);
+        for vertex in 0..graph.count() as u32 {
+            let from = marks.get(vertex as usize)? - NUMBERED;
+            own.clear();
+            graph.for_each(vertex, |Hop { weight, to }| {
+                let hop = Hop { weight, to: marks.get(to as usize)? - NUMBERED };
+                if from < kept_count {
+                    return if hop.to < kept_count { kept.push(from, hop, 0) } else { Ok(()) };
+                }
+                own.iter().try_for_each(|other: &Hop| kept.join([hop.to, other.to], weight + other.weight, from))?;
+                own.push(hop);
+                fringe.push(from - kept_count, hop, 0)
+            })?;
+        }
+        drop((graph, marks));
+        let kept = kept.into_lists(kept_count as usize, Access::Random, memory)?;
+        let fringe = fringe.into_lists(count, Access::Sequential, memory)?;
+        Ok((Self { kept, fringe, inner_fringe: count - leaves }, old_numbers))
+    }
+
+    /// About what a search from one source to all targets costs, apart from the disk.
+    pub fn source_visits(&self) -> u64 {
+        (3 * self.kept.count() + (self.kept.hops.len() + 2 * self.fringe.hops.len()) / 3) as u64
+    }
+
+    pub fn vertex_count(&self) -> usize {
+        self.kept.count() + self.fringe.count()
+    }
+}
+
+/// The size of a fringe: its vertices, the leaves among them, their hops, and the hops that replace them.
+#[derive(Default)]
+struct Fringe {
+    count: usize,
+    leaves: usize,
+    hops: usize,
+    bypasses: usize,
+}
+
+impl Fringe {
+    /// Marks the fringe greedily, the leaves first.
+    fn choose(graph: &mut Lists, marks: &mut Paged<u32>) -> Result<Self> {
+        let (mut size, mut buffer) = (Self::default(), [Hop::zeroed(); FRINGE_DEGREE_MAX]);
+        for (class, degree_max) in [(LEAF, 1), (FRINGE, FRINGE_DEGREE_MAX)] {
+            for vertex in 0..graph.count() {
+                let Some(hops) = graph.short(vertex as u32, &mut buffer[..degree_max])? else { continue };
+                // A hop that replaces two must still have a weight of 32 bits.
+                let overflows = matches!(hops, [.., a, b] if a.weight.checked_add(b.weight).is_none());
+                if overflows || *marks.get(vertex)? != UNDECIDED {
+                    continue;
+                }
+                *marks.get_mut(vertex)? = class;
+                hops.iter().try_for_each(|hop| marks.get_mut(hop.to as usize).map(|mark| *mark = KEPT))?;
+                size.count += 1;
+                size.leaves += usize::from(class == LEAF);
+                size.hops += hops.len();
+                size.bypasses += hops.len() * (hops.len() - 1);
+            }
+        }
+        Ok(size)
+    }
+}
+
+struct Numbering {
+    marks: Paged<u32>,
+    old_numbers: Paged<u32>,
+    /// The next number for a kept vertex, for one of the inner fringe, and for a leaf.
+    next: [u32; 3],
+}
+
+impl Numbering {
+    fn assign(&mut self, vertex: u32) -> Result<()> {
+        let mark = self.marks.get_mut(vertex as usize)?;
+        let next = &mut self.next[(*mark % WAITING).saturating_sub(KEPT) as usize];
+        (*mark, *self.old_numbers.get_mut(*next as usize)?) = (NUMBERED + *next, vertex);
+        *next += 1;
+        Ok(())
+    }
+
+    /// Grows one tile after another, breadth first. The vertices just beyond a tile wait their turn to start one.
+    fn by_tiles(&mut self, graph: &mut Lists, memory: &Memory) -> Result<()> {
+        let mut waiting = Paged::<u32>::new(graph.count(), Access::Sequential, memory, 50)?;
+        let (mut queued, mut unvisited, mut tile) = (0..0, 0..graph.count() as u32, VecDeque::new());
+        loop {
+            let first = queued.next().map(|at| waiting.get(at).copied()).transpose()?;
+            let Some(first) = first.or_else(|| unvisited.next()) else { return Ok(()) };
+            if *self.marks.get(first as usize)? >= NUMBERED {
+                continue;
+            }
+            self.assign(first)?;
+            tile.push_back(first);
+            let mut size = 1;
+            while let Some(vertex) = tile.pop_front() {
+                graph.for_each(vertex, |Hop { to, .. }| {
+                    let mark = *self.marks.get(to as usize)?;
+                    if mark < NUMBERED && size < TILE_VERTICES {
+                        self.assign(to)?;
+                        tile.push_back(to);
+                        size += 1;
+                    } else if mark < WAITING {
+                        (*self.marks.get_mut(to as usize)?, *waiting.get_mut(queued.end)?) = (mark + WAITING, to);
+                        queued.end += 1;
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+    }
+}
