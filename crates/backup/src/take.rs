@@ -71,6 +71,7 @@ impl Source {
     async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
         let bulletin = self.log.ask(&Heartbeats::default(), self.patience).await?;
         let board = bulletin.news.and_then(|news| news.update(None)).context("the leader has no board")?;
+        ensure!(board.handovers.is_empty(), Missed("a graph that is moving to another grid".into()));
         board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
         for graph in &self.only {
             ensure!(board.measures.values().any(|part| part.graph.name == graph.name()), "there is no graph {graph}");

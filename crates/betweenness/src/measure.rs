@@ -111,6 +111,18 @@ impl Measure for Betweenness {
         weight::need(&self.layout.room, weights)
     }
 
+    fn need_after(&self, predecessor: &dyn Measure, need: Need, edges: u64) -> Need {
+        let (old_cells, cells) = (predecessor.setup().grid.cell_count() as u64, self.layout.cells as u64);
+        let mut shape = Shape::default().after(edges, cells);
+        // The old cells' need is at least their load, unless there was only one.
+        if old_cells > 1 {
+            shape.load_bytes_max = shape.load_bytes_max.min(need.cell_bytes * old_cells / cells);
+        }
+        // The hash is not quite even.
+        shape.load_bytes_max += shape.load_bytes_max / 32;
+        self.layout.room.outcome(&Summary::default(), shape).need()
+    }
+
     fn empty(&self) -> Outcome {
         self.layout.room.outcome(&Summary::default(), Shape::default())
     }

@@ -39,13 +39,14 @@ impl Gateway {
     pub fn start(Parts { host, plan, log, board, caught_up, kinds }: Parts) -> Self {
         let limits = Limits::of(&plan, host.id());
         let cells = Arc::new(Cells::new(host.clone(), board));
+        let graphs = Graphs::follow(host.id(), log.clone(), kinds, &cells, limits);
         Self {
-            graphs: Graphs::follow(host.id(), log.clone(), kinds, &cells, limits),
             status: ask_leader(&log, GetStatus),
             vitals: ask_leader(&log, GetVitals),
             edges: EdgeReader::new(cells.clone(), limits.edges_bytes),
             backlogs: Backlogs::new(host.disk().clone(), limits.backlog_bytes, limits.fetching_bytes),
-            writer: Writer::new(host, log.clone(), limits.packing_bytes),
+            writer: Writer::new(host, log.clone(), graphs.clone(), limits.packing_bytes),
+            graphs,
             claims: WaitingClaims::within(limits),
             traffic: Traffic::default(),
             plan,

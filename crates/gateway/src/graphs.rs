@@ -4,7 +4,8 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,9 +35,24 @@ pub(crate) struct Graph {
     pub packer: Packer,
     pub results: Arc<Results>,
     pub pager: Arc<Pager>,
+    /// The same graph on its next layout, once it has one. They share their `results`.
+    successor: OnceLock<Arc<Graph>>,
+    /// Whether readers have moved on to that too.
+    is_superseded: AtomicBool,
 }
 
 impl Graph {
+    /// The layout that takes its updates.
+    pub fn newest(&self) -> &Self {
+        self.successor.get().map_or(self, |successor| successor.newest())
+    }
+
+    /// The layout whose cells have all its results. Ask only once the result that is to be read has been chosen.
+    pub fn readable(&self) -> &Self {
+        let successor = self.successor.get().filter(|_| self.is_superseded.load(Ordering::Acquire));
+        successor.map_or(self, |successor| successor.readable())
+    }
+
     /// Its measure, or the answer to a client who asks it for what only a matching has.
     pub fn matching(&self) -> Result<&Matching, Error> {
         (&*self.measure as &dyn Any).downcast_ref().ok_or_else(|| self.has_other_measure())
@@ -108,7 +124,7 @@ impl Graphs {
 
     /// Those that it knows of, oldest first.
     pub fn at_hand(&self) -> Vec<Arc<Graph>> {
-        self.heard.lock().by_id.values().cloned().collect()
+        self.heard.lock().by_id.values().filter(|graph| graph.successor.get().is_none()).cloned().collect()
     }
 
     /// Makes sure that it knows of all that any gateway had heard of before now.
@@ -128,6 +144,15 @@ impl Graphs {
     /// The same, with the contract's answer if there is none.
     pub async fn get(&self, name: &str) -> Result<Arc<Graph>, Error> {
         self.find(name).await?.ok_or_else(|| Error::no_graph(name))
+    }
+
+    /// The newest layout of the graph that has had the layout `id`, if it has another by now.
+    pub async fn heir(&self, id: MeasureId) -> Option<Arc<Graph>> {
+        let known = || self.heard.lock().by_id.values().rfind(|graph| graph.entry.former_ids.contains(&id)).cloned();
+        match known() {
+            None => self.confirm().await.ok().and_then(|()| known()),
+            heir => heir,
+        }
     }
 
     /// Asks the leader for news, and says whether it answered.
@@ -156,10 +181,14 @@ impl Graphs {
         (heard.through, heard.version) = (Some(through), version);
         if let Some(entries) = graphs {
             let mut old = std::mem::take(&mut heard.by_id);
-            let graphs =
-                entries.into_iter().filter_map(|(id, entry)| Some((id, self.graph(id, entry, old.remove(&id))?)));
-            heard.by_id = graphs.collect();
-            for dropped in old.into_values() {
+            for (id, entry) in entries {
+                let former = entry.former_ids.iter().rev().find_map(|id| heard.by_id.get(id).or(old.get(id))).cloned();
+                let Some(graph) = self.graph(id, entry, old.remove(&id).or(former.clone())) else { continue };
+                former.inspect(|former| drop(former.successor.set(graph.clone())));
+                heard.by_id.insert(id, graph);
+            }
+            old.values().for_each(|graph| graph.is_superseded.store(true, Ordering::Release));
+            for dropped in old.into_values().filter(|graph| graph.successor.get().is_none()) {
                 let name = &dropped.entry.name;
                 dropped.results.end(match heard.by_id.values().any(|graph| graph.entry.name == *name) {
                     true => Error::unavailable(format!("the graph {name} has just been replaced: ask again")),
@@ -187,6 +216,7 @@ impl Graphs {
         };
         let packer = Packer::new(shape, id, &entry.name, measure.clone());
         let pager = if kind.is_urgent() { &self.urgent_pager } else { &self.other_pager }.clone();
-        Some(Arc::new(Graph { id, entry, kind, measure, packer, results, pager }))
+        let (successor, is_superseded) = Default::default();
+        Some(Arc::new(Graph { id, entry, kind, measure, packer, results, pager, successor, is_superseded }))
     }
 }

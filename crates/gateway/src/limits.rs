@@ -48,7 +48,7 @@ impl Limits {
     /// The caps of the gateway on `node`. In a cluster with keys, half of its memory is for TLS.
     pub fn of(plan: &Plan, node: NodeId) -> Self {
         let share_count = if plan.cluster().keys.is_some() { 2 } else { 1 };
-        Self::within(plan.budget(plan.roles(node)).gateway_bytes / share_count)
+        Self::within(plan.budget(node).gateway_bytes / share_count)
     }
 
     /// The caps that fit in `share_bytes`.

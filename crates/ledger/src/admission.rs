@@ -35,6 +35,8 @@ pub enum Obstacle {
     Past,
     #[error("the room that the last deletes free has not been given back yet")]
     Freeing,
+    #[error("a graph is moving to other nodes")]
+    Moving,
     #[error("the log is waiting for a checkpoint")]
     Log,
     #[error("a node is short of room while it stands in for another")]
@@ -72,7 +74,7 @@ impl Ledger {
     /// What would become of `request` if it were the next to be applied. It does not look at the records.
     pub fn judge(&self, request: &Request, now_ms: u64) -> Verdict {
         let by_history = match (&request.source, &request.producer) {
-            (Some(_), _) if !self.has(request.measure) => Verdict::Refuse(Obstacle::NoGraph),
+            (Some(_), _) if !self.is_graph(request.measure) => Verdict::Refuse(Obstacle::NoGraph),
             (Some(step), _) => self.judge_source(request.measure, step),
             (None, Some(producer)) => self.producers.judge(producer),
             (None, None) => Verdict::Accept,
@@ -146,7 +148,9 @@ impl Ledger {
     }
 
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
-        let Some(track) = self.tracks.get(&request.measure) else { return Some(Obstacle::NoGraph) };
+        let Some(track) = self.tracks.get(&request.measure).filter(|_| self.is_graph(request.measure)) else {
+            return Some(Obstacle::NoGraph);
+        };
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
         let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);

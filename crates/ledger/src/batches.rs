@@ -22,7 +22,7 @@ impl Ledger {
     /// Of several urgent ones none is, unless batches are manual: the slowest would set the pace of all, and an idle one
     /// would have as many jobs as the busiest.
     pub(crate) fn bound(&self) -> Vec<MeasureId> {
-        let urgent = Vec::from_iter(self.measures().filter(|&measure| self.is_urgent(measure)));
+        let urgent = Vec::from_iter(self.graphs().filter(|&measure| self.is_urgent(measure)));
         if self.is_manual || urgent.len() == 1 { urgent } else { Vec::new() }
     }
 
@@ -48,7 +48,7 @@ impl Ledger {
         }
         let (batch, bound, index, now_ms) = (self.open_batch, self.bound(), self.end.index, self.now_ms);
         self.open_batch = batch.next();
-        for measure in self.measures() {
+        for measure in self.graphs() {
             let track = self.track(measure);
             let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
             if !bound.contains(&measure) && !is_joining {
@@ -89,11 +89,17 @@ impl Ledger {
 
     /// Makes the pending checkpoint stable, if it is the one at `batch`.
     pub(crate) fn stabilize(&mut self, measure: MeasureId, batch: Batch) {
-        // If it were not yet published, its outcome would have to be found again by a replay from before it.
-        if self.pending(measure) == Some(batch) && self.track(measure).results.newest() >= batch {
-            let closed_at = self.track_mut(measure).stabilize(batch);
-            let board = self.seats.edit(measure);
-            (board.stable, board.pending) = (Checkpoint { batch, closed_at }, None);
+        if self.reported_checkpoint(measure) != Some(batch) {
+            return;
+        }
+        if self.board().handover_from(measure).is_some_and(|handover| handover.saved_as.is_some()) {
+            return self.stop_old_cells(measure, batch);
+        }
+        let closed_at = self.track_mut(measure).stabilize(batch);
+        let board = self.seats.edit(measure);
+        (board.stable, board.pending) = (Checkpoint { batch, closed_at }, None);
+        if let Some(handover) = self.board().handover_to(measure) {
+            self.remove_track(handover.from);
         }
     }
 

@@ -3,17 +3,23 @@
 //! A graph's number is never used again. So whatever is still on its way for a dropped graph, be it a request, a report
 //! or a move, names a number that the ledger lacks, and does nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId, NodeId};
-use roundhouse_plan::Policy;
+use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
+use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{Checkpoint, CreateError, Created, GraphEntry, LogIndex, MeasureBoard, Watch, Watched};
 use roundhouse_rounds::{Definition, Layout, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::GRAPHS_MAX;
+use crate::room::Claims;
+use crate::seats::Member;
 use crate::track::Track;
 use crate::{Duty, Ledger, Task};
+
+/// Under manual batches, graphs start on the widest grid until there are this many.
+const WIDE_GRAPHS_MAX: usize = 4;
 
 /// All that the ledger needs to start a graph. It builds no measure itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +42,7 @@ pub type FirstPlacement = Vec<(NodeId, Task, u16)>;
 impl Ledger {
     /// The number of the graph called `name`.
     pub fn find(&self, name: &str) -> Option<MeasureId> {
-        self.board().measures.iter().find(|(_, part)| part.graph.name == name).map(|(&measure, _)| measure)
+        self.board().measures.iter().rfind(|(_, part)| part.graph.name == name).map(|(&measure, _)| measure)
     }
 
     /// Whether `measure` is in the catalogue.
@@ -58,6 +64,20 @@ impl Ledger {
         }
     }
 
+    /// The layout and the policy of a new graph, in a cluster that was founded by `plan`.
+    ///
+    /// It starts as one cell, and spreads as it grows. But when it spreads differs from run to run, and manual batches are
+    /// for runs that must agree. So with those, the first few graphs start on the widest grid.
+    pub fn first_shape(&self, plan: &Plan, is_urgent: bool) -> (Layout, Policy) {
+        let plan = plan.for_members(self.staying_members());
+        let (mut layout, policy) = match self.is_manual && self.graphs().count() < WIDE_GRAPHS_MAX {
+            true => plan.widest_shape(is_urgent),
+            false => plan.shape(is_urgent, Grid::new(1, 1)),
+        };
+        layout.setup.seed = self.seed();
+        (layout, policy)
+    }
+
     /// Creates a graph in the entry that has just been counted, if its placement still fits.
     pub(crate) fn create(&mut self, new: &NewGraph, placement: &FirstPlacement) -> Result<Created, CreateError> {
         if let Some(answer) = self.forestall(new) {
@@ -65,7 +85,8 @@ impl Ledger {
         }
         let measure = self.board().next_measure;
         let duties = placement.iter().map(|&(node, task, number)| (node, Duty { measure, task, number }));
-        if !self.can_place(duties.clone(), &new.empty) {
+        let claims = self.claims().with(measure, new.empty.cell_bytes);
+        if !self.can_place(duties.clone(), &claims, self.seats.members.clone()) {
             return Err(CreateError::Room);
         }
         // A batch of its own is later than any result of an earlier graph of the same name. But only a client may end a
@@ -75,24 +96,22 @@ impl Ledger {
         }
         let (NewGraph { name, definition, layout, policy, empty }, index) = (new.clone(), self.end.index);
         let created = Batch(self.open_batch.0 - 1);
-        let part = MeasureBoard {
-            graph: Arc::new(GraphEntry { name, definition, layout, created }),
-            runners: vec![Vec::new(); policy.grid.cell_count()],
-            keepers: vec![Vec::new(); policy.grid.cell_count()],
-            relays: vec![Vec::new(); policy.grid.diagonal_count().into()],
-            stable: Checkpoint { batch: created, closed_at: LogIndex(index) },
-            pending: None,
-        };
+        let graph = Arc::new(GraphEntry::new(name, definition, layout, created));
+        let part = MeasureBoard::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
         self.tracks.insert(measure, Track::new(policy, &empty, created, index));
         self.track_mut(measure).created_ms = Some(self.now_ms);
         self.seats.add_graph(measure, part, duties);
         Ok(Created { batch: created, is_new: true })
     }
 
-    /// Whether the nodes are still workers, and have room for the new `duties`.
-    fn can_place(&self, duties: impl Iterator<Item = (NodeId, Duty)>, empty: &Outcome) -> bool {
-        let (claims, mut members) = (self.claims_with_next(empty), self.seats.members.clone());
-        duties.into_iter().all(|(node, duty)| {
+    /// Whether the `members` are still workers, and have room for the new `duties`.
+    pub(crate) fn can_place(
+        &self,
+        mut duties: impl Iterator<Item = (NodeId, Duty)>,
+        claims: &Claims,
+        mut members: BTreeMap<NodeId, Member>,
+    ) -> bool {
+        duties.all(|(node, duty)| {
             let Some(member) = members.get_mut(&node).filter(|_| self.seats.is_worker(node)) else { return false };
             member.give(duty);
             duty.task == Task::Keep || claims.on(member) <= member.room_bytes()
@@ -102,9 +121,8 @@ impl Ledger {
     /// Drops the graph called `name`, and says whether there was one.
     pub(crate) fn drop_graph(&mut self, name: &str) -> bool {
         let Some(measure) = self.find(name) else { return false };
-        self.seats.remove_graph(measure, self.claims().of(measure));
-        self.tracks.remove(&measure);
-        self.precedence.take_if(|first| first.measure == measure);
+        let old_layout = self.board().handover_to(measure).map(|handover| handover.from);
+        old_layout.into_iter().chain([measure]).for_each(|layout| self.remove_track(layout));
         true
     }
 
@@ -116,10 +134,9 @@ impl Ledger {
 
     /// All that it lacks.
     pub fn news(&self, call: &Watch) -> Watched {
-        let (board, version) = (self.board(), self.board().members_version);
-        let graphs = || board.measures.iter().map(|(&measure, part)| (measure, part.graph.clone())).collect();
-        let results = self.tracks.iter().filter_map(|(&id, track)| Some((id, track.results.since(call.after)?)));
-        let graphs = (call.version != version).then(graphs);
+        let version = self.board().members_version;
+        let results = self.graphs().filter_map(|id| Some((id, self.track(id).results.since(call.after)?)));
+        let graphs = (call.version != version).then(|| self.readable_layouts());
         Watched { through: LogIndex(self.end.index), version, graphs, results: results.collect() }
     }
 }

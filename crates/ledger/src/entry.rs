@@ -5,7 +5,7 @@ use roundhouse_protocol::{AdminError, CreateError, Created, Finished, LogIndex, 
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
-use crate::{FirstPlacement, Limits, Membership, Move, NewGraph, Precedence};
+use crate::{FirstPlacement, Ledger, Limits, Membership, Move, NewGraph, Precedence, Regrid, Resized};
 
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +58,12 @@ pub enum Command {
     Create(Box<NewGraph>, FirstPlacement),
     /// Takes the graph of this name out of it.
     Drop(String),
+    /// Begins to move a graph to another layout.
+    Regrid(Box<Regrid>),
+    /// Changes how much memory some nodes have.
+    Resize(Vec<Resized>),
+    /// Replaces a [provisional](Ledger::provisional) ledger by the first leader's.
+    Found(Box<Ledger>),
 }
 
 /// What goes with the end of a batch.
@@ -82,6 +88,8 @@ pub enum Answer {
     Created(Result<Created, CreateError>),
     /// Whether a [`Command::Drop`] found its graph.
     Dropped(bool),
+    /// A [`Command::Regrid`] or a [`Command::Resize`] no longer fitted, and did nothing.
+    Declined,
     /// Any other command was carried out, as far as it still made sense.
     Noted,
 }

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::GraphEntry;
 
 use crate::Ledger;
+
+const LAYOUTS_PER_GENERATION: u32 = 10_000_000;
 
 impl Ledger {
     /// The number of the generation that this ledger has reached.
@@ -34,8 +37,15 @@ impl Ledger {
         for measure in self.measures() {
             self.track_mut(measure).batches_mut().for_each(renumber);
             let part = self.seats.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
-            let created = &mut Arc::make_mut(&mut part.graph).created;
-            part.pending.iter_mut().chain([&mut part.stable.batch, created]).for_each(renumber);
+            let GraphEntry { created, since, .. } = Arc::make_mut(&mut part.graph);
+            part.pending.iter_mut().chain([created, since]).for_each(renumber);
+            // An export that is stable has its files already.
+            (!part.runners.is_empty()).then(|| renumber(&mut part.stable.batch));
         }
+        let board = self.board().clone();
+        let unsaved = self.seats.edit_handovers().iter_mut().filter(|handover| board.runs_old_cells(**handover));
+        unsaved.flat_map(|handover| &mut handover.saved_as).for_each(renumber);
+        // A layout's first checkpoint is of an old batch, so it is by its number that it must differ from a lost one's.
+        self.seats.skip_to(MeasureId(u32::from(generation).saturating_mul(LAYOUTS_PER_GENERATION)));
     }
 }

@@ -18,6 +18,9 @@ use crate::{Answer, Command, Entry, Limits, Membership, Precedence, Stretch, Tim
 /// Everything that the log's nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ledger {
+    is_founded: bool,
+    /// What the layouts of new graphs are seeded from. It is never shown.
+    seed: u64,
     pub(crate) is_manual: bool,
     pub(crate) limits: Limits,
     /// The latest stamp.
@@ -54,6 +57,8 @@ impl Ledger {
     pub fn new(plan: &Plan, empty: &[Outcome]) -> Self {
         let track = |(measure, empty)| (measure, Track::new(plan.policy(measure), empty, Batch(0), 0));
         Self {
+            is_founded: true,
+            seed: plan.cluster().seed.unwrap_or_default(),
             is_manual: plan.cluster().manual_batches,
             limits: Limits::default(),
             now_ms: 0,
@@ -70,6 +75,30 @@ impl Ledger {
         }
     }
 
+    /// A stand-in until the log's first [`Command::Found`]. Nothing may be decided by it.
+    ///
+    /// Log nodes could not each make the first ledger for themselves: they may draw different seeds, and one that replays
+    /// the log from its start may have been given other memory since.
+    #[must_use]
+    pub fn provisional(self) -> Self {
+        Self { is_founded: false, ..self }
+    }
+
+    /// The entry that makes this ledger the cluster's, if it is provisional.
+    pub fn founding(&self) -> Option<Command> {
+        (!self.is_founded).then(|| Command::Found(Box::new(self.clone())))
+    }
+
+    /// Whether it is the cluster's.
+    pub fn is_founded(&self) -> bool {
+        self.is_founded
+    }
+
+    /// The cluster's seed.
+    pub fn seed(&self) -> u64 {
+        self.seed
+    }
+
     /// Plants a bug: the repeat of a producer's latest request is applied again.
     #[cfg(feature = "planted-bugs")]
     pub fn apply_retries_twice(&mut self) {
@@ -81,7 +110,7 @@ impl Ledger {
         assert!(index > self.end.index, "entry {index} comes after entry {}", self.end.index);
         self.now_ms = self.now_ms.max(entry.stamp.at_ms);
         self.producers.sweep(self.now_ms);
-        let (now_ms, stamp) = (self.now_ms, Timestamp { at_ms: self.now_ms, ..entry.stamp });
+        let stamp = Timestamp { at_ms: self.now_ms, ..entry.stamp };
         self.tracks.values_mut().for_each(|track| track.results.age(stamp, index));
 
         // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
@@ -96,7 +125,12 @@ impl Ledger {
             Command::Drop(name) => answer = Answer::Dropped(self.drop_graph(name)),
             Command::Close(closing) => answer = Answer::Closed(self.close(closing).map_err(Into::into)),
             Command::Enrol(change) => answer = Answer::Enrolled(self.seats.enrol(change)),
-            Command::Publish(report) => self.track_mut(report.measure).publish(report, index, now_ms),
+            Command::Publish(report) => self.publish(report),
+            Command::Regrid(regrid) => answer = if self.regrid(regrid) { Answer::Noted } else { Answer::Declined },
+            Command::Resize(nodes) => answer = if self.resize(nodes) { Answer::Noted } else { Answer::Declined },
+            Command::Found(first) if !self.is_founded => {
+                *self = Self { is_founded: true, end: self.end, cuts: self.cuts.clone(), ..Self::clone(first) };
+            }
             Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
             Command::Weigh(measure) => self.weigh(*measure),
             Command::Weighed(measure, at, need) => self.track_mut(*measure).needs.end_weighing(at.0, *need),
@@ -105,7 +139,7 @@ impl Ledger {
             Command::Limit(limits) => self.limits = *limits,
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
-            Command::Save(_) | Command::Tick | Command::Precede(_) => {}
+            Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}
         }
         self.cut_what_is_done();
         answer
@@ -177,7 +211,14 @@ impl Ledger {
         let Some(track) = self.tracks.get(&report.measure) else {
             return if report.measure < self.board().next_measure { Standing::Published } else { Standing::Early };
         };
+        let since = self.board().measures[&report.measure].graph.since;
         match track.results.get(report.batch) {
+            _ if self.is_importing(report.measure) => match report.batch == since && track.results.newest() == since {
+                true => Standing::Next,
+                false => Standing::Early,
+            },
+            // An import may come to another result than the old layout did, as nobody is shown it.
+            _ if report.batch == since => Standing::Published,
             Some(result) if result.summary != report.outcome.summary => Standing::Contradicted,
             _ if report.batch <= track.results.newest() => Standing::Published,
             _ if track.in_flight.front().is_some_and(|oldest| oldest.job.batch == report.batch) => Standing::Next,

@@ -42,6 +42,8 @@ pub(crate) struct Needs {
     /// Each cell's reservations in the rest of the open batch.
     open_bytes: Vec<u64>,
     has_open_deletes: bool,
+    /// Whether `settled` also covers updates that were saved for an earlier layout, and come after the import.
+    covers_inherited: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -62,7 +64,28 @@ impl Needs {
             weighing: None,
             open_bytes: vec![0; cell_count],
             has_open_deletes: false,
+            covers_inherited: false,
         }
+    }
+
+    /// Those of a new layout. Its `need` covers the import, and any updates of the open batch.
+    pub fn inherited(cell_count: usize, need: Need, has_import: bool, has_open_updates: bool) -> Self {
+        let first = Outcome { cell_bytes: need.claim_bytes(0), ..Outcome::default() };
+        let jobs_bytes = has_import.then_some(0).into_iter().collect();
+        Self { settled: need, jobs_bytes, covers_inherited: has_open_updates, ..Self::new(cell_count, &first) }
+    }
+
+    /// Takes the outcome of the import in place of the estimate, unless that covers more.
+    pub fn end_import(&mut self, outcome: &Outcome) {
+        match self.covers_inherited {
+            true => drop(self.jobs_bytes.pop_front()),
+            false => self.settle(outcome, true),
+        }
+    }
+
+    /// What any cell needs, if all that is reserved down to `depth` is used.
+    pub fn need(&self, depth: Depth) -> Need {
+        self.settled.after(self.reserved_bytes(&[], depth))
     }
 
     /// What any cell needs, if no reservation is used.

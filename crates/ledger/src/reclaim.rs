@@ -22,7 +22,7 @@ impl Ledger {
             Obstacle::Past => self.can_checkpoint_late(measure).then_some(Command::Checkpoint(measure)),
             _ => None,
         };
-        self.measures().filter_map(remedy).collect()
+        self.graphs().filter_map(remedy).collect()
     }
 
     /// The entry that asked the cells of `measure` for weights which the ledger is still waiting for.
@@ -48,6 +48,6 @@ impl Ledger {
     }
 
     fn can_checkpoint_late(&self, measure: MeasureId) -> bool {
-        self.can_free_room(measure) && self.newest(measure) > self.stable(measure)
+        self.is_graph(measure) && self.can_free_room(measure) && self.newest(measure) > self.stable(measure)
     }
 }

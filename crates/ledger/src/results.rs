@@ -55,6 +55,10 @@ impl Results {
         self.kept[self.kept.len() - 1].index
     }
 
+    pub fn newest_summary(&self) -> &[u8] {
+        &self.kept[self.kept.len() - 1].result.summary
+    }
+
     pub fn newest_ms(&self) -> u64 {
         self.kept[self.kept.len() - 1].proposed_ms
     }

@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 
 use roundhouse_model::MeasureId;
 use roundhouse_protocol::{RESTORE_PREFIX, Request};
-use roundhouse_rounds::Outcome;
 
 use crate::needs::Depth;
 use crate::seats::Member;
@@ -38,15 +37,22 @@ impl Ledger {
         }
         let depths = [Depth::Settled, Depth::Reserved, Depth::Past];
         let claims = depths.map(|depth| [Some(request), None].map(|request| self.claims_bytes(depth, request)));
+        // A node may have been given more memory than the graph's layout was made for.
+        let cell_bytes_max = self.board().measures[&request.measure].graph.layout.setup.cell_bytes_max;
+        let outgrows_layout = |depth: Depth| {
+            let [after_bytes, before_bytes] = claims[depth as usize].each_ref().map(|it| it.of(request.measure));
+            after_bytes > cell_bytes_max.max(before_bytes)
+        };
         let overflows = |member: &Member, depth: Depth| {
             let [after_bytes, before_bytes] = claims[depth as usize].each_ref().map(|claims| claims.on(member));
-            (after_bytes > member.room_bytes() || is_kept_from(request, member, before_bytes))
+            (after_bytes > member.room_bytes() || is_kept_from(request, member, before_bytes) || outgrows_layout(depth))
                 && after_bytes > before_bytes
         };
         // Cells give back the room of deletes in their next jobs, and under manual batches there may be none.
         let is_freeing = !self.is_manual && self.track(request.measure).is_freeing();
         let obstacle = |member: &Member| match member.crowded_since_ms() {
             Some(since_ms) if now_ms < since_ms + CROWDING_EXCUSE_MS => Obstacle::Crowded,
+            _ if overflows(member, Depth::Settled) && !self.board().handovers.is_empty() => Obstacle::Moving,
             _ if overflows(member, Depth::Settled) && (is_freeing || member.dropped_bytes > 0) => Obstacle::Freeing,
             _ if overflows(member, Depth::Settled) => Obstacle::Full,
             _ if overflows(member, Depth::Reserved) => Obstacle::Reservations,
@@ -68,7 +74,7 @@ impl Ledger {
             let needs = &self.track(measure).needs;
             needs.claim_bytes(needs.reserved_bytes(more_bytes, depth).saturating_add(kept_bytes), depth)
         };
-        let least = Claims(self.measures().map(|measure| (measure, claim(measure, &[], Depth::Settled))).collect());
+        let least = self.claims_by(|measure| claim(measure, &[], Depth::Settled));
         let more_bytes = claim(request.measure, &request.reserve_bytes, Depth::Past) - least.of(request.measure);
         let cells =
             |member: &Member, measure| member.tenants(Task::Run).filter(|it| it.measure == measure).count() as u64;
@@ -85,13 +91,6 @@ impl Ledger {
     /// The claims as they are.
     pub(crate) fn claims(&self) -> Claims {
         self.claims_bytes(Depth::Past, None)
-    }
-
-    /// The same if the next graph were created, and its outcome were `empty`.
-    pub(crate) fn claims_with_next(&self, empty: &Outcome) -> Claims {
-        let mut claims = self.claims();
-        claims.0.insert(self.board().next_measure, empty.cell_bytes);
-        claims
     }
 
     /// The share of its room that the fullest node has given out.
@@ -117,20 +116,41 @@ impl Ledger {
             let needs = &self.track(measure).needs;
             needs.claim_bytes(needs.reserved_bytes(more_bytes(measure).unwrap_or_default(), depth), depth)
         };
-        Claims(self.measures().map(|measure| (measure, claim(measure))).collect())
+        self.claims_by(claim)
+    }
+
+    fn claims_by(&self, claim: impl Fn(MeasureId) -> u64) -> Claims {
+        let exclusive = self.board().handovers.iter().filter(|handover| handover.saved_as.is_some());
+        Claims {
+            cell_bytes: self.measures().map(|measure| (measure, claim(measure))).collect(),
+            exclusive: exclusive.map(|handover| [handover.from, handover.to]).collect(),
+        }
     }
 }
 
 /// For each measure, the claim of one of its cells.
-pub(crate) struct Claims(BTreeMap<MeasureId, u64>);
+pub(crate) struct Claims {
+    cell_bytes: BTreeMap<MeasureId, u64>,
+    /// Old and new layouts that a node never runs at the same time.
+    exclusive: Vec<[MeasureId; 2]>,
+}
 
 impl Claims {
     pub fn of(&self, measure: MeasureId) -> u64 {
-        self.0[&measure]
+        self.cell_bytes[&measure]
+    }
+
+    /// The same with another claim for `measure`, which need not exist yet.
+    pub fn with(mut self, measure: MeasureId, cell_bytes: u64) -> Self {
+        self.cell_bytes.insert(measure, cell_bytes);
+        self
     }
 
     /// The sum of the claims on `member`.
     pub fn on(&self, member: &Member) -> u64 {
-        member.tenants(Task::Run).map(|duty| self.of(duty.measure)).fold(member.dropped_bytes, u64::saturating_add)
+        let cells = || member.tenants(Task::Run).map(|duty| duty.measure);
+        let sum = |measure| self.of(measure).saturating_mul(cells().filter(|&id| id == measure).count() as u64);
+        let spared_bytes: u64 = self.exclusive.iter().map(|&[old, new]| sum(old).min(sum(new))).sum();
+        cells().map(|measure| self.of(measure)).fold(member.dropped_bytes, u64::saturating_add) - spared_bytes
     }
 }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use roundhouse_model::{CellId, MeasureId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_plan::budget::Budget;
-use roundhouse_protocol::{AdminError, Board, MeasureBoard, NodeEntry, Roles, Sender};
+use roundhouse_protocol::{AdminError, Board, Handover, MeasureBoard, NodeEntry, Roles, Sender};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::limits::NODES_MAX;
+use crate::room::Claims;
 
 /// A kind of work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -127,7 +128,12 @@ impl Member {
     }
 
     pub fn room_bytes(&self) -> u64 {
-        self.budget.room_bytes(self.tenants(Task::Run).count() as u64, self.tenants(Task::Relay).count() as u64)
+        self.room_bytes_with(self.budget)
+    }
+
+    /// Its room if it had `budget`.
+    pub fn room_bytes_with(&self, budget: Budget) -> u64 {
+        budget.room_bytes(self.tenants(Task::Run).count() as u64, self.tenants(Task::Relay).count() as u64)
     }
 
     /// When it was last given a cell, if it now has two of one measure.
@@ -156,6 +162,13 @@ impl Member {
         }
     }
 
+    /// Drops every trace of the duties of `measure`.
+    pub fn forget(&mut self, measure: MeasureId) {
+        let stays = |duty: &Duty| duty.measure != measure;
+        [&mut self.duties, &mut self.vacated, &mut self.first_cells].into_iter().for_each(|list| list.retain(stays));
+        self.given_versions.retain(|(duty, _)| stays(duty));
+    }
+
     pub fn take(&mut self, duty: Duty) {
         self.duties.retain(|&held| held != duty);
         if duty.task != Task::Keep {
@@ -167,7 +180,7 @@ impl Member {
 impl Seats {
     pub fn new(plan: &Plan, measure_count: usize) -> Self {
         let board = Arc::new(plan.first_board(measure_count));
-        let members = board.nodes.iter().map(|node| (node.id, Member::new(plan.budget(node.roles)))).collect();
+        let members = board.nodes.iter().map(|node| (node.id, Member::new(plan.budget_for(node)))).collect();
         let mut seats = Self { board, members, replicas: plan.replicas() };
         for duty in seats.duties().collect::<Vec<_>>() {
             for node in seats.holders(duty).to_vec() {
@@ -189,6 +202,11 @@ impl Seats {
                 (0..lists.len() as u16).map(move |number| Duty { measure, task, number })
             })
         })
+    }
+
+    /// Whether there is such a duty. There is not if its graph has been dropped, or its layout stopped.
+    fn has_duty(&self, duty: Duty) -> bool {
+        self.board.measures.get(&duty.measure).is_some_and(|part| duty.task == Task::Keep || !part.runners.is_empty())
     }
 
     /// The nodes that have `duty`.
@@ -240,21 +258,50 @@ impl Seats {
         self.forget_moves(measure);
     }
 
-    /// Takes a graph's duties from all. The `claim_bytes` of each of its cells stay taken until a [`Move::Release`].
-    pub fn remove_graph(&mut self, measure: MeasureId, claim_bytes: u64) {
+    /// Takes a graph's duties from all. What its cells have of `claims` stays taken until a [`Move::Release`].
+    pub fn remove_graph(&mut self, measure: MeasureId, claims: &Claims) {
         self.forget_moves(measure);
+        self.edit_handovers().retain(|handover| handover.from != measure);
         self.edit_catalogue().remove(&measure);
         for member in self.members.values_mut() {
-            let cell_count = member.tenants(Task::Run).filter(|duty| duty.measure == measure).count() as u64;
-            if cell_count > 0 {
-                member.dropped_bytes += cell_count * claim_bytes;
+            let claimed_bytes = claims.on(member);
+            member.forget(measure);
+            if claims.on(member) < claimed_bytes {
+                member.dropped_bytes += claimed_bytes - claims.on(member);
                 member.changed_version = self.board.version;
             }
-            for duties in [&mut member.duties, &mut member.vacated, &mut member.first_cells] {
-                duties.retain(|duty| duty.measure != measure);
-            }
-            member.given_versions.retain(|(duty, _)| duty.measure != measure);
         }
+    }
+
+    /// Takes the cells and relays of `measure` from all, and leaves its checkpoints.
+    pub fn stop_graph(&mut self, measure: MeasureId) {
+        self.forget_moves(measure);
+        let part = self.edit(measure);
+        (part.runners, part.relays) = (Vec::new(), Vec::new());
+        for member in self.members.values_mut() {
+            for duty in member.duties.clone().into_iter().filter(|it| it.measure == measure && it.task != Task::Keep) {
+                member.take(duty);
+                member.changed_version = self.board.version;
+            }
+        }
+    }
+
+    /// The handovers of the next version of the board, which every node is then sent whole.
+    pub fn edit_handovers(&mut self) -> &mut Vec<Handover> {
+        self.edit_catalogue();
+        &mut Arc::make_mut(&mut self.board).handovers
+    }
+
+    /// Has the numbers of graphs go on from `next`, unless they are past it.
+    pub fn skip_to(&mut self, next: MeasureId) {
+        self.edit_catalogue();
+        Arc::make_mut(&mut self.board).next_measure = self.board.next_measure.max(next);
+    }
+
+    /// Gives a node another cap on its memory.
+    pub fn resize(&mut self, node: NodeId, memory_bytes: u64, budget: Budget) {
+        self.edit_members().iter_mut().filter(|entry| entry.id == node).for_each(|it| it.memory_bytes = memory_bytes);
+        self.members.entry(node).and_modify(|member| member.budget = budget);
     }
 
     /// No amendment reaches back past a change of the catalogue, so none needs these.
@@ -285,6 +332,7 @@ impl Seats {
         let board = board.measures.get_mut(&duty.measure).expect("the graph is in the catalogue");
         let lists = match duty.task {
             Task::Relay => vec![(Task::Relay, &mut board.relays)],
+            Task::Keep if board.runners.is_empty() => vec![(Task::Keep, &mut board.keepers)],
             Task::Run | Task::Keep => vec![(Task::Run, &mut board.runners), (Task::Keep, &mut board.keepers)],
         };
         for (task, lists) in lists {
@@ -365,7 +413,7 @@ impl Ledger {
         let (Move::Give(node, _) | Move::Take(node, _) | Move::Release(node, _) | Move::Dismiss(node)) = step;
         let Some(mut member) = self.seats.members.get(&node).cloned() else { return };
         match step {
-            Move::Give(_, duty) if self.seats.is_worker(node) && self.has(duty.measure) => {
+            Move::Give(_, duty) if self.seats.is_worker(node) && self.seats.has_duty(duty) => {
                 member.give(duty);
                 if duty.task == Task::Run {
                     member.given_cell_ms = Some(self.now_ms);

@@ -66,6 +66,6 @@ impl Ledger {
     }
 
     fn sources(&self, measure: MeasureId) -> Option<&Sources> {
-        self.tracks.get(&measure).map(|track| &track.sources)
+        self.heir(measure).map(|heir| &self.track(heir).sources)
     }
 }

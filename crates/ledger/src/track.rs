@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, MeasureId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{Finished, Job, LogIndex, MeasureStatus, Published, Request};
-use roundhouse_rounds::Outcome;
+use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::cuts::Point;
@@ -42,8 +42,10 @@ pub(crate) struct Track {
     pub touched: Batch,
     /// When the next job was given its first request.
     opened_ms: Option<u64>,
+    /// How many of all its updates the newest result reflects.
+    published_updates: u64,
     /// These two are for operators to see.
-    saved_updates: u64,
+    pub saved_updates: u64,
     freshness_ms: u64,
     pub timings: VecDeque<Timing>,
     /// About how long a close takes to reach the cells and their report to come back, together.
@@ -61,6 +63,8 @@ pub(crate) struct InFlight {
     pub closed_ms: u64,
     /// When it was given its first request, if it has any.
     opened_ms: Option<u64>,
+    /// How many updates had been saved by its close.
+    saved_updates: u64,
 }
 
 /// How long one job took.
@@ -99,6 +103,7 @@ impl Track {
             closed_updates_ms: None,
             touched: Batch(0),
             opened_ms: None,
+            published_updates: 0,
             saved_updates: 0,
             freshness_ms: 0,
             timings: VecDeque::new(),
@@ -176,7 +181,8 @@ impl Track {
     /// Ends the updates of the job for `batch`.
     pub fn close(&mut self, batch: Batch, checkpoint: bool, index: u64, now_ms: u64) {
         let job = Job { batch, checkpoint_keeping: checkpoint.then(|| self.results.oldest()) };
-        self.in_flight.push_back(InFlight { job, closed_ms: now_ms, opened_ms: self.opened_ms.take() });
+        let (opened_ms, saved_updates) = (self.opened_ms.take(), self.saved_updates);
+        self.in_flight.push_back(InFlight { job, closed_ms: now_ms, opened_ms, saved_updates });
         self.trail.close(index, job);
         self.needs.close();
         self.open_updates.fill(0);
@@ -191,14 +197,10 @@ impl Track {
         }
     }
 
-    /// Publishes the oldest job in flight, if that is the one reported.
-    pub fn publish(&mut self, report: &Finished, index: u64, now_ms: u64) {
-        let Some(&InFlight { job, closed_ms, opened_ms }) =
-            self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)
-        else {
-            return;
-        };
-        self.in_flight.pop_front();
+    /// Publishes the oldest job in flight, if that is the one reported, and returns its result.
+    pub fn publish(&mut self, report: &Finished, index: u64, now_ms: u64) -> Option<Published> {
+        let InFlight { job, closed_ms, opened_ms, saved_updates } = self.take_reported(report)?;
+        self.published_updates = saved_updates;
         self.freshness_ms = opened_ms.map_or(self.freshness_ms, |opened_ms| now_ms - opened_ms);
         let timing =
             Timing { ran_ms: now_ms - closed_ms.max(self.results.newest_ms()), busy_ms: report.busy_ms.into() };
@@ -213,7 +215,58 @@ impl Track {
         self.is_unfinished = report.outcome.unfinished;
         self.needs.settle(&report.outcome, job.checkpoint_keeping.is_some());
         let result = Published { batch: job.batch, summary: report.outcome.summary.clone(), rounds: report.rounds };
-        self.results.push(result, index, now_ms);
+        self.results.push(result.clone(), index, now_ms);
+        Some(result)
+    }
+
+    fn take_reported(&mut self, report: &Finished) -> Option<InFlight> {
+        self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)?;
+        self.in_flight.pop_front()
+    }
+
+    /// How many saved updates the newest result lacks.
+    pub fn unpublished_updates(&self) -> u64 {
+        self.saved_updates - self.published_updates
+    }
+
+    /// The track of the graph's next layout, whose cells have `need`, and the entry after which its relays start.
+    ///
+    /// It takes over the results and the open batch. `former` is this track's number, and the entry that ends it.
+    pub fn successor(
+        &mut self,
+        policy: Policy,
+        need: Need,
+        has_import: bool,
+        former: (MeasureId, u64),
+        now_ms: u64,
+    ) -> (Self, LogIndex) {
+        let import =
+            has_import.then(|| Job { batch: self.newest_job(), checkpoint_keeping: Some(self.results.oldest()) });
+        let saved_updates = self.in_flight.back().map_or(self.published_updates, |last| last.saved_updates);
+        let in_flight = import.map(|job| InFlight { job, closed_ms: now_ms, opened_ms: None, saved_updates });
+        let (trail, start) = self.trail.successor(import, former);
+        let diagonal_count = policy.grid.diagonal_count();
+        let open_updates = self.open_updates.iter().sum::<u32>().div_ceil(diagonal_count.into());
+        let first_update = self.wear.first_update.filter(|_| self.has_updates);
+        let successor = Self {
+            policy,
+            open_updates: vec![open_updates; diagonal_count.into()],
+            in_flight: in_flight.into_iter().collect(),
+            wear: Wear { since: self.newest_job(), first_update, ..Wear::default() },
+            needs: Needs::inherited(policy.grid.cell_count(), need, has_import, self.has_updates),
+            trail,
+            sources: std::mem::take(&mut self.sources),
+            ..self.clone()
+        };
+        (self.has_updates, self.opened_ms) = (false, None);
+        (successor, start)
+    }
+
+    /// Notes that the cells have imported the graph, if that is what `report` says, and returns whether it is.
+    pub fn end_import(&mut self, report: &Finished) -> bool {
+        let import = self.take_reported(report);
+        import.inspect(|import| self.published_updates = import.saved_updates);
+        import.inspect(|_| self.needs.end_import(&report.outcome)).is_some()
     }
 
     /// Every mention of a batch that may be unpublished.

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{FeedError, Job, LogIndex};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ pub struct Stretch {
     pub marks: Vec<(LogIndex, Mark)>,
     /// No other entry up to this one has a mark.
     pub through: LogIndex,
+    /// Earlier layouts of the measure's graph. Their requests before the given entries count as its own.
+    pub formers: Vec<(MeasureId, u64)>,
 }
 
 impl Stretch {
@@ -58,6 +60,7 @@ pub(crate) struct Trail {
     closes: VecDeque<(u64, Job)>,
     /// Each of these ends a run, so the cap on runs bounds them too.
     weighings: VecDeque<u64>,
+    formers: Vec<(MeasureId, u64)>,
 }
 
 /// Consecutive entries with the same [`Mark::Saved`]. Most entries have no request to skip, so most runs are long.
@@ -100,6 +103,17 @@ impl Trail {
         self.weighings.push_back(index);
     }
 
+    /// The trail of the graph's next layout, and the entry after which it begins.
+    ///
+    /// It has the `import` in place of this one's last job, and then the requests of the open batch, which name `former`.
+    pub fn successor(&self, import: Option<Job>, former: (MeasureId, u64)) -> (Self, LogIndex) {
+        let closed_at = self.closes.back().map_or(self.start, |&(index, _)| index);
+        let runs = VecDeque::from_iter(self.runs.iter().copied().filter(|run| run.first > closed_at));
+        let formers = self.formers.iter().copied().chain([former]).filter(|_| !runs.is_empty()).collect();
+        let (start, closes) = (closed_at - u64::from(import.is_some()), import.map(|job| (closed_at, job)));
+        (Self { start, runs, closes: closes.into_iter().collect(), formers, ..Self::default() }, LogIndex(start))
+    }
+
     pub fn jobs_mut(&mut self) -> impl Iterator<Item = &mut Job> {
         self.closes.iter_mut().map(|(_, job)| job)
     }
@@ -119,6 +133,7 @@ impl Trail {
         self.start = self.closes.drain(..count).next_back().expect("a pending checkpoint has a job").0;
         self.runs.drain(..self.runs.partition_point(|run| run.last <= self.start));
         self.weighings.retain(|&index| index > self.start);
+        self.formers.retain(|&(_, index)| index > self.start);
         self.runs.shrink_to_fit();
         self.closes.shrink_to_fit();
         LogIndex(self.start)
@@ -141,6 +156,6 @@ impl Trail {
         marks.sort_by_key(|&(index, _)| index);
         marks.truncate(STRETCH_MARKS_MAX);
         let through = marks.get(STRETCH_MARKS_MAX - 1).map_or(LogIndex(applied.max(after)), |&(index, _)| index);
-        Ok(Stretch { marks, through })
+        Ok(Stretch { marks, through, formers: self.formers.clone() })
     }
 }

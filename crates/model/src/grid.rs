@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::CellId;
 
-/// The shape of a measure's cells. Results depend on it, so it is fixed for the life of a cluster.
+/// The shape of a measure's cells. Results depend on it, so it changes only by an entry in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grid {
     /// How many rows there are.

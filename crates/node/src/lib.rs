@@ -17,6 +17,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod kinds;
+mod memory;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use axum::Router;
 use roundhouse_host::Host;
 use roundhouse_plan::Plan;
-use roundhouse_protocol::LogClient;
+use roundhouse_protocol::{Board, LogClient, Pulse};
 use roundhouse_rounds::Kinds;
 use roundhouse_sequencer::Sequencer;
 use roundhouse_worker::Worker;
@@ -48,6 +49,8 @@ pub struct Started {
     pub routes: Option<Router>,
     /// Whether the cluster has had nothing to do for a while.
     pub is_at_rest: watch::Receiver<bool>,
+    /// The newest board that it has heard of.
+    pub board: watch::Receiver<Option<Arc<Board>>>,
 }
 
 impl Node {
@@ -67,11 +70,13 @@ impl Node {
 
         roundhouse_sequencer::serve_probes(&host);
         roundhouse_worker::serve_as_go_between(&host);
+        let entry = plan.entry(host.id()).expect("a node is in its configuration");
+        let affordable_board = memory::agree(log.clone(), entry, board.clone());
         let worker = roles.worker.then(|| {
             Worker::start(roundhouse_worker::Parts {
                 host: host.clone(),
                 log: log.clone(),
-                board: board.clone(),
+                board: affordable_board.clone(),
                 is_at_rest: is_at_rest.clone(),
                 kinds: kinds.clone(),
                 round_delay: Duration::from_millis(cluster.round_delay_ms),
@@ -80,20 +85,25 @@ impl Node {
 
         let mut founders: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
         founders.sort();
-        let pulsing = worker.clone();
+        let (pulsing, heard_board) = (worker.clone(), board.clone());
         roundhouse_pulse::start(roundhouse_pulse::Parts {
             host: host.clone(),
             log: log.clone(),
             founders,
             board: board_sender,
             is_at_rest: rest_sender,
-            pulse: Box::new(move || pulsing.as_ref().map(Worker::pulse)),
+            pulse: Box::new(move || {
+                let pulse = pulsing.as_ref()?.pulse();
+                // Its work must be moved if it has too little memory for it.
+                let is_waiting = heard_board.borrow().is_some() && affordable_board.borrow().is_none();
+                Some(Pulse { is_ailing: pulse.is_ailing || is_waiting, ..pulse })
+            }),
         });
 
         let caught_up = Arc::new(move || {
             sequencer.as_ref().is_none_or(Sequencer::is_caught_up) && worker.as_ref().is_none_or(Worker::is_ready)
         });
-        let gateway = roundhouse_gateway::Parts { host, plan, log, board, caught_up, kinds };
-        Started { routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)), is_at_rest }
+        let gateway = roundhouse_gateway::Parts { host, plan, log, board: board.clone(), caught_up, kinds };
+        Started { routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)), is_at_rest, board }
     }
 }

@@ -13,7 +13,7 @@ fn small_clusters_hold_half_a_million_edges_with_a_tenth_to_spare() {
         let plan = Plan::new(&Cluster { twins: Some(twins), ..Cluster::of_size(nodes) }).unwrap();
         let [matching, betweenness] = plan.first_measures(&kinds(plan.cluster()));
         let cell_bytes = Lockstep::new(matching).run(Batch(1), &inserts).outcome.cell_bytes;
-        let room_bytes = plan.budget(plan.roles(NodeId(0))).room_bytes(2, 2) - betweenness.empty().cell_bytes;
+        let room_bytes = plan.budget(NodeId(0)).room_bytes(2, 2) - betweenness.empty().cell_bytes;
         assert!(cell_bytes <= room_bytes, "{nodes} nodes: {cell_bytes} of {room_bytes}");
     }
 }

@@ -10,8 +10,8 @@ use crate::budget::{MEMORY_BYTES_MIN, MIB};
 
 /// A whole cluster. Only `nodes` must be written down.
 ///
-/// Results depend on the founding nodes, `seed`, `memory_bytes`, `replicas`, `epsilon_thousandths`, `room_bytes_max` and
-/// the grids, so those must never change once the cluster has started.
+/// The log's first leader writes what follows from it into the log. From then on `seed` is not looked at, and the other
+/// settings that results depend on count only for layouts that are chosen later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cluster {
@@ -19,9 +19,10 @@ pub struct Cluster {
     pub format: u32,
     /// Tells this cluster's nodes and disks from another's.
     pub id: u64,
-    /// The source of all randomness that reaches a result.
-    pub seed: u64,
-    /// The cap on each node's resident memory.
+    /// The source of all randomness that reaches a result. Unset, the cluster draws a secret one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seed: Option<u64>,
+    /// The cap on the resident memory of each node that has none of its own.
     pub memory_bytes: u64,
     /// How long every message between workers is held, to stand in for a slow network.
     pub round_delay_ms: u64,
@@ -50,6 +51,9 @@ pub struct Cluster {
     /// Gives a node's cells less room than its memory allows, so that a small graph can fill the cluster.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub room_bytes_max: Option<u64>,
+    /// How much each of a graph's cells must store for the graph to spread to more. Unset, it is 8 MiB at most.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spread_from_bytes: Option<u64>,
     /// The matching's grid, in place of the one that suits the number of nodes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub matching_grid: Option<Grid>,
@@ -95,10 +99,13 @@ pub struct NodeConfig {
     /// What it does. Unset, that follows from its place in the list and from the roles that others have taken.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub roles: Option<Roles>,
-    /// It was added to a running cluster, and so has no say in the grids, the first placement or others' roles.
+    /// The cap on its resident memory, in place of the cluster's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_bytes: Option<u64>,
+    /// It was added to a running cluster, and so has no say in the first grids, the first placement or others' roles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub joined: bool,
-    /// It was drained or replaced, and is not started any more. It stays in the list, which fixes the grids.
+    /// It was drained or replaced, and is not started any more. It stays in the list, which fixes others' roles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub left: bool,
 }
@@ -148,7 +155,7 @@ impl Default for Cluster {
         Self {
             format: Self::FORMAT,
             id: 0,
-            seed: 1,
+            seed: Some(1),
             memory_bytes: 64 * MIB,
             round_delay_ms: 0,
             manual_batches: false,
@@ -160,6 +167,7 @@ impl Default for Cluster {
             checkpoint_every_bytes: None,
             log_bytes_max: None,
             room_bytes_max: None,
+            spread_from_bytes: None,
             matching_grid: None,
             betweenness_grid: None,
             is_compat_weighted: false,
@@ -187,6 +195,11 @@ impl Cluster {
         self.nodes.iter().find(|node| node.id == id)
     }
 
+    /// The cap on one node's resident memory.
+    pub fn memory_bytes_of(&self, id: NodeId) -> u64 {
+        self.node(id).and_then(|node| node.memory_bytes).unwrap_or(self.memory_bytes)
+    }
+
     /// The nodes that are meant to be running.
     pub fn present(&self) -> impl Iterator<Item = &NodeConfig> {
         self.nodes.iter().filter(|node| !node.left)
@@ -200,7 +213,7 @@ impl Cluster {
         if matches!(founder_count, 0 | 2) {
             return Err(PlanError::Size(founder_count));
         }
-        if self.memory_bytes < MEMORY_BYTES_MIN {
+        if self.nodes.iter().filter_map(|node| node.memory_bytes).fold(self.memory_bytes, u64::min) < MEMORY_BYTES_MIN {
             return Err(PlanError::Memory);
         }
         if self.insecure && self.keys.is_some() {
@@ -234,7 +247,17 @@ impl NodeConfig {
 
     /// A founding node with no other settings.
     pub fn new(id: NodeId, address: String) -> Self {
-        Self { id, address, http: None, machine: None, zone: None, roles: None, joined: false, left: false }
+        Self {
+            id,
+            address,
+            http: None,
+            machine: None,
+            zone: None,
+            roles: None,
+            memory_bytes: None,
+            joined: false,
+            left: false,
+        }
     }
 
     /// Whether it runs on the same computer as `other`. All loopback addresses do, although each counts as a machine.

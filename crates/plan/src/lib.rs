@@ -18,6 +18,7 @@ pub mod budget;
 mod cluster;
 mod hosts;
 mod plan;
+mod regrid;
 mod seating;
 mod shape;
 mod zones;

@@ -8,7 +8,7 @@ use roundhouse_protocol::{Board, GraphEntry, NodeEntry, Roles};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Setup};
 use serde::{Deserialize, Serialize};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, MEMORY_BYTES_MIN};
 use crate::seating::Seating;
 use crate::{Cluster, NodeConfig, PlanError, shape};
 
@@ -43,11 +43,11 @@ pub struct Policy {
 /// A checked [`Cluster`], and what follows from it.
 #[derive(Clone, Debug)]
 pub struct Plan {
-    cluster: Cluster,
+    pub(crate) cluster: Cluster,
     /// In order of id.
-    founders: Vec<NodeEntry>,
-    policies: Vec<Policy>,
-    replicas: usize,
+    pub(crate) founders: Vec<NodeEntry>,
+    pub(crate) policies: Vec<Policy>,
+    pub(crate) replicas: usize,
 }
 
 impl Plan {
@@ -66,31 +66,12 @@ impl Plan {
         count("gateway", |roles| roles.gateway)?;
         let worker_count = count("worker", |roles| roles.worker)?;
 
-        let is_large = configs.len() >= shape::TWINS_FROM;
-        let copies = worker_count.min(cluster.replicas.unwrap_or(1 + usize::from(cluster.twins.unwrap_or(is_large))));
+        let policies = shape::policies(cluster, configs.len(), worker_count);
         // Others can take over from all of a cell's replicas only if its checkpoint is somewhere else too.
-        let usual_replicas = if is_large { REPLICAS.max(copies + 1) } else { REPLICAS };
+        let is_large = configs.len() >= shape::TWINS_FROM;
+        let usual_replicas = if is_large { REPLICAS.max(policies[MATCHING.index()].copies + 1) } else { REPLICAS };
         let replicas = worker_count.min(cluster.checkpoint_replicas.unwrap_or(usual_replicas));
-        let matching = cluster.matching_grid.unwrap_or_else(|| shape::matching_grid(worker_count, copies));
-        let betweenness = (cluster.betweenness_grid)
-            .unwrap_or_else(|| shape::betweenness_grid(worker_count, matching.cell_count() * copies));
-        let policies = vec![
-            Policy {
-                grid: matching,
-                copies,
-                every_batch: true,
-                overdue_ms: 5_000 + 10 * cluster.round_delay_ms,
-                wait_ms_max: 30_000,
-            },
-            Policy {
-                grid: betweenness,
-                copies: 1,
-                every_batch: cluster.manual_batches,
-                overdue_ms: 120_000,
-                wait_ms_max: 120_000,
-            },
-        ];
-        let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(node, roles)).collect();
+        let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(cluster, node, roles)).collect();
         Ok(Self { cluster: cluster.clone(), founders, policies, replicas })
     }
 
@@ -103,7 +84,9 @@ impl Plan {
     pub fn entry(&self, node: NodeId) -> Option<NodeEntry> {
         let founder =
             self.founders.binary_search_by_key(&node, |founder| founder.id).ok().map(|at| self.founders[at].clone());
-        founder.or_else(|| self.cluster.node(node).map(|joined| entry(joined, joined.roles.unwrap_or(ONLY_WORKER))))
+        founder.or_else(|| {
+            self.cluster.node(node).map(|joined| entry(&self.cluster, joined, joined.roles.unwrap_or(ONLY_WORKER)))
+        })
     }
 
     /// What `node` does; nothing if the configuration does not have it.
@@ -126,9 +109,14 @@ impl Plan {
         self.replicas
     }
 
-    /// How a node with `roles` divides its memory.
-    pub fn budget(&self, roles: Roles) -> Budget {
-        Budget::new(self.cluster.memory_bytes, self.cluster.room_bytes_max, roles)
+    /// How a node of the configuration divides its memory.
+    pub fn budget(&self, node: NodeId) -> Budget {
+        Budget::new(self.cluster.memory_bytes_of(node), self.cluster.room_bytes_max, self.roles(node))
+    }
+
+    /// The same for any node.
+    pub fn budget_for(&self, node: &NodeEntry) -> Budget {
+        Budget::new(node.memory_bytes.max(MEMORY_BYTES_MIN), self.cluster.room_bytes_max, node.roles)
     }
 
     /// How one of the first two graphs is run.
@@ -140,19 +128,22 @@ impl Plan {
     /// enough for every cell to have its own.
     pub fn shared_room_bytes(&self) -> Option<u64> {
         let copies: usize = self.policies.iter().map(|policy| policy.grid.cell_count() * policy.copies).sum();
-        let (workers, measures) = (self.founders.iter().filter(|node| node.roles.worker), self.policies.len() as u64);
-        let rooms_bytes = workers.clone().map(|node| self.budget(node.roles).room_bytes(measures, measures));
-        rooms_bytes.min().filter(|_| copies > workers.count())
+        (copies > self.worker_count()).then(|| self.smallest_room_bytes())
     }
 
-    /// The room to which the matching fits its working memory.
+    pub(crate) fn smallest_room_bytes(&self) -> u64 {
+        let (workers, measures) = (self.founders.iter().filter(|node| node.roles.worker), self.policies.len() as u64);
+        workers.map(|node| self.budget_for(node).room_bytes(measures, measures)).min().expect("a plan has a worker")
+    }
+
+    /// The room to which a matching on `grid` fits its working memory.
     ///
     /// That is the largest worker's, as storms gain from it. But the smallest worker decides when the cluster is full,
     /// and where each cell holds a large part of the graph it has no room to spare. A lone cell holds all of it, and sends
     /// no messages.
-    pub fn working_room_bytes(&self) -> u64 {
+    pub fn working_room_bytes(&self, grid: Grid) -> u64 {
         let rooms_bytes = self.lone_cell_rooms_bytes();
-        let room_bytes = match self.policy(MATCHING).grid.cell_count() {
+        let room_bytes = match grid.cell_count() {
             1 => rooms_bytes.min().map(|bytes| bytes / 3 * 2),
             ..=FEW_CELLS_MAX => rooms_bytes.min(),
             _ => rooms_bytes.max(),
@@ -162,13 +153,7 @@ impl Plan {
 
     /// What a cell could take on each worker, were it alone there.
     fn lone_cell_rooms_bytes(&self) -> impl Iterator<Item = u64> {
-        self.founders.iter().filter(|node| node.roles.worker).map(|node| self.budget(node.roles).room_bytes(1, 0))
-    }
-
-    /// The layout and the policy of a new graph, by whether its kind of measure is urgent.
-    pub fn first_shape(&self, is_urgent: bool) -> (Layout, Policy) {
-        let like = if is_urgent { MATCHING } else { BETWEENNESS };
-        (self.layout(like), self.policy(like))
+        self.founders.iter().filter(|node| node.roles.worker).map(|node| self.budget_for(node).room_bytes(1, 0))
     }
 
     /// One of the first two graphs.
@@ -176,7 +161,7 @@ impl Plan {
         let (name, kind, is_weighted) = FIRST_GRAPHS[measure.index()];
         let definition =
             Definition { measure: kind.into(), is_weighted: is_weighted || self.cluster.is_compat_weighted };
-        GraphEntry { name: name.into(), definition, layout: self.layout(measure), created: Batch(0) }
+        GraphEntry::new(name.into(), definition, self.layout(measure), Batch(0))
     }
 
     /// The measures of the first two graphs, in the order of their ids.
@@ -184,8 +169,9 @@ impl Plan {
         [MATCHING, BETWEENNESS].map(|id| self.first_graph(id).measure(kinds).expect("every program has these kinds"))
     }
 
-    fn layout(&self, measure: MeasureId) -> Layout {
-        let (working_room_bytes, shared_room_bytes) = (self.working_room_bytes(), self.shared_room_bytes());
+    pub(crate) fn layout(&self, measure: MeasureId) -> Layout {
+        let working_room_bytes = self.working_room_bytes(self.policy(MATCHING).grid);
+        let shared_room_bytes = self.shared_room_bytes();
         Layout {
             setup: self.setup(measure),
             working_room_bytes,
@@ -197,7 +183,7 @@ impl Plan {
     /// What the measure of one of the first two graphs is built from.
     pub fn setup(&self, measure: MeasureId) -> Setup {
         Setup {
-            seed: self.cluster.seed,
+            seed: self.cluster.seed.unwrap_or_default(),
             grid: self.policy(measure).grid,
             cell_bytes_max: self.lone_cell_rooms_bytes().max().expect("a plan has a worker"),
             epsilon_thousandths: self.cluster.epsilon_thousandths,
@@ -214,18 +200,20 @@ impl Plan {
             nodes: self.founders.clone(),
             measures,
             next_measure: MeasureId(measure_count as u32),
+            handovers: Vec::new(),
             members_version: 1,
             moved_versions: BTreeMap::new(),
         }
     }
 }
 
-fn entry(node: &NodeConfig, roles: Roles) -> NodeEntry {
+fn entry(cluster: &Cluster, node: &NodeConfig, roles: Roles) -> NodeEntry {
     NodeEntry {
         id: node.id,
         address: node.address.clone(),
         machine: node.machine().to_owned(),
         zone: node.zone.clone(),
         roles,
+        memory_bytes: cluster.memory_bytes_of(node.id),
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use roundhouse_model::Grid;
 use roundhouse_protocol::{Roles, zones_in_turn};
 
-use crate::NodeConfig;
+use crate::{Cluster, NodeConfig, Policy};
 
 /// The number of nodes from which matching cells have twins.
 pub(crate) const TWINS_FROM: usize = 8;
@@ -53,8 +53,33 @@ pub(crate) fn roles(founders: &[&NodeConfig]) -> Vec<Roles> {
     roles
 }
 
+/// How a graph of each of the first two measures is run, if it has the whole cluster.
+pub(crate) fn policies(cluster: &Cluster, node_count: usize, worker_count: usize) -> Vec<Policy> {
+    let has_twins = cluster.twins.unwrap_or(node_count >= TWINS_FROM);
+    let copies = worker_count.min(cluster.replicas.unwrap_or(1 + usize::from(has_twins)));
+    let matching = cluster.matching_grid.unwrap_or_else(|| matching_grid(worker_count, copies));
+    let betweenness =
+        (cluster.betweenness_grid).unwrap_or_else(|| betweenness_grid(worker_count, matching.cell_count() * copies));
+    vec![
+        Policy {
+            grid: matching,
+            copies,
+            every_batch: true,
+            overdue_ms: 5_000 + 10 * cluster.round_delay_ms,
+            wait_ms_max: 30_000,
+        },
+        Policy {
+            grid: betweenness,
+            copies: 1,
+            every_batch: cluster.manual_batches,
+            overdue_ms: 120_000,
+            wait_ms_max: 120_000,
+        },
+    ]
+}
+
 /// The matching's grid, when each cell has `copies` among `worker_count` workers.
-pub(crate) fn matching_grid(worker_count: usize, copies: usize) -> Grid {
+fn matching_grid(worker_count: usize, copies: usize) -> Grid {
     let set_aside = match worker_count {
         BETWEENNESS_APART_FROM.. => (worker_count / 6).min(2 * worker_count.isqrt()),
         _ => 0,
@@ -63,7 +88,7 @@ pub(crate) fn matching_grid(worker_count: usize, copies: usize) -> Grid {
 }
 
 /// The grid of betweenness, when the matching takes `matching_count` of the workers.
-pub(crate) fn betweenness_grid(worker_count: usize, matching_count: usize) -> Grid {
+fn betweenness_grid(worker_count: usize, matching_count: usize) -> Grid {
     let free_count = worker_count.saturating_sub(matching_count).min(BETWEENNESS_APART_MAX);
     near_square(match worker_count {
         BETWEENNESS_APART_FROM.. if free_count >= BETWEENNESS_SHARED_MAX * 3 / 4 => free_count,
@@ -71,12 +96,14 @@ pub(crate) fn betweenness_grid(worker_count: usize, matching_count: usize) -> Gr
     })
 }
 
-/// The largest grid of at most `cell_count` cells whose sides differ by two at most.
+/// The largest of [`near_squares`] that has at most `cell_count` cells.
 fn near_square(cell_count: usize) -> Grid {
-    let shapes = (1..=Grid::SIDE_MAX)
-        .flat_map(|rows| (rows..=Grid::SIDE_MAX.min(rows + 2)).map(move |columns| Grid::new(rows, columns)));
-    shapes
-        .filter(|grid| grid.cell_count() <= cell_count)
-        .max_by_key(|grid| grid.cell_count())
-        .unwrap_or(Grid::new(1, 1))
+    let fitting = near_squares().filter(|grid| grid.cell_count() <= cell_count);
+    fitting.max_by_key(|grid| grid.cell_count()).unwrap_or(Grid::new(1, 1))
+}
+
+/// The grids whose sides differ by two at most.
+pub(crate) fn near_squares() -> impl Iterator<Item = Grid> {
+    (1..=Grid::SIDE_MAX)
+        .flat_map(|rows| (rows..=Grid::SIDE_MAX.min(rows + 2)).map(move |columns| Grid::new(rows, columns)))
 }

@@ -49,7 +49,7 @@ fn copies_are_on_different_machines_and_no_node_has_two_matching_cells() {
 #[test]
 fn three_nodes_have_room_for_half_a_million_edges() {
     let plan = Plan::new(&Cluster::of_size(3)).unwrap();
-    assert!(plan.budget(plan.roles(NodeId(0))).room_bytes(2, 2) * 3 >= 500_000 * 150);
+    assert!(plan.budget(NodeId(0)).room_bytes(2, 2) * 3 >= 500_000 * 150);
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub enum Admin {
         /// The voter that joins.
         new: NodeEntry,
     },
+    /// Gives nodes the memory that these entries name, all or none. Graphs first get smaller layouts, if that helps.
+    Resize(Vec<NodeEntry>),
 }
 call!(29, Admin => FromLeader<Result<Progress, AdminError>>);
 
@@ -47,6 +49,9 @@ pub enum AdminError {
     /// Checkpoints would have too few places left, or cells too little room.
     #[error("the cluster needs at least {0} workers: add one first")]
     TooFewWorkers(u32),
+    /// A node's cells would not fit its new memory.
+    #[error("the graphs do not fit in that much memory: delete edges, drop a graph or add nodes first")]
+    TooLittleMemory,
     /// The board has no space for another node.
     #[error("the cluster has as many nodes as it can")]
     TooManyNodes,

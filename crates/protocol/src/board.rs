@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{GraphEntry, LogIndex, Sender};
+use crate::{GraphEntry, Handover, LogIndex, Sender};
 
 /// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +19,9 @@ pub struct Board {
     pub measures: BTreeMap<MeasureId, MeasureBoard>,
     /// The number of the next graph to be created. Any lower one that the catalogue lacks has been dropped.
     pub next_measure: MeasureId,
-    /// The version that last changed `nodes`, or which graphs there are.
+    /// The graphs that have two layouts in the catalogue just now.
+    pub handovers: Vec<Handover>,
+    /// The version that last changed `nodes` or `handovers`, or which graphs there are.
     pub members_version: u64,
     /// For each cell and relay that has ever been moved, the version that last changed its runners or keepers.
     pub moved_versions: BTreeMap<(MeasureId, Sender), u64>,
@@ -38,6 +40,8 @@ pub struct NodeEntry {
     pub zone: Option<String>,
     /// What it does.
     pub roles: Roles,
+    /// The cap on its resident memory.
+    pub memory_bytes: u64,
 }
 
 /// The parts of Roundhouse that a node runs.
@@ -83,17 +87,25 @@ pub struct MeasureBoard {
 }
 
 impl MeasureBoard {
-    /// Whether `stable` has files. Until it has, a new copy starts from the empty graph.
+    /// The part of a graph whose work has not been given out yet.
+    pub fn unplaced(graph: Arc<GraphEntry>, stable: Checkpoint) -> Self {
+        let grid = graph.layout.setup.grid;
+        let (runners, relays) = (vec![Vec::new(); grid.cell_count()], vec![Vec::new(); grid.diagonal_count().into()]);
+        Self { graph, keepers: runners.clone(), runners, relays, stable, pending: None }
+    }
+
+    /// Whether `stable` has files. Until it has, a new copy starts from the empty graph, or from an import.
     pub fn has_checkpoint(&self) -> bool {
         self.stable.batch > self.graph.created
     }
 
-    /// The nodes that run a copy of `sender`.
+    /// The nodes that run a copy of `sender`. There are none once an old layout has been stopped.
     pub fn copies(&self, sender: Sender) -> &[NodeId] {
         match sender {
-            Sender::Relay(diagonal) => &self.relays[usize::from(diagonal)],
-            Sender::Cell(cell) => &self.runners[cell.index()],
+            Sender::Relay(diagonal) => self.relays.get(usize::from(diagonal)),
+            Sender::Cell(cell) => self.runners.get(cell.index()),
         }
+        .map_or(&[], Vec::as_slice)
     }
 }
 

@@ -20,9 +20,18 @@ pub struct GraphEntry {
     pub layout: Layout,
     /// The batch of its first result, which is that of the empty graph.
     pub created: Batch,
+    /// The last batch of its earlier layouts, or else `created`.
+    pub since: Batch,
+    /// The numbers that it had on those.
+    pub former_ids: Vec<MeasureId>,
 }
 
 impl GraphEntry {
+    /// A graph on its first layout.
+    pub fn new(name: String, definition: Definition, layout: Layout, created: Batch) -> Self {
+        Self { name, definition, layout, created, since: created, former_ids: Vec::new() }
+    }
+
     /// Its measure, unless this program lacks its kind.
     pub fn measure(&self, kinds: &Kinds) -> Option<Arc<dyn Measure>> {
         kinds.build(&self.definition, &self.layout)
@@ -93,7 +102,8 @@ pub struct Watched {
     pub through: LogIndex,
     /// The [`members_version`](crate::Board::members_version) of the board at that entry.
     pub version: u64,
-    /// The whole catalogue, unless the asker has this version.
+    /// The whole catalogue, unless the asker has this version. A graph that is moving may have two layouts in it: the
+    /// older is then for reading, and the newer for writing.
     pub graphs: Option<BTreeMap<MeasureId, Arc<GraphEntry>>>,
     /// The graphs that have published since, or whose oldest results have expired.
     pub results: Vec<(MeasureId, Publishing)>,

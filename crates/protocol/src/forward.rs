@@ -3,7 +3,7 @@
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{FetchPiece, Piece, Resend, Resent};
+use crate::{ExportPart, FetchExport, FetchPiece, Piece, Resend, Resent};
 
 /// Asks a node to make a call that the asker cannot get through, and to pass on the answer, if there is one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,3 +15,4 @@ pub struct Forward<C> {
 }
 call!(46, Forward<Resend> => Option<Resent>);
 call!(47, Forward<FetchPiece> => Option<Option<Piece>>);
+call!(56, Forward<FetchExport> => Option<Option<ExportPart>>);

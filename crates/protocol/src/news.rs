@@ -67,7 +67,7 @@ impl Amendment {
         let moved = |(&(measure, sender), &version): (&(MeasureId, Sender), &u64)| {
             let part = &board.measures[&measure];
             let (runners, keepers) = match sender {
-                Sender::Cell(cell) => (part.runners[cell.index()].clone(), part.keepers[cell.index()].clone()),
+                Sender::Cell(cell) => (part.copies(sender).to_vec(), part.keepers[cell.index()].clone()),
                 Sender::Relay(diagonal) => (part.relays[usize::from(diagonal)].clone(), Vec::new()),
             };
             Moved { what: (measure, sender), version, runners, keepers }
@@ -91,7 +91,8 @@ impl Amendment {
             let part = board.measures.get_mut(&measure)?;
             match sender {
                 Sender::Cell(cell) => {
-                    *part.runners.get_mut(cell.index())? = runners;
+                    // An old layout that has been stopped has keepers only.
+                    part.runners.get_mut(cell.index()).into_iter().for_each(|nodes| nodes.clone_from(&runners));
                     *part.keepers.get_mut(cell.index())? = keepers;
                 }
                 Sender::Relay(diagonal) => *part.relays.get_mut(usize::from(diagonal))? = runners,

@@ -14,26 +14,15 @@ pub fn read(path: &Path) -> Result<Cluster> {
     cluster.with_context(|| format!("cannot read the configuration {}", path.display()))
 }
 
-/// A hash of the cluster's id and of the settings that results depend on.
+/// A hash of the cluster's id and of the settings that are not in its log.
 ///
-/// Nodes and disks that differ in it refuse each other: a slip in one host's file would otherwise mix two computations.
+/// Nodes and disks that differ in it refuse each other: a slip in one host's file would otherwise mix two clusters. It is
+/// shown in messages, so the seed must stay out of it.
 pub fn fingerprint(plan: &Plan) -> u64 {
-    let measures = plan.first_measures(&roundhouse_node::kinds(plan.cluster()));
-    let setups = measures.iter().map(|measure| measure.setup());
-    let settings = setups.flat_map(|setup| {
-        let sides = [setup.grid.rows, setup.grid.columns].map(u64::from);
-        [setup.seed, setup.cell_bytes_max, setup.epsilon_thousandths.into(), sides[0], sides[1]]
-    });
-    // The log's nodes must also begin with equal ledgers, or the same entries would have different effects on them.
-    let board = plan.first_board(measures.len());
-    let places = board.measures.values().flat_map(|measure| [&measure.runners, &measure.keepers]).flatten().flatten();
-    let nodes = plan.log_nodes().into_iter().chain(places.copied()).map(|node| node.0.into());
-    let rooms = board.nodes.iter().map(|node| plan.budget(node.roles).work_bytes);
-    settings
-        .chain(nodes)
-        .chain(rooms)
-        .chain([plan.cluster().manual_batches.into()])
-        .fold(mix(plan.cluster().id), |hash, setting| mix(hash ^ setting))
+    let Cluster { id, manual_batches, epsilon_thousandths, .. } = *plan.cluster();
+    let log_nodes = plan.log_nodes().into_iter().map(|node| u64::from(node.0));
+    let settings = [u64::from(manual_batches), epsilon_thousandths.into()];
+    log_nodes.chain(settings).fold(mix(id), |hash, setting| mix(hash ^ setting))
 }
 
 /// Who `node` says it is to others. It changes with a forced recovery, which so shuts out all that ran before it.
@@ -48,11 +37,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_fingerprint_follows_what_results_depend_on() {
+    fn the_fingerprint_follows_the_settings_that_the_log_lacks() {
         let of = |cluster| fingerprint(&Plan::new(&cluster).unwrap());
         let usual = Cluster::of_size(3);
         assert_eq!(of(usual.clone()), of(Cluster { round_delay_ms: 150, ..usual.clone() }));
-        assert_ne!(of(usual.clone()), of(Cluster { seed: 2, ..usual.clone() }));
+        assert_eq!(of(usual.clone()), of(Cluster { seed: None, memory_bytes: 1 << 30, ..usual.clone() }));
+        assert_ne!(of(usual.clone()), of(Cluster { epsilon_thousandths: 2, ..usual.clone() }));
         assert_ne!(of(usual.clone()), of(Cluster { manual_batches: true, ..usual.clone() }));
         assert_ne!(of(usual.clone()), of(Cluster { id: 2, ..usual }));
     }

@@ -31,7 +31,7 @@ enum Command {
     Node(node::Run),
     /// Makes the certificates and tokens of a cluster on several machines.
     Keys(security::MakeKeys),
-    /// Adds workers to a running cluster. Work moves to them from nodes that have more than their share.
+    /// Adds workers to a running cluster. Graphs spread onto them as they need to.
     Add(members::Add),
     /// Moves all work off a worker, which can then be switched off.
     Drain(members::Drain),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 
-use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, View};
+use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, View, import_order};
 
 /// What one job came to, and what it cost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -121,6 +121,20 @@ impl Lockstep {
     pub fn contents(&self) -> Vec<Update> {
         let cells = || self.seats.iter().map(|seat| &seat.cell);
         cells().flat_map(|cell| cell.edges()).chain(cells().flat_map(|cell| cell.results())).collect()
+    }
+
+    /// The cells of `successor` once they have taken over from these, whose last job was that of `batch`.
+    #[must_use]
+    pub fn regrid(&self, successor: Arc<dyn Measure>, batch: Batch) -> Self {
+        let mut next = Self::new(successor.clone());
+        for (id, seat) in (0..).map(CellId).zip(&mut next.seats) {
+            for old in import_order(id, self.seats.len()).map(|source| &self.seats[source.index()].cell) {
+                let own = old.edges().chain(old.results()).filter(|update| seat.lanes.contains(successor.lane(update)));
+                seat.cell.apply(&own.collect::<Vec<_>>());
+            }
+        }
+        next.run(batch, &[]);
+        next
     }
 
     /// Replaces a cell by what its checkpoint loads as, like a crash between two jobs. Returns the checkpoint.

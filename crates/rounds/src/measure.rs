@@ -72,6 +72,12 @@ pub trait Measure: Any + Send + Sync {
     /// It covers every moment since the last job too. `None` if the weights are not this measure's.
     fn weighed(&self, weights: &[Bytes]) -> Option<Need>;
 
+    /// The most that a cell needs for a graph of up to `edges`, for which a cell of `predecessor` needs `need`. That is
+    /// the same kind of measure with another layout. It covers a first job that is handed the whole graph.
+    fn need_after(&self, predecessor: &dyn Measure, need: Need, _edges: u64) -> Need {
+        crate::regrid::scaled_need(self, predecessor, need)
+    }
+
     /// The outcome of batch 0, the empty graph.
     fn empty(&self) -> Outcome;
 

@@ -18,6 +18,11 @@ impl Need {
         ramp.ceiling.map_or(cell_bytes, |[a, b]| cell_bytes.min(a.start_bytes.max(b.start_bytes)))
     }
 
+    /// The part that is the graph's own, if `empty` is the need of the empty graph: not what any graph soon takes.
+    pub fn stored_bytes(self, empty: Self) -> u64 {
+        self.cell_bytes.saturating_sub(empty.cell_bytes + empty.ramp.bytes_max.saturating_sub(self.ramp.bytes_max))
+    }
+
     /// The need if all of `reserved_bytes` are taken.
     #[must_use]
     pub fn after(self, reserved_bytes: u64) -> Self {

@@ -9,6 +9,7 @@ use roundhouse_protocol::{
     Admin, AdminError, FromLeader, GetStatus, GetVitals, Leadership, NodeEntry, Progress, Status, WhoLeads,
 };
 
+use crate::growth;
 use crate::log_node::{LogNode, ask_again, not_served};
 
 type Changed<T> = FromLeader<Result<T, AdminError>>;
@@ -55,6 +56,7 @@ async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
     match call {
         Admin::Add(new) if new.roles.log => Ok(Err(AdminError::Roles)),
         Admin::Add(new) => Ok(join(&log_node, new).await?.map(|()| Progress::Done)),
+        Admin::Resize(nodes) => growth::resize(&log_node, &nodes).await,
         Admin::Drain(node) => drain(&log_node, node).await,
         Admin::ReplaceLogNode { new, .. } if !new.roles.log => Ok(Err(AdminError::Roles)),
         Admin::ReplaceLogNode { old, new } => replace(&log_node, old, new).await,
@@ -62,7 +64,7 @@ async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
 }
 
 async fn join(log_node: &LogNode, new: NodeEntry) -> Changed<()> {
-    let budget = log_node.plan.budget(new.roles);
+    let budget = log_node.plan.budget_for(&new);
     enrol(log_node, Membership::Join(new, budget)).await
 }
 
@@ -72,9 +74,18 @@ async fn drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
     {
         return Ok(Err(error));
     }
-    let is_stuck =
-        log_node.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_drain_stuck(node));
-    if is_stuck? { call_off_drain(log_node, node).await } else { progress(log_node, node) }
+    let is_stuck = || {
+        log_node.lead(|ledger, tenure| {
+            let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
+            survey.is_drain_stuck(node) && survey.is_settled()
+        })
+    };
+    // A graph may fit the other workers on a smaller grid.
+    if is_stuck()? && !growth::look(log_node, None).await? && is_stuck()? {
+        call_off_drain(log_node, node).await
+    } else {
+        progress(log_node, node)
+    }
 }
 
 /// Makes `node` a full worker again, and tells the operator why. Waiting for room could take for ever.

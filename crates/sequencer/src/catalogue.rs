@@ -35,7 +35,7 @@ async fn create(
     CreateGraph { name, definition }: CreateGraph,
 ) -> FromLeader<Result<Created, CreateError>> {
     let Some(kind) = log_node.kinds.get(&definition.measure) else { return Ok(Err(CreateError::Measure)) };
-    let (layout, policy) = log_node.plan.first_shape(kind.is_urgent());
+    let (layout, policy) = log_node.lead(|ledger, _| ledger.first_shape(&log_node.plan, kind.is_urgent()))?;
     let empty = kind.build(definition.is_weighted, &layout).empty();
     let (new, deadline) = (NewGraph { name, definition, layout, policy, empty }, Instant::now() + ROOM_WAIT);
     log_node.confirm().await?;

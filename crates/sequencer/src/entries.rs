@@ -24,7 +24,7 @@ pub(crate) struct Entries {
 
 impl Entries {
     pub fn new(log_node: &LogNode) -> Self {
-        let kept_bytes_max = log_node.plan.budget(log_node.plan.roles(log_node.host.id())).log_bytes / 6;
+        let kept_bytes_max = log_node.plan.budget(log_node.host.id()).log_bytes / 6;
         Self { kept: Mutex::default(), kept_bytes_max }
     }
 

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_ledger::{Command, Mark, Stretch};
-use roundhouse_model::RecordsBuilder;
+use roundhouse_model::{MeasureId, RecordsBuilder};
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex};
+use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -34,6 +35,12 @@ struct Feeder {
     entries: Entries,
     pipes: Pipes,
     reads: Semaphore,
+}
+
+/// The requests of an open batch that were saved for a graph's earlier layouts, and have to be tagged for its new one.
+struct Inherited<'a> {
+    formers: &'a [(MeasureId, u64)],
+    measure: Arc<dyn Measure>,
 }
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
@@ -82,11 +89,12 @@ impl Feeder {
         let _turn = self.reads.acquire().await;
         let (began, mut picked) = (Instant::now(), RecordsBuilder::default());
         let (mut through, mut end) = (stretch.through, None);
+        let inherited = self.inherited(call, stretch)?;
         for &(index, mark) in &stretch.marks {
             match mark {
                 Mark::Closed(job) => end = Some(FeedItem::Close(job)),
                 Mark::Weighed => end = Some(FeedItem::Weigh(index)),
-                Mark::Saved { skipped } => self.pick(call, index, skipped, &mut picked).await?,
+                Mark::Saved { skipped } => self.pick(call, &inherited, index, skipped, &mut picked).await?,
             }
             if end.is_some() || picked.len_bytes() >= FEED_BYTES || began.elapsed() >= READ_TIME {
                 through = index;
@@ -97,19 +105,34 @@ impl Feeder {
         Ok((updates.into_iter().chain(end).collect(), through))
     }
 
+    fn inherited<'a>(&self, call: &Follow, stretch: &'a Stretch) -> Result<Option<Inherited<'a>>, FeedError> {
+        if stretch.formers.is_empty() {
+            return Ok(None);
+        }
+        let graph = self.log_node.read(|ledger| Some(ledger.board().measures.get(&call.measure)?.graph.clone()));
+        let measure = graph.and_then(|graph| graph.measure(&self.log_node.kinds)).ok_or(FeedError::Unable)?;
+        Ok(Some(Inherited { formers: &stretch.formers, measure }))
+    }
+
     /// Adds to `picked` the records that `call` wants from the applied requests of one entry.
     async fn pick(
         &self,
         call: &Follow,
+        inherited: &Option<Inherited<'_>>,
         index: LogIndex,
         skipped: u64,
         picked: &mut RecordsBuilder,
     ) -> Result<(), FeedError> {
         let entry = self.entries.get(&self.log_node, index.0).await?;
         let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else { return Ok(()) };
-        for (slot, request) in requests.iter().enumerate() {
-            if request.measure == call.measure && skipped >> slot & 1 == 0 {
+        for (_, request) in requests.iter().enumerate().filter(|(slot, _)| skipped >> slot & 1 == 0) {
+            if request.measure == call.measure {
                 picked.copy_for(&call.lanes, &request.records);
+            } else if let Some(Inherited { formers, measure }) = inherited
+                && formers.iter().any(|&(former, ended_at)| former == request.measure && index.0 < ended_at)
+            {
+                let tagged = request.records.updates().map(|update| (measure.lane(&update), update));
+                tagged.filter(|&(lane, _)| call.lanes.contains(lane)).for_each(|(lane, it)| picked.push(lane, it));
             }
         }
         Ok(())

@@ -11,6 +11,7 @@ use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
 use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, Heartbeats, Holders};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::growth;
 use crate::log_node::{LogNode, Tenure, ask_again};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(100);
@@ -73,7 +74,7 @@ async fn do_chores(log_node: Arc<LogNode>) {
     loop {
         // A follower too must know where a new voter is, even if no leader is there to tell it.
         log_node.read(|ledger| {
-            if ledger.board().members_version != learned_version {
+            if ledger.is_founded() && ledger.board().members_version != learned_version {
                 learned_version = ledger.board().members_version;
                 ledger.board().nodes.iter().for_each(|node| log_node.host.net().learn(node.id, &node.address));
             }
@@ -102,8 +103,15 @@ async fn carry_out(log_node: &LogNode, command: Command) {
         Command::Stabilize(measure, batch) => tracing::debug!(%measure, %batch, "a checkpoint is stable"),
         _ => {}
     }
+    let frees_new_cells =
+        matches!(command, Command::Stabilize(measure, _) if !log_node.read(|it| it.is_graph(measure)));
     // If it fails it is decided afresh, by this leader or the next.
-    if log_node.propose(command).await.is_ok() && !starters.is_empty() {
+    if log_node.propose(command).await.is_err() {
+        return;
+    }
+    if frees_new_cells {
+        growth::tell_all(log_node);
+    } else if !starters.is_empty() {
         // Results may be waiting for these nodes, and their next pulses would fetch the board up to 0.7 s later.
         let news = log_node.read(|ledger| BoardNews::of(ledger.board(), ledger.board().members_version));
         news.iter().for_each(|news| log_node.host.tell(starters.iter().copied(), news));

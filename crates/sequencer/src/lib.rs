@@ -19,6 +19,7 @@ mod catalogue;
 mod closes;
 mod entries;
 mod feed;
+mod growth;
 mod leader;
 mod log_node;
 mod pipes;
@@ -59,11 +60,11 @@ impl Sequencer {
     /// Starts the log and its services on the current runtime.
     pub fn start(Parts { host, plan, kinds }: Parts) -> Self {
         let empty = plan.first_measures(&kinds).map(|measure| measure.empty());
-        let ledger = Ledger::new(&plan, &empty);
+        let ledger = Ledger::new(&plan, &empty).provisional();
         #[cfg(feature = "planted-bugs")]
         let ledger = planted::plant(ledger);
         // Frames that the network has no room for are lost, and it sends from less than half of its share.
-        let buffer_bytes = plan.budget(plan.roles(host.id())).network_bytes as usize / 3;
+        let buffer_bytes = plan.budget(host.id()).network_bytes as usize / 3;
         let settings =
             Settings { first_voters: plan.log_nodes(), generation: plan.cluster().generation.clone(), buffer_bytes };
         let log = Log::start(host.clone(), settings, Replicated(ledger));
@@ -77,6 +78,7 @@ impl Sequencer {
         admin::serve(&log_node);
         leader::start(&log_node);
         tokio::spawn(reach::give_way_when_cut_off(log_node.clone()));
+        growth::start(&log_node);
         reclaim::start(&log_node);
         Self(log_node)
     }

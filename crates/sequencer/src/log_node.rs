@@ -9,7 +9,7 @@ use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::{Roll, Waiters, Waits};
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
-use roundhouse_model::{Batch, NodeId};
+use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, NotServed};
 use roundhouse_rounds::Kinds;
@@ -79,6 +79,8 @@ pub(crate) struct Tenure {
     pub refused_fullness: Option<f64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
+    /// The graphs for which no better layout was found when they were full: by which board, and when.
+    pub found_full: BTreeMap<MeasureId, (u64, Instant)>,
     /// A report that contradicted a published result, in words.
     pub contradiction: Option<String>,
 }
@@ -98,6 +100,7 @@ impl Tenure {
             wanted_room_ms: None,
             refused_fullness: None,
             asked_batch: None,
+            found_full: BTreeMap::new(),
             contradiction: None,
         }
     }
@@ -175,13 +178,16 @@ impl LogNode {
     /// Whether `ledger` has reached this node's generation. Until then its newest batches have numbers that may have
     /// been used before, and nothing is served from it.
     pub fn is_current(&self, ledger: &Ledger) -> bool {
-        ledger.generation() >= self.plan.cluster().generation.number
+        ledger.is_founded() && ledger.generation() >= self.plan.cluster().generation.number
     }
 
-    /// Commits the entry that begins this node's generation, if it leads and there is none yet.
+    /// Commits the entry that founds the cluster or begins this node's generation, if it leads and there is none yet.
     pub async fn begin_generation(&self) {
-        if let Some(stamp) = self.read(|ledger| (!self.is_current(ledger)).then(|| ledger.stamp())) {
-            let command = Command::Begin(self.plan.cluster().generation.number);
+        let beginning = Command::Begin(self.plan.cluster().generation.number);
+        let missing = |ledger: &Ledger| (ledger.stamp(), ledger.founding().unwrap_or(beginning));
+        if self.status.borrow().is_leading
+            && let Some((stamp, command)) = self.read(|ledger| (!self.is_current(ledger)).then(|| missing(ledger)))
+        {
             // If it fails it is tried again, by this leader or the next.
             let _ = self.log.propose(Entry { stamp, command }).await;
         }

@@ -10,6 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::bundler::{Bundler, Saved};
+use crate::growth;
 use crate::log_node::{LogNode, Tenure, ask_again};
 
 /// How long a request may wait for a job to end. A refusal would cost its writer a whole second.
@@ -27,8 +28,7 @@ struct Writes {
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     // A third of the log's memory, as a request is also in the log's buffers and in a frame for each follower.
-    let memory_bytes =
-        (log_node.plan.budget(log_node.plan.roles(log_node.host.id())).log_bytes / 3).clamp(1, IN_FLIGHT_BYTES_MAX);
+    let memory_bytes = (log_node.plan.budget(log_node.host.id()).log_bytes / 3).clamp(1, IN_FLIGHT_BYTES_MAX);
     let memory = Arc::new(Semaphore::new(memory_bytes as usize));
     let bundler = Bundler::start(log_node.clone());
     let writes = Arc::new(Writes { log_node: log_node.clone(), memory, memory_bytes, bundler });
@@ -44,7 +44,17 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 }
 
 impl Writes {
-    async fn submit(self: Arc<Self>, mut request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
+    async fn submit(self: Arc<Self>, request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
+        let measure = request.measure;
+        match self.save(request, memory).await? {
+            Err(Refusal::Full) if growth::makes_room(&self.log_node, measure).await == Ok(true) => {
+                Ok(Err(Obstacle::Moving.into()))
+            }
+            fate => Ok(fate),
+        }
+    }
+
+    async fn save(&self, mut request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
         if memory.is_some() && is_for_the_log(&self.log_node, &request).await? {
             return self.bundler.save(request).await;
         }

@@ -82,7 +82,7 @@ impl Machines {
         }
         let (plan, mut kinds) = (self.plan.clone(), kinds(self.plan.cluster()).with(BetweennessKind(self.effort)));
         if let Some(other) = &self.replay_plan {
-            kinds = kinds.with(Reseeded(other.cluster().seed));
+            kinds = kinds.with(Reseeded(other.cluster().seed.unwrap_or_default()));
         }
         let boot = |host| Node { host, plan, kinds }.start().routes;
         self.routes.extend(self.world.start(node, boot).map(|routes| (node, routes)));

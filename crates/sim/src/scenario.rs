@@ -175,7 +175,7 @@ impl Scenario {
 
 fn cluster(rng: &mut Rng) -> Cluster {
     let mut cluster = Cluster {
-        seed: rng.u64(..),
+        seed: Some(rng.u64(..)),
         twins: Some(rng.bool()),
         manual_batches: rng.u8(..6) == 0,
         round_delay_ms: pick(rng, &[0, 0, 0, 10, 150]),

@@ -38,7 +38,7 @@ fn a_retry_applied_twice_is_caught() {
 fn another_seed_on_replay_is_caught() {
     let tamper = |sim: &mut Simulation| {
         let cluster = sim.machines.plan.cluster().clone();
-        sim.machines.replay_plan = Plan::new(&Cluster { seed: cluster.seed ^ 1, ..cluster }).ok();
+        sim.machines.replay_plan = Plan::new(&Cluster { seed: cluster.seed.map(|seed| seed ^ 1), ..cluster }).ok();
     };
     assert_caught(|| {}, tamper, &["Labelled", "Repeatable"]);
 }

@@ -14,12 +14,12 @@ use roundhouse_rounds::{Cell, EdgeSource, Moment, Outcome, Step};
 use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, record_edge};
 use tokio::time::Instant;
 
-use crate::checkpoints;
 use crate::handle::CopyHandle;
 use crate::mail::{Collector, Poster};
 use crate::report::Reporter;
 use crate::shared::Shared;
 use crate::supervisor::Lease;
+use crate::{checkpoints, handover};
 
 /// Updates are unpacked this many at a time.
 const UPDATES_PER_PIECE: usize = 4096;
@@ -31,14 +31,16 @@ pub(crate) struct State {
     pub(crate) cell: Box<dyn Cell>,
     /// If its edges are read from the cell.
     pub(crate) undo: Option<UndoLog>,
-    history: History,
+    pub(crate) history: History,
     _lease: Lease,
 }
 
-struct RunningCell<'a> {
-    shared: &'a Arc<Shared>,
-    handle: &'a Arc<CopyHandle>,
-    id: CellId,
+pub(crate) struct RunningCell<'a> {
+    pub(crate) shared: &'a Arc<Shared>,
+    pub(crate) handle: &'a Arc<CopyHandle>,
+    pub(crate) id: CellId,
+    /// Whether it has applied any page since its last job.
+    has_pages: bool,
     state: Arc<Mutex<State>>,
     poster: Poster<'a>,
     collector: Collector<'a>,
@@ -60,15 +62,27 @@ pub(crate) async fn run(
 ) -> io::Result<Infallible> {
     let mut state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: after }, lease).await?;
     let has_undo = handle.definition.edge_source() == Some(EdgeSource::Cell);
-    state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), after));
+    state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), after.max(handle.graph.since)));
     handle.results.send_replace(Some(state.history.results()));
     let (poster, collector) = (Poster::new(shared, handle), Collector::new(shared, handle, id));
-    let mut copy = RunningCell { shared, handle, id, state: Arc::new(Mutex::new(state)), poster, collector };
+    let mut copy =
+        RunningCell { shared, handle, id, has_pages: false, state: Arc::new(Mutex::new(state)), poster, collector };
     *handle.edges.state.lock() = Arc::downgrade(&copy.state);
     let reporter = (id == REPORTING_CELL).then(|| Reporter::start(shared.clone()));
+    if after < handle.graph.since {
+        copy.import().await?;
+    }
     loop {
         let began = Instant::now();
-        let (job, last_page, idle) = copy.take_pages(after).await;
+        let (job, last_page, idle) = tokio::select! {
+            biased;
+            handover = handover::ordered(shared, handle.measure, after) => {
+                // The open batch now belongs to the next layout, and only a replay can undo its pages here.
+                if copy.has_pages { handle.ask_for_restart() } else { copy.export(handover).await? }
+                return std::future::pending().await;
+            }
+            taken = copy.take_pages(after) => taken,
+        };
         let (outcome, exchanges) = copy.run_rounds(after, job, last_page).await?;
         if let Some(reporter) = &reporter {
             // The report is one. What a lone cell says to itself passes between no nodes.
@@ -110,7 +124,7 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
 }
 
 impl RunningCell<'_> {
-    async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
+    pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
         let is_urgent = self.handle.definition.is_urgent();
         let (crew, state) = (if is_urgent { Crew::Step } else { Crew::Background }, self.state.clone());
         self.shared.host.blocking_on(crew, move || work(&mut state.lock())).await
@@ -127,6 +141,7 @@ impl RunningCell<'_> {
             let body = self.collector.receive(stamp, &relay).await.remove(0);
             idle += began.elapsed();
             let page: Page = postcard::from_bytes(&body).expect("a relay sends pages");
+            self.has_pages = page.close.is_none();
             if let Some(job) = page.close {
                 self.handle.weight.send_replace(None);
                 return (job, page, idle);
@@ -156,7 +171,10 @@ impl RunningCell<'_> {
                 if let Some(page) = page {
                     state.apply(&page);
                     state.cell.use_scratch(scratch.clone());
-                    state.history.begin(job.batch);
+                    match job.checkpoint_keeping.filter(|_| job.batch == handle.graph.since) {
+                        Some(horizon) => state.history.begin_again(horizon, job.batch),
+                        None => state.history.begin(job.batch),
+                    }
                     let State { cell, history, .. } = state;
                     cell.changed_edges(&mut |ends, was_present, weight| {
                         record_edge(history, ends, was_present, weight)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_host::{Call, Host, NoAnswer};
 use roundhouse_model::{MeasureId, NodeId, mix};
-use roundhouse_protocol::{Board, FetchPiece, Forward, Resend, Sender};
+use roundhouse_protocol::{Board, FetchExport, FetchPiece, Forward, Resend, Sender};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -95,6 +95,8 @@ pub fn serve_as_go_between(host: &Host) {
     let go_between = Arc::new(GoBetween { host: host.clone(), waiting, turns });
     let server = go_between.clone();
     host.serve(move |_, call: Forward<Resend>| server.clone().forward(call));
+    let server = go_between.clone();
+    host.serve(move |_, call: Forward<FetchExport>| server.clone().forward(call));
     host.serve(move |_, call: Forward<FetchPiece>| go_between.clone().forward(call));
 }
 

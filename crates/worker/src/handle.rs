@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use roundhouse_host::File;
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{GraphEntry, LogIndex, MeasureBoard, Sender, Stamp};
 use roundhouse_rounds::Measure;
@@ -34,6 +35,8 @@ pub(crate) struct CopyHandle {
     pub(crate) pins: Mutex<Pins<Results>>,
     /// A cell's latest weight in the open batch, and the entry that asked for it.
     pub(crate) weight: watch::Sender<Option<(LogIndex, Bytes)>>,
+    /// The export of an old layout's cell, unless that is saved as a checkpoint.
+    pub(crate) export: watch::Sender<Option<Arc<dyn File>>>,
     reached: AtomicU64,
     needs_restart: AtomicBool,
     restart_wanted: Arc<Notify>,
@@ -60,6 +63,7 @@ impl CopyHandle {
             edges: EdgeReader::default(),
             pins: Mutex::new(Pins::new()),
             weight: watch::Sender::new(None),
+            export: watch::Sender::new(None),
             reached: AtomicU64::new(start.0),
             needs_restart: AtomicBool::new(false),
             restart_wanted: shared.restart_wanted.clone(),

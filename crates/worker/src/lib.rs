@@ -34,6 +34,7 @@ mod checkpoints;
 mod detour;
 mod edges;
 mod handle;
+mod handover;
 mod mail;
 mod pins;
 mod relay;

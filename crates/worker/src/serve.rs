@@ -7,14 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    CellEdges, FetchPiece, Holding, Lookup, Piece, Post, Posted, ReadEdges, ReadError, Resend, Resent, Scan, ScanPage,
-    Weigh,
+    CellEdges, ExportPart, FetchExport, FetchPiece, Holding, Lookup, Piece, Post, Posted, ReadEdges, ReadError, Resend,
+    Resent, Scan, ScanPage, Weigh,
 };
 use roundhouse_rounds::EdgeSource;
 use roundhouse_store::Results;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::checkpoints;
 use crate::edges::{Failure, HubTurn, Source};
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
@@ -53,6 +54,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.listen(move |twin, posted| listener.hear_twin(twin, posted));
     shared.host.serve(with(&server, Server::resend));
     shared.host.serve(with(&server, Server::piece));
+    shared.host.serve(with(&server, Server::export_part));
     shared.host.serve(with(&server, Server::weigh));
     shared.host.serve(with(&server, Server::lookup));
     shared.host.serve(with(&server, Server::scan));
@@ -100,6 +102,24 @@ impl Server {
     async fn piece(self: Arc<Self>, FetchPiece { checkpoint, offset }: FetchPiece) -> Option<Piece> {
         let checkpoint_files = self.shared.checkpoint_files.clone();
         self.bulk(move || checkpoint_files.piece(checkpoint, offset)).await?.ok()
+    }
+
+    async fn export_part(self: Arc<Self>, FetchExport { export, to, start }: FetchExport) -> Option<ExportPart> {
+        let handle = self.shared.cell_handle(export.measure, export.cell);
+        let file = match &handle {
+            Some(handle) => {
+                let (_waiting, mut news) = (self.reads_waiting.try_acquire().ok()?, handle.export.subscribe());
+                tokio::time::timeout(READ_WAIT, news.wait_for(Option::is_some)).await.ok()?.ok()?.clone()?
+            }
+            None => self.shared.checkpoint_files.open(export).ok()?,
+        };
+        let part = self.bulk(move || roundhouse_store::export::read_part(&*file, export, to, start)).await?;
+        match (&part, handle) {
+            (Ok(_), _) => {}
+            (Err(error), Some(handle)) => drop(self.ask_for_restart(&handle, error)),
+            (Err(_), None) => checkpoints::recheck(&self.shared, export).await,
+        }
+        part.ok()
     }
 
     async fn weigh(self: Arc<Self>, Weigh { measure, cell, at }: Weigh) -> Option<Bytes> {

@@ -76,7 +76,8 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
 /// The copies that `node` should run, each with its graph's part of the board.
 fn assigned(board: &Board, node: NodeId) -> BTreeMap<(MeasureId, Sender), &MeasureBoard> {
     let mut wanted = BTreeMap::new();
-    for (&measure, part) in &board.measures {
+    let is_held_back = |measure| board.handover_to(measure).is_some_and(|handover| board.holds_back(handover));
+    for (&measure, part) in board.measures.iter().filter(|&(&measure, _)| !is_held_back(measure)) {
         let relays = (0..).map(Sender::Relay).zip(&part.relays);
         let cells = (0..).map(|cell| Sender::Cell(CellId(cell))).zip(&part.runners);
         let here = relays.chain(cells).filter(|(_, nodes)| nodes.contains(&node));

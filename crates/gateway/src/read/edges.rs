@@ -63,11 +63,11 @@ impl EdgeReader {
         if matches!(wanted, Wanted::Exactly(_)) {
             return Err(Error::bad_request("edges are read at the newest batch: give min_batch, and not batch"));
         }
-        let (chosen, cells) = (graph.results.choose(wanted).await?, cells_of(graph, of));
+        let chosen = graph.results.choose(wanted).await?;
         // Most vertices have few edges, whatever the limit. So memory for many is taken only once they have shown.
         let (mut limit, mut has_failed) = (of.limit.min(SHORT_MAX), false);
         loop {
-            match self.gather(graph, &chosen, &cells, EdgesOf { limit, ..of }).await {
+            match self.gather(graph, &chosen, EdgesOf { limit, ..of }).await {
                 Ok(edges) if limit == of.limit || edges.degree <= limit.into() => return Ok(edges),
                 Ok(edges) => limit = (2 * edges.degree).min(of.limit.into()) as u16,
                 // Cells remember only their latest jobs, so it may do better with the batch that is newest by now.
@@ -90,24 +90,19 @@ impl EdgeReader {
         }
     }
 
-    /// Asks all `cells` about the `chosen` result, or a newer one.
-    async fn gather(
-        &self,
-        graph: &Graph,
-        chosen: &Published,
-        cells: &[CellId],
-        of: EdgesOf,
-    ) -> Result<Edges<'_>, Error> {
-        let (_memory, at_once) = self.reserve(of, cells.len()).await?;
+    /// Asks all of the vertex's cells about the `chosen` result, or a newer one.
+    async fn gather(&self, graph: &Graph, chosen: &Published, of: EdgesOf) -> Result<Edges<'_>, Error> {
+        let (_memory, at_once) = self.reserve(of, cells_of(graph.readable(), of).len()).await?;
         let result = graph.results.at_hand().filter(|it| it.batch > chosen.batch).unwrap_or_else(|| chosen.clone());
         let (batch, EdgesOf { side, vertex, limit, wants_terms }) = (result.batch, of);
+        let graph = graph.readable();
         let ask = |cell| async move {
             let view = Holding { measure: graph.id, cell, batch };
             self.cells
                 .ask(view, &ReadEdges { view, side, vertex, limit, wants_terms }, HEDGE_AFTER, Patience::USUAL)
                 .await
         };
-        let mut answers = stream::iter(cells.iter().copied()).map(ask).buffer_unordered(at_once);
+        let mut answers = stream::iter(cells_of(graph, of)).map(ask).buffer_unordered(at_once);
         let (neighbours, terms, own_terms) = Default::default();
         let mut edges = Edges { result, degree: 0, neighbours, terms, own_terms, _memory };
         while let Some((CellEdges { degree, neighbours, terms }, _)) = answers.try_next().await? {

@@ -104,7 +104,7 @@ pub(super) async fn with_ranking(
     head.truncate(head.len() - END.len());
 
     let scan = (ranks > 0).then_some(Scan {
-        view: Holding { measure: graph.id, cell: RANKING_CELL, batch },
+        view: Holding { measure: graph.readable().id, cell: RANKING_CELL, batch },
         since: Batch(0),
         start: Key::first(RANKING_TABLE, 0),
         changes_max: ScanPage::CHANGES_MAX as u16,

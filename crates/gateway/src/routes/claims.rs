@@ -160,7 +160,10 @@ async fn save(
     sender: Option<(String, u64)>,
     claims: &[Update],
 ) -> Result<roundhouse_protocol::Receipt, Error> {
-    match gateway.writer.submit(graph.packer.pack_claims(claims, graph.matching()?.claims_per_job_max(), sender)).await
+    match gateway
+        .writer
+        .submit(graph.newest().packer.pack_claims(claims, graph.matching()?.claims_per_job_max(), sender))
+        .await
     {
         Ok(receipt) => Ok(receipt),
         Err(refusal) => Err(explain(gateway, graph, refusal).await),

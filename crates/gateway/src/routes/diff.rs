@@ -61,6 +61,7 @@ impl Diff {
         let total_owed = subject.total(after).wrapping_sub(subject.total(before));
         let since = older.map_or(Batch(0), |older| older.batch);
         let table = if subject == Subject::Pairs { Table::PairsByLeft } else { Table::Claims };
+        let graph = graph.readable();
         let span = Span { measure: graph.id, table: table as u8, since, batch: newer.batch };
         let may_differ = subject == Subject::Pairs || before.claimed > 0 || after.claimed > 0;
         let cells = graph.measure.setup().grid.cells().filter(|_| may_differ);

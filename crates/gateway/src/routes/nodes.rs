@@ -30,6 +30,8 @@ struct Member {
     zone: Option<String>,
     /// Any of `gateway`, `log` and `worker`.
     roles: Vec<&'static str>,
+    /// The cap on its memory.
+    memory_bytes_max: u64,
     /// Whether it has been heard from lately; `null` while the log's leader is out of reach.
     live: Option<bool>,
     /// Its memory. This and the counts below are `null` unless it is live.
@@ -55,13 +57,14 @@ struct Member {
 pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error> {
     let heard = gateway.vitals.ask().await;
     let board = gateway.cells.board().ok_or_else(|| Error::unavailable("this node is catching up"))?;
-    let member = |NodeEntry { id, machine, zone, roles, .. }: &NodeEntry| {
+    let member = |NodeEntry { id, machine, zone, roles, memory_bytes, .. }: &NodeEntry| {
         let vitals = heard.as_ref().and_then(|heard| heard.get(id));
         Member {
             id: id.0,
             machine: machine.clone(),
             zone: zone.clone(),
             roles: roles.names(),
+            memory_bytes_max: *memory_bytes,
             live: heard.is_some().then_some(vitals.is_some()),
             resident_bytes: vitals.map(|vitals| vitals.resident_bytes),
             peers: vitals.map(|vitals| vitals.peers),
@@ -76,6 +79,6 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
         let columns = measure.graph.layout.setup.grid.columns;
         (measure.graph.name.clone(), cells.chunks(columns.into()).map(<[_]>::to_vec).collect())
     });
-    let memory_bytes_max = gateway.plan.cluster().memory_bytes;
+    let memory_bytes_max = board.nodes.iter().map(|node| node.memory_bytes).max().unwrap_or(0);
     Ok(Json(Layout { memory_bytes_max, nodes: board.nodes.iter().map(member).collect(), grids: grids.collect() }))
 }

@@ -83,7 +83,8 @@ pub(super) async fn first_entries<const N: usize>(
     starts: [Key; N],
     patience: Patience,
 ) -> Result<[Option<(u64, u64)>; N], Error> {
-    let view = Holding { measure: graph.id, cell: graph.matching()?.home(side, starts[0].id), batch };
+    let layout = graph.readable();
+    let view = Holding { measure: layout.id, cell: layout.matching()?.home(side, starts[0].id), batch };
     let mut lookup = Lookup { view, starts: starts.to_vec(), entries_max: 1 };
     loop {
         let pages = gateway.cells.look_up(&lookup, patience).await?;
@@ -110,7 +111,8 @@ async fn right_vertex(
     has_pairs: bool,
     patience: Patience,
 ) -> Result<Response, Error> {
-    let view = Holding { measure: graph.id, cell: graph.matching()?.home(Side::Right, right), batch };
+    let layout = graph.readable();
+    let view = Holding { measure: layout.id, cell: layout.matching()?.home(Side::Right, right), batch };
     let (mut lefts, mut next) = (Vec::new(), has_pairs.then_some(Key::first(Table::PairsByRight as u8, right)));
     while let Some(start) = next.filter(|_| lefts.is_empty()) {
         let lookup = Lookup { view, starts: vec![start], entries_max: FIRST_LEFTS_MAX };

@@ -131,7 +131,7 @@ pub(super) async fn post_updates(
         let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";
         Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
     })?;
-    match gateway.writer.write(&graph.packer, format, sender, source, body).await {
+    match gateway.writer.write(&graph.newest().packer, format, sender, source, body).await {
         Ok(receipt) => Ok(Json(receipt.into())),
         Err(refusal) => Err(explain(&gateway, &graph, refusal).await),
     }

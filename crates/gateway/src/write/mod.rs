@@ -7,6 +7,7 @@ mod pack;
 mod parse;
 mod shape;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
+use crate::graphs::Graphs;
 
 pub(crate) use json::Number;
 pub(crate) use pack::Packer;
@@ -44,13 +46,14 @@ const NO_GRAPH: MeasureId = MeasureId(u32::MAX);
 pub(crate) struct Writer {
     host: Host,
     log: LogClient,
+    graphs: Arc<Graphs>,
     memory: Semaphore,
     memory_bytes: usize,
 }
 
 impl Writer {
-    pub fn new(host: Host, log: LogClient, memory_bytes: usize) -> Self {
-        Self { host, log, memory: Semaphore::new(memory_bytes), memory_bytes }
+    pub fn new(host: Host, log: LogClient, graphs: Arc<Graphs>, memory_bytes: usize) -> Self {
+        Self { host, log, graphs, memory: Semaphore::new(memory_bytes), memory_bytes }
     }
 
     /// Has the log save `body`. `sender` is the producer's name and `seq`, if the client gave them,
@@ -110,11 +113,18 @@ impl Writer {
     /// Has the log save a request that is packed already.
     pub async fn submit(&self, request: Request) -> Result<Receipt, Error> {
         let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();
-        let submit = &Submit(request);
+        let mut submit = Submit(request);
         let (deadline, patient_until) = (Instant::now() + LOG_TIMEOUT, Instant::now() + BUSY_PATIENCE);
         let mut is_retry = false;
         loop {
-            match self.log.ask_once(submit, deadline - Instant::now()).await {
+            let answer = self.log.ask_once(&submit, deadline - Instant::now()).await;
+            if answer == Ok(Err(Refusal::NoGraph))
+                && let Some(heir) = self.graphs.heir(submit.0.measure).await
+            {
+                submit = self.host.blocking(move || Submit(heir.packer.repack(&submit.0))).await;
+                continue;
+            }
+            match answer {
                 Ok(Ok(receipt)) => return Ok(receipt),
                 Ok(Err(Refusal::Busy)) if Instant::now() < patient_until => {}
                 // A refusal promises that nothing was applied, but the earlier copy may still be on its way.

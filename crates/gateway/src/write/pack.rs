@@ -72,6 +72,15 @@ impl Packer {
         Request { job_share, ..request }
     }
 
+    /// The same request for this layout, when it was packed for an earlier one.
+    pub fn repack(&self, request: &Request) -> Request {
+        let Ok(Request { records, reserve_bytes, diagonal_updates, .. }) = self.pack_each(None, |sink| {
+            request.records.updates().for_each(sink);
+            Ok::<_, Infallible>(())
+        });
+        Request { measure: self.id, records, reserve_bytes, diagonal_updates, ..request.clone() }
+    }
+
     /// The request of the updates that `fill` hands to its sink.
     fn pack_each<E>(
         &self,

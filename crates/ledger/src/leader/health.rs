@@ -60,7 +60,7 @@ impl Survey<'_> {
 
     /// How each measure is keeping up.
     pub fn measures(&self) -> BTreeMap<MeasureId, MeasureStatus> {
-        self.ledger.tracks.iter().map(|(&id, track)| (id, track.status(self.ledger.name(id), self.now_ms))).collect()
+        self.ledger.graphs().map(|id| (id, self.ledger.track(id).status(self.ledger.name(id), self.now_ms))).collect()
     }
 
     /// The memory and traffic of each member that has been heard from lately.

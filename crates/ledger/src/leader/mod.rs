@@ -5,6 +5,7 @@
 //! between nodes. Apart from those, [`Pace`] says when a batch closes, and [`Waiters`] which refused request goes first.
 //! [`Waits`] knows how long updates have waited for their results.
 
+mod growth;
 mod health;
 mod pace;
 mod placement;
@@ -16,6 +17,7 @@ mod survey;
 mod waiters;
 mod waits;
 
+pub use growth::Layouts;
 pub use pace::{Pace, Turn};
 pub use roll::Roll;
 pub use survey::Survey;

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_model::NodeId;
+use roundhouse_plan::Policy;
 use roundhouse_protocol::NodeEntry;
 
 use super::Survey;
@@ -97,6 +98,8 @@ impl Survey<'_> {
         let mut duties: Vec<Duty> = self.ledger.seats.duties().collect();
         duties.sort_by_cached_key(|&duty| !self.ledger.seats.is_away_from_home(duty));
         planner.plan(duties.into_iter(), |planner, duty| match duty.task {
+            // An old layout has no further job to run, and is about to go.
+            Task::Run | Task::Relay if !self.ledger.is_graph(duty.measure) => {}
             Task::Run | Task::Relay => planner.tend_copies(duty),
             Task::Keep => planner.tend_keepers(duty),
         })
@@ -104,8 +107,19 @@ impl Survey<'_> {
 
     /// Where the work of `new` should go, if there is room for it.
     pub fn place(&self, new: &NewGraph) -> Option<FirstPlacement> {
-        let (measure, grid) = (self.ledger.board().next_measure, new.policy.grid);
-        let mut planner = Planner { claims: self.ledger.claims_with_next(&new.empty), ..Planner::new(self) };
+        let claims = self.ledger.claims().with(self.ledger.board().next_measure, new.empty.cell_bytes);
+        self.place_among(self.ledger.seats.members.clone(), claims, new.policy)
+    }
+
+    /// Where the work of the next measure should go, if `members` have room for it by `claims`.
+    pub(super) fn place_among(
+        &self,
+        members: BTreeMap<NodeId, Member>,
+        claims: Claims,
+        policy: Policy,
+    ) -> Option<FirstPlacement> {
+        let (measure, grid) = (self.ledger.board().next_measure, policy.grid);
+        let mut planner = Planner { members, claims, ..Planner::new(self) };
         let mut placement = FirstPlacement::new();
         let mut fill = |task, number, holders: &mut Vec<NodeId>, count: usize, preferred: &[NodeId]| {
             let duty = Duty { measure, task, number };
@@ -122,13 +136,13 @@ impl Survey<'_> {
         };
         let mut holders = vec![Vec::new(); grid.cell_count()];
         for (number, runners) in (0..).zip(&mut holders) {
-            fill(Task::Run, number, runners, new.policy.copies, &[])?;
+            fill(Task::Run, number, runners, policy.copies, &[])?;
         }
         for diagonal in 0..grid.diagonal_count() {
             // Beside one of its cells, so that the pages of a graph of one cell cross no network.
             let cells = Vec::from_iter(grid.cells_on(diagonal));
             let beside = &holders[cells[usize::from(diagonal) % cells.len()].index()];
-            fill(Task::Relay, diagonal, &mut Vec::new(), new.policy.copies, beside)?;
+            fill(Task::Relay, diagonal, &mut Vec::new(), policy.copies, beside)?;
         }
         for (number, keepers) in (0..).zip(&mut holders) {
             fill(Task::Keep, number, keepers, self.ledger.seats.replicas, &[])?;

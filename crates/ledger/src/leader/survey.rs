@@ -87,7 +87,7 @@ impl<'a> Survey<'a> {
     /// A keeper counts even if it has fallen silent since it said so, which is no worse than its doing so a moment
     /// later. Otherwise one failure after another could keep a large cluster from ever having a stable checkpoint.
     fn whole_checkpoint(&self, measure: MeasureId) -> Option<Batch> {
-        let batch = self.ledger.pending(measure).filter(|&batch| batch <= self.ledger.newest(measure))?;
+        let batch = self.ledger.reported_checkpoint(measure)?;
         let mut keeps = self.ledger.seats.duties().filter(|duty| (duty.measure, duty.task) == (measure, Task::Keep));
         let is_saved = |duty| {
             let copies = self.holders_where(duty, |node| self.keeps(node, duty, batch));

@@ -182,8 +182,15 @@ fn a_worker_is_added_and_another_drained_without_a_moment_short_of_copies() {
     let drain = Command::Enrol(Membership::Drain(NodeId(2)));
     assert_eq!(crew.bench.commit(drain.clone()), Answer::Enrolled(Err(AdminError::TooFewWorkers(3))));
     let roles = Roles { worker: true, ..Roles::default() };
-    let new = NodeEntry { id: NodeId(9), address: "new:1".into(), machine: "new".into(), zone: None, roles };
-    crew.bench.commit(Command::Enrol(Membership::Join(new, crew.bench.plan.budget(roles))));
+    let new = NodeEntry {
+        id: NodeId(9),
+        address: "new:1".into(),
+        machine: "new".into(),
+        zone: None,
+        roles,
+        memory_bytes: 64 << 20,
+    };
+    crew.bench.commit(Command::Enrol(Membership::Join(new.clone(), crew.bench.plan.budget_for(&new))));
     crew.bench.commit(drain);
     for _ in 0..100 {
         crew.run_ms(100);

@@ -2,7 +2,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `config.json` | the configuration, written once |
+//! | `config.json` | the configuration |
 //! | `cluster.json` | the nodes' addresses, processes and commands, for other programs |
 //! | `node-ID/` | a node's data |
 //! | `output/node-ID.txt` | its messages |
@@ -14,6 +14,7 @@ pub mod members;
 mod memory;
 mod processes;
 mod readiness;
+mod resize;
 mod settings;
 mod up;
 

@@ -12,7 +12,7 @@ pub struct Settings {
     /// The source of all randomness that reaches a result [default: a secret one].
     #[arg(long)]
     pub seed: Option<u64>,
-    /// The cap on each node's resident memory [default: a share of the machine's].
+    /// The cap on each node's resident memory. It can be changed on a stopped cluster [default: a share of the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// Holds every message between workers for this long, such as 150ms, to stand in for a slow network.
@@ -53,7 +53,7 @@ impl Settings {
         let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64());
         let ms = |time: Option<Duration>| time.map(|time| time.as_millis() as u64);
         Cluster {
-            seed: self.seed.unwrap_or(cluster.seed),
+            seed: self.seed.or(cluster.seed),
             memory_bytes: bytes(self.memory).unwrap_or(cluster.memory_bytes),
             round_delay_ms: ms(self.round_delay).unwrap_or(cluster.round_delay_ms),
             manual_batches: self.manual_batches || cluster.manual_batches,

@@ -12,7 +12,7 @@ use roundhouse_plan::{Cluster, NodeConfig, Plan};
 
 use super::addresses::{Block, NODES_MAX};
 use super::settings::Settings;
-use super::{manifest, memory, processes, readiness};
+use super::{manifest, memory, processes, readiness, resize};
 use crate::{config, node, system};
 
 /// The flags of `roundhouse up`.
@@ -38,17 +38,46 @@ impl Up {
         let dir = fs::create_dir_all(&self.dir).and_then(|()| self.dir.canonicalize());
         let dir = dir.with_context(|| format!("cannot use {}", self.dir.display()))?;
         ensure!(dir.to_str().is_some(), "the path of the cluster's folder must be UTF-8");
-        let lock = super::lock(&dir)?;
-        let plan = if super::config_path(&dir).exists() { self.stored_plan(&dir)? } else { self.new_plan(&dir)? };
+        if let Some(memory) = self.settings.memory.filter(|_| super::config_path(&dir).exists()) {
+            self.change_memory(&dir, memory.as_u64())?;
+        }
+        let urls: Vec<String> = self.start_all(&dir)?.gateways().map(|address| format!("http://{address}")).collect();
+        say!("The cluster is up. It serves clients, and its console, at {}", urls.join(" "));
+        Ok(())
+    }
 
-        let running = processes::find(&super::config_path(&dir))?;
+    /// Writes another cap into the configuration of a stopped cluster, if its graphs fit.
+    fn change_memory(&self, dir: &Path, memory_bytes: u64) -> Result<()> {
+        let path = super::config_path(dir);
+        let stored = self.stored_plan(dir)?.cluster().clone();
+        let plan = Plan::new(&resize::with_memory(stored.clone(), memory_bytes))?;
+        if *plan.cluster() == stored {
+            return Ok(());
+        }
+        let is_stopped = processes::find(&path)?.iter().all(processes::Process::is_doomed);
+        ensure!(is_stopped, "the cluster runs with another cap on memory: stop it with `roundhouse down` first");
+        // Only the log knows what the cells need, and they may need their old memory to move to a layout that takes less.
+        if resize::shrinks(&stored, plan.cluster()) {
+            let agreed = self.start_all(dir).and_then(|_| resize::agree(dir, &plan));
+            processes::stop(processes::find(&path)?)?;
+            agreed?;
+        }
+        let _lock = super::lock(dir)?;
+        Ok(super::write_json(&path, &resize::with_memory(config::read(&path)?, memory_bytes))?)
+    }
+
+    fn start_all(&self, dir: &Path) -> Result<ClusterFile> {
+        let lock = super::lock(dir)?;
+        let plan = if super::config_path(dir).exists() { self.stored_plan(dir)? } else { self.new_plan(dir)? };
+
+        let running = processes::find(&super::config_path(dir))?;
         let (mut manifest, mut children) = (ClusterFile { nodes: Vec::new() }, Vec::new());
         for node in plan.cluster().present() {
-            let mut member = manifest::entry(&dir, &plan, node)?;
+            let mut member = manifest::entry(dir, &plan, node)?;
             member.pid = match running.iter().find(|process| process.id == node.id && !process.is_doomed()) {
                 Some(process) => process.pid,
                 None => {
-                    children.push((node.id, start(&dir, &member)?));
+                    children.push((node.id, start(dir, &member)?));
                     children[children.len() - 1].1.id()
                 }
             };
@@ -57,14 +86,12 @@ impl Up {
         super::write_json(&dir.join("cluster.json"), &manifest)?;
         drop(lock);
 
-        let check = || children.iter_mut().try_for_each(|(id, child)| check_running(&dir, *id, child));
+        let check = || children.iter_mut().try_for_each(|(id, child)| check_running(dir, *id, child));
         if let Err(error) = readiness::wait(&manifest, check) {
             children.iter_mut().for_each(|(_, child)| drop(child.kill().and_then(|()| child.wait())));
             return Err(error);
         }
-        let urls: Vec<String> = manifest.gateways().map(|address| format!("http://{address}")).collect();
-        say!("The cluster is up. It serves clients, and its console, at {}", urls.join(" "));
-        Ok(())
+        Ok(manifest)
     }
 
     fn new_plan(&self, dir: &Path) -> Result<Plan> {
@@ -74,7 +101,7 @@ impl Up {
         let node = |id| NodeConfig::new(NodeId(id), block.address(id).to_string());
         // Tools that read JSON numbers as floats can hold 53 bits.
         let id = roundhouse_machine::random() >> 11;
-        let (seed, memory_bytes) = (roundhouse_machine::random() >> 11, memory::default_bytes(count));
+        let (seed, memory_bytes) = (None, memory::default_bytes(count));
         let cluster = Cluster { id, seed, memory_bytes, nodes: (0..count).map(node).collect(), ..Cluster::default() };
         let cluster = self.zones.into_iter().fold(cluster, Cluster::in_zones);
         let plan = Plan::new(&self.settings.applied_to(cluster))?;
@@ -93,8 +120,9 @@ impl Up {
             [founder_count, stored.present().count(), stored.nodes.len()].contains(&(count as usize))
         });
         let has_same_zones = self.zones.is_none_or(|count| stored.zones().len() == count as usize);
+        let asked = Cluster { memory_bytes: stored.memory_bytes, ..self.settings.applied_to(stored.clone()) };
         ensure!(
-            is_same_size && has_same_zones && self.settings.applied_to(stored.clone()) == stored,
+            is_same_size && has_same_zones && asked == stored,
             "the flags differ from the cluster's own settings in {}: leave them out, or use another folder",
             path.display()
         );

@@ -59,8 +59,11 @@ impl Run {
     /// Runs until a signal says to stop.
     pub fn run(self) -> Result<()> {
         system::tune_allocator();
-        let plan = Plan::new(&config::read(&self.config)?)?;
-        system::stay_under(plan.cluster().memory_bytes);
+        let mut cluster = config::read(&self.config)?;
+        // It counts only if this node is the log's first leader.
+        cluster.seed.get_or_insert_with(roundhouse_machine::random);
+        let plan = Plan::new(&cluster)?;
+        system::stay_under(self.id.map_or(cluster.memory_bytes, |id| cluster.memory_bytes_of(NodeId(id))));
         let is_json = plan.cluster().json_messages;
         output::begin(self.output.as_deref(), is_json)?;
         let roles = self.id.map(|id| plan.roles(NodeId(id))).unwrap_or_default();
@@ -105,12 +108,12 @@ impl Run {
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
         let identity = config::identity_on_the_network(&plan, id);
-        let host = roundhouse_machine::start(identity, folder, port, plan.budget(roles).network_bytes as usize, thrift);
+        let host = roundhouse_machine::start(identity, folder, port, plan.budget(id).network_bytes as usize, thrift);
         let (kinds, disk) = (kinds(plan.cluster()), host.disk().clone());
         let plan = Arc::new(plan);
         tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
-        let memory_bytes = plan.cluster().memory_bytes;
-        let Started { routes, is_at_rest } = Node { host: host.clone(), plan, kinds }.start();
+        let memory_bytes = plan.cluster().memory_bytes_of(id);
+        let Started { routes, is_at_rest, .. } = Node { host: host.clone(), plan, kinds }.start();
         // A task, so that it also goes on during a long step. Readers keep the other roles busy even at rest.
         tokio::spawn(heap::look_after(host, memory_bytes, roles.is_only_worker().then_some(is_at_rest)));
         if let Some((routes, http)) = routes.zip(http) {

@@ -30,7 +30,7 @@ pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Dra
 
 /// Commits a file that nobody is waiting for. It goes to the device a piece at a time, so that no sync of the log queues
 /// behind all of it.
-pub(super) async fn commit_gently(shared: Arc<Shared>, claim: Claim, file: Arc<dyn File>) {
+pub(crate) async fn commit_gently(shared: Arc<Shared>, claim: Claim, file: Arc<dyn File>) {
     let commit = async {
         loop {
             let file = file.clone();

@@ -71,7 +71,7 @@ impl CheckpointFiles {
         Ok(Piece { bytes: bytes.into(), file_bytes })
     }
 
-    pub(super) fn open(&self, which: Holding) -> io::Result<Arc<dyn File>> {
+    pub(crate) fn open(&self, which: Holding) -> io::Result<Arc<dyn File>> {
         if !self.is_held(which) {
             return Err(io::ErrorKind::NotFound.into());
         }

@@ -16,7 +16,7 @@ use roundhouse_protocol::Holding;
 use tokio::time::sleep;
 
 use crate::shared::Shared;
-pub(crate) use commit::finish_in_turn;
+pub(crate) use commit::{commit_gently, finish_in_turn};
 pub(crate) use files::{CheckpointFiles, Claim};
 pub(crate) use keeper::keep;
 

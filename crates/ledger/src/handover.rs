@@ -1,0 +1,154 @@
+//! Moving a graph to another layout.
+//!
+//! A new layout is a new track, with a number, cells and checkpoints of its own. One entry ends the old track's jobs and
+//! gives all later updates to the new one. That begins with a job of the same batch as the old one's last, whose input
+//! is the old cells' export, and which is never published. So the new cells are a function of the log like any others.
+//!
+//! The old track stays until the new one has a stable checkpoint, because until then a new cell that is lost needs the
+//! export again, and an export that is lost needs a replay of its old cell.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_plan::Policy;
+use roundhouse_protocol::{Checkpoint, Finished, GraphEntry, Handover, MeasureBoard};
+use roundhouse_rounds::{Layout, Need};
+use serde::{Deserialize, Serialize};
+
+use crate::{Closing, Duty, FirstPlacement, Ledger};
+
+/// All that the ledger needs to give a graph another layout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Regrid {
+    /// Its present layout.
+    pub from: MeasureId,
+    /// What its measure is built from after this.
+    pub layout: Layout,
+    /// How it is run after this.
+    pub policy: Policy,
+    /// Where.
+    pub placement: FirstPlacement,
+    /// The most that a new cell needs for the graph's first `saved_updates`.
+    pub need: Need,
+    /// How many updates the graph had when the leader worked that out.
+    pub saved_updates: u64,
+    /// The most that each update since then can add.
+    pub update_bytes: u64,
+}
+
+impl Ledger {
+    /// The measures that take updates: one for each graph, which is its newest layout.
+    pub fn graphs(&self) -> impl Iterator<Item = MeasureId> + use<> {
+        Vec::from_iter(self.measures().filter(|&measure| self.is_graph(measure))).into_iter()
+    }
+
+    /// Whether `measure` is one of [`Ledger::graphs`].
+    pub fn is_graph(&self, measure: MeasureId) -> bool {
+        self.has(measure) && self.board().handover_from(measure).is_none()
+    }
+
+    /// The newest layout of the graph that has or had the layout `measure`.
+    pub fn heir(&self, measure: MeasureId) -> Option<MeasureId> {
+        let mut parts = self.board().measures.iter().rev();
+        parts.find(|&(&id, part)| id == measure || part.graph.former_ids.contains(&measure)).map(|(&id, _)| id)
+    }
+
+    /// Begins a handover in the entry that has just been counted, and says whether that was still possible.
+    pub(crate) fn regrid(&mut self, regrid: &Regrid) -> bool {
+        let (from, to) = (regrid.from, self.board().next_measure);
+        if !self.is_graph(from) || self.board().handover_to(from).is_some() {
+            return false;
+        }
+        let duties = regrid.placement.iter().map(|&(node, task, number)| (node, Duty { measure: to, task, number }));
+        let later_updates = self.track(from).saved_updates.saturating_sub(regrid.saved_updates);
+        let need = regrid.need.after(later_updates.saturating_mul(regrid.update_bytes));
+        let claims = self.claims().with(to, need.claim_bytes(0));
+        let mut without_old = self.seats.members.clone();
+        without_old.values_mut().for_each(|member| member.forget(from));
+        let fits_beside = self.can_place(duties.clone(), &claims, self.seats.members.clone());
+        if !fits_beside && !self.can_place(duties.clone(), &claims, without_old) {
+            return false;
+        }
+        // Old cells that have begun on the open batch must replay before they can export. A close spares them that.
+        if self.track(from).has_updates && !self.is_manual {
+            let _or_inherited = self.close(&Closing { joining: vec![from], ..Closing::default() });
+        }
+
+        let (old, index, now_ms) = (self.board().measures[&from].graph.clone(), self.end.index, self.now_ms);
+        let since = self.track(from).newest_job();
+        let has_import = since > old.created;
+        let (track, closed_at) = self.track_mut(from).successor(regrid.policy, need, has_import, (from, index), now_ms);
+        let former_ids = [&old.former_ids[..], &[from]].concat();
+        let graph = Arc::new(GraphEntry { layout: regrid.layout, since, former_ids, ..GraphEntry::clone(&old) });
+        let part = MeasureBoard::unplaced(graph, Checkpoint { batch: old.created, closed_at });
+        self.tracks.insert(to, track);
+        self.seats.add_graph(to, MeasureBoard { pending: has_import.then_some(since), ..part }, duties);
+        self.precedence.take_if(|first| first.measure == from);
+        if !has_import {
+            self.remove_track(from);
+            return true;
+        }
+        // The old layout has no job of the open batch, so no checkpoint has that name.
+        let saved_as = (!fits_beside).then_some(self.open_batch);
+        let old_part = self.seats.edit(from);
+        old_part.pending = saved_as.or(old_part.pending);
+        self.seats.edit_handovers().push(Handover { from, to, saved_as, is_imported: false });
+        true
+    }
+
+    /// Whether the oldest unreported job of `measure` is its import.
+    pub(crate) fn is_importing(&self, measure: MeasureId) -> bool {
+        self.board().handover_to(measure).is_some_and(|handover| !handover.is_imported)
+    }
+
+    /// Publishes the oldest job in flight, if that is the one reported. An import is only noted.
+    pub(crate) fn publish(&mut self, report: &Finished) {
+        let (measure, index, now_ms) = (report.measure, self.end.index, self.now_ms);
+        if self.is_importing(measure) {
+            if self.track_mut(measure).end_import(report) {
+                let handover = self.seats.edit_handovers().iter_mut().find(|handover| handover.to == measure);
+                handover.expect("it is importing").is_imported = true;
+            }
+        } else if let Some(result) = self.track_mut(measure).publish(report, index, now_ms)
+            && let Some(Handover { to, .. }) = self.board().handover_from(measure)
+        {
+            let successor = self.track_mut(to);
+            successor.results.push(result, index, now_ms);
+            successor.is_unfinished = report.outcome.unfinished;
+        }
+    }
+
+    /// The pending checkpoint of `measure`, if all that it holds has been reported.
+    ///
+    /// If not, the outcome would have to be found again by a replay from before it.
+    pub(crate) fn reported_checkpoint(&self, measure: MeasureId) -> Option<Batch> {
+        let (track, export) = (self.track(measure), self.board().handover_from(measure).and_then(|it| it.saved_as));
+        let is_reported = |&batch: &Batch| match export {
+            Some(_) => track.in_flight.is_empty(),
+            None => batch <= track.results.newest() && !self.is_importing(measure),
+        };
+        self.pending(measure).filter(is_reported)
+    }
+
+    /// Stops the cells of an old layout whose export is stable.
+    pub(crate) fn stop_old_cells(&mut self, measure: MeasureId, export: Batch) {
+        self.seats.stop_graph(measure);
+        let part = self.seats.edit(measure);
+        (part.stable.batch, part.pending) = (export, None);
+    }
+
+    /// Takes one layout out of the catalogue, with any handover that it is the old one of.
+    pub(crate) fn remove_track(&mut self, measure: MeasureId) {
+        self.seats.remove_graph(measure, &self.claims());
+        self.tracks.remove(&measure);
+        self.precedence.take_if(|first| first.measure == measure);
+    }
+
+    /// The layouts that readers need: each graph's newest, and an old one for as long as only its cells have the results.
+    pub(crate) fn readable_layouts(&self) -> BTreeMap<MeasureId, Arc<GraphEntry>> {
+        let board = self.board();
+        let is_needed = |id| board.handover_from(id).is_none_or(|it| !it.is_imported && board.runs_old_cells(it));
+        board.measures.iter().filter(|&(&id, _)| is_needed(id)).map(|(&id, part)| (id, part.graph.clone())).collect()
+    }
+}

@@ -1,0 +1,225 @@
+//! Choosing another layout for a graph.
+//!
+//! A graph's *capacity* on a grid is the number of cells times the memory that the tightest of them could have, given
+//! what the other graphs claim. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
+//! gains enough by it. One graph moves at a time, and none while nodes are coming and going.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roundhouse_model::{Grid, MeasureId, NodeId, Update};
+use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Plan, Policy};
+use roundhouse_protocol::NodeEntry;
+use roundhouse_rounds::{Kind, Kinds, Layout, Measure, Need};
+
+use super::Survey;
+use crate::needs::Depth;
+use crate::seats::Member;
+use crate::{Duty, Regrid, Task};
+
+/// A graph is large once each cell stores this much, or a sixth of a node if that is less.
+const LARGE_BYTES: u64 = 8 * MIB;
+/// A grid grows by this many times in one step, or to the widest if that is within twice as many.
+const GROWTH_MAX: usize = 4;
+/// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
+const STEADY_MS: u64 = 1_500;
+/// A worker that has been silent for this long is no longer waited for.
+const ABSENT_MS: u64 = 60_000;
+
+/// Why a graph moves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    /// It is large, and should move before it is full.
+    Large,
+    /// An insert has been refused.
+    Full,
+    /// Its layout was made for more workers or more memory than there is now.
+    Oversized,
+}
+
+impl Reason {
+    /// The least capacity, in hundredths of the present one, that is worth the move.
+    fn gain_percent_min(self) -> u64 {
+        match self {
+            Self::Large => 150,
+            Self::Full => 105,
+            Self::Oversized => 0,
+        }
+    }
+}
+
+/// The leader's choices of layout at one moment.
+pub struct Layouts<'a> {
+    survey: &'a Survey<'a>,
+    /// The plan of a cluster of the present workers.
+    plan: Plan,
+    kinds: &'a Kinds,
+    /// A new layout is hashed afresh, so that no choice of ids made before it can fill one of its cells.
+    seed: u64,
+    is_drain_stuck: bool,
+}
+
+/// A graph as it is.
+struct Subject<'a> {
+    id: MeasureId,
+    kind: &'a dyn Kind,
+    is_weighted: bool,
+    layout: Layout,
+    measure: Arc<dyn Measure>,
+}
+
+impl<'a> Layouts<'a> {
+    /// The choices in the cluster that was founded by `plan`. New layouts get `seed`.
+    pub fn new(survey: &'a Survey<'a>, plan: &Plan, kinds: &'a Kinds, seed: u64) -> Self {
+        let mut draining = survey.ledger.seats.members.iter().filter(|(_, member)| member.is_draining);
+        let is_drain_stuck = draining.any(|(&node, _)| survey.is_drain_stuck(node));
+        Self { survey, plan: plan.for_members(survey.ledger.staying_members()), kinds, seed, is_drain_stuck }
+    }
+
+    /// The next change of layout, if any is due. The graph `refused` has just had an insert refused as full.
+    pub fn next(&self, refused: Option<MeasureId>) -> Option<Regrid> {
+        if !self.survey.is_settled() {
+            return None;
+        }
+        let mut subjects = self.survey.ledger.graphs().filter_map(|id| self.subject(id));
+        subjects.find_map(|graph| self.best(&graph, self.reason(&graph, refused)?))
+    }
+
+    /// The next change of layout that would help the graphs to fit `resized` nodes, unless they cannot.
+    pub fn to_fit(mut self, resized: &[NodeEntry]) -> Option<Regrid> {
+        let ledger = self.survey.ledger;
+        let entry = |node: NodeEntry| resized.iter().find(|new| new.id == node.id).cloned().unwrap_or(node);
+        self.plan = self.plan.for_members(ledger.staying_members().into_iter().map(entry).collect());
+        let (mut claims, mut first) = (ledger.claims(), None);
+        for graph in ledger.graphs().filter_map(|id| self.subject(id)) {
+            let (layout, policy) = self.shape(&graph, graph.layout.setup.grid);
+            if layout.setup.cell_bytes_max < graph.layout.setup.cell_bytes_max {
+                claims = claims.with(graph.id, self.need(&graph, &layout).0.claim_bytes(0));
+                first = first.or_else(|| self.regrid(&graph, layout, policy, 0));
+            }
+        }
+        let budgets = resized.iter().map(|node| (node.id, self.plan.budget_for(node)));
+        first.filter(|_| ledger.fits(budgets, &claims))
+    }
+
+    fn subject(&self, id: MeasureId) -> Option<Subject<'a>> {
+        let graph = &self.survey.ledger.board().measures[&id].graph;
+        let (kind, is_weighted) = (&**self.kinds.get(&graph.definition.measure)?, graph.definition.is_weighted);
+        Some(Subject { id, kind, is_weighted, layout: graph.layout, measure: kind.build(is_weighted, &graph.layout) })
+    }
+
+    fn reason(&self, graph: &Subject, refused: Option<MeasureId>) -> Option<Reason> {
+        let (track, setup) = (self.survey.ledger.track(graph.id), graph.layout.setup);
+        let (widest, _) = self.plan.widest_shape(graph.kind.is_urgent());
+        // A small graph does no harm with two cells on a node, unless they keep a drain from ending.
+        let cells_per_worker_max = if self.is_drain_stuck { 1 } else { 2 };
+        let is_crowded = setup.grid.cell_count() * track.policy.copies
+            > cells_per_worker_max * self.plan.worker_count()
+            && setup.grid.cell_count() > widest.setup.grid.cell_count();
+        let large_bytes = self.plan.cluster().spread_from_bytes.unwrap_or(LARGE_BYTES.min(setup.cell_bytes_max / 6));
+        let stored_bytes = track.needs.need(Depth::Settled).stored_bytes(graph.measure.empty().need());
+        if is_crowded || setup.cell_bytes_max / 2 > widest.setup.cell_bytes_max {
+            Some(Reason::Oversized)
+        } else if refused == Some(graph.id) {
+            Some(Reason::Full)
+        } else {
+            (stored_bytes >= large_bytes).then_some(Reason::Large)
+        }
+    }
+
+    /// The move to the grid of most capacity, of those that are worth it and that the graph fits.
+    fn best(&self, graph: &Subject, reason: Reason) -> Option<Regrid> {
+        let (widest, policy) = self.plan.widest_shape(graph.kind.is_urgent());
+        let (setup, free_bytes) = (graph.layout.setup, self.free_bytes(graph.id));
+        // With more replicas than workers, the tightest node runs several.
+        let allowance_bytes = |grid: Grid, copies: usize| {
+            let count = grid.cell_count() * copies;
+            let tightest_bytes = free_bytes[..count.min(free_bytes.len())].last();
+            tightest_bytes.map_or(0, |bytes| bytes / count.div_ceil(free_bytes.len()) as u64)
+        };
+        let present_bytes = allowance_bytes(setup.grid, self.survey.ledger.track(graph.id).policy.copies);
+        let present = setup.grid.cell_count() as u64 * present_bytes.min(setup.cell_bytes_max);
+        let step_max = GROWTH_MAX * setup.grid.cell_count();
+        let cells_max = if widest.setup.grid.cell_count() <= 2 * step_max { usize::MAX } else { step_max };
+        let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(grid, policy.copies);
+        let mut grids = self.plan.grids(graph.kind.is_urgent());
+        grids.retain(|&grid| {
+            grid.cell_count() <= cells_max && 100 * capacity(grid) >= reason.gain_percent_min() * present
+        });
+        grids.sort_by_key(|&grid| capacity(grid));
+        grids.into_iter().rev().find_map(|grid| {
+            let ((layout, policy), allowance_bytes) = (self.shape(graph, grid), allowance_bytes(grid, policy.copies));
+            // A graph that fills its nodes may not be able to afford the working memory of a larger grid as well.
+            let frugal = Layout { working_room_bytes: graph.layout.working_room_bytes, ..layout };
+            [layout, frugal].into_iter().find_map(|layout| self.regrid(graph, layout, policy, allowance_bytes))
+        })
+    }
+
+    /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
+    fn free_bytes(&self, id: MeasureId) -> Vec<u64> {
+        let (survey, claims) = (self.survey, self.survey.ledger.claims().with(id, 0));
+        let free = |mut member: Member| {
+            member.forget(id);
+            [Task::Run, Task::Relay].into_iter().for_each(|task| member.give(Duty { measure: id, task, number: 0 }));
+            member.room_bytes().saturating_sub(claims.on(&member))
+        };
+        let workers = survey.ledger.seats.members.iter().filter(|&(&node, _)| survey.is_reliable(node, Task::Run));
+        let mut free_bytes = Vec::from_iter(workers.map(|(_, member)| free(member.clone())));
+        free_bytes.sort_unstable_by_key(|&bytes| std::cmp::Reverse(bytes));
+        free_bytes
+    }
+
+    fn shape(&self, graph: &Subject, grid: Grid) -> (Layout, Policy) {
+        let (mut layout, policy) = self.plan.shape(graph.kind.is_urgent(), grid);
+        layout.setup.seed = self.seed;
+        (layout, policy)
+    }
+
+    /// The most that a cell of `layout` needs for the graph, and the most that one more update adds to that.
+    fn need(&self, graph: &Subject, layout: &Layout) -> (Need, u64) {
+        let (track, successor) = (self.survey.ledger.track(graph.id), graph.kind.build(graph.is_weighted, layout));
+        let published = graph.kind.figures(track.results.newest_summary()).map_or(0, |figures| figures.edges);
+        let need = track.needs.need(Depth::Reserved);
+        let mut update_bytes = vec![0; layout.setup.grid.cell_count()];
+        successor.reserve(&[Update::insert(0, 1)], &mut update_bytes);
+        let need = successor.need_after(&*graph.measure, need, published + track.unpublished_updates());
+        (need, update_bytes.into_iter().max().unwrap_or(0))
+    }
+
+    /// The move to `layout`, if there is room. It tries for nodes that leave each cell most of `allowance_bytes`.
+    fn regrid(&self, graph: &Subject, layout: Layout, policy: Policy, allowance_bytes: u64) -> Option<Regrid> {
+        let (ledger, (need, update_bytes)) = (self.survey.ledger, self.need(graph, &layout));
+        let (to, need_bytes) = (ledger.board().next_measure, need.claim_bytes(0));
+        let wanted_bytes = need_bytes.max(allowance_bytes / 5 * 4);
+        let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
+            let claims = ledger.claims().with(graph.id, old_bytes).with(to, new_bytes);
+            self.survey.place_among(members.clone(), claims, policy)
+        };
+        let mut without_old = ledger.seats.members.clone();
+        without_old.values_mut().for_each(|member| member.forget(graph.id));
+        // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.
+        let beside_bytes = (ledger.claims().of(graph.id) + need_bytes).saturating_sub(wanted_bytes);
+        let placement = (need_bytes <= layout.setup.cell_bytes_max).then(|| {
+            place(&ledger.seats.members, beside_bytes, wanted_bytes)
+                .or_else(|| place(&without_old, 0, wanted_bytes))
+                .or_else(|| place(&without_old, 0, need_bytes))
+        })??;
+        let saved_updates = ledger.track(graph.id).saved_updates;
+        Some(Regrid { from: graph.id, layout, policy, placement, need, saved_updates, update_bytes })
+    }
+}
+
+impl Survey<'_> {
+    /// Whether no graph is moving, and every worker has long been either up or down.
+    pub fn is_settled(&self) -> bool {
+        let is_settled = |(&node, member): (&NodeId, &Member)| match self.roll.heard(node) {
+            Some(heard) if self.is_live(node) => {
+                heard.steady_since_ms + STEADY_MS <= self.now_ms && member.dropped_bytes == 0
+            }
+            _ => self.roll.silence_ms(node, self.now_ms) >= ABSENT_MS,
+        };
+        let mut workers = self.ledger.seats.members.iter().filter(|&(&node, _)| self.ledger.seats.is_worker(node));
+        self.ledger.board().handovers.is_empty() && workers.all(is_settled)
+    }
+}

@@ -1,0 +1,39 @@
+//! Changing how much memory nodes have.
+
+use roundhouse_model::NodeId;
+use roundhouse_plan::budget::Budget;
+use roundhouse_protocol::{NodeEntry, Roles};
+
+use crate::Ledger;
+use crate::room::Claims;
+
+/// A node, its new cap in bytes, and how it divides that.
+pub type Resized = (NodeId, u64, Budget);
+
+impl Ledger {
+    /// The members, without the role of worker if they are being drained.
+    pub fn staying_members(&self) -> Vec<NodeEntry> {
+        let roles = |node: &NodeEntry| Roles { worker: self.seats.is_worker(node.id), ..node.roles };
+        self.board().nodes.iter().map(|node| NodeEntry { roles: roles(node), ..node.clone() }).collect()
+    }
+
+    /// Whether the cells on each of `nodes` fit its new memory.
+    pub fn can_resize(&self, nodes: &[Resized]) -> bool {
+        self.fits(nodes.iter().map(|&(node, _, budget)| (node, budget)), &self.claims())
+    }
+
+    /// Whether each node would have room for its `claims` with another budget. More room than now always counts as enough.
+    pub(crate) fn fits(&self, mut budgets: impl Iterator<Item = (NodeId, Budget)>, claims: &Claims) -> bool {
+        budgets.all(|(node, budget)| {
+            let member = self.seats.members.get(&node);
+            member.is_none_or(|member| claims.on(member).min(member.room_bytes()) <= member.room_bytes_with(budget))
+        })
+    }
+
+    /// Gives `nodes` their new memory, all or none, and says which.
+    pub(crate) fn resize(&mut self, nodes: &[Resized]) -> bool {
+        let can_resize = self.can_resize(nodes);
+        nodes.iter().filter(|_| can_resize).for_each(|&(node, bytes, budget)| self.seats.resize(node, bytes, budget));
+        can_resize
+    }
+}

@@ -1,0 +1,52 @@
+//! Telling the log how much memory this node has, when that has changed since its last start.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_protocol::{Admin, Board, LogClient, NodeEntry, Progress};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(3);
+const ASK_PAUSE: Duration = Duration::from_secs(1);
+
+type Boards = watch::Receiver<Option<Arc<Board>>>;
+
+/// Has the log take note of the memory in `own`, and passes `boards` on from the first that counts on no more than that.
+///
+/// Until then the node must run no cell, as the log may have given its cells more than it now has.
+pub(crate) fn agree(log: LogClient, own: NodeEntry, mut boards: Boards) -> Boards {
+    let (sender, affordable) = watch::channel(None);
+    let (id, own_bytes) = (own.id, own.memory_bytes);
+    let noted_bytes = move |board: &Option<Arc<Board>>| {
+        board.as_ref()?.nodes.iter().find(|node| node.id == id).map(|node| node.memory_bytes)
+    };
+    let mut asking_boards = boards.clone();
+    tokio::spawn(async move {
+        let first = asking_boards.wait_for(|board| noted_bytes(board).is_some()).await.map(|board| noted_bytes(&board));
+        if first.is_ok_and(|bytes| bytes != Some(own_bytes)) {
+            insist(&log, &Admin::Resize(vec![own])).await;
+        }
+    });
+    tokio::spawn(async move {
+        let _or_shutting_down = boards.wait_for(|it| it.is_some() && noted_bytes(it) <= Some(own_bytes)).await.is_err();
+        loop {
+            sender.send_replace(boards.borrow_and_update().clone());
+            if boards.changed().await.is_err() {
+                return;
+            }
+        }
+    });
+    affordable
+}
+
+async fn insist(log: &LogClient, resize: &Admin) {
+    loop {
+        match log.ask(resize, ASK_TIMEOUT).await {
+            Ok(Ok(Progress::Done)) => return,
+            Ok(Err(refusal)) => tracing::error!("this node runs no cells until others have taken them: {refusal}"),
+            Ok(Ok(Progress::Moving(_))) | Err(_) => {}
+        }
+        sleep(ASK_PAUSE).await;
+    }
+}

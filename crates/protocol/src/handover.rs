@@ -1,0 +1,45 @@
+//! A graph on its way from one layout to the next.
+
+use roundhouse_model::{Batch, MeasureId};
+use serde::{Deserialize, Serialize};
+
+use crate::Board;
+
+/// The two layouts of one graph, from the entry that chose the new one until that has a stable checkpoint.
+///
+/// The old cells end with the job of the new layout's [`since`](crate::GraphEntry::since), and then export what they hold.
+/// The new cells start by importing that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The old layout.
+    pub from: MeasureId,
+    /// The new one.
+    pub to: MeasureId,
+    /// Set if the nodes have no room for both. The export is then saved as the old layout's checkpoint of this batch, and
+    /// the old cells stop when that is stable. Only then do the new ones start.
+    pub saved_as: Option<Batch>,
+    /// Whether the new cells have finished their first job.
+    pub is_imported: bool,
+}
+
+impl Board {
+    /// The handover in which `measure` is the old layout.
+    pub fn handover_from(&self, measure: MeasureId) -> Option<Handover> {
+        self.handovers.iter().copied().find(|handover| handover.from == measure)
+    }
+
+    /// The handover in which `measure` is the new layout.
+    pub fn handover_to(&self, measure: MeasureId) -> Option<Handover> {
+        self.handovers.iter().copied().find(|handover| handover.to == measure)
+    }
+
+    /// Whether the old cells of `handover` still run.
+    pub fn runs_old_cells(&self, handover: Handover) -> bool {
+        !self.measures[&handover.from].runners.is_empty()
+    }
+
+    /// Whether its new cells must not start yet, as the old ones have their memory.
+    pub fn holds_back(&self, handover: Handover) -> bool {
+        handover.saved_as.is_some() && self.runs_old_cells(handover)
+    }
+}
