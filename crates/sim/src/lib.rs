@@ -27,6 +27,7 @@ mod checkers;
 mod clients;
 mod faults;
 mod http;
+mod layouts;
 mod machines;
 mod operator;
 mod record;
@@ -35,6 +36,7 @@ mod simulation;
 mod sweep;
 
 pub use checkers::{Broken, Promise};
+pub use layouts::Layouts;
 pub use machines::Machines;
 pub use operator::Change;
 pub use record::{

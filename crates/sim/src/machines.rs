@@ -11,7 +11,7 @@ use roundhouse_plan::{Cluster, Plan};
 use roundhouse_rounds::{Figures, Kind, Layout, Measure, Setup};
 use roundhouse_sim_machine::{Task, Weather, World};
 
-use crate::{Answer, Ask, Record, http};
+use crate::{Answer, Ask, Layouts, Record, http};
 
 /// A cluster's machines, and the hands of whoever runs them.
 pub struct Machines {
@@ -19,6 +19,8 @@ pub struct Machines {
     pub world: World,
     /// What the nodes are started from.
     pub plan: Arc<Plan>,
+    /// The layouts that they have been told of.
+    pub layouts: Layouts,
     /// The nodes that will never be started again.
     lost: BTreeSet<NodeId>,
     /// A planted bug: nodes that start from now on compute with this other plan's seed.
@@ -36,6 +38,7 @@ impl Machines {
         let mut machines = Self {
             world: World::new(seed),
             plan,
+            layouts: Layouts::default(),
             lost: BTreeSet::new(),
             replay_plan: None,
             slowness_ms: 1,
@@ -84,8 +87,9 @@ impl Machines {
         if let Some(other) = &self.replay_plan {
             kinds = kinds.with(Reseeded(other.cluster().seed.unwrap_or_default()));
         }
-        let boot = |host| Node { host, plan, kinds }.start().routes;
-        self.routes.extend(self.world.start(node, boot).map(|routes| (node, routes)));
+        let started = self.world.start(node, |host| Node { host, plan, kinds }.start());
+        self.routes.extend(started.routes.map(|routes| (node, routes)));
+        self.layouts.follow(node, started.board);
         self.world.set_slowness(node, self.slowness_ms);
     }
 

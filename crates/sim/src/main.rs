@@ -36,11 +36,15 @@ struct Flags {
     /// Adds weights, capacities, and dispatchers that race for few trucks.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs"])]
     dispatchers: bool,
+    /// Adds many workers and then drains them, and aims faults at the graphs that move.
+    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers"])]
+    growth: bool,
 }
 
 fn main() -> ExitCode {
-    let Flags { seed, count, threads, verbose, many_routes, long_jobs, zones, dispatchers } = Flags::parse();
+    let Flags { seed, count, threads, verbose, many_routes, long_jobs, zones, dispatchers, growth } = Flags::parse();
     let scenario = match (many_routes, long_jobs) {
+        _ if growth => Scenario::with_growth,
         _ if zones => Scenario::with_zones,
         (true, _) => Scenario::with_many_routes,
         (_, true) => Scenario::with_long_jobs,
@@ -60,11 +64,13 @@ fn main() -> ExitCode {
     let reports: Vec<&Report> = outcomes.iter().flatten().collect();
     let sum = |part: fn(&Report) -> u64| reports.iter().copied().map(part).sum::<u64>();
     println!(
-        "{} simulated seconds, {} batches, {} requests, {} frames",
+        "{} simulated seconds, {} batches, {} requests, {} frames, {} handovers ({} by way of the disk)",
         sum(|report| report.length.as_secs()),
         sum(|report| report.batches),
         sum(|report| report.exchanges),
         sum(|report| report.frames),
+        sum(|report| report.handovers[0]),
+        sum(|report| report.handovers[1]),
     );
     println!("seeds: {} passed, {} failed", reports.len(), outcomes.len() - reports.len());
     if reports.len() == outcomes.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

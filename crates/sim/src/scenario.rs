@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use roundhouse_betweenness::Effort;
-use roundhouse_model::mix;
+use roundhouse_model::{NodeId, mix};
 use roundhouse_node::kinds;
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_protocol::Roles;
@@ -15,7 +15,7 @@ use strum::VariantArray;
 
 use crate::clients::{Load, Planner, Producer, Reader, Surveyor};
 use crate::faults::{Fault, Mischief, Nemesis};
-use crate::{Broken, Report, Simulation};
+use crate::{Broken, Change, Report, Simulation};
 
 /// What a cramped node has beyond its empty cells: enough for any one request.
 const SPARE_ROOM_BYTES: u64 = 80_000;
@@ -27,6 +27,8 @@ pub struct Scenario {
     load: Load,
     producer_count: usize,
     dispatcher_count: usize,
+    /// How many workers join after a tenth of the run. They are drained in its second half.
+    added_count: usize,
     mischief: Mischief,
     slowness_ms: u64,
     length: Duration,
@@ -81,6 +83,22 @@ impl Scenario {
         roomy
     }
 
+    /// One whose cluster gains many workers and then loses them, so that its graphs move. A third have no room to spare.
+    pub fn with_growth(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(mix(seed ^ 1 << 63));
+        let mut roomy = if rng.u8(..4) == 0 { Self::with_zones(seed) } else { Self::roomy(seed) };
+        if roomy.cluster.zones().is_empty() {
+            roomy.cluster.nodes = Cluster::of_size(pick(rng, &[3, 3, 4, 6])).nodes;
+        }
+        roomy.cluster.spread_from_bytes = Some(0);
+        let mut growing = if seed.is_multiple_of(3) { roomy.cramped() } else { roomy };
+        (growing.mischief.has_growth, growing.mischief.has_operator) = (true, false);
+        growing.mischief.faults.retain(|&fault| fault != Fault::LoseForGood);
+        (growing.mischief.gap_ms_max, growing.length) = (20_000, Duration::from_secs(60));
+        growing.added_count = rng.usize(2..=9);
+        growing
+    }
+
     /// Enough nodes that the log and the gateways have their own, and four to a machine.
     fn large(mut self) -> Self {
         self.cluster.nodes = Cluster::of_size(52).nodes;
@@ -126,6 +144,7 @@ impl Scenario {
             gap_ms_max: pick(rng, &[1000, 3000, 6000]),
             has_ambushes: rng.u8(..3) == 0,
             has_operator: rng.u8(..5) == 0 && cluster.nodes.len() > 1,
+            has_growth: false,
         };
         let length = Duration::from_secs(pick(rng, &[10, 20, 20, 30, 30, 30, 30, 90]));
         Self {
@@ -133,6 +152,7 @@ impl Scenario {
             load,
             producer_count: rng.usize(1..=3),
             dispatcher_count: 0,
+            added_count: 0,
             mischief,
             slowness_ms: pick(rng, &[1, 1, 3, 10]),
             length,
@@ -164,7 +184,15 @@ impl Scenario {
         let (first_name, eager) = (self.producer_count + 2, Load { rest_ms_max: 200, ..self.load });
         (first_name..).take(self.dispatcher_count).for_each(|name| sim.clients.add(Producer::dispatcher(name, eager)));
         let mut nemesis = Nemesis::new(sim.clients.shared.rng.fork(), self.mischief.clone());
+        let added = (self.cluster.nodes.len()..).take(self.added_count).map(|id| NodeId(id as u32));
+        let joins = added.clone().map(|_| (self.length / 10, Change::AddWorker));
+        let mut changes = joins.chain(added.map(|node| (self.length / 2, Change::Drain(node)))).peekable();
         while sim.machines.world.now() < self.length {
+            if let Some((_, change)) =
+                changes.next_if(|&(at, _)| sim.operation.is_none() && at <= sim.machines.world.now())
+            {
+                sim.begin(change);
+            }
             nemesis.poll(&mut sim);
             sim.step();
         }

@@ -45,6 +45,8 @@ pub struct Report {
     pub exchanges: u64,
     /// How many batches were published.
     pub batches: u64,
+    /// How many times a graph moved to another layout, and how many of those had no room for both.
+    pub handovers: [u64; 2],
     /// How long it lasted, in simulated time.
     pub length: Duration,
 }
@@ -74,6 +76,7 @@ impl Simulation {
     /// Runs the nodes and the clients for a few milliseconds.
     pub fn step(&mut self) {
         self.machines.world.step();
+        self.machines.layouts.poll();
         self.clients.poll(&self.machines);
         self.operation.take_if(|operation| operation.poll(&mut self.machines));
     }
@@ -166,12 +169,16 @@ impl Simulation {
         (self.clients.shared.is_loading, self.clients.shared.is_batch_held) = (false, false);
         self.machines.mend();
         checkers::check_all(&mut self)?;
-        let world = &self.machines.world;
+        let (world, handovers) = (&self.machines.world, self.machines.layouts.handovers.values());
         Ok(Report {
             trace: world.trace(),
             frames: world.sent_count(),
             exchanges: self.record().exchanges.len() as u64,
             batches: self.clients.shared.shown_batch,
+            handovers: [
+                handovers.len() as u64,
+                handovers.filter(|handover| handover.saved_as.is_some()).count() as u64,
+            ],
             length: world.now(),
         })
     }

@@ -83,7 +83,7 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
         edges::check_labelled(record, &truth).map_err(of(Promise::Labelled))?;
         let standings = exclusive::check(record, &truth).map_err(of(Promise::Exclusive))?;
         good::check(&truth, &standings, plan).map_err(of(Promise::Good))?;
-        repeatable::check(&truth, plan).map_err(of(Promise::Repeatable))?;
+        repeatable::check(&truth, plan, &sim.machines.layouts).map_err(of(Promise::Repeatable))?;
     }
     liveness
 }

@@ -13,13 +13,19 @@ use roundhouse_workload::Edge;
 
 use super::truth::Truth;
 use super::{Verdict, require};
-use crate::{Ask, Content, Mate, Summary, What};
+use crate::{Ask, Content, Layouts, Mate, Summary, What};
 
-pub(super) fn check(truth: &Truth, plan: &Plan) -> Verdict {
-    let [matching, _] = plan.first_measures(&kinds(plan.cluster()));
+pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Verdict {
+    let (kinds, mut layouts) = (kinds(plan.cluster()), layouts.of_compat().peekable());
+    let [matching, _] = plan.first_measures(&kinds);
     let (mut calm, mut outcome) = (Lockstep::new(matching.clone()), matching.empty());
     let mut matchings: Vec<BTreeSet<Edge>> = Vec::new();
     for batch in &truth.batches {
+        while let Some(next) = layouts.next_if(|next| next.since.0 < batch.number) {
+            let successor = next.measure(&kinds).expect("it is a matching");
+            calm =
+                if next.since == next.created { Lockstep::new(successor) } else { calm.regrid(successor, next.since) };
+        }
         if batch.number > 0 {
             outcome = calm.run(Batch(batch.number), &batch.updates).outcome;
         }

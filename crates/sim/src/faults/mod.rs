@@ -30,6 +30,8 @@ pub(crate) struct Mischief {
     pub(crate) gap_ms_max: u64,
     pub(crate) has_ambushes: bool,
     pub(crate) has_operator: bool,
+    /// Whether the operator adds many workers and then drains them, and faults aim at the graphs that move.
+    pub(crate) has_growth: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -51,12 +53,14 @@ pub(crate) struct Nemesis {
     backups: BTreeMap<NodeId, DiskCopy>,
     /// No disk may be lost until a status that was asked for after this time says healthy.
     fragile_since: Option<Duration>,
+    /// How many handovers it has seen begin.
+    handover_count: usize,
 }
 
 impl Nemesis {
     pub(crate) fn new(rng: Rng, mischief: Mischief) -> Self {
-        let (next_at, planned, active, backups, fragile_since) = Default::default();
-        Self { rng, mischief, next_at, planned, active, backups, fragile_since }
+        let (next_at, planned, active, backups, fragile_since, handover_count) = Default::default();
+        Self { rng, mischief, next_at, planned, active, backups, fragile_since, handover_count }
     }
 
     /// Ends and begins the faults whose time has come, and perhaps plans more.
@@ -65,6 +69,9 @@ impl Nemesis {
         self.end_by(now, &mut sim.machines);
         if let Some((asked_at, health)) = &sim.clients.shared.health {
             self.fragile_since.take_if(|since| health.healthy && *since < *asked_at);
+        }
+        if self.mischief.has_growth {
+            self.aim_at_handovers(sim);
         }
         if now >= self.next_at {
             self.next_at = now + self.up_to_ms(self.mischief.gap_ms_max);
@@ -76,7 +83,7 @@ impl Nemesis {
             match self.rng.u8(..4) {
                 0 if self.mischief.has_ambushes => self.plan_ambush(&sim.machines),
                 1 if self.mischief.has_operator => self.change_members(sim),
-                _ => self.plan_fault(sim),
+                _ => self.plan_fault(sim, Duration::ZERO),
             }
         }
         for blow in self.planned.extract_if(.., |blow| blow.begins_at <= now).collect::<Vec<_>>() {
@@ -94,11 +101,24 @@ impl Nemesis {
         }
     }
 
-    fn plan_fault(&mut self, sim: &Simulation) {
+    /// Plans a few faults for the first moments of each handover. No graph begins to move while a node is down, so chance
+    /// alone would seldom strike one.
+    fn aim_at_handovers(&mut self, sim: &Simulation) {
+        let count = sim.machines.layouts.handovers.len();
+        if std::mem::replace(&mut self.handover_count, count) < count {
+            for _ in 0..self.rng.u8(..4) {
+                let delay_ms_max = pick(&mut self.rng, &[30, 300, 2000]);
+                let delay = self.up_to_ms(delay_ms_max);
+                self.plan_fault(sim, delay);
+            }
+        }
+    }
+
+    fn plan_fault(&mut self, sim: &Simulation, delay: Duration) {
         let leader = sim.clients.shared.health.as_ref().and_then(|(_, health)| health.leader);
         let node =
             leader.filter(|_| self.rng.u8(..3) == 0).unwrap_or_else(|| pick(&mut self.rng, &sim.machines.nodes()));
-        let (begins_at, length_ms_max) = (sim.machines.world.now(), pick(&mut self.rng, &LENGTHS_MS_MAX));
+        let (begins_at, length_ms_max) = (sim.machines.world.now() + delay, pick(&mut self.rng, &LENGTHS_MS_MAX));
         let ends_at = begins_at + self.up_to_ms(length_ms_max);
         self.planned.extend(self.rng.choice(&self.mischief.faults).map(|&fault| Blow {
             fault,

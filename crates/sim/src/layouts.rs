@@ -1,0 +1,42 @@
+//! The layouts that the cluster has chosen. When a graph moves counts as configuration, so a checker must be told.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_plan::MATCHING;
+use roundhouse_protocol::{Board, GraphEntry, Handover};
+use tokio::sync::watch;
+
+/// All that any node's board has shown.
+#[derive(Default)]
+pub struct Layouts {
+    boards: BTreeMap<NodeId, watch::Receiver<Option<Arc<Board>>>>,
+    version: u64,
+    graphs: BTreeMap<MeasureId, Arc<GraphEntry>>,
+    /// By the new layout.
+    pub handovers: BTreeMap<MeasureId, Handover>,
+}
+
+impl Layouts {
+    /// Follows the board of a node that has just started.
+    pub(crate) fn follow(&mut self, node: NodeId, board: watch::Receiver<Option<Arc<Board>>>) {
+        self.boards.insert(node, board);
+    }
+
+    /// Takes note of the nodes' boards.
+    pub(crate) fn poll(&mut self) {
+        let mut boards = Vec::from_iter(self.boards.values().filter_map(|board| board.borrow().clone()));
+        boards.retain(|board| board.members_version > self.version);
+        for board in boards {
+            self.version = self.version.max(board.members_version);
+            self.graphs.extend(board.measures.iter().map(|(&id, part)| (id, part.graph.clone())));
+            self.handovers.extend(board.handovers.iter().map(|&handover| (handover.to, handover)));
+        }
+    }
+
+    /// The layouts that `compat` has had after its first, in order.
+    pub fn of_compat(&self) -> impl Iterator<Item = &GraphEntry> {
+        self.graphs.values().map(|graph| &**graph).filter(|graph| graph.former_ids.contains(&MATCHING))
+    }
+}
