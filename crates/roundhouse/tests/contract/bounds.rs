@@ -13,13 +13,13 @@ use crate::http::{MATCHING, UPDATES, eventually};
 use crate::model::{Model, lines};
 
 /// Edges that share no vertex, which cost a matching the most.
-fn lone_edges(request: u64) -> Vec<Update> {
+pub fn lone_edges(request: u64) -> Vec<Update> {
     let id = |index: u64| (request * 10_000 + index).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (0..10_000).map(|index| Update::insert(id(index), !id(index))).collect()
 }
 
 /// Inserts until the cluster says 507, and returns the number of the request that it refused.
-fn fill(cluster: &Cluster, model: &mut Model) -> u64 {
+pub fn fill(cluster: &Cluster, model: &mut Model) -> u64 {
     let mut offer = |request: u64| model.offer(cluster.gateway(request as usize), &lone_edges(request)).status;
     let (request, status) =
         (0..2_000).map(|request| (request, offer(request))).find(|&(_, status)| status != 200).unwrap();

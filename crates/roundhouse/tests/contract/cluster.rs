@@ -48,6 +48,11 @@ impl Cluster {
     pub fn up(&mut self) {
         let output = roundhouse(&format!("up {}", self.flags), self.dir.path());
         assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+        self.look();
+    }
+
+    /// Finds the nodes that `cluster.json` has now.
+    pub fn look(&mut self) {
         let file = ClusterFile::read(&self.dir.path().join("cluster.json")).unwrap();
         self.gateways = file.gateways().map(Gateway::new).collect();
         self.processes = file.nodes.iter().map(|node| Process::new(node.pid as i32).ok()).collect();

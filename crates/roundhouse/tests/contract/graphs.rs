@@ -5,12 +5,12 @@ use serde_json::{Value, json};
 use crate::cluster::Cluster;
 use crate::http::{Answer, Gateway, eventually};
 
-const MATCHING: &str = r#"{"measure": "matching"}"#;
-const BETWEENNESS: &str = r#"{"measure": "betweenness"}"#;
+pub const MATCHING: &str = r#"{"measure": "matching"}"#;
+pub const BETWEENNESS: &str = r#"{"measure": "betweenness"}"#;
 
 /// Creates a graph, and returns its first batch.
 #[track_caller]
-fn create(gateway: &Gateway, name: &str, definition: &str) -> u64 {
+pub fn create(gateway: &Gateway, name: &str, definition: &str) -> u64 {
     let answer = gateway.put(&format!("/v1/graphs/{name}"), definition);
     assert!(answer.status == 201 || (answer.is_repeat && answer.status == 200), "{name}: {answer:?}");
     serde_json::from_str::<Value>(&answer.body).unwrap()["batch"].as_u64().unwrap()
@@ -25,12 +25,12 @@ fn insist(attempt: impl Fn() -> Answer) -> Answer {
     eventually("an answer", || Some(attempt()).filter(|answer| ![429, 503].contains(&answer.status)))
 }
 
-fn write(gateway: &Gateway, name: &str, query: &str, lines: &str) -> Answer {
+pub fn write(gateway: &Gateway, name: &str, query: &str, lines: &str) -> Answer {
     insist(|| gateway.post(&format!("/v1/graphs/{name}/updates{query}"), "text/csv", lines))
 }
 
 /// The first result at `path` that includes `batch`.
-fn read(gateway: &Gateway, path: &str, batch: u64) -> Answer {
+pub fn read(gateway: &Gateway, path: &str, batch: u64) -> Answer {
     insist(|| gateway.get(&format!("/v1/graphs/{path}?min_batch={batch}&wait_ms=5000")))
 }
 

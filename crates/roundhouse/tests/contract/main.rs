@@ -5,6 +5,7 @@ mod client;
 mod cluster;
 mod edges;
 mod graphs;
+mod growth;
 mod http;
 mod model;
 mod reading;

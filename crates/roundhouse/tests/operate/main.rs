@@ -282,16 +282,22 @@ async fn a_forced_recovery_shuts_out_a_node_from_before_it_and_uses_no_batch_aga
     restarted.iter_mut().for_each(|child| drop(child.wait()));
 }
 
-#[test]
-fn a_new_cluster_draws_its_seed_and_says_how_much_memory_it_takes() {
-    let configs = [Dir::new(), Dir::new()].map(|dir| {
-        let said = String::from_utf8(dir.run("up --nodes 1").stdout).unwrap();
+#[tokio::test]
+async fn a_new_cluster_draws_a_seed_that_is_in_no_configuration_and_says_how_much_memory_it_takes() {
+    let edges = Vec::from_iter((0..3_000).map(|edge| Update::insert(edge % 59, edge % 61)));
+    let mut matchings = Vec::new();
+    for dir in [Dir::new(), Dir::new()] {
+        let said = String::from_utf8(dir.run("up --nodes 3 --manual-batches").stdout).unwrap();
         let config: Value = serde_json::from_slice(&fs::read(dir.0.path().join("config.json")).unwrap()).unwrap();
         let memory_mib = config["memory_bytes"].as_u64().unwrap() >> 20;
         assert!(memory_mib >= 64 && said.contains(&format!("{memory_mib} MiB")), "{said}");
-        config
-    });
-    assert_ne!(configs[0]["seed"], configs[1]["seed"]);
+        assert!(config.get("seed").is_none());
+        let client = Client::new(dir.up("").iter().filter_map(|node| node["http"].as_str())).unwrap();
+        let receipt = client.producer().send(Graph::Compat, &edges).await.unwrap();
+        client.close_batch().await.unwrap();
+        matchings.push(client.matching(At::showing(receipt)).await.unwrap().matching_digest);
+    }
+    assert_ne!(matchings[0], matchings[1]);
 }
 
 #[test]

@@ -1,0 +1,123 @@
+//! Clusters and graphs that grow and shrink, and memory that changes.
+
+use roundhouse_client::Update;
+use roundhouse_workload::Workload;
+
+use crate::bounds::{fill, lone_edges};
+use crate::cluster::{Cluster, roundhouse};
+use crate::graphs::{BETWEENNESS, MATCHING, create, read, write};
+use crate::http::{Gateway, eventually};
+use crate::model::{Model, lines};
+
+fn cell_count(gateway: &Gateway, graph: &str) -> usize {
+    let rows = gateway.get("/v1/nodes").json()["grids"][graph].take();
+    rows.as_array().unwrap().iter().map(|row| row.as_array().unwrap().len()).sum()
+}
+
+fn sorted_lines(gateway: &Gateway, tail: &str) -> Vec<String> {
+    let answer = eventually("a stream", || Some(gateway.matching(tail)).filter(|answer| answer.status != 503));
+    let mut lines = Vec::from_iter(answer.text().lines().map(String::from));
+    lines.sort();
+    lines
+}
+
+/// Runs an operator's command, and takes note of the nodes that there are after it.
+fn operate(cluster: &mut Cluster, words: &str) {
+    let output = roundhouse(words, cluster.dir.path());
+    assert!(output.status.success(), "{words}: {output:?}");
+    cluster.look();
+}
+
+#[test]
+fn a_full_cluster_that_gets_more_nodes_has_more_room_and_the_same_past() {
+    let (mut cluster, mut model) = (Cluster::new(3, "--memory 40MiB"), Model::default());
+    let gateway = cluster.gateway(0).clone();
+    let refused = fill(&cluster, &mut model);
+    let (older, _) = model.check(&gateway);
+    model.save(&gateway, &Vec::from_iter(lone_edges(0).iter().take(50).map(|edge| Update::delete(edge.src, edge.dst))));
+    let (last, _) = model.check(&gateway);
+    let past = [format!("/pairs?batch={older}"), format!("/changes?from={older}&batch={last}")];
+    let before = past.each_ref().map(|tail| sorted_lines(&gateway, tail));
+
+    operate(&mut cluster, "add --count 6");
+    eventually("the graph to spread", || (cell_count(&gateway, "compat") > 3).then_some(()));
+    model.save(&gateway, &lone_edges(refused));
+    let (first, _) = model.check(&gateway);
+    assert_eq!(past.each_ref().map(|tail| sorted_lines(&gateway, tail)), before);
+    let across = sorted_lines(&gateway, &format!("/changes?from={older}&batch={first}"));
+    assert_eq!((across.len(), across.iter().filter(|line| line.starts_with('-')).count()), (10_050, 50));
+
+    (refused + 1..3 * refused).for_each(|request| model.save(&gateway, &lone_edges(request)));
+    cluster.check_memory();
+    cluster.kill(0..9);
+    cluster.up();
+    model.check(cluster.gateway(1));
+    cluster.down();
+}
+
+#[test]
+fn a_cluster_is_drained_to_three_nodes_that_could_not_run_its_grids() {
+    let (mut cluster, mut model) = (Cluster::new(12, ""), Model::default());
+    model.save(cluster.gateway(0), &Workload::dense(200_000, 1).load(usize::MAX));
+    let ring = String::from_iter((0..500).map(|depot| format!("insert,{depot},{}\n", (depot + 1) % 500)));
+    let batch = write(cluster.gateway(0), "routes", "", &ring).number("batch");
+    let scores = read(cluster.gateway(0), "routes/betweenness", batch).json();
+    (3..12).for_each(|node| operate(&mut cluster, &format!("drain --id {node}")));
+    assert!(["compat", "routes"].iter().all(|graph| cell_count(cluster.gateway(0), graph) <= 3));
+    model.save(cluster.gateway(1), &lone_edges(0));
+    model.check(cluster.gateway(2));
+    let batch = write(cluster.gateway(0), "routes", "", "delete,7,9\n").number("batch");
+    let after = read(cluster.gateway(1), "routes/betweenness", batch).json();
+    assert!(["graph_digest", "top"].iter().all(|field| after[field] == scores[field]));
+    cluster.down();
+}
+
+#[test]
+fn a_graph_starts_as_one_cell_and_spreads_within_a_manual_batch() {
+    let mut cluster = Cluster::new(4, "--manual-batches --memory 32MiB");
+    let gateway = cluster.gateway(0).clone();
+    for (name, definition) in [("wide", MATCHING), ("wider", BETWEENNESS), ("small", MATCHING)] {
+        create(&gateway, name, definition);
+    }
+    assert_eq!(["wide", "small"].map(|graph| cell_count(&gateway, graph)), [4, 1]);
+    write(&gateway, "small", "", &lines(&lone_edges(0))).text();
+    gateway.close_batch();
+    let mut request_count = 1;
+    while cell_count(&gateway, "small") == 1 {
+        write(&gateway, "small", &format!("?producer=p&seq={request_count}"), &lines(&lone_edges(request_count)))
+            .text();
+        request_count += 1;
+    }
+    let result = read(&gateway, "small/matching", gateway.close_batch());
+    assert_eq!(["edges", "size"].map(|field| result.number(field)), [10_000 * request_count; 2]);
+    cluster.down();
+}
+
+#[test]
+fn memory_is_raised_and_lowered_on_a_restart_unless_the_graph_would_not_fit() {
+    let (mut cluster, mut model) = (Cluster::new(3, "--memory 32MiB"), Model::default());
+    let refused = fill(&cluster, &mut model);
+    assert!(!roundhouse("up --memory 64MiB", cluster.dir.path()).status.success(), "it is running");
+    cluster.down();
+    operate(&mut cluster, "up --memory 64MiB");
+    let more = Vec::from_iter((refused..2 * refused).flat_map(lone_edges));
+    model.save(cluster.gateway(0), &more);
+    model.check(cluster.gateway(1));
+    cluster.down();
+
+    let config = || std::fs::read(cluster.dir.path().join("config.json")).unwrap();
+    let (before, output) = (config(), roundhouse("up --memory 32MiB", cluster.dir.path()));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("do not fit"), "{output:?}");
+    assert_eq!(config(), before);
+
+    operate(&mut cluster, "up");
+    let deletes = more.iter().copied().chain((0..refused / 2).flat_map(lone_edges));
+    model.save(cluster.gateway(0), &Vec::from_iter(deletes.map(|edge| Update::delete(edge.src, edge.dst))));
+    model.check(cluster.gateway(1));
+    cluster.down();
+    operate(&mut cluster, "up --memory 32MiB");
+    model.save(cluster.gateway(0), &lone_edges(0));
+    model.check(cluster.gateway(2));
+    assert!(cluster.check_memory() <= 32 << 10);
+    cluster.down();
+}
