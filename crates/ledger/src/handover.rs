@@ -48,6 +48,11 @@ impl Ledger {
         self.has(measure) && self.board().handover_from(measure).is_none()
     }
 
+    /// Whether some graph has two layouts.
+    pub fn is_moving(&self) -> bool {
+        !self.board().handovers.is_empty()
+    }
+
     /// The newest layout of the graph that has or had the layout `measure`.
     pub fn heir(&self, measure: MeasureId) -> Option<MeasureId> {
         let mut parts = self.board().measures.iter().rev();
@@ -57,7 +62,7 @@ impl Ledger {
     /// Begins a handover in the entry that has just been counted, and says whether that was still possible.
     pub(crate) fn regrid(&mut self, regrid: &Regrid) -> bool {
         let (from, to) = (regrid.from, self.board().next_measure);
-        if !self.is_graph(from) || self.board().handover_to(from).is_some() {
+        if !self.has(from) || self.is_moving() {
             return false;
         }
         let duties = regrid.placement.iter().map(|&(node, task, number)| (node, Duty { measure: to, task, number }));

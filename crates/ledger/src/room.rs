@@ -52,7 +52,7 @@ impl Ledger {
         let is_freeing = !self.is_manual && self.track(request.measure).is_freeing();
         let obstacle = |member: &Member| match member.crowded_since_ms() {
             Some(since_ms) if now_ms < since_ms + CROWDING_EXCUSE_MS => Obstacle::Crowded,
-            _ if overflows(member, Depth::Settled) && !self.board().handovers.is_empty() => Obstacle::Moving,
+            _ if overflows(member, Depth::Settled) && self.is_moving() => Obstacle::Moving,
             _ if overflows(member, Depth::Settled) && (is_freeing || member.dropped_bytes > 0) => Obstacle::Freeing,
             _ if overflows(member, Depth::Settled) => Obstacle::Full,
             _ if overflows(member, Depth::Reserved) => Obstacle::Reservations,

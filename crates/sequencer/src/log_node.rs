@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::growth::FoundFull;
+
 /// The most that the ledger's clock moves between two looks at it, which the leader's loop takes ten times a second.
 ///
 /// A leader that was paused, or whose clock jumped, must not expire results or take every node for silent.
@@ -79,8 +81,8 @@ pub(crate) struct Tenure {
     pub refused_fullness: Option<f64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
-    /// The graphs for which no better layout was found when they were full: by which board, and when.
-    pub found_full: BTreeMap<MeasureId, (u64, Instant)>,
+    /// The graphs that have just been full.
+    pub found_full: BTreeMap<MeasureId, FoundFull>,
     /// A report that contradicted a published result, in words.
     pub contradiction: Option<String>,
 }

@@ -155,7 +155,8 @@ pub(super) async fn explain(gateway: &Gateway, graph: &Graph, refusal: Error) ->
 fn full(graph: &Graph, status: Option<Status>) -> String {
     let figures = status.and_then(|Status { measures, fullness, .. }| {
         let mib = |bytes: u64| bytes.div_ceil(1 << 20);
-        let (own, all) = (measures.get(&graph.id)?.memory_bytes, measures.values().map(|it| it.memory_bytes).sum());
+        let (own, all) =
+            (measures.get(&graph.newest().id)?.memory_bytes, measures.values().map(|it| it.memory_bytes).sum());
         let percent = 100. * fullness;
         Some(format!(
             " It has {} of the {} MiB that graphs use, and the fullest node is {percent:.0}% full.",

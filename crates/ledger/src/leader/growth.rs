@@ -77,11 +77,9 @@ impl<'a> Layouts<'a> {
         Self { survey, plan: plan.for_members(survey.ledger.staying_members()), kinds, seed, is_drain_stuck }
     }
 
-    /// The next change of layout, if any is due. The graph `refused` has just had an insert refused as full.
+    /// The next change of layout, if any is due once the cluster [is settled](Survey::is_settled).
+    /// The graph `refused` has just had an insert refused as full.
     pub fn next(&self, refused: Option<MeasureId>) -> Option<Regrid> {
-        if !self.survey.is_settled() {
-            return None;
-        }
         let mut subjects = self.survey.ledger.graphs().filter_map(|id| self.subject(id));
         subjects.find_map(|graph| self.best(&graph, self.reason(&graph, refused)?))
     }
@@ -220,6 +218,6 @@ impl Survey<'_> {
             _ => self.roll.silence_ms(node, self.now_ms) >= ABSENT_MS,
         };
         let mut workers = self.ledger.seats.members.iter().filter(|&(&node, _)| self.ledger.seats.is_worker(node));
-        self.ledger.board().handovers.is_empty() && workers.all(is_settled)
+        !self.ledger.is_moving() && workers.all(is_settled)
     }
 }

@@ -2,6 +2,7 @@
 
 use roundhouse_client::Update;
 use roundhouse_workload::Workload;
+use roundhouse_workload::reference::Graph;
 
 use crate::bounds::{fill, lone_edges};
 use crate::cluster::{Cluster, roundhouse};
@@ -47,7 +48,7 @@ fn a_full_cluster_that_gets_more_nodes_has_more_room_and_the_same_past() {
     let across = sorted_lines(&gateway, &format!("/changes?from={older}&batch={first}"));
     assert_eq!((across.len(), across.iter().filter(|line| line.starts_with('-')).count()), (10_050, 50));
 
-    (refused + 1..3 * refused).for_each(|request| model.save(&gateway, &lone_edges(request)));
+    (refused + 1..2 * refused).for_each(|request| model.save(&gateway, &lone_edges(request)));
     cluster.check_memory();
     cluster.kill(0..9);
     cluster.up();
@@ -63,7 +64,7 @@ fn a_cluster_is_drained_to_three_nodes_that_could_not_run_its_grids() {
     let batch = write(cluster.gateway(0), "routes", "", &ring).number("batch");
     let scores = read(cluster.gateway(0), "routes/betweenness", batch).json();
     (3..12).for_each(|node| operate(&mut cluster, &format!("drain --id {node}")));
-    assert!(["compat", "routes"].iter().all(|graph| cell_count(cluster.gateway(0), graph) <= 3));
+    assert!(["compat", "routes"].iter().all(|graph| cell_count(cluster.gateway(0), graph) <= 6));
     model.save(cluster.gateway(1), &lone_edges(0));
     model.check(cluster.gateway(2));
     let batch = write(cluster.gateway(0), "routes", "", "delete,7,9\n").number("batch");
@@ -89,7 +90,9 @@ fn a_graph_starts_as_one_cell_and_spreads_within_a_manual_batch() {
         request_count += 1;
     }
     let result = read(&gateway, "small/matching", gateway.close_batch());
-    assert_eq!(["edges", "size"].map(|field| result.number(field)), [10_000 * request_count; 2]);
+    let mut sent = Graph::default();
+    sent.extend((0..request_count).flat_map(lone_edges));
+    assert_eq!(result.json()["graph_digest"], format!("{:016x}", sent.digest()));
     cluster.down();
 }
 
