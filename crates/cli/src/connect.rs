@@ -1,23 +1,25 @@
 //! The flags that all these commands share.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
+use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
 use roundhouse_client::{Access, Client, ClusterFile, Error, Options};
 
+/// Long enough to try every gateway several times.
+const FIRST_CONTACT_PATIENCE: Duration = Duration::from_secs(2);
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 
 /// Which cluster to talk to.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct Connect {
-    /// The folder of a cluster that `up` started.
-    #[arg(long, env = "ROUNDHOUSE_DIR")]
+    /// The folder of a cluster that `up` started. [default: ROUNDHOUSE_DIR]
+    #[arg(long, conflicts_with = "gateways")]
     dir: Option<PathBuf>,
-    /// The gateways of any cluster, each a host:port or a URL.
-    #[arg(long, env = "ROUNDHOUSE_GATEWAYS", value_delimiter = ',', value_name = "A,B,..")]
+    /// The gateways of any cluster, each a host:port or a URL. [default: ROUNDHOUSE_GATEWAYS]
+    #[arg(long, value_name = "A,B,..")]
     gateways: Vec<String>,
     /// A file with the token of a cluster that has keys. [default: the token in ROUNDHOUSE_TOKEN]
     #[arg(long, value_name = "FILE")]
@@ -25,18 +27,20 @@ pub struct Connect {
     /// The issuer of the gateways' certificates. With it, a host:port means HTTPS. [default: ROUNDHOUSE_CA_FILE]
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
-    /// How long to go on trying without an answer.
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
-    patience: Duration,
+    /// How long to go on trying without an answer. [default: 60s, or 2s if no gateway takes a connection at all]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    patience: Option<Duration>,
 }
 
 impl Connect {
+    /// A client of that cluster.
     pub fn client(&self) -> Result<Client> {
-        let gateways = match (&self.dir, &self.gateways[..]) {
-            (Some(dir), []) => ClusterFile::read(dir)?.gateways().map(String::from).collect(),
-            (None, [_, ..]) => self.gateways.clone(),
-            // If one of two came from the environment, choosing either could write to the wrong cluster.
-            _ => bail!("give exactly one of --dir (ROUNDHOUSE_DIR) and --gateways (ROUNDHOUSE_GATEWAYS)"),
+        let gateways = match self.place() {
+            (Some(dir), None) => ClusterFile::read(&dir)?.gateways().map(String::from).collect(),
+            (None, Some(gateways)) => gateways.split(',').map(String::from).collect::<Vec<_>>(),
+            (None, None) => bail!("give --dir (ROUNDHOUSE_DIR) or --gateways (ROUNDHOUSE_GATEWAYS)"),
+            // Choosing either could write to the wrong cluster.
+            _ => bail!("both ROUNDHOUSE_DIR and ROUNDHOUSE_GATEWAYS are set: choose with --dir or --gateways"),
         };
         let read = |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
         let usual = Access::from_environment();
@@ -45,12 +49,28 @@ impl Connect {
             ca_file: self.ca_file.clone().or(usual.ca_file),
         };
         let client = Client::with_access(gateways, &access)?;
-        tokio::spawn(explain_silence(client.clone(), self.patience));
-        Ok(client.with_options(Options { patience: self.patience, ..Options::default() }))
+        let options = match self.patience {
+            Some(patience) => Options { patience, ..Options::default() },
+            None => Options { first_contact_patience: FIRST_CONTACT_PATIENCE, ..Options::default() },
+        };
+        tokio::spawn(explain_silence(client.clone(), options.patience));
+        Ok(client.with_options(options))
+    }
+
+    /// The folder and the gateways that the flags name or, if they name neither, the environment.
+    fn place(&self) -> (Option<PathBuf>, Option<String>) {
+        let variable = |name| env::var_os(name).filter(|value| !value.is_empty());
+        match (&self.dir, &self.gateways[..]) {
+            (None, []) => (
+                variable("ROUNDHOUSE_DIR").map(PathBuf::from),
+                variable("ROUNDHOUSE_GATEWAYS").map(|gateways| gateways.to_string_lossy().into()),
+            ),
+            (dir, gateways) => (dir.clone(), (!gateways.is_empty()).then(|| gateways.join(","))),
+        }
     }
 }
 
-/// Spares a person whose cluster is not running a minute of waiting without a word.
+/// Spares a person whose cluster does not answer a minute of waiting without a word.
 pub async fn explain_silence(client: Client, patience: Duration) {
     let client = client.with_options(Options { patience: SILENCE_MAX, ..Options::default() });
     if let Err(error @ Error::Unavailable(_)) = client.status().await {

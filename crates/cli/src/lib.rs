@@ -20,7 +20,7 @@ mod watch;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
-pub use connect::explain_silence;
+pub use connect::{Connect, explain_silence};
 
 /// A command, with its flags.
 #[derive(clap::Parser)]

@@ -4,6 +4,7 @@
 //! So a slow attempt is not cancelled: another starts beside it, on another gateway, and the first answer wins.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -96,7 +97,7 @@ impl Client {
     where
         F: Future<Output = reqwest::Result<T>> + Send,
     {
-        let deadline = Instant::now() + self.options.patience;
+        let (began, deadline) = (Instant::now(), Instant::now() + self.options.patience);
         let (mut attempts, mut next_start) = (VecDeque::<Attempt<T>>::new(), Instant::now());
         let (mut in_doubt, mut failures, mut last_word) = (call.repeat == Repeat::Owed, 0, "silence".to_owned());
         loop {
@@ -132,6 +133,9 @@ impl Client {
                 }
                 _ => self.shared.rotation.lock().answered(gateway),
             }
+            if !matches!(outcome, Err(Setback::Unreachable(_))) {
+                self.shared.has_made_contact.store(true, Relaxed);
+            }
             next_start = started + BACKOFF_MAX.min(BACKOFF_STEP * failures);
             failures += 1;
             in_doubt |= matches!(outcome, Err(Setback::Unknown(_)));
@@ -145,6 +149,11 @@ impl Client {
                 }
                 Err(Setback::TurnedAway(error) | Setback::Refused(error)) => return Err(error),
                 Err(Setback::Unknown(why)) if call.repeat == Repeat::Unsafe => return Err(Error::Unavailable(why)),
+                Err(Setback::Unreachable(why))
+                    if !in_doubt && attempts.is_empty() && self.is_hopeless_after(began.elapsed()) =>
+                {
+                    return Err(Error::Unreachable(why));
+                }
                 Err(Setback::Unknown(why) | Setback::Unreachable(why)) => why,
                 Err(Setback::Behind { wait, error }) => {
                     next_start = Instant::now() + wait.min(self.options.patience);
@@ -152,6 +161,10 @@ impl Client {
                 }
             };
         }
+    }
+
+    fn is_hopeless_after(&self, waited: Duration) -> bool {
+        waited >= self.options.first_contact_patience && !self.shared.has_made_contact.load(Relaxed)
     }
 
     async fn attempt<T, F>(&self, gateway: usize, call: &Call, finish: fn(Response) -> F) -> Result<T, Setback>

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,6 +21,9 @@ pub struct Options {
     pub hedge_after: Duration,
     /// After this long, a call gives up with [`Error::Unavailable`].
     pub patience: Duration,
+    /// Until some gateway has taken a connection from this client, a call gives up after this long, with
+    /// [`Error::Unreachable`]. A short time suits a person, whose cluster is then probably not running.
+    pub first_contact_patience: Duration,
     /// A stream that sends nothing for this long counts as cut off.
     pub stream_silence_max: Duration,
     /// Whether to stay with one gateway while it answers, which needs fewer connections than taking them in turn.
@@ -31,6 +35,7 @@ impl Default for Options {
         Self {
             hedge_after: Duration::from_millis(500),
             patience: Duration::from_secs(60),
+            first_contact_patience: Duration::MAX,
             stream_silence_max: Duration::from_secs(5),
             sticky: false,
         }
@@ -50,6 +55,8 @@ pub(crate) struct Shared {
     pub http: reqwest::Client,
     pub base_urls: Vec<String>,
     pub rotation: Mutex<Rotation>,
+    /// Whether any request has ever left.
+    pub has_made_contact: AtomicBool,
     /// For each graph, the newest batch that a read has returned.
     pub newest_seen: Mutex<BTreeMap<Graph, Batch>>,
 }
@@ -77,7 +84,8 @@ impl Client {
         }
         let http = access.http_client()?;
         let rotation = Mutex::new(Rotation::new(base_urls.len(), fastrand::usize(..base_urls.len())));
-        let shared = Shared { http, base_urls, rotation, newest_seen: Default::default() };
+        let shared =
+            Shared { http, base_urls, rotation, has_made_contact: false.into(), newest_seen: Default::default() };
         Ok(Self { shared: Arc::new(shared), options: Options::default(), graph: None })
     }
 

@@ -16,6 +16,9 @@ pub enum Error {
     /// No gateway gave an answer in time. A write may yet be applied: see [`Producer::settle`](crate::Producer::settle).
     #[error("no gateway answered in time; the last attempt ended with: {0}")]
     Unavailable(String),
+    /// No gateway has ever taken a connection from this client, so nothing was sent.
+    #[error("the cluster is not running, or not at these addresses, and nothing was sent: {0}")]
+    Unreachable(String),
     /// A stream ended before it was whole.
     #[error("the stream was cut off: {0}")]
     CutOff(String),

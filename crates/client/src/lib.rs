@@ -31,6 +31,7 @@ mod producer;
 mod reads;
 mod rotation;
 mod rows;
+mod sources;
 
 pub use access::Access;
 pub use answers::{Betweenness, Change, Headline, Lookup, Matching, Member, Pair, Receipt, Score, Status, Vitals};
@@ -44,3 +45,4 @@ pub use producer::{Body, Producer};
 pub use reads::At;
 pub use roundhouse_model::{Batch, Op, Update};
 pub use rows::{Row, Rows};
+pub use sources::Source;

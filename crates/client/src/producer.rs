@@ -16,7 +16,7 @@ const IDLE_MAX: Duration = Duration::from_secs(30 * 60);
 
 /// The updates of one request, ready to send.
 #[derive(Clone, Debug)]
-pub struct Body(Bytes);
+pub struct Body(pub(crate) Bytes);
 
 impl AsRef<[u8]> for Body {
     fn as_ref(&self) -> &[u8] {
@@ -162,7 +162,7 @@ impl Producer {
         let mut client = self.client.clone();
         client.options.hedge_after *= if is_slow { 2 } else { 1 };
         let outcome = client.json(Call::post(target, body, repeat)).await;
-        if matches!(outcome, Ok(_) | Err(Error::Refused { .. })) {
+        if matches!(outcome, Ok(_) | Err(Error::Refused { .. } | Error::Unreachable(_))) {
             self.unsettled = None;
             self.next_seq += u64::from(outcome.is_ok());
         }

@@ -27,6 +27,8 @@ enum Command {
     Down(local::Down),
     #[command(flatten)]
     Client(roundhouse_cli::Command),
+    /// Feeds graphs from Kafka or Postgres, or writes their results there.
+    Connect(Box<roundhouse_connectors::Connector>),
     /// Runs one node in the foreground, or all the nodes that a configuration places on this machine.
     Node(node::Run),
     /// Makes the certificates and tokens of a cluster on several machines.
@@ -51,10 +53,12 @@ enum Command {
 
 fn main() -> ExitCode {
     system::raise_open_file_limit();
+    system::avoid_resolver_plugins();
     let outcome = match Command::parse() {
         Command::Up(up) => up.run(),
         Command::Down(down) => down.run().map(|count| say!("stopped {count} nodes")),
         Command::Client(command) => command.run(),
+        Command::Connect(connector) => connector.run(),
         Command::Node(node) => node.run(),
         Command::Keys(keys) => keys.run(),
         Command::Add(add) => add.run(),

@@ -18,6 +18,20 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
+/// Has a static program look names up in `/etc/hosts` and the DNS alone. Call it before there is a second thread.
+///
+/// For any other source in `nsswitch.conf`, glibc would load the machine's own plug-in, which needs the machine's own glibc.
+pub fn avoid_resolver_plugins() {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    {
+        unsafe extern "C" {
+            fn __nss_configure_lookup(database: *const libc::c_char, sources: *const libc::c_char) -> libc::c_int;
+        }
+        // SAFETY: both strings end in a zero, and no other thread is looking a name up.
+        unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
+    }
+}
+
 /// Has a child run in a session of its own, beyond the reach of this terminal's signals.
 pub fn detach(command: &mut Command) -> &mut Command {
     // SAFETY: the hook makes one system call, and neither allocates nor locks.

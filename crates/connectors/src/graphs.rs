@@ -1,0 +1,58 @@
+//! What a connector must know of a graph, and how a record's fields make an update of it.
+
+use anyhow::{Context, Result};
+use roundhouse_client::{At, Client, Definition, Op, Update};
+use roundhouse_gateway::{Fields, Shape};
+
+/// How much of a bad field an error shows.
+const QUOTE_CHARS_MAX: usize = 40;
+
+/// One graph of the cluster.
+#[derive(Clone, Debug)]
+pub struct Graph {
+    pub id: roundhouse_client::Graph,
+    pub definition: Definition,
+}
+
+impl Graph {
+    pub async fn find(client: &Client, name: &str) -> Result<Self> {
+        let id = name.parse()?;
+        let definition = client.definition(id).await?.with_context(|| format!("there is no graph {name}"))?;
+        Ok(Self { id, definition })
+    }
+
+    pub fn name(&self) -> &str {
+        self.id.name()
+    }
+
+    pub fn is_weighted(&self) -> bool {
+        self.definition.weighted
+    }
+
+    pub async fn edge_count(&self, client: &Client) -> Result<u64> {
+        Ok(client.on(self.id).headline(&self.definition.measure, At::Latest).await?.edges)
+    }
+
+    /// Checks an update by the gateway's own rules, so that one bad record never has a whole request refused.
+    pub fn update(&self, op: Op, src: u64, fields: Fields) -> Result<Update, String> {
+        Ok(Shape::of(self.definition.is_matching(), self.is_weighted()).update_of(op, src, fields)?)
+    }
+}
+
+/// The number in the field `name`.
+pub fn unsigned(name: &str, text: &[u8]) -> Result<u64, String> {
+    let number = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
+    number.ok_or_else(|| {
+        let quote: String = String::from_utf8_lossy(text).chars().take(QUOTE_CHARS_MAX).collect();
+        format!("{name} is `{quote}`, and not a whole number from 0 to {}", u64::MAX)
+    })
+}
+
+/// An id that may have been through a signed 64-bit column. A negative one stands for the id with the same bits.
+pub fn signed_or_not(name: &str, text: &[u8]) -> Result<u64, String> {
+    let negative = || str::from_utf8(text).ok()?.parse::<i64>().ok();
+    match text.starts_with(b"-").then(negative).flatten() {
+        Some(id) => Ok(id.cast_unsigned()),
+        None => unsigned(name, text),
+    }
+}

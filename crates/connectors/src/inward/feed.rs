@@ -1,0 +1,116 @@
+//! The way into one graph for one source's updates.
+//!
+//! The cluster applies a request only if the source is still at the version that the request names. That alone keeps two
+//! connectors from applying a record twice. To keep them from taking turns for ever, a new one first writes the saved
+//! position back under a name of its own. The old one's next request is then refused, and it ends.
+
+use anyhow::{Context as _, Result, bail};
+use roundhouse_client::{Body, Error, Update};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Context;
+use crate::graphs::Graph;
+use crate::sessions::{Retries, fatal};
+
+/// A source's position, as the cluster keeps it.
+#[derive(Serialize, Deserialize)]
+struct Saved<P> {
+    /// Tells this process's requests from another's that are otherwise the same.
+    run: u32,
+    #[serde(flatten)]
+    position: P,
+}
+
+/// One source of one graph, whose positions are of type `P`.
+pub struct Feed<P> {
+    context: Context,
+    graph: Graph,
+    source: String,
+    run: u32,
+    version: u64,
+    position: P,
+}
+
+impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
+    /// Where the source has got to, if the cluster knows it. Another connector may be moving it.
+    pub async fn peek(context: &Context, graph: &Graph, source: &str) -> Result<Option<P>> {
+        Ok(Self::read(context, graph, source).await?.map(|(_, position)| position))
+    }
+
+    /// Takes the source over from any other connector. A source that the cluster does not know begins at `first`.
+    pub async fn take_over(context: &Context, graph: &Graph, source: &str, first: P) -> Result<Self> {
+        let run = fastrand::u32(..);
+        loop {
+            let (version, position) = Self::read(context, graph, source).await?.unwrap_or((0, first.clone()));
+            let text = serde_json::to_string(&Saved { run, position: &position })?;
+            match context.client.advance_source(graph.id, source, version, &text, Body::new(&[])).await {
+                Ok(receipt) => {
+                    tracing::info!("feeding {} from the source {source}, at {text}", graph.name());
+                    let (context, graph, source) = (context.clone(), graph.clone(), source.into());
+                    return Ok(Self { context, graph, source, run, version: receipt.position, position });
+                }
+                Err(Error::Refused { status: 409, .. }) => {}
+                Err(error) => bail!("cannot save the position of the source {source}: {error}"),
+            }
+        }
+    }
+
+    async fn read(context: &Context, graph: &Graph, source: &str) -> Result<Option<(u64, P)>> {
+        let Some(found) = context.client.source(graph.id, source).await? else { return Ok(None) };
+        let saved: Saved<P> = serde_json::from_str(&found.position)
+            .with_context(|| format!("the source {source} belongs to another kind of client: {}", found.position))?;
+        Ok(Some((found.version, saved.position)))
+    }
+
+    /// The position that was saved last.
+    pub fn position(&self) -> &P {
+        &self.position
+    }
+
+    /// Saves up to [`Body::UPDATES_MAX`] updates, which were read on the way to `position`. It outlasts any outage of the
+    /// cluster, and a full one. It must not be cancelled, or the version would be unknown.
+    pub async fn save(&mut self, updates: &[Update], position: P) -> Result<()> {
+        let (text, body) = (serde_json::to_string(&Saved { run: self.run, position: &position })?, Body::new(updates));
+        let mut retries = Retries::new(&self.context.metrics);
+        loop {
+            let outcome = match updates.is_empty() && position == self.position {
+                true => self.look().await,
+                false => self.send(&text, body.clone()).await,
+            };
+            let (graph, source) = (self.graph.name(), &self.source);
+            match outcome {
+                Ok(true) => break,
+                Ok(false) => fatal!("the source {source} of {graph} was taken over by another connector, or deleted"),
+                Err(error @ Error::Refused { status: 400..500, .. }) => fatal!("{graph} refuses {source}: {error}"),
+                Err(error) => retries.outlast(Err(error.into())).await?,
+            }
+        }
+        self.position = position;
+        self.context.metrics.updates.inc_by(updates.len() as u64);
+        self.context.metrics.note_progress();
+        Ok(())
+    }
+
+    /// Says whether the source is still this connector's.
+    async fn look(&self) -> Result<bool, Error> {
+        let found = self.context.client.source(self.graph.id, &self.source).await?;
+        Ok(found.is_some_and(|found| found.version == self.version))
+    }
+
+    /// The same, and saves the request if so.
+    async fn send(&mut self, position: &str, body: Body) -> Result<bool, Error> {
+        let has_updates = !body.as_ref().is_empty();
+        match self.context.client.advance_source(self.graph.id, &self.source, self.version, position, body).await {
+            Ok(receipt) => {
+                self.version = receipt.position;
+                if has_updates {
+                    self.context.metrics.batch.set(receipt.batch.0 as i64);
+                }
+                Ok(true)
+            }
+            Err(Error::Refused { status: 409, .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+}

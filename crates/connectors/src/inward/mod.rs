@@ -1,0 +1,12 @@
+//! What the connectors that feed graphs share.
+
+mod feed;
+mod rejects;
+
+use std::time::Duration;
+
+pub use feed::Feed;
+pub use rejects::{RejectFlags, Rejects};
+
+/// How often an idle connector saves its position or, if that has not moved, checks that it has not been replaced.
+pub const IDLE_TICK: Duration = Duration::from_secs(1);

@@ -1,0 +1,65 @@
+//! What becomes of a record that is no valid update.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+
+use crate::Metrics;
+use crate::sessions::fatal;
+
+/// Further rejects are only written to the file, and counted.
+const LOGGED_MAX: u64 = 20;
+
+#[derive(clap::Args)]
+pub struct RejectFlags {
+    /// Appends each bad record to this file, as a line of JSON, and goes on. Without it, a bad record stops the connector.
+    #[arg(long, value_name = "FILE")]
+    rejects: Option<PathBuf>,
+}
+
+impl RejectFlags {
+    pub fn open(&self, metrics: &Metrics) -> Result<Rejects> {
+        let open = |path: &PathBuf| {
+            let file = File::options().create(true).append(true).open(path);
+            file.with_context(|| format!("cannot write rejects to {}", path.display()))
+        };
+        let file = self.rejects.as_ref().map(open).transpose()?;
+        Ok(Rejects { file, is_synced: true, metrics: metrics.clone() })
+    }
+}
+
+pub struct Rejects {
+    file: Option<File>,
+    is_synced: bool,
+    metrics: Metrics,
+}
+
+impl Rejects {
+    /// Notes the bad `record` at `position`, or fails for good if there is no file for that.
+    pub fn reject(&mut self, position: &str, why: &str, record: Value) -> Result<()> {
+        let Some(file) = &mut self.file else {
+            fatal!("{position} is bad: {why}. To set such records aside and go on, give --rejects FILE");
+        };
+        if self.metrics.rejects.inc() < LOGGED_MAX {
+            tracing::warn!("{position} is rejected: {why}");
+        }
+        self.is_synced = false;
+        let line = format!("{}\n", json!({ "position": position, "error": why, "record": record }));
+        file.write_all(line.as_bytes()).context("cannot write to the file of rejects")
+    }
+
+    /// Call this before saving a position beyond a reject, or a power cut could lose the only trace of it.
+    pub fn sync(&mut self) -> Result<()> {
+        if let (Some(file), false) = (&self.file, self.is_synced) {
+            // A pipe or a terminal cannot be synced.
+            if file.metadata()?.is_file() {
+                file.sync_data().context("cannot write to the file of rejects")?;
+            }
+            self.is_synced = true;
+        }
+        Ok(())
+    }
+}

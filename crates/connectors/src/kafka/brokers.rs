@@ -1,0 +1,167 @@
+//! Connecting to Kafka, through librdkafka.
+
+use std::fmt::Write;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::Duration;
+use std::{env, fs};
+
+use anyhow::{Context, Result, anyhow, bail};
+use rdkafka::client::ClientContext;
+use rdkafka::config::{ClientConfig, FromClientConfigAndContext, RDKafkaLogLevel};
+use rdkafka::consumer::{BaseConsumer, Consumer as _, ConsumerContext};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::producer::{DeliveryResult, ProducerContext};
+use rdkafka::{Offset, TopicPartitionList};
+
+/// How long a question to the brokers may take.
+pub const TIMEOUT: Duration = Duration::from_secs(10);
+/// `ROUNDHOUSE_KAFKA_SASL_PASSWORD` sets `sasl.password`.
+const VARIABLE_PREFIX: &str = "ROUNDHOUSE_KAFKA_";
+
+/// What a user may change.
+const USUAL: &[(&str, &str)] = &[
+    ("client.id", "roundhouse"),
+    ("enable.metrics.push", "false"),
+    ("socket.keepalive.enable", "true"),
+    ("reconnect.backoff.max.ms", "2000"),
+];
+const USUAL_FOR_READING: &[(&str, &str)] = &[
+    // No group is ever joined, and no offset is committed to it. The library only insists on a name.
+    ("group.id", "roundhouse"),
+    ("queued.max.messages.kbytes", "16384"),
+    // The library would rest for a second whenever its queue is full.
+    ("fetch.queue.backoff.ms", "10"),
+    ("fetch.wait.max.ms", "100"),
+];
+/// What the connectors' promises rest on.
+const FIXED_FOR_READING: &[(&str, &str)] = &[
+    ("enable.auto.commit", "false"),
+    ("auto.offset.reset", "error"),
+    ("isolation.level", "read_committed"),
+    ("allow.auto.create.topics", "false"),
+];
+
+/// Which brokers to talk to, and about which topic.
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Kafka")]
+pub struct BrokerFlags {
+    /// Some of the brokers, each a host:port.
+    #[arg(long, value_name = "A,B,..")]
+    brokers: String,
+    #[arg(long)]
+    pub topic: String,
+    /// A file of librdkafka's settings, such as those of TLS and SASL: a NAME=VALUE on each line. Variables set them too:
+    /// ROUNDHOUSE_KAFKA_SASL_PASSWORD is sasl.password.
+    #[arg(long, value_name = "FILE")]
+    kafka_config: Option<PathBuf>,
+}
+
+pub type Consumer = BaseConsumer<Listener>;
+
+impl BrokerFlags {
+    /// A consumer that reads only what it is assigned.
+    pub fn consumer(&self, fixed: &[(&str, &str)]) -> Result<Consumer> {
+        self.client(USUAL_FOR_READING, &[FIXED_FOR_READING, fixed].concat())
+    }
+
+    /// A client of any kind. The user's settings override the `usual` ones, and not the `fixed` ones.
+    pub fn client<C>(&self, usual: &[(&str, &str)], fixed: &[(&str, &str)]) -> Result<C>
+    where
+        C: FromClientConfigAndContext<Listener>,
+    {
+        let owned = |&(name, value): &(&str, &str)| (name.to_owned(), value.to_owned());
+        let settings = USUAL.iter().chain(usual).map(owned).chain(self.settings()?).chain(fixed.iter().map(owned));
+        let mut config = ClientConfig::from_iter(settings);
+        config.set("bootstrap.servers", &self.brokers).set_log_level(RDKafkaLogLevel::Error);
+        config.create_with_context(Listener::default()).map_err(|error| match error {
+            // The library's own message has the value, which may be a secret under a misspelt name.
+            KafkaError::ClientConfig(_, _, name, _) => {
+                anyhow!("the Kafka setting {name} is unknown, or has a bad value")
+            }
+            error => error.into(),
+        })
+    }
+
+    fn settings(&self) -> Result<Vec<(String, String)>> {
+        let mut settings = Vec::new();
+        if let Some(path) = &self.kafka_config {
+            let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+            let lines = (1..).zip(text.lines().map(str::trim));
+            for (number, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')) {
+                let setting = line.split_once('=').filter(|(name, _)| !name.trim().contains([' ', ':']));
+                let (name, value) =
+                    setting.with_context(|| format!("line {number} of {} is not NAME=VALUE", path.display()))?;
+                settings.push((name.trim().into(), value.trim().into()));
+            }
+        }
+        settings.extend(env::vars_os().filter_map(|(name, value)| {
+            let name = name.to_str()?.strip_prefix(VARIABLE_PREFIX)?;
+            Some((name.to_lowercase().replace('_', "."), value.into_string().ok()?))
+        }));
+        Ok(settings)
+    }
+}
+
+/// How many partitions `topic` has, if it exists.
+pub fn partition_count(consumer: &Consumer, topic: &str) -> Result<Option<usize>> {
+    let metadata =
+        consumer.fetch_metadata(Some(topic), TIMEOUT).map_err(|error| anyhow!("no broker answers: {error}"))?;
+    let found = metadata.topics().first().context("the broker knows nothing of the topic")?;
+    match found.error().map(RDKafkaErrorCode::from) {
+        None => Ok(Some(found.partitions().len()).filter(|&count| count > 0)),
+        Some(RDKafkaErrorCode::UnknownTopicOrPartition) => Ok(None),
+        Some(code) => bail!("cannot use the topic {topic}: {code}"),
+    }
+}
+
+/// The same, for a consumer that has no partitions yet. It also says what went wrong with the connection.
+pub fn first_contact(consumer: &Consumer, topic: &str) -> Result<Option<usize>> {
+    partition_count(consumer, topic).map_err(|error| {
+        while consumer.poll(Duration::from_millis(10)).is_some() {}
+        let mut words = format!("{error:#}");
+        if let Some(trouble) = &*consumer.context().trouble.lock().expect("nobody panics with it") {
+            write!(words, "; {trouble}").expect("a string takes any text");
+        }
+        anyhow!(words)
+    })
+}
+
+/// The first partitions of `topic`, each at an offset.
+pub fn partitions_at(topic: &str, offsets: impl IntoIterator<Item = Offset>) -> Result<TopicPartitionList> {
+    let mut list = TopicPartitionList::new();
+    (0..).zip(offsets).try_for_each(|(partition, offset)| list.add_partition_offset(topic, partition, offset))?;
+    Ok(list)
+}
+
+/// Hears of the troubles that the library deals with by itself.
+#[derive(Default)]
+pub struct Listener {
+    /// The latest, so that one that repeats is logged once.
+    trouble: Mutex<Option<String>>,
+}
+
+impl ClientContext for Listener {
+    fn log(&self, _: RDKafkaLogLevel, _: &str, _: &str) {}
+
+    fn error(&self, error: KafkaError, reason: &str) {
+        use RDKafkaErrorCode::{AllBrokersDown, PartitionEOF};
+        if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
+            // What follows in brackets is a timing, which differs each time.
+            let reason = reason.split(" (after ").next().unwrap_or_default();
+            let earlier = self.trouble.lock().expect("nobody panics with it").replace(reason.into());
+            if earlier.as_deref() != Some(reason) {
+                tracing::warn!("Kafka: {reason}");
+            }
+        }
+    }
+}
+
+impl ConsumerContext for Listener {}
+
+impl ProducerContext for Listener {
+    type DeliveryOpaque = ();
+
+    /// A record that is not delivered fails its transaction's commit.
+    fn delivery(&self, _: &DeliveryResult<'_>, (): ()) {}
+}

@@ -1,0 +1,244 @@
+//! From the bytes of a record to updates.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use csv_core::ReadRecordResult;
+use roundhouse_client::{Body, Op, Update};
+use roundhouse_gateway::{Fields, op_named};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::graphs::{Graph, signed_or_not, unsigned};
+
+/// How records are written.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    /// One object or more, each an update. A record without a value deletes the edge in its key.
+    Json,
+    /// One line or more, each an update. A record without a value deletes the edge `SRC,DST` in its key.
+    Csv,
+    /// Debezium's JSON for a table of edges, with or without the schema.
+    Debezium,
+}
+
+/// Which field of a record is what. In JSON, `a.b` is the field b of the object in a.
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Records")]
+pub struct Mapping {
+    #[arg(long, default_value = "json")]
+    format: Format,
+    /// The field with the left vertex, or with a route's one end. In JSON, a.b is the field b of the object in a.
+    #[arg(long, default_value = "src", value_name = "FIELD")]
+    src: String,
+    /// The field with the right vertex, or with a route's other end.
+    #[arg(long, default_value = "dst", value_name = "FIELD")]
+    dst: String,
+    /// The field with the weight, which every insert must then have. [default: one named weight, if the graph has weights]
+    #[arg(long, value_name = "FIELD")]
+    weight: Option<String>,
+    /// The field that says insert, delete, delete_left and so on. [default: one named op; without it, an insert]
+    #[arg(long, value_name = "FIELD")]
+    op: Option<String>,
+    /// The field that names the update's graph, which must be one of --graph.
+    #[arg(long, value_name = "FIELD")]
+    graph_field: Option<String>,
+    /// The names of CSV's fields, in order.
+    #[arg(long, default_value = "op,src,dst,weight", value_delimiter = ',', value_name = "A,B,..")]
+    columns: Vec<String>,
+    /// Takes a negative id for the unsigned one with the same 64 bits, as is always done for Debezium.
+    #[arg(long)]
+    signed_ids: bool,
+}
+
+/// An update, and the index of its graph.
+pub type Routed = (usize, Update);
+
+/// Why a record cannot be applied.
+#[derive(Debug, PartialEq)]
+pub enum Flaw {
+    Bad(String),
+    /// Its table was emptied. To go on would leave all its edges in the graph.
+    Truncation,
+}
+
+impl<T: Into<String>> From<T> for Flaw {
+    fn from(why: T) -> Self {
+        Self::Bad(why.into())
+    }
+}
+
+pub struct Decoder {
+    mapping: Mapping,
+    graphs: Vec<Graph>,
+    csv: csv_core::Reader,
+}
+
+impl Decoder {
+    pub fn new(mapping: Mapping, graphs: Vec<Graph>) -> Result<Self> {
+        let Mapping { format, src, dst, weight, op, graph_field, columns, .. } = &mapping;
+        ensure!(src != dst, "--src and --dst are the same field");
+        ensure!(graphs.len() == 1 || graph_field.is_some(), "with several graphs, give --graph-field");
+        ensure!(weight.is_none() || graphs.iter().any(Graph::is_weighted), "--weight needs a graph that has weights");
+        ensure!(op.is_none() || *format != Format::Debezium, "Debezium's records have their own op");
+        for name in [src, dst].into_iter().chain(weight).chain(op).chain(graph_field) {
+            ensure!(*format != Format::Csv || columns.contains(name), "--columns has no {name}");
+        }
+        Ok(Self { mapping, graphs, csv: csv_core::Reader::new() })
+    }
+
+    /// Makes `updates` those of one record. After a flaw, none of them is to be applied.
+    pub fn decode(&mut self, key: Option<&[u8]>, value: Option<&[u8]>, updates: &mut Vec<Routed>) -> Result<(), Flaw> {
+        updates.clear();
+        match (self.mapping.format, value) {
+            (Format::Debezium, Some(value)) => self.debezium(value, updates)?,
+            // It follows the record of the delete.
+            (Format::Debezium, None) => {}
+            (Format::Json, Some(value)) => self.json(value, None, updates)?,
+            (Format::Csv, Some(value)) => self.csv(value, None, updates)?,
+            (Format::Json, None) => self.json(key.unwrap_or_default(), Some(Op::Delete), updates)?,
+            (Format::Csv, None) => self.csv(key.unwrap_or_default(), Some(Op::Delete), updates)?,
+        }
+        match updates.len() {
+            0 if self.mapping.format != Format::Debezium => Err("it is empty".into()),
+            0..=Body::UPDATES_MAX => Ok(()),
+            _ => Err(format!("it has over {} updates", Body::UPDATES_MAX).into()),
+        }
+    }
+
+    fn json(&self, bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), String> {
+        for object in serde_json::Deserializer::from_str(text(bytes)?).into_iter::<Object>() {
+            let object = object.map_err(|error| format!("it is no JSON object: {error}"))?;
+            updates.push(self.update(op, |name| object.field(name))?);
+        }
+        Ok(())
+    }
+
+    fn csv(&mut self, mut bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), String> {
+        let (mut line, mut ends) = (vec![0; bytes.len() + 1], vec![0; self.mapping.columns.len() + 1]);
+        let (mut line_bytes, mut field_count) = (0, 0);
+        self.csv.reset();
+        loop {
+            let (state, read, written, ended) =
+                self.csv.read_record(bytes, &mut line[line_bytes..], &mut ends[field_count..]);
+            (bytes, line_bytes, field_count) = (&bytes[read..], line_bytes + written, field_count + ended);
+            match state {
+                ReadRecordResult::End => return Ok(()),
+                ReadRecordResult::InputEmpty => continue,
+                ReadRecordResult::Record if field_count < ends.len() => {}
+                _ => return Err(format!("a line has more fields than {}", self.mapping.columns.join(","))),
+            }
+            let place = |name: &str| match op {
+                // The line is a key.
+                Some(_) => [Some(&self.mapping.src), Some(&self.mapping.dst), self.mapping.graph_field.as_ref()]
+                    .iter()
+                    .position(|field| field.is_some_and(|field| field == name)),
+                None => self.mapping.columns.iter().position(|column| column == name),
+            };
+            let field = |name: &str| {
+                let place = place(name).filter(|&place| place < field_count)?;
+                let start = place.checked_sub(1).map_or(0, |before| ends[before]);
+                Some(line[start..ends[place]].trim_ascii()).filter(|field| !field.is_empty())
+            };
+            updates.push(self.update(op, field)?);
+            (line_bytes, field_count) = (0, 0);
+        }
+    }
+
+    fn debezium(&self, bytes: &[u8], updates: &mut Vec<Routed>) -> Result<(), Flaw> {
+        let outer: Object =
+            serde_json::from_str(text(bytes)?).map_err(|error| format!("it is no JSON object: {error}"))?;
+        let change = outer.object("payload").unwrap_or(outer);
+        let row = |name: &str, op| {
+            let row = change.object(name).ok_or_else(|| format!("{name} is missing"))?;
+            self.update(Some(op), |name| row.field(name))
+        };
+        match change.field("op") {
+            Some(b"c" | b"r") => updates.push(row("after", Op::Insert)?),
+            Some(b"d") => updates.push(row("before", Op::Delete)?),
+            Some(b"u") => {
+                let new = row("after", Op::Insert)?;
+                // There is no old row if its key did not change. An edge that stays is not deleted, as that ends a claim.
+                let edge = |(graph, update): &Routed| (*graph, update.src, update.dst);
+                updates.extend(row("before", Op::Delete).ok().filter(|old| edge(old) != edge(&new)));
+                updates.push(new);
+            }
+            Some(b"t") => return Err(Flaw::Truncation),
+            Some(b"m") => {}
+            _ => return Err("its op is not one of Debezium's".into()),
+        }
+        Ok(())
+    }
+
+    /// The update with these fields. If `op` is given, theirs does not count.
+    fn update<'a>(&self, op: Option<Op>, field: impl Fn(&str) -> Option<&'a [u8]>) -> Result<Routed, String> {
+        let mapping = &self.mapping;
+        let required = |name: &str| field(name).ok_or_else(|| format!("{name} is missing"));
+        let chosen =
+            |name: &Option<String>, usual| name.as_deref().map_or(Ok(field(usual)), |name| required(name).map(Some));
+        let index = match mapping.graph_field.as_deref().map(required).transpose()? {
+            None => 0,
+            Some(name) => (self.graphs.iter().position(|graph| graph.name().as_bytes() == name))
+                .ok_or_else(|| format!("its graph, {:.64}, is none of --graph", String::from_utf8_lossy(name)))?,
+        };
+        let graph = &self.graphs[index];
+        let op = match op {
+            Some(op) => op,
+            None => chosen(&mapping.op, "op")?.map_or(Ok(Op::Insert), op_named)?,
+        };
+        let id = if mapping.signed_ids || mapping.format == Format::Debezium { signed_or_not } else { unsigned };
+        let src = id(&mapping.src, required(&mapping.src)?)?;
+        let mut fields = Fields::default();
+        if matches!(op, Op::Insert | Op::Delete | Op::Release) {
+            fields.dst = Some(id(&mapping.dst, required(&mapping.dst)?)?);
+        }
+        // In the lines of the HTTP API, a capacity has the place of dst, and an owner that of the weight.
+        let number = |name, place: &str| {
+            let in_place = || field(place).filter(|_| mapping.format == Format::Csv);
+            field(name).or_else(in_place).map(|text| unsigned(name, text)).transpose()
+        };
+        match op {
+            Op::Insert if graph.is_weighted() => {
+                fields.weight =
+                    chosen(&mapping.weight, "weight")?.map(|text| unsigned("the weight", text)).transpose()?;
+            }
+            Op::Capacity => fields.capacity = number("capacity", &mapping.dst)?,
+            Op::Release => fields.owner = number("owner", "weight")?,
+            _ => {}
+        }
+        Ok((index, graph.update(op, src, fields)?))
+    }
+}
+
+fn text(bytes: &[u8]) -> Result<&str, &'static str> {
+    str::from_utf8(bytes).map_err(|_| "it is not UTF-8")
+}
+
+/// A JSON object whose values are left as text, so that no id passes through a float.
+#[derive(Deserialize)]
+struct Object<'a>(#[serde(borrow)] BTreeMap<Name<'a>, &'a RawValue>);
+
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
+
+impl std::borrow::Borrow<str> for Name<'_> {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
+impl<'a> Object<'a> {
+    fn object(&self, name: &str) -> Option<Self> {
+        serde_json::from_str(self.0.get(name)?.get()).ok()
+    }
+
+    /// The value at `path` without its quotes, unless it is missing or null.
+    fn field(&self, path: &str) -> Option<&'a [u8]> {
+        match self.0.get(path).map(|value| value.get()) {
+            Some("null") => None,
+            Some(value) => Some(value.trim_matches('"').as_bytes()),
+            None => path.split_once('.').and_then(|(outer, inner)| self.object(outer)?.field(inner)),
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! `roundhouse connect to-kafka`.
+//!
+//! A matching is written as a changelog: a record's key is a left vertex, and its value that vertex's pair, or nothing if it has
+//! lost it. So a compacted topic holds the whole matching, and a new session learns from the topic itself what is missing.
+//!
+//! Each result is one transaction, which ends with a summary in every partition. The transactional id is the same for all
+//! connectors of a topic, so a new one has the broker refuse all that an older one still sends.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, anyhow, bail};
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::consumer::Consumer as _;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
+use rdkafka::{Message, Offset};
+use roundhouse_client::{Batch, Betweenness, Change, Matching, Pair};
+use serde::Deserialize;
+use serde_json::json;
+use tokio::task::spawn_blocking;
+
+use super::brokers::{BrokerFlags, Listener, TIMEOUT, first_contact, partitions_at};
+use crate::Context;
+use crate::outward::{ResultFlags, Sink};
+use crate::sessions::fatal;
+
+/// The first result may have millions of pairs. Brokers allow a transaction 15 minutes, unless they are told otherwise.
+const USUAL_FOR_WRITING: &[(&str, &str)] = &[("transaction.timeout.ms", "300000"), ("compression.type", "lz4")];
+/// As Java's clients do it, so that their topics with the same keys are partitioned alike.
+const PARTITIONER: (&str, &str) = ("partitioner", "murmur2_random");
+/// A topic that gives nothing for this long while it is being read back is taken to be out of reach.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+/// The flags of `roundhouse connect to-kafka`.
+#[derive(clap::Args)]
+pub struct ToKafka {
+    #[command(flatten)]
+    results: ResultFlags,
+    #[command(flatten)]
+    brokers: BrokerFlags,
+}
+
+#[derive(Clone)]
+struct TopicSink {
+    brokers: BrokerFlags,
+    producer: ThreadedProducer<Listener>,
+    partition_count: usize,
+}
+
+impl ToKafka {
+    pub(crate) async fn run(self, context: Context) -> Result<()> {
+        self.results.follow(&context, async |_| self.open().await).await
+    }
+
+    async fn open(&self) -> Result<TopicSink> {
+        let brokers = self.brokers.clone();
+        spawn_blocking(move || {
+            let (consumer, topic) = (brokers.consumer(&[])?, &brokers.topic);
+            if first_contact(&consumer, topic)?.is_none() {
+                create_topic(&brokers)?;
+            }
+            let id = format!("roundhouse-{topic}");
+            let usual = [USUAL_FOR_WRITING, &[PARTITIONER, ("transactional.id", &id)]].concat();
+            let producer: ThreadedProducer<Listener> = brokers.client(&usual, &[])?;
+            producer.init_transactions(3 * TIMEOUT).context("cannot begin to write transactions")?;
+            let partition_count =
+                first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
+            Ok(TopicSink { brokers, producer, partition_count })
+        })
+        .await?
+    }
+}
+
+/// With one partition, a consumer sees all changes in one order.
+fn create_topic(brokers: &BrokerFlags) -> Result<()> {
+    let admin: AdminClient<Listener> = brokers.client(&[], &[])?;
+    let topic = NewTopic::new(&brokers.topic, 1, TopicReplication::Fixed(-1)).set("cleanup.policy", "compact");
+    let options = AdminOptions::new().operation_timeout(Some(TIMEOUT));
+    match futures::executor::block_on(admin.create_topics([&topic], &options))?.pop() {
+        Some(Err((name, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
+            bail!("cannot create {name}: {code}")
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Sink for TopicSink {
+    async fn pairs(&mut self) -> Result<HashSet<Pair>> {
+        let sink = self.clone();
+        spawn_blocking(move || sink.read_back()).await?
+    }
+
+    async fn write_changes(&mut self, matching: &Matching, changes: &[Change]) -> Result<()> {
+        let (batch, summary) = (matching.batch, serde_json::to_string(matching)?);
+        // An addition overwrites its left vertex's removal, which comes before it.
+        let mut partners = HashMap::new();
+        for &change in changes {
+            match change {
+                Change::Removed((left, _)) => partners.insert(left, None),
+                Change::Added((left, right)) => partners.insert(left, Some(right)),
+            };
+        }
+        self.transact(move |sink| {
+            // Removals go first, so that no right vertex seems to be in too many pairs meanwhile.
+            let (added, removed): (Vec<_>, Vec<_>) = partners.into_iter().partition(|(_, right)| right.is_some());
+            for (left, right) in removed.into_iter().chain(added) {
+                let value = right.map(|right| format!(r#"{{"batch":{batch},"left":{left},"right":{right}}}"#));
+                sink.send(batch, &left.to_string(), value.as_deref(), None)?;
+            }
+            (0..sink.partition_count as i32).try_for_each(|at| sink.send(batch, "summary", Some(&summary), Some(at)))
+        })
+        .await
+    }
+
+    async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
+        let (batch, value) = (top.batch, json!(top).to_string());
+        self.transact(move |sink| sink.send(batch, "top", Some(&value), None)).await
+    }
+}
+
+impl TopicSink {
+    /// The pairs in the topic. Opening the session has ended every earlier connector's transaction, so this is final.
+    fn read_back(&self) -> Result<HashSet<Pair>> {
+        #[derive(Deserialize)]
+        struct Value {
+            right: u64,
+        }
+        let consumer = self.brokers.consumer(&[("enable.partition.eof", "true")])?;
+        consumer.assign(&partitions_at(&self.brokers.topic, vec![Offset::Beginning; self.partition_count])?)?;
+        let mut unfinished: BTreeSet<i32> = (0..self.partition_count as i32).collect();
+        let (mut partners, mut heard) = (HashMap::new(), Instant::now());
+        while !unfinished.is_empty() {
+            match consumer.poll(TIMEOUT / 10) {
+                Some(Ok(record)) => {
+                    heard = Instant::now();
+                    let Some(left) = record.key().and_then(|key| str::from_utf8(key).ok()?.parse().ok()) else {
+                        continue;
+                    };
+                    match record.payload().map(serde_json::from_slice).transpose() {
+                        Ok(Some(Value { right })) => partners.insert(left, right),
+                        Ok(None) => partners.remove(&left),
+                        Err(_) => {
+                            fatal!("{} has records that are not pairs. Choose a topic of its own", record.topic())
+                        }
+                    };
+                }
+                Some(Err(KafkaError::PartitionEOF(partition))) => drop(unfinished.remove(&partition)),
+                Some(Err(error)) => return Err(error.into()),
+                None if heard.elapsed() > SILENCE_MAX => bail!("cannot read {} back", self.brokers.topic),
+                None => {}
+            }
+        }
+        Ok(partners.into_iter().collect())
+    }
+
+    /// Sends records in one transaction. If a failure leaves that open, the next session aborts it.
+    async fn transact(&self, send: impl FnOnce(&Self) -> Result<(), KafkaError> + Send + 'static) -> Result<()> {
+        let sink = self.clone();
+        let outcome = spawn_blocking(move || {
+            let producer = &sink.producer;
+            let outcome = producer.begin_transaction().and_then(|()| send(&sink));
+            // Only an attempt to abort makes the library sure that it is fenced.
+            outcome
+                .and_then(|()| producer.commit_transaction(6 * TIMEOUT))
+                .inspect_err(|_| drop(producer.abort_transaction(TIMEOUT)))
+        });
+        match (outcome.await?, self.producer.client().fatal_error()) {
+            (Ok(()), _) => Ok(()),
+            (_, Some((RDKafkaErrorCode::Fenced | RDKafkaErrorCode::ProducerFenced, _))) => {
+                fatal!(
+                    "{} was taken over by another connector, or this one stood still for too long",
+                    self.brokers.topic
+                )
+            }
+            (Err(error), _) => Err(anyhow!("cannot write to {}: {error}", self.brokers.topic)),
+        }
+    }
+
+    fn send(&self, batch: Batch, key: &str, value: Option<&str>, partition: Option<i32>) -> Result<(), KafkaError> {
+        let headers = OwnedHeaders::new().insert(Header { key: "batch", value: Some(&batch.to_string()) });
+        let mut record = BaseRecord::<str, str>::to(&self.brokers.topic).key(key).headers(headers);
+        (record.payload, record.partition) = (value, partition);
+        loop {
+            match self.producer.send(record) {
+                Err((KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull), again)) => record = again,
+                outcome => return outcome.map_err(|(error, _)| error),
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}

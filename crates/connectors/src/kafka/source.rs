@@ -1,0 +1,280 @@
+//! `roundhouse connect from-kafka`.
+//!
+//! The offsets are kept in the cluster, and not in a consumer group. One connector reads all of a topic's partitions.
+//!
+//! A request changes one graph, so each graph has offsets of its own, and a crash may leave some ahead of others. Reading
+//! begins at the least of them, and each graph passes over the records that it has had.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, ensure};
+use futures::future::try_join_all;
+use rdkafka::consumer::Consumer as _;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::BorrowedMessage;
+use rdkafka::{Message, Offset};
+use roundhouse_client::{Body, Update};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::sync::{mpsc, watch};
+use tokio::task::{block_in_place, spawn_blocking};
+
+use super::brokers::{BrokerFlags, Consumer, TIMEOUT, first_contact, partition_count, partitions_at};
+use super::records::{Decoder, Flaw, Mapping, Routed};
+use crate::graphs::Graph;
+use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
+use crate::sessions::{Retries, fatal};
+use crate::{Context, Metrics};
+
+/// Their offsets fit a source's position, with up to 14 digits each.
+const PARTITIONS_MAX: usize = 250;
+/// How long it waits for a further record before it sends those that it has.
+const LINGER: Duration = Duration::from_millis(2);
+
+/// The flags of `roundhouse connect from-kafka`.
+#[derive(clap::Args)]
+pub struct FromKafka {
+    /// The graph to feed, or with --graph-field several.
+    #[arg(long, default_value = "compat", value_delimiter = ',', value_name = "A,B,..")]
+    graph: Vec<String>,
+    /// The name under which the cluster keeps the offsets. [default: the topic's]
+    #[arg(long, value_name = "NAME")]
+    source: Option<String>,
+    #[command(flatten)]
+    rejects: RejectFlags,
+    #[command(flatten)]
+    brokers: BrokerFlags,
+    #[command(flatten)]
+    mapping: Mapping,
+}
+
+/// How far a topic has been read.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Position {
+    topic: String,
+    /// For each partition, the offset of the next record. A partition that is not listed is new, and begins at 0.
+    offsets: Vec<i64>,
+}
+
+impl Position {
+    fn offset(&self, partition: usize) -> i64 {
+        self.offsets.get(partition).copied().unwrap_or(0)
+    }
+}
+
+/// What was read since the last chunk.
+struct Chunk {
+    /// For each graph.
+    updates: Vec<Vec<Update>>,
+    offsets: Vec<i64>,
+}
+
+/// The half of the connector that talks to Kafka, on a thread of its own.
+struct Reader {
+    brokers: BrokerFlags,
+    decoder: Decoder,
+    rejects: Rejects,
+    metrics: Metrics,
+}
+
+impl FromKafka {
+    pub(crate) async fn run(mut self, context: Context) -> Result<()> {
+        self.graph.sort_unstable();
+        self.graph.dedup();
+        let graphs = try_join_all(self.graph.iter().map(|name| Graph::find(&context.client, name))).await?;
+        let (decoder, rejects) = (Decoder::new(self.mapping, graphs.clone())?, self.rejects.open(&context.metrics)?);
+        let topic = self.brokers.topic.clone();
+        let source = self.source.unwrap_or_else(|| topic.clone());
+        let mut reader = Reader { brokers: self.brokers, decoder, rejects, metrics: context.metrics.clone() };
+
+        let first = block_in_place(|| reader.beginning())?;
+        let mut feeds = Vec::new();
+        for graph in &graphs {
+            let other = Feed::<Position>::peek(&context, graph, &source).await?.filter(|saved| saved.topic != topic);
+            ensure!(other.is_none(), "the source {source} has the offsets of another topic; choose another --source");
+            feeds.push(Feed::take_over(&context, graph, &source, first.clone()).await?);
+        }
+        let mut retries = Retries::new(&context.metrics);
+        loop {
+            let saved: Vec<Position> = feeds.iter().map(|feed| feed.position().clone()).collect();
+            let ((chunks, queue), (progress, news)) = (mpsc::channel(1), watch::channel(0));
+            let reading = spawn_blocking(move || (reader.read(&saved, &chunks, news), reader));
+            save(&mut feeds, queue, progress).await?;
+            let outcome;
+            (outcome, reader) = reading.await?;
+            retries.outlast(outcome).await?;
+        }
+    }
+}
+
+/// Saves chunks until the reader has ended. `progress` is told the sum of the offsets that have been carried.
+async fn save(
+    feeds: &mut [Feed<Position>],
+    mut queue: mpsc::Receiver<Chunk>,
+    progress: watch::Sender<i64>,
+) -> Result<()> {
+    let mut all_saved = Instant::now();
+    while let Some(Chunk { updates, offsets }) = queue.recv().await {
+        // A quiet graph's offsets move too, now and then, or the topic would discard the records that they point at.
+        let is_for_all = all_saved.elapsed() >= IDLE_TICK;
+        if is_for_all {
+            all_saved = Instant::now();
+        }
+        let due = feeds.iter_mut().zip(&updates).filter(|(_, updates)| is_for_all || !updates.is_empty());
+        try_join_all(due.map(|(feed, updates)| {
+            let saved = feed.position();
+            let offsets = offsets.iter().enumerate().map(|(partition, &offset)| offset.max(saved.offset(partition)));
+            let position = Position { topic: saved.topic.clone(), offsets: offsets.collect() };
+            feed.save(updates, position)
+        }))
+        .await?;
+        progress.send_replace(offsets.iter().sum());
+    }
+    Ok(())
+}
+
+impl Reader {
+    /// The oldest records that the topic has.
+    fn beginning(&self) -> Result<Position> {
+        let (consumer, topic) = (self.brokers.consumer(&[])?, &self.brokers.topic);
+        let count = first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
+        let offsets = watermarks(&consumer, topic, count)?.into_iter().map(|(low, _)| low).collect();
+        Ok(Position { topic: topic.clone(), offsets })
+    }
+
+    /// Reads until something fails, the topic gains partitions, or nobody takes the chunks. `saved` is for each graph.
+    fn read(&mut self, saved: &[Position], chunks: &mpsc::Sender<Chunk>, progress: watch::Receiver<i64>) -> Result<()> {
+        let (consumer, topic) = (Arc::new(self.brokers.consumer(&[])?), self.brokers.topic.clone());
+        let count = first_contact(&consumer, &topic)?.with_context(|| format!("there is no topic {topic}"))?;
+        let ends = watermarks(&consumer, &topic, count)?;
+        if saved
+            .iter()
+            .any(|saved| (0..saved.offsets.len()).any(|at| ends.get(at).is_none_or(|end| saved.offsets[at] > end.1)))
+        {
+            fatal!("{topic} has fewer records than have been read, so it was made anew. Choose another --source");
+        }
+        let least = |partition| saved.iter().map(|saved| saved.offset(partition)).min().unwrap_or(0);
+        let mut chunk = Chunk { updates: vec![Vec::new(); saved.len()], offsets: (0..count).map(least).collect() };
+        consumer.assign(&partitions_at(&topic, chunk.offsets.iter().copied().map(Offset::Offset))?)?;
+        let newest_count = watch_topic(&consumer, &topic, count, progress, self.metrics.clone());
+
+        let (mut routed, mut sent, mut is_empty) = (Vec::new(), Instant::now(), true);
+        while newest_count.load(Relaxed) == count && !chunks.is_closed() {
+            let polled = consumer.poll(if is_empty { IDLE_TICK / 10 } else { LINGER });
+            let outcome = match &polled {
+                Some(Ok(record)) => self.take(record, saved, &mut routed, &mut chunk, chunks),
+                Some(Err(error)) => outlast(error, &topic),
+                None => Ok(()),
+            };
+            is_empty &= !matches!(polled, Some(Ok(_)));
+            // Records gather for as long as the last chunk has not been taken.
+            let is_wanted = !is_empty && chunks.capacity() > 0;
+            if outcome.is_err() || is_wanted || (polled.is_none() && sent.elapsed() >= IDLE_TICK) {
+                if outcome.is_ok() && polled.is_none() {
+                    pass_markers(&consumer, &mut chunk.offsets);
+                }
+                self.send(&mut chunk, chunks)?;
+                (sent, is_empty) = (Instant::now(), true);
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Adds a record to `chunk`, which is sent first if the record does not fit.
+    fn take(
+        &mut self,
+        record: &BorrowedMessage,
+        saved: &[Position],
+        routed: &mut Vec<Routed>,
+        chunk: &mut Chunk,
+        chunks: &mpsc::Sender<Chunk>,
+    ) -> Result<()> {
+        let (partition, offset) = (record.partition() as usize, record.offset());
+        if offset < chunk.offsets[partition] {
+            return Ok(());
+        }
+        let place = || format!("the record at offset {offset} of partition {partition} of {}", record.topic());
+        match self.decoder.decode(record.key(), record.payload(), routed) {
+            Ok(()) => {
+                if chunk.updates.iter().any(|updates| updates.len() + routed.len() > Body::UPDATES_MAX) {
+                    self.send(chunk, chunks)?;
+                }
+                let is_new = |&(graph, _): &Routed| offset >= saved[graph].offset(partition);
+                routed.drain(..).filter(is_new).for_each(|(graph, update)| chunk.updates[graph].push(update));
+            }
+            Err(Flaw::Bad(why)) => {
+                let [key, value] = [record.key(), record.payload()].map(|bytes| bytes.map(String::from_utf8_lossy));
+                self.rejects.reject(&place(), &why, json!({ "key": key, "value": value }))?;
+            }
+            Err(Flaw::Truncation) => fatal!("{} truncates its table, which does not say which edges went", place()),
+        }
+        chunk.offsets[partition] = offset + 1;
+        Ok(())
+    }
+
+    fn send(&mut self, chunk: &mut Chunk, chunks: &mpsc::Sender<Chunk>) -> Result<()> {
+        self.rejects.sync()?;
+        let updates = chunk.updates.iter_mut().map(std::mem::take).collect();
+        chunks
+            .blocking_send(Chunk { updates, offsets: chunk.offsets.clone() })
+            .ok()
+            .context("nothing is saved any more")
+    }
+}
+
+/// Lets the library deal with a lost connection. Any other error ends the session.
+fn outlast(error: &KafkaError, topic: &str) -> Result<()> {
+    use RDKafkaErrorCode::{AllBrokersDown, AutoOffsetReset, BrokerTransportFailure, OffsetOutOfRange};
+    match error.rdkafka_error_code() {
+        Some(AllBrokersDown | BrokerTransportFailure) => Ok(()),
+        Some(AutoOffsetReset | OffsetOutOfRange) => fatal!(
+            "{topic} no longer has the records that come next, so the graph would lack updates. \
+             To go on from the oldest that it has, choose another --source"
+        ),
+        _ => Err(error.clone().into()),
+    }
+}
+
+/// Moves `offsets` past what the library has left out: the markers of transactions, and aborted records.
+fn pass_markers(consumer: &Consumer, offsets: &mut [i64]) {
+    for element in consumer.position().iter().flat_map(|list| list.elements()) {
+        if let (Offset::Offset(next), Some(offset)) = (element.offset(), offsets.get_mut(element.partition() as usize))
+        {
+            *offset = next.max(*offset);
+        }
+    }
+}
+
+/// For each partition, the offsets of its oldest record and of the next to come.
+fn watermarks(consumer: &Consumer, topic: &str, partition_count: usize) -> Result<Vec<(i64, i64)>> {
+    if partition_count > PARTITIONS_MAX {
+        fatal!("{topic} has {partition_count} partitions, and a connector can keep the offsets of {PARTITIONS_MAX}");
+    }
+    (0..partition_count as i32).map(|partition| Ok(consumer.fetch_watermarks(topic, partition, TIMEOUT)?)).collect()
+}
+
+/// Keeps the lag and the count of partitions current, until the session ends.
+fn watch_topic(
+    consumer: &Arc<Consumer>,
+    topic: &str,
+    count: usize,
+    progress: watch::Receiver<i64>,
+    metrics: Metrics,
+) -> Arc<AtomicUsize> {
+    let newest_count = Arc::new(AtomicUsize::new(count));
+    let (consumer, topic, shared) = (consumer.clone(), topic.to_owned(), newest_count.clone());
+    std::thread::spawn(move || {
+        while progress.has_changed().is_ok() {
+            std::thread::sleep(IDLE_TICK);
+            // A topic that has gone, or a broker, is left to the next session to report.
+            shared.store(partition_count(&consumer, &topic).ok().flatten().unwrap_or(0), Relaxed);
+            if let Ok(ends) = watermarks(&consumer, &topic, count) {
+                metrics.lag.set((ends.iter().map(|(_, high)| high).sum::<i64>() - *progress.borrow()).max(0));
+            }
+        }
+    });
+    newest_count
+}

@@ -1,0 +1,15 @@
+//! The connectors from and to Postgres.
+
+mod changes;
+mod server;
+mod sink;
+mod source;
+mod table;
+
+pub use sink::ToPostgres;
+pub use source::FromPostgres;
+
+/// `name` as an identifier of SQL.
+fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}

@@ -1,0 +1,124 @@
+//! Connecting to Postgres.
+//!
+//! Queries and replication have a library each. Both are handed a stream that is made here, so that they agree on TLS and
+//! both notice a server that has vanished. The replication library's own TLS would also build a second library of ciphers.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, fs};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use pgwire_replication::{Lsn, ReplicationClient, ReplicationConfig};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional};
+use tokio::net::{TcpStream, UnixListener, UnixStream};
+use tokio::time::timeout;
+use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::{Client, Config, NoTls};
+use tokio_rustls::TlsConnector;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
+/// A connection whose other end does not even answer TCP's probes is given up after this long.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// How often the server is told how far the slot may advance.
+const FEEDBACK_EVERY: Duration = Duration::from_millis(500);
+/// The message that asks a server for TLS: its length, and its code.
+const TLS_REQUEST: [u32; 2] = [8, 80_877_103];
+
+/// Which server to talk to.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Postgres")]
+pub struct ServerFlags {
+    /// Such as postgres://USER@HOST:5432/DATABASE. It has no password, since other users can read flags.
+    #[arg(long, value_name = "URL")]
+    postgres: String,
+    /// A file with the password. [default: the password in PGPASSWORD]
+    #[arg(long, value_name = "FILE")]
+    postgres_password_file: Option<PathBuf>,
+    /// The issuers of the server's certificate. With it, TLS is required and the host's name is checked.
+    #[arg(long, value_name = "FILE")]
+    postgres_ca_file: Option<PathBuf>,
+}
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+impl ServerFlags {
+    /// A connection for queries. It ends when the client is dropped.
+    pub async fn connect(&self) -> Result<Client> {
+        let config = self.config()?;
+        let connecting = async { anyhow::Ok(config.connect_raw(self.dial(&config).await?, NoTls).await?) };
+        let (client, connection) = in_time(connecting).await.context("cannot connect to Postgres")?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+
+    /// A stream of the changes after `start`. It holds the slot until it is dropped.
+    pub async fn replicate(&self, slot: &str, publication: &str, start: Lsn) -> Result<ReplicationClient> {
+        let config = self.config()?;
+        let user = config.get_user().expect("it was checked");
+        let password = String::from_utf8_lossy(config.get_password().unwrap_or_default());
+        // The library takes no stream, only an address. So it gets a socket in a folder that nobody else can enter.
+        let folder = tempfile::tempdir()?;
+        let (path, database) = (folder.path().to_string_lossy(), config.get_dbname().unwrap_or(user));
+        let settings = ReplicationConfig::unix(path, 5432, user, password, database, slot, super::quoted(publication))
+            .with_start_lsn(start)
+            .with_status_interval(FEEDBACK_EVERY)
+            .with_wakeup_interval(FEEDBACK_EVERY)
+            .with_application_name("roundhouse");
+        let listener = UnixListener::bind(settings.unix_socket_path())?;
+        let connecting = async {
+            let mut server = self.dial(&config).await?;
+            let mut client = ReplicationClient::connect(settings).await?;
+            let (mut library, _) = listener.accept().await?;
+            tokio::spawn(async move { copy_bidirectional(&mut library, &mut server).await });
+            client.wait_started().await?;
+            Ok(client)
+        };
+        in_time(connecting).await.with_context(|| format!("cannot stream from the slot {slot}"))
+    }
+
+    /// It is made anew for each connection, so that a password in a file can be changed.
+    fn config(&self) -> Result<Config> {
+        let mut config: Config = self.postgres.parse().context("--postgres is no URL that is understood here")?;
+        ensure!(config.get_password().is_none(), "put the password in PGPASSWORD or --postgres-password-file");
+        ensure!(config.get_user().is_some(), "--postgres names no user");
+        ensure!(
+            config.get_ssl_mode() != SslMode::Require || self.postgres_ca_file.is_some(),
+            "for TLS, give --postgres-ca-file, such as /etc/ssl/certs/ca-certificates.crt"
+        );
+        let read = |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+        let password = self.postgres_password_file.as_ref().map(read).transpose()?.or(env::var("PGPASSWORD").ok());
+        if let Some(password) = password {
+            config.password(password.trim_end_matches(['\r', '\n']));
+        }
+        config.ssl_mode(SslMode::Disable).application_name("roundhouse");
+        Ok(config)
+    }
+
+    async fn dial(&self, config: &Config) -> Result<Box<dyn Stream>> {
+        let port = config.get_ports().first().copied().unwrap_or(5432);
+        let host = match config.get_hosts() {
+            [Host::Tcp(host)] => host,
+            [Host::Unix(folder)] => {
+                return Ok(Box::new(UnixStream::connect(folder.join(format!(".s.PGSQL.{port}"))).await?));
+            }
+            _ => bail!("--postgres must name one host"),
+        };
+        let mut tcp = TcpStream::connect((host.as_str(), port)).await.with_context(|| format!("{host}:{port}"))?;
+        tcp.set_nodelay(true)?;
+        let probes = TcpKeepalive::new().with_time(SILENCE_MAX / 3).with_interval(SILENCE_MAX / 6);
+        SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
+        SockRef::from(&tcp).set_tcp_user_timeout(Some(SILENCE_MAX))?;
+        let Some(ca_file) = &self.postgres_ca_file else { return Ok(Box::new(tcp)) };
+        tcp.write_all(TLS_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
+        ensure!(tcp.read_u8().await? == b'S', "the server does not offer TLS");
+        let tls = TlsConnector::from(Arc::new(roundhouse_keys::client_tls(Some(ca_file))?));
+        Ok(Box::new(tls.connect(rustls::pki_types::ServerName::try_from(host.clone())?, tcp).await?))
+    }
+}
+
+async fn in_time<T>(connecting: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| anyhow!("the server does not answer"))?
+}

@@ -1,0 +1,137 @@
+//! `roundhouse connect to-postgres`.
+//!
+//! Each result is written in one transaction, together with its row in `roundhouse_results`. An advisory lock keeps a second
+//! connector waiting. All writes go over the connection that holds the lock, so none can come after it is lost.
+
+use std::collections::HashSet;
+
+use anyhow::{Context as _, Result, ensure};
+use futures::TryStreamExt;
+use roundhouse_client::{Batch, Betweenness, Change, Matching, Pair};
+use tokio_postgres::types::Type;
+use tokio_postgres::{Client, Transaction};
+
+use super::server::ServerFlags;
+use crate::Context;
+use crate::graphs::Graph;
+use crate::outward::{ResultFlags, Sink};
+
+const PAIRS: &str = "left_id bigint, right_id bigint NOT NULL, batch bigint NOT NULL, PRIMARY KEY (left_id)";
+const TOP: &str =
+    "rank integer PRIMARY KEY, vertex bigint NOT NULL, score double precision NOT NULL, batch bigint NOT NULL";
+const LABELS: &str =
+    "table_name text PRIMARY KEY, graph text NOT NULL, batch bigint NOT NULL, written_at timestamptz NOT NULL";
+/// The most rows in one statement.
+const ROWS_MAX: usize = 50_000;
+
+/// The flags of `roundhouse connect to-postgres`.
+#[derive(clap::Args)]
+pub struct ToPostgres {
+    #[command(flatten)]
+    results: ResultFlags,
+    /// The table to keep, as SQL would name it. It is created if need be, and any other rows are deleted from it.
+    #[arg(long)]
+    table: String,
+    #[command(flatten)]
+    server: ServerFlags,
+}
+
+struct TableSink {
+    sql: Client,
+    /// Its name, ready for SQL.
+    table: String,
+    graph: String,
+}
+
+impl ToPostgres {
+    pub(crate) async fn run(self, context: Context) -> Result<()> {
+        self.results.follow(&context, async |graph| self.open(graph).await).await
+    }
+
+    async fn open(&self, graph: &Graph) -> Result<TableSink> {
+        let mut sql = self.server.connect().await?;
+        let quoting = "SELECT string_agg(quote_ident(part), '.') FROM unnest(parse_ident($1)) part";
+        let table: String = sql.query_one(quoting, &[&self.table]).await?.get(0);
+        let (columns, ids) =
+            if graph.definition.is_matching() { (PAIRS, "left_id, right_id") } else { (TOP, "vertex") };
+
+        // Two connectors that created a table at once would fail each other.
+        let creating = sql.transaction().await?;
+        creating.batch_execute("SELECT pg_advisory_xact_lock(hashtext('roundhouse'), 0)").await?;
+        for (name, columns) in [(table.as_str(), columns), ("roundhouse_results", LABELS)] {
+            if creating.query_one("SELECT to_regclass($1) IS NULL", &[&name]).await?.get(0) {
+                let create = format!("CREATE TABLE {name} ({columns})");
+                creating.batch_execute(&create).await.with_context(|| format!("cannot run: {create}"))?;
+            }
+        }
+        creating.commit().await?;
+        let needs = || format!("{table} must have the columns ({columns})");
+        let reading = sql.prepare(&format!("SELECT {ids}, batch FROM {table}")).await.with_context(needs)?;
+        ensure!(reading.columns().iter().all(|column| *column.type_() == Type::INT8), needs());
+        let rights = "SELECT bool_and(has_table_privilege(name, action)) FROM (VALUES ($1, 'SELECT'), ($1, 'INSERT'), \
+            ($1, 'DELETE'), ('roundhouse_results', 'INSERT'), ('roundhouse_results', 'UPDATE')) AS needs (name, action)";
+        let may_write: bool = sql.query_one(rights, &[&table]).await?.get(0);
+        ensure!(may_write, "this user may not read and write {table} and roundhouse_results");
+
+        let key = "hashtext('roundhouse'), $1::text::regclass::oid::int4";
+        if !sql.query_one(&format!("SELECT pg_try_advisory_lock({key})"), &[&table]).await?.get::<_, bool>(0) {
+            tracing::info!("another connector writes {table}; standing by until it ends");
+            sql.execute(&format!("SELECT pg_advisory_lock({key})"), &[&table]).await?;
+        }
+        // The lock of a connector whose machine has vanished would otherwise be held for hours.
+        sql.batch_execute(
+            "SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4",
+        )
+        .await?;
+        Ok(TableSink { sql, table, graph: graph.name().into() })
+    }
+}
+
+impl Sink for TableSink {
+    async fn pairs(&mut self) -> Result<HashSet<Pair>> {
+        let rows = self.sql.query_raw(&format!("SELECT left_id, right_id FROM {}", self.table), [0; 0]).await?;
+        let pair =
+            async |row: tokio_postgres::Row| Ok((row.try_get::<_, i64>(0)? as u64, row.try_get::<_, i64>(1)? as u64));
+        Ok(rows.and_then(pair).try_collect().await?)
+    }
+
+    async fn write_changes(&mut self, matching: &Matching, changes: &[Change]) -> Result<()> {
+        let (table, rows) = (&self.table, "unnest($1::int8[], $2::int8[]) AS roundhouse_changes (l, r)");
+        let delete = format!("DELETE FROM {table} USING {rows} WHERE left_id = l AND right_id = r");
+        let insert =
+            format!("INSERT INTO {table} (left_id, right_id, batch) SELECT l, r, {} FROM {rows}", matching.batch);
+        let (removed, added) = changes.split_at(changes.partition_point(|change| matches!(change, Change::Removed(_))));
+        let writing = self.sql.transaction().await?;
+        for (statement, changes) in [(delete, removed), (insert, added)] {
+            for chunk in changes.chunks(ROWS_MAX) {
+                let ids =
+                    |&(Change::Removed((left, right)) | Change::Added((left, right)))| (left as i64, right as i64);
+                let (lefts, rights): (Vec<i64>, Vec<i64>) = chunk.iter().map(ids).unzip();
+                let count = writing.execute(&statement, &[&lefts, &rights]).await?;
+                ensure!(count == chunk.len() as u64, "somebody else has changed {table}");
+            }
+        }
+        commit(writing, table, &self.graph, matching.batch).await
+    }
+
+    async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
+        let (table, batch) = (&self.table, top.batch);
+        let insert = format!(
+            "INSERT INTO {table} (rank, vertex, score, batch) SELECT rank, vertex, score, {batch} \
+             FROM unnest($1::int8[], $2::float8[]) WITH ORDINALITY AS ranked (vertex, score, rank)"
+        );
+        let (vertices, scores): (Vec<i64>, Vec<f64>) = top.top.iter().map(|it| (it.vertex as i64, it.score)).unzip();
+        let writing = self.sql.transaction().await?;
+        writing.batch_execute(&format!("DELETE FROM {table}")).await?;
+        writing.execute(&insert, &[&vertices, &scores]).await?;
+        commit(writing, table, &self.graph, batch).await
+    }
+}
+
+/// Labels `table` with its batch, and commits.
+async fn commit(writing: Transaction<'_>, table: &str, graph: &str, batch: Batch) -> Result<()> {
+    let label = "INSERT INTO roundhouse_results (table_name, graph, batch, written_at) VALUES ($1, $2, $3, now()) \
+        ON CONFLICT (table_name) DO UPDATE SET graph = $2, batch = $3, written_at = now()";
+    writing.execute(label, &[&table, &graph, &(batch.0 as i64)]).await?;
+    Ok(writing.commit().await?)
+}

@@ -1,0 +1,272 @@
+//! `roundhouse connect from-postgres`.
+//!
+//! The snapshot is not one of Postgres's, which would end with its connection. The connector notes a place in the WAL, then
+//! reads the rows in the order of their ends, in as many sessions as it takes, and then applies all changes since that
+//! place. An edge that never changed is right by the scan, and any other by its last change.
+//!
+//! The slot is advanced only to positions that the cluster has saved. So a slot that is ahead of the saved position proves
+//! that changes were lost, and the connector stops rather than go on with a wrong graph.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use futures::{FutureExt, TryStreamExt};
+use pgwire_replication::{Lsn, ReplicationClient};
+use roundhouse_client::{Body, Op};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_postgres::Client;
+
+use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
+use super::server::ServerFlags;
+use super::table::{Row, Table, TableFlags};
+use crate::graphs::Graph;
+use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
+use crate::sessions::{Retries, fatal};
+use crate::{Context, Metrics};
+
+/// The flags of `roundhouse connect from-postgres`.
+#[derive(clap::Args)]
+pub struct FromPostgres {
+    /// The graph to feed.
+    #[arg(long, default_value = "compat")]
+    graph: String,
+    #[command(flatten)]
+    table: TableFlags,
+    /// The replication slot, which is created if need be. It also names the position in the cluster. [default: roundhouse_GRAPH]
+    #[arg(long, value_name = "NAME")]
+    slot: Option<String>,
+    /// The publication that has the table, which is created if need be. [default: the slot's name]
+    #[arg(long, value_name = "NAME")]
+    publication: Option<String>,
+    /// Takes the snapshot even if the graph has edges already. Those that are not in the table stay.
+    #[arg(long)]
+    keep_edges: bool,
+    #[command(flatten)]
+    rejects: RejectFlags,
+    #[command(flatten)]
+    server: ServerFlags,
+}
+
+/// The half of the connector that talks to Postgres.
+struct Reader {
+    server: ServerFlags,
+    table: Table,
+    slot: String,
+    publication: String,
+    rejects: Rejects,
+    metrics: Metrics,
+}
+
+impl FromPostgres {
+    pub(crate) async fn run(self, context: Context) -> Result<()> {
+        let slot = self.slot.unwrap_or_else(|| format!("roundhouse_{}", self.graph.replace('-', "_")));
+        let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_');
+        ensure!(slot.len() < 64 && slot.bytes().all(is_allowed), "--slot is up to 63 of a-z0-9_, which {slot} is not");
+        let (rejects, metrics) = (self.rejects.open(&context.metrics)?, context.metrics.clone());
+        let graph = Graph::find(&context.client, &self.graph).await?;
+        let sql = self.server.connect().await?;
+        let table = self.table.check(&sql, &graph).await?;
+        let publication = self.publication.unwrap_or_else(|| slot.clone());
+        let mut reader = Reader { server: self.server, table, slot, publication, rejects, metrics };
+
+        // The edges are counted first, so that none is from a second connector that has begun meanwhile.
+        let edge_count = graph.edge_count(&context.client).await?;
+        let saved = Feed::peek(&context, &graph, &reader.slot).await?;
+        ensure!(
+            saved.is_some() || edge_count == 0 || self.keep_edges,
+            "{} has edges already, and would not come to equal the table. Use an empty graph, or --keep-edges",
+            self.graph
+        );
+        let first = reader.prepare(&sql, saved).await?;
+        drop(sql);
+        let mut feed = Feed::take_over(&context, &graph, &reader.slot, first).await?;
+        let mut retries = Retries::new(&context.metrics);
+        loop {
+            let outcome = session(&mut reader, &mut feed).await;
+            if outcome.is_err() {
+                // The slot may be busy because this connector has been replaced.
+                feed.save(&[], feed.position().clone()).await?;
+            }
+            retries.outlast(outcome).await?;
+        }
+    }
+}
+
+/// Reads the next request while the last is being saved, until either fails. What has been read by then is saved.
+async fn session(reader: &mut Reader, feed: &mut Feed<Position>) -> Result<()> {
+    let (requests, mut queue) = mpsc::channel::<Request>(1);
+    let (saved, saved_news) = watch::channel(feed.position().clone());
+    let mut saving = pin!(async {
+        while let Some((updates, position)) = queue.recv().await {
+            feed.save(&updates, position.clone()).await?;
+            saved.send_replace(position);
+        }
+        Ok(())
+    });
+    tokio::select! {
+        outcome = &mut saving => outcome,
+        outcome = reader.read(requests, saved_news) => saving.await.and(outcome),
+    }
+}
+
+impl Reader {
+    /// Checks the server, and returns the saved position or else a first one.
+    async fn prepare(&self, sql: &Client, saved: Option<Position>) -> Result<Position> {
+        let rights =
+            "SELECT current_setting('wal_level') = 'logical', has_column_privilege($1::oid, $2::text, 'SELECT')";
+        let row = sql.query_one(rights, &[&self.table.oid, &self.table.columns[0]]).await?;
+        ensure!(row.get::<_, bool>(0), "the server needs wal_level = logical");
+        ensure!(row.get::<_, bool>(1), "this user needs: GRANT SELECT ON {}", self.table.name);
+        if let Some(position) = &saved {
+            self.check(sql, position, false).await?;
+        }
+        self.table.publish(sql, &self.publication).await?;
+        if let Some(position) = saved {
+            return Ok(position);
+        }
+        let create = "SELECT pg_create_logical_replication_slot($1, 'pgoutput') \
+            WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)";
+        sql.execute(create, &[&self.slot]).await.context("cannot create the slot: the user needs REPLICATION")?;
+        // Another connector's slot has no position until it is ready.
+        while self.slot_lsn(sql).await? == Some(0) {
+            sleep(IDLE_TICK / 10).await;
+        }
+        let lsn = sql.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?.get::<_, i64>(0) as u64;
+        // A commit is in the WAL a moment before others see it. One that is just before `lsn` must be seen by the scan.
+        let ours: i64 = sql.query_one("SELECT txid_current()", &[]).await?.get(0);
+        tracing::info!("waiting for the transactions that are under way");
+        while sql.query_one("SELECT txid_snapshot_xmin(txid_current_snapshot()) < $1", &[&ours]).await?.get(0) {
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(Position {
+            system: system(sql).await?,
+            table: self.table.oid,
+            snapshot: Snapshot::After(None),
+            lsn,
+            part: None,
+        })
+    }
+
+    /// Fails for good unless the server still has every change after `position`. The slot stands still only while it is held.
+    async fn check(&self, sql: &Client, position: &Position, is_held: bool) -> Result<()> {
+        let (slot, name) = (&self.slot, &self.table.name);
+        let oid: Option<u32> = sql.query_one("SELECT to_regclass($1)::oid", &[name]).await?.get(0);
+        if (&system(sql).await?, oid) != (&position.system, Some(position.table)) {
+            fatal!(
+                "the position saved as {slot} is of another table or server. Choose another --slot, or: {START_AFRESH}"
+            );
+        }
+        match self.slot_lsn(sql).await? {
+            None => fatal!("the slot {slot} is gone or has lost its WAL, and changes with it. {START_AFRESH}"),
+            Some(lsn) if is_held && lsn > position.lsn => {
+                fatal!("the slot {slot} has moved past changes that this graph does not have. {START_AFRESH}")
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// How far the slot has been advanced, if it is of use; 0 while it is being created.
+    async fn slot_lsn(&self, sql: &Client) -> Result<Option<u64>> {
+        let query = "SELECT coalesce(confirmed_flush_lsn - '0/0', 0)::int8 FROM pg_replication_slots WHERE slot_name = $1 \
+            AND plugin = 'pgoutput' AND database = current_database() AND wal_status IS DISTINCT FROM 'lost'";
+        Ok(sql.query_opt(query, &[&self.slot]).await?.map(|row| row.get::<_, i64>(0) as u64))
+    }
+
+    async fn read(&mut self, requests: mpsc::Sender<Request>, mut saved: watch::Receiver<Position>) -> Result<()> {
+        let (sql, mut position) = (self.server.connect().await?, saved.borrow().clone());
+        self.check(&sql, &position, false).await?;
+        let (lag, lagging) = (self.metrics.lag.clone(), saved.clone());
+        let measuring = async {
+            loop {
+                let end: i64 = sql.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?.get(0);
+                lag.set((end - lagging.borrow().lsn as i64).max(0));
+                sleep(IDLE_TICK).await;
+            }
+        };
+        let reading = async {
+            if position.snapshot != Snapshot::Done {
+                self.scan(&mut position, &requests).await?;
+                saved.wait_for(|saved| saved.snapshot == Snapshot::Done).await?;
+            }
+            let stream = self.server.replicate(&self.slot, &self.publication, Lsn::from_u64(position.lsn)).await?;
+            // Postgres would silently begin at the slot's own position, if that is later.
+            self.check(&sql, &position, true).await?;
+            self.stream(stream, position, &requests, saved).await
+        };
+        tokio::select! {
+            outcome = reading => outcome,
+            outcome = measuring => outcome,
+        }
+    }
+
+    async fn scan(&mut self, position: &mut Position, requests: &mpsc::Sender<Request>) -> Result<()> {
+        let Snapshot::After(after) = &position.snapshot else { return Ok(()) };
+        let sql = self.server.connect().await?;
+        // Hidden rows would be missing from the snapshot, and not from the changes. This makes that an error.
+        sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
+        let mut rows = pin!(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?);
+        let mut updates = Vec::new();
+        while let Some(found) = rows.try_next().await? {
+            let texts: [Option<&str>; 3] =
+                std::array::from_fn(|index| (index < found.len()).then(|| found.get(index))?);
+            let row: Row = texts.map(|text| text.map(str::as_bytes));
+            match self.table.update(Op::Insert, &row) {
+                Ok(update) => updates.push(update),
+                Err(why) => {
+                    let row = self.table.describe(&row);
+                    self.rejects.reject(&format!("the row {row} of the snapshot"), &why, row.clone())?;
+                }
+            }
+            if let (Body::UPDATES_MAX, [Some(src), Some(dst), _]) = (updates.len(), texts) {
+                position.snapshot = Snapshot::After(Some([src.into(), dst.into()]));
+                self.rejects.sync()?;
+                requests.send((std::mem::take(&mut updates), position.clone())).await?;
+            }
+        }
+        position.snapshot = Snapshot::Done;
+        self.rejects.sync()?;
+        requests.send((updates, position.clone())).await?;
+        tracing::info!("the snapshot of {} is read", self.table.name);
+        Ok(())
+    }
+
+    async fn stream(
+        &mut self,
+        mut stream: ReplicationClient,
+        position: Position,
+        requests: &mpsc::Sender<Request>,
+        saved: watch::Receiver<Position>,
+    ) -> Result<()> {
+        let (mut changes, mut tick) = (Changes::new(&self.table, position), Instant::now() + IDLE_TICK);
+        loop {
+            let event = match stream.recv().now_or_never() {
+                Some(event) => Some(event),
+                // Transactions gather for as long as the last request has not been taken.
+                None if changes.has_committed() => tokio::select! {
+                    event = stream.recv() => Some(event),
+                    _ = requests.reserve() => None,
+                },
+                None => timeout_at(tick, stream.recv()).await.ok(),
+            };
+            let is_due = event.is_none() || Instant::now() >= tick;
+            let taken =
+                event.map_or(Ok(()), |event| changes.take(event?.context("the stream ended")?, &mut self.rejects));
+            if is_due || taken.is_err() {
+                changes.flush();
+            }
+            while let Some(request) = changes.ready.pop_front() {
+                self.rejects.sync()?;
+                requests.send(request).await?;
+                stream.update_applied_lsn(Lsn::from_u64(saved.borrow().lsn));
+                tick = Instant::now() + IDLE_TICK;
+            }
+            taken?;
+        }
+    }
+}
+
+async fn system(sql: &Client) -> Result<String> {
+    Ok(sql.query_one("SELECT system_identifier::text FROM pg_control_system()", &[]).await?.get(0))
+}

@@ -1,0 +1,139 @@
+//! The table of edges, and what must be true of it before its changes say all that happens to its edges.
+
+use anyhow::{Context, Result, bail, ensure};
+use roundhouse_client::{Op, Update};
+use roundhouse_gateway::Fields;
+use tokio_postgres::Client;
+
+use super::quoted;
+use crate::graphs::{Graph, signed_or_not, unsigned};
+
+/// Whether a unique index is on no columns but `$2`, and is checked at once, so that no two rows ever are the same edge.
+const HAS_UNIQUE_ENDS: &str = "
+    SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = $1 AND indisunique AND indisvalid AND indimmediate
+        AND indpred IS NULL AND indexprs IS NULL AND (indkey::int2[])[0:indnkeyatts - 1] <@ $2::int2[])";
+
+/// Whether the log names the columns `$2` of a row that is deleted.
+const LOGS_OLD_ENDS: &str = "
+    SELECT relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = $1
+        AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)
+        AND (indkey::int2[])[0:indnkeyatts - 1] @> $2::int2[])
+    FROM pg_class WHERE oid = $1";
+
+/// Whether the publication `$1` has all the changes to all the rows of the table `$2`. There is no row if it does not exist.
+const PUBLISHES_ALL: &str = "
+    SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND EXISTS (SELECT FROM pg_publication_tables t
+        WHERE t.pubname = $1 AND format('%I.%I', schemaname, tablename)::regclass::oid = $2
+        AND to_jsonb(t) ->> 'rowfilter' IS NULL)
+    FROM pg_publication WHERE pubname = $1";
+
+/// Which table, and which of its columns.
+#[derive(clap::Args)]
+pub struct TableFlags {
+    /// The table of edges, as SQL would name it. It has one row for each edge.
+    #[arg(long)]
+    pub table: String,
+    /// The column of left vertices, or of a route's one end.
+    #[arg(long, default_value = "src", value_name = "COLUMN")]
+    src: String,
+    /// The column of right vertices, or of a route's other end.
+    #[arg(long, default_value = "dst", value_name = "COLUMN")]
+    dst: String,
+    /// The column of weights. [default: one named weight, if the graph has weights]
+    #[arg(long, value_name = "COLUMN")]
+    weight: Option<String>,
+}
+
+/// The values of a row's [`Table::columns`], as text. Those that are null, or have no column, are `None`.
+pub type Row<'a> = [Option<&'a [u8]>; 3];
+
+pub struct Table {
+    pub oid: u32,
+    /// Its name, ready for SQL.
+    pub name: String,
+    /// The two ends, and the weight if it has one.
+    pub columns: Vec<String>,
+    graph: Graph,
+}
+
+impl TableFlags {
+    pub async fn check(&self, sql: &Client, graph: &Graph) -> Result<Table> {
+        let found = sql.query_one("SELECT $1::text::regclass::oid, $1::text::regclass::text", &[&self.table]).await?;
+        let (oid, name): (u32, String) = (found.get(0), found.get(1));
+        let listing = "SELECT attname::text, attnum FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 \
+            AND NOT attisdropped AND attgenerated = '' ORDER BY attnum";
+        let all: Vec<(String, i16)> =
+            sql.query(listing, &[&oid]).await?.iter().map(|row| (row.get(0), row.get(1))).collect();
+        let number = |column: &str| {
+            let names = || all.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
+            let found = all.iter().find(|(name, _)| name == column).map(|&(_, number)| number);
+            found.with_context(|| {
+                format!("{name} has no column {column}: choose --src, --dst and --weight among {}", names())
+            })
+        };
+        ensure!(self.src != self.dst, "--src and --dst are the same column");
+        ensure!(self.weight.is_none() || graph.is_weighted(), "{} has no weights", graph.name());
+        let usual_weight = (graph.is_weighted() && number("weight").is_ok()).then(|| "weight".to_owned());
+        let weight = self.weight.clone().or(usual_weight);
+        let columns: Vec<String> = [self.src.clone(), self.dst.clone()].into_iter().chain(weight).collect();
+        let numbers = columns.iter().map(|column| number(column)).collect::<Result<Vec<_>>>()?;
+
+        let holds = async |query| anyhow::Ok(sql.query_one(query, &[&oid, &&numbers[..2]]).await?.get::<_, bool>(0));
+        let ends = format!("{}, {}", quoted(&self.src), quoted(&self.dst));
+        if !holds(HAS_UNIQUE_ENDS).await? {
+            bail!("two rows of {name} could be the same edge. Run: CREATE UNIQUE INDEX ON {name} ({ends})");
+        }
+        if !holds(LOGS_OLD_ENDS).await? {
+            bail!("a delete from {name} would not say which edge it is. Run: ALTER TABLE {name} REPLICA IDENTITY FULL");
+        }
+        Ok(Table { oid, name, columns, graph: graph.clone() })
+    }
+}
+
+impl Table {
+    /// Makes sure that `publication` has this table, and creates it if there is none.
+    pub async fn publish(&self, sql: &Client, publication: &str) -> Result<()> {
+        let (name, quoted) = (&self.name, quoted(publication));
+        match sql.query_opt(PUBLISHES_ALL, &[&publication, &self.oid]).await? {
+            Some(row) if row.get(0) => Ok(()),
+            Some(_) => bail!("the publication {publication} does not have every change to every row of {name}"),
+            None => {
+                let create = format!("CREATE PUBLICATION {quoted} FOR TABLE {name} WITH (publish_via_partition_root)");
+                sql.batch_execute(&create).await.with_context(|| format!("have the table's owner run: {create}"))
+            }
+        }
+    }
+
+    /// The query for the rows after the one with the ends `after`, in the order of their ends.
+    pub fn scan(&self, after: Option<&[String; 2]>) -> String {
+        let columns: Vec<String> = self.columns.iter().map(|column| format!("t.{}", quoted(column))).collect();
+        let texts: Vec<String> = columns.iter().map(|column| format!("{column}::text")).collect();
+        let (texts, ends) = (texts.join(", "), columns[..2].join(", "));
+        let literal = |text: &String| format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"));
+        // Nulls sort last, and compare with nothing. They are bad rows, which must be met to be reported.
+        let filter = after.map_or(String::new(), |[src, dst]| {
+            format!("WHERE (({ends}) > ({}, {})) IS NOT FALSE", literal(src), literal(dst))
+        });
+        format!("SELECT {texts} FROM {} t {filter} ORDER BY {ends}", self.name)
+    }
+
+    /// The insert or the delete of a row's edge.
+    pub fn update(&self, op: Op, row: &Row) -> Result<Update, String> {
+        let field = |index: usize, parse: fn(&str, &[u8]) -> Result<u64, String>| {
+            let column = &self.columns[index];
+            parse(column, row[index].ok_or_else(|| format!("{column} is null"))?)
+        };
+        let weight = (op == Op::Insert && self.columns.len() > 2).then(|| field(2, unsigned)).transpose()?;
+        self.graph.update(
+            op,
+            field(0, signed_or_not)?,
+            Fields { dst: Some(field(1, signed_or_not)?), weight, ..Fields::default() },
+        )
+    }
+
+    /// A row, for the file of rejects.
+    pub fn describe(&self, row: &Row) -> serde_json::Value {
+        let values = row.iter().map(|value| value.map(String::from_utf8_lossy));
+        self.columns.iter().cloned().zip(values).collect()
+    }
+}
