@@ -2,10 +2,11 @@
 //!
 //! Changes of members and backups do not go through the gateways, so no client's token is enough for them.
 
+use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use roundhouse_host::Host;
 use roundhouse_machine::{Folder, Port};
 use roundhouse_model::NodeId;
@@ -22,9 +23,9 @@ const NETWORK_BYTES: usize = 8 << 20;
 /// Which cluster to speak to.
 #[derive(clap::Args)]
 pub struct Target {
-    /// The folder of a cluster that `up` started.
-    #[arg(long, env = "ROUNDHOUSE_DIR", required_unless_present = "config")]
-    pub dir: Option<PathBuf>,
+    /// The folder of a cluster that `up` started. [default: ROUNDHOUSE_DIR]
+    #[arg(long, conflicts_with = "config")]
+    dir: Option<PathBuf>,
     /// The configuration of any other cluster. If the command changes it, copy it to every machine afterwards.
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -36,12 +37,14 @@ pub struct Target {
 impl Target {
     /// Where its configuration is.
     pub fn config_path(&self) -> Result<PathBuf> {
-        match (&self.dir, &self.config) {
-            (Some(dir), None) => Ok(local::config_path(dir)),
-            (None, Some(config)) => Ok(config.clone()),
-            // If one of two came from the environment, choosing either could change the wrong cluster.
-            _ => bail!("give exactly one of --dir (ROUNDHOUSE_DIR) and --config"),
-        }
+        let path = self.config.clone().or_else(|| Some(local::config_path(&self.dir()?)));
+        path.context("give --dir (ROUNDHOUSE_DIR) or --config")
+    }
+
+    /// Its folder, if `up` started it. A flag overrides the environment.
+    pub fn dir(&self) -> Option<PathBuf> {
+        let usual = || env::var_os("ROUNDHOUSE_DIR").filter(|dir| !dir.is_empty() && self.config.is_none());
+        self.dir.clone().or_else(|| usual().map(PathBuf::from))
     }
 }
 

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use roundhouse_client::{Definition, Op, Update};
+use roundhouse_client::{Definition, Graph, Op, Update};
 use roundhouse_gateway::{Fields, Shape, op_named};
 
 use super::input::{Field, Heading, Table};
@@ -113,6 +113,46 @@ fn offer(heading: &Heading) -> String {
 impl Layout {
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner].into_iter().flatten()
+    }
+
+    /// Says which columns are taken for what, and which are not, so that a wrong guess or a forgotten flag is noticed.
+    pub fn describe(&self, heading: &Heading, graph: Graph) -> String {
+        let (kind, [src, dst]) = match self.shape {
+            Shape::Bipartite => ("a matching without weights", ["left", "right"]),
+            Shape::WeightedBipartite => ("a matching with weights", ["left", "right"]),
+            Shape::Undirected => ("an undirected graph with weights", ["one end", "the other"]),
+        };
+        let name = |column: usize| match heading {
+            Heading::Names(names) => format!("`{}`", names[column]),
+            _ => format!("column {}", column + 1),
+        };
+        if matches!(heading, Heading::Updates) {
+            return format!("Reading lines of updates for {graph}, {kind}.");
+        }
+        let src = if self.usual_op == Op::Capacity { "right" } else { src };
+        let roles = [
+            (self.op, "the op"),
+            (Some(self.src), src),
+            (self.dst, dst),
+            (self.weight, "the weight"),
+            (self.capacity, "the capacity"),
+            (self.owner, "the owner"),
+        ];
+        let taken: Vec<_> =
+            roles.iter().filter_map(|&(column, role)| Some(format!("{} as {role}", name(column?)))).collect();
+        let mut words = format!("Reading for {graph}, {kind}: {}.", taken.join(", "));
+        let ignored: Vec<_> =
+            (0..heading.width()).filter(|&at| self.columns().all(|column| column != at)).map(name).collect();
+        if !ignored.is_empty() {
+            words += &format!(" Ignoring {}.", ignored.join(", "));
+            if self.weight.is_none() && self.usual_op == Op::Insert {
+                words += match self.shape {
+                    Shape::Bipartite => " For weights, choose another --graph.",
+                    _ => " Every weight is 1, unless --weight names a column.",
+                };
+            }
+        }
+        words
     }
 
     /// Whether a row may end early, as the deletion of a vertex does.

@@ -77,6 +77,12 @@ impl CsvTable {
             first_line.iter().all(is_text),
             "it is not CSV in UTF-8, gzipped CSV or Parquet; unpack or convert it, and pipe it to `load -`"
         );
+        // It would pass for a header without rows.
+        let start = first_line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&first_line).trim_ascii_start();
+        ensure!(
+            dialect.header.is_some() || !matches!(start, [b'{' | b'[', ..]),
+            "it looks like JSON, and not CSV or Parquet. Convert it, as in: jq -r '[.src, .dst] | @csv' | roundhouse load -"
+        );
         let delimiter = dialect.delimiter.unwrap_or_else(|| delimiter_of(&first_line));
         let bytes = Box::new(Cursor::new(first_line).chain(bytes).chain(&b"\n"[..]));
         let reader = ReaderBuilder::new()

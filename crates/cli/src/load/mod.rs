@@ -47,7 +47,7 @@ pub struct Load {
 impl Load {
     /// Hands the file's updates to `take`, up to the first bad row, and saves nothing.
     pub fn read(&self, mut take: impl FnMut(Update)) -> Result<()> {
-        self.source.read(&self.source.likely_definition()?, &ProgressBar::hidden(), |row| {
+        self.source.read(&self.source.likely_definition()?, &ProgressBar::hidden(), drop, |row| {
             row.into_iter().for_each(&mut take);
             true
         })

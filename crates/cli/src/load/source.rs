@@ -65,16 +65,19 @@ impl Source {
                 drop(weak_queue.upgrade().map(|queue| queue.blocking_send(Err(error.context(name.clone())))));
             };
             report_panics(fail.clone());
-            self.read(&definition, &progress, |row| queue.blocking_send(Ok(row)).is_ok()).unwrap_or_else(fail);
+            let say = |words| progress.suspend(|| eprintln!("{words}"));
+            self.read(&definition, &progress, say, |row| queue.blocking_send(Ok(row)).is_ok()).unwrap_or_else(fail);
         });
         rows
     }
 
     /// Hands the rows to `take` in order, until it says no, the file ends or an error ends the load.
+    /// `say` is told how the columns are taken.
     pub fn read(
         &self,
         definition: &Definition,
         progress: &ProgressBar,
+        say: impl FnOnce(String),
         mut take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
         let mut table = input::open(&self.file, &self.dialect, progress)?;
@@ -83,6 +86,7 @@ impl Source {
         }
         let layout = self.choice.layout(table.heading(), definition)?;
         table.select(&layout)?;
+        say(layout.describe(table.heading(), self.graph));
         for skipped in 0..self.skip {
             anyhow::ensure!(table.advance()?, "it has only {skipped} rows to skip");
         }

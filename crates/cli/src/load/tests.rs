@@ -91,6 +91,14 @@ fn a_file_of_another_kind_gives_no_row() {
 }
 
 #[test]
+fn json_is_not_taken_for_a_header() {
+    for text in [r#"{"src": 1, "dst": 2}"#, "[\n  [1, 2]\n]", "\u{feff}[[1,2]]"] {
+        assert!(read("", text.as_bytes()).starts_with("! it looks like JSON"), "{text}");
+    }
+    check(&[("--header true", "[load],[carrier]\n1,2\n", "insert,1,2")]);
+}
+
+#[test]
 fn a_bad_row_is_reported_with_its_line() {
     let not_whole = "which is not a whole number from 0 to 18446744073709551615";
     check(&[

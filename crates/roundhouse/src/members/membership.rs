@@ -25,7 +25,7 @@ pub(super) struct Membership {
 
 impl Membership {
     pub fn open(target: Target) -> Result<Self> {
-        let (path, Target { dir, patience, .. }) = (target.config_path()?, target);
+        let (path, dir, patience) = (target.config_path()?, target.dir(), target.patience);
         let dir =
             dir.map(|dir| dir.canonicalize().with_context(|| format!("cannot use {}", dir.display()))).transpose()?;
         Ok(Self { plan: Plan::new(&config::read(&path)?)?, dir, path, patience })
