@@ -15,6 +15,7 @@ from roundhouse import Client
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = Path(os.getenv("ROUNDHOUSE_BIN", ROOT / "target/debug/roundhouse")).resolve()
+os.environ["ROUNDHOUSE_BIN"] = str(PROGRAM)  # For `roundhouse.local`.
 
 PATIENCE_S = 120
 """Every wait ends long before this, even on a small and busy machine."""
@@ -43,6 +44,7 @@ def is_still(pid: int) -> bool:
 class Cluster:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self._restarted: dict[int, subprocess.Popen[bytes]] = {}
 
     def words(self, *words: object) -> list[str]:
         return [str(word) for word in (PROGRAM, *words, "--dir", self.folder)]
@@ -67,11 +69,15 @@ class Cluster:
 
     def signal(self, number: int, *nodes: int) -> None:
         """Returns once it has taken effect. On busy cores, a node's threads may run on for a while."""
-        pids = [self.nodes[node]["pid"] for node in nodes]
+        pids = [self._restarted[node].pid if node in self._restarted else self.nodes[node]["pid"] for node in nodes]
         for pid in pids:
             os.kill(pid, number)
         if number != signal.SIGCONT:
             eventually("nodes to stop", lambda: all(map(is_still, pids)))
+
+    def restart(self, node: int) -> None:
+        """Runs a node that was killed again."""
+        self._restarted[node] = subprocess.Popen(self.nodes[node]["command"], stderr=subprocess.DEVNULL)
 
     def status(self) -> dict[str, Any]:
         """A status with the leader's figures. A gateway leaves those out unless it gets them within a second."""

@@ -158,7 +158,7 @@ def test_status_fails_without_a_quorum(start: Start) -> None:
 
 def test_a_command_says_soon_that_its_cluster_is_down(cluster: Cluster) -> None:
     cluster.run("down")
-    with subprocess.Popen(cluster.words("matching"), stderr=subprocess.PIPE) as command:
+    with subprocess.Popen(cluster.words("matching", "--patience", "60s"), stderr=subprocess.PIPE) as command:
         assert command.stderr and b"Is the cluster up?" in command.stderr.readline()
         command.terminate()
 

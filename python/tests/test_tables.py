@@ -76,7 +76,7 @@ def test_text_is_never_taken_apart_into_ids(edges: Any) -> None:
     with pytest.raises(TypeError):
         client.insert("compat", edges)
     with pytest.raises(TypeError):
-        client.delete_vertices("left", "12")  # type: ignore[arg-type]
+        client.delete_vertices("left", "12")
 
 
 def test_a_refusal_says_how_much_is_saved(cluster: Cluster, client: Client) -> None:

@@ -2,14 +2,16 @@
 
 It numbers and repeats writes so that each is applied once, and moves on from a gateway that is dead, paused or cut off.
 
-    client = roundhouse.Client.from_dir("/tmp/freight")
-    receipt = client.insert("compat", [(12, 40), (13, 41)])
-    client.pairs(after=receipt).to_pandas()
+    with roundhouse.local() as client:  # Or roundhouse.Client("ash:7400,birch:7400,cedar:7400").
+        receipt = client.insert("compat", [(12, 40), (13, 41)])
+        client.pairs(after=receipt).to_pandas()
 """
 
 from ._client import At, Client
 from ._edges import Explanation, Holder, Option, VertexEdges
-from ._errors import Refused, RoundhouseError, Unavailable
+from ._errors import Refused, RoundhouseError, Unavailable, Unreachable
+from ._local import LocalClient, local
+from ._names import Vertex
 from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
 from ._tables import Capacities, Edges, Graph
 
@@ -26,6 +28,7 @@ __all__ = [
     "Explanation",
     "Graph",
     "Holder",
+    "LocalClient",
     "Matching",
     "Option",
     "Pairs",
@@ -35,5 +38,8 @@ __all__ = [
     "RoundhouseError",
     "Status",
     "Unavailable",
+    "Unreachable",
+    "Vertex",
     "VertexEdges",
+    "local",
 ]

@@ -22,6 +22,7 @@ from ._edges import Explanation, VertexEdges
 from ._errors import Refused
 from ._events import changes_of, claims_of, whole_batches
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways
+from ._names import Names, Vertex
 from ._producer import Claim, Producer
 from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
 from ._tables import (
@@ -73,7 +74,8 @@ class Client:
         gateways: Each is a `host:port` or a URL. With several, the client carries on when one fails.
         token: What the cluster's operator gave you. By default, `ROUNDHOUSE_TOKEN`.
         ca_file: The certificate that signed the gateways', which implies https. By default, `ROUNDHOUSE_CA_FILE`.
-        patience_s: How long a request is repeated before it raises `Unavailable`.
+        patience_s: How long a request is repeated before it raises `Unavailable`. By default a minute, or two seconds
+            as long as no gateway has ever taken a connection from this client.
         producer: The name to write under, for a program that saves its place. By default, a random one.
         next_seq: The number of that producer's next request.
     """
@@ -84,7 +86,7 @@ class Client:
         *,
         token: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
-        patience_s: float = 60,
+        patience_s: float | None = None,
         producer: str | None = None,
         next_seq: int = 1,
     ) -> None:
@@ -94,6 +96,7 @@ class Client:
         self._producer = Producer(self._gateways, producer, next_seq)
         self._newest_seen: defaultdict[Graph, int] = defaultdict(int)
         self._definitions: dict[Graph, tuple[float, Definition]] = {}
+        self._names: defaultdict[Graph, Names] = defaultdict(Names)
         self._seen_lock = threading.Lock()
 
     @classmethod
@@ -146,21 +149,31 @@ class Client:
         Args:
             graph: Which graph to change.
             edges: For a matching, a NetworkX graph's nodes have `bipartite` 0 (left) or 1 (right), or else its edges
-                point from left to right.
+                point from left to right. Its nodes may have names, which this client then uses in place of ids.
             src: The column of left vertices, or of a route's one end. By default `src`, or the first of just two.
             dst: The column of the other ends.
             weight: The column or edge attribute of the weights. By default `weight`, if there is one.
         """
         return self._producer.send(
-            graph, edge_updates("insert", lambda: self._definition(graph), edges, src, dst, weight)
+            graph, edge_updates("insert", lambda: self._definition(graph), self._names[graph], edges, src, dst, weight)
         )
 
     def delete(self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None) -> Receipt:
         """Removes edges, which are given as for `insert`."""
-        return self._producer.send(graph, edge_updates("delete", lambda: self._definition(graph), edges, src, dst))
+        return self._producer.send(
+            graph, edge_updates("delete", lambda: self._definition(graph), self._names[graph], edges, src, dst)
+        )
+
+    def learn_names(self, graph: Graph, names: Iterable[Vertex]) -> None:
+        """Has this client take and give these names in place of their ids, as if it had inserted them itself.
+
+        The cluster keeps only a name's id, which is a hash of it and the same for every client.
+        """
+        for name in names:
+            self._names[graph].learn_undirected(name)
 
     def delete_vertices(
-        self, kind: Literal["left", "right", "routes"], vertices: Iterable[int], *, graph: Graph | None = None
+        self, kind: Literal["left", "right", "routes"], vertices: Iterable[Vertex], *, graph: Graph | None = None
     ) -> Receipt:
         """Removes every edge of these vertices: of one side of a matching's graph, or of an undirected one.
 
@@ -169,7 +182,7 @@ class Client:
         if kind not in ("left", "right", "routes"):
             raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
         usual, op = ("routes", "delete_vertex") if kind == "routes" else ("compat", f"delete_{kind}")
-        return self._producer.send(graph or usual, vertex_updates(op, vertices))
+        return self._producer.send(graph or usual, vertex_updates(op, self._names[graph or usual], vertices))
 
     def apply(self, graph: Graph, updates: ArrowStream | pandas.DataFrame) -> Receipt:
         """Saves a mix of updates: a table of `op`, `src` and, where needed, `dst`, `weight`, `capacity` and `owner`."""
@@ -180,27 +193,27 @@ class Client:
 
         A NetworkX graph gives those of its nodes that have the attribute `capacity`.
         """
-        return self._producer.send(graph, capacity_updates(capacities))
+        return self._producer.send(graph, capacity_updates(self._names[graph], capacities))
 
-    def claim(self, left: int, right: int, owner: int, *, graph: Graph = "compat") -> ClaimOutcome:
+    def claim(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> ClaimOutcome:
         """Books an edge for `owner`, and returns once the outcome is published: `if client.claim(12, 40, 7): ...`.
 
         A granted pair is in every result until it is released, or its edge is deleted. A claim that is only contended
         is made again, and one that gets no answer is repeated without being judged twice. If this raises `Unavailable`
         even so, the pair may be held: claim it again to find out, or release it.
         """
-        outcome = self._producer.claim(_claim(graph, left, right, owner))
+        outcome = self._producer.claim(self._claim(graph, left, right, owner))
         self._note(graph, outcome.batch)
         return outcome
 
-    def release(self, left: int, right: int, owner: int, *, graph: Graph = "compat") -> Receipt:
+    def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:
         """Ends a claim, if `owner` holds it. That includes one whose outcome this client never learned."""
-        claim = _claim(graph, left, right, owner)
+        claim = self._claim(graph, left, right, owner)
         self._producer.settle(claim)
         return self._producer.send(graph, release_update(claim.left, claim.right, claim.owner))
 
     @contextmanager
-    def booking(self, left: int, right: int, owner: int, *, graph: Graph = "compat") -> Iterator[ClaimOutcome]:
+    def booking(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Iterator[ClaimOutcome]:
         """Claims a pair for a `with` block. If the block raises, a granted pair is released. If not, it stays held."""
         outcome = self.claim(left, right, owner, graph=graph)
         try:
@@ -238,25 +251,30 @@ class Client:
         return Matching._of(json.loads(self._read(graph, "matching", at)[1]))
 
     def partner(
-        self, side: Literal["left", "right"], vertex: int, *, graph: Graph = "compat", **at: Unpack[At]
+        self, side: Literal["left", "right"], vertex: Vertex, *, graph: Graph = "compat", **at: Unpack[At]
     ) -> Partner:
         """Whom one vertex is matched with."""
         if side not in ("left", "right"):
             raise ValueError(f'the side is "left" or "right", not {side!r}')
-        return Partner._of(json.loads(self._read(graph, f"matching/{side}/{vertex:d}", at)[1]))
+        names = self._names[graph]
+        return names.restore(
+            Partner._of(json.loads(self._read(graph, f"matching/{side}/{names.id(side, vertex)}", at)[1]))
+        )
 
     def explain(
-        self, side: Literal["left", "right"], vertex: int, *, graph: Graph = "compat", **at: Unpack[At]
+        self, side: Literal["left", "right"], vertex: Vertex, *, graph: Graph = "compat", **at: Unpack[At]
     ) -> Explanation:
         """As `partner`, with the vertex's best edges and who holds their other ends. It takes no `batch`."""
         if side not in ("left", "right"):
             raise ValueError(f'the side is "left" or "right", not {side!r}')
-        return Explanation._of(json.loads(self._read(graph, f"matching/{side}/{vertex:d}", at, {"explain": "true"})[1]))
+        names = self._names[graph]
+        _, body = self._read(graph, f"matching/{side}/{names.id(side, vertex)}", at, {"explain": "true"})
+        return names.restore(Explanation._of(json.loads(body)))
 
     def edges(
         self,
         kind: Literal["left", "right", "routes"],
-        vertex: int,
+        vertex: Vertex,
         limit: int = 100,
         *,
         graph: Graph | None = None,
@@ -269,26 +287,28 @@ class Client:
         if kind not in ("left", "right", "routes"):
             raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
         usual, name = ("routes", "vertex") if kind == "routes" else ("compat", kind)
-        query = {name: operator.index(vertex), "limit": limit}
-        return VertexEdges._of(json.loads(self._read(graph or usual, "edges", at, query)[1]))
+        names = self._names[graph or usual]
+        query = {name: names.id("right" if kind == "right" else "left", vertex), "limit": limit}
+        return names.restore(VertexEdges._of(json.loads(self._read(graph or usual, "edges", at, query)[1])))
 
     def pairs(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Pairs:
         """The whole matching. A stream that is cut off is fetched again."""
         batch, body = self._read(graph, "matching/pairs", at, accept=ARROW)
-        return Pairs(batch, pa.ipc.open_stream(body).read_all())
+        return self._names[graph].restore(Pairs(batch, pa.ipc.open_stream(body).read_all()))
 
     def changes(self, since: int, *, graph: Graph = "compat", **at: Unpack[At]) -> Changes:
         """The net change from the published batch `since`, which stays readable for a minute after a newer one."""
-        return changes_of(*self._read(graph, "matching/changes", at, {"from": since}))
+        return self._names[graph].restore(changes_of(*self._read(graph, "matching/changes", at, {"from": since})))
 
     def claims(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Claims:
         """All claims. A program that starts again finds its own here."""
-        return claims_of(*self._read(graph, "matching/claims", at))
+        return self._names[graph].restore(claims_of(*self._read(graph, "matching/claims", at)))
 
     def betweenness(self, k: int = 1000, *, graph: Graph = "routes", **at: Unpack[At]) -> Betweenness:
         """The `k` most central vertices, except for any with a score of zero."""
         answer = json.loads(self._read(graph, "betweenness", at, {"k": k})[1])
-        return Betweenness._of({**answer, "table": pa.Table.from_pylist(answer["top"], _SCORES)})
+        table = pa.Table.from_pylist(answer["top"], _SCORES)
+        return self._names[graph].restore(Betweenness._of({**answer, "table": table}))
 
     def subscribe(
         self, since: int | None = None, *, graph: Graph = "compat", claims: bool = False
@@ -315,7 +335,7 @@ class Client:
                 for changes in whole_batches(stream):
                     if changes.batch != since:
                         since = self._note(graph, changes.batch)
-                        yield changes
+                        yield self._names[graph].restore(changes)
             # Also after mere quiet, which may be that of a gateway that is cut off.
             self._gateways.move_on()
             time.sleep(_RESUBSCRIBE_PAUSE_S)
@@ -363,10 +383,7 @@ class Client:
             self._newest_seen[graph] = max(self._newest_seen[graph], batch)
         return batch
 
-
-def _claim(graph: Graph, *numbers: int) -> Claim:
-    """Takes NumPy's integers too, and no floats, which may have been rounded to another vertex."""
-    whole = [operator.index(number) for number in numbers]
-    if not all(0 <= number < 2**64 for number in whole):
-        raise ValueError("a vertex and an owner are whole numbers from 0 to 2**64 - 1")
-    return Claim(graph, *whole)
+    def _claim(self, graph: Graph, left: Vertex, right: Vertex, owner: int) -> Claim:
+        if not 0 <= operator.index(owner) < 2**64:
+            raise ValueError("an owner is a whole number from 0 to 2**64 - 1")
+        return Claim(graph, self._names[graph].id("left", left), self._names[graph].id("right", right), int(owner))

@@ -8,6 +8,7 @@ from typing import Any, Self
 
 import pyarrow as pa
 
+from ._names import Vertex
 from ._results import Partner, _Answer, _Tabular
 
 _EDGES = pa.schema({"src": pa.uint64(), "dst": pa.uint64(), "weight": pa.uint32()})
@@ -23,7 +24,7 @@ class VertexEdges(_Tabular):
     def _of(cls, answer: Mapping[str, Any]) -> Self:
         return super()._of({**answer, "table": pa.Table.from_pylist(answer["edges"], _EDGES)})
 
-    def __iter__(self) -> Iterator[tuple[int, int, int]]:
+    def __iter__(self) -> Iterator[tuple[Vertex, Vertex, int]]:
         return self._rows()
 
 
@@ -31,8 +32,8 @@ class VertexEdges(_Tabular):
 class Holder(_Answer):
     """A pair of the matching. One that is `claimed` gives way to no other."""
 
-    left: int
-    right: int
+    left: Vertex
+    right: Vertex
     claimed: bool
     owner: int | None
 
@@ -41,8 +42,8 @@ class Holder(_Answer):
 class Option(_Answer):
     """One edge of a vertex. The other fields are about its other end."""
 
-    left: int
-    right: int
+    left: Vertex
+    right: Vertex
     weight: int
     price: float | None
     """About what the matching would lose by giving the other end up."""

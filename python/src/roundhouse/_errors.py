@@ -23,3 +23,7 @@ class Refused(RoundhouseError):
 
 class Unavailable(RoundhouseError):
     """No gateway gave an answer in time. A write may yet be applied: finish it with `Client.resume`."""
+
+
+class Unreachable(Unavailable):
+    """No gateway has ever taken a connection from this client, so nothing was sent."""

@@ -15,10 +15,13 @@ import urllib3
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, ReadTimeoutError
 
-from ._errors import Refused, Unavailable
+from ._errors import Refused, Unavailable, Unreachable
 
 ARROW = "application/vnd.apache.arrow.stream"
 FIRST_TIMEOUT_S = 2.0
+_PATIENCE_S = 60.0
+_FIRST_CONTACT_PATIENCE_S = 2.0
+"""If no gateway has taken a connection by then, the cluster is probably not running."""
 _BACKOFF_STEP_S = 0.01
 _BACKOFF_MAX_S = 0.2
 
@@ -29,7 +32,11 @@ class Gateways:
     """The connections to a cluster."""
 
     def __init__(
-        self, addresses: Iterable[str], token: str | None, ca_file: str | os.PathLike[str] | None, patience_s: float
+        self,
+        addresses: Iterable[str],
+        token: str | None,
+        ca_file: str | os.PathLike[str] | None,
+        patience_s: float | None,
     ) -> None:
         scheme = "https://" if ca_file else "http://"
         self._urls = [(each if "://" in each else scheme + each).rstrip("/") for each in addresses]
@@ -40,7 +47,8 @@ class Gateways:
         self._pool = urllib3.PoolManager(
             len(self._urls), ca_certs=ca_file and os.fspath(ca_file), maxsize=4, retries=False
         )
-        self.patience_s = patience_s
+        self.patience_s = _PATIENCE_S if patience_s is None else patience_s
+        self._gives_up_early = patience_s is None
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -67,6 +75,7 @@ class Gateways:
         `in_doubt` says that an earlier call has sent the same request, with an unknown outcome.
         """
         deadline, failures, last_word = time.monotonic() + self.patience_s, 0, "silence"
+        early_deadline = time.monotonic() + _FIRST_CONTACT_PATIENCE_S
         while (left_s := deadline - time.monotonic()) > 0:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
             failures += 1
@@ -79,12 +88,17 @@ class Gateways:
                     timeout=min(timeout_s, left_s) if is_repeatable else left_s,
                     preload_content=False,
                 )
+                self._gives_up_early = False
                 if response.status in (200, 201):
                     return finish(response)
                 refusal = _refusal(response.status, response.data)
             except HTTPError as error:
                 last_word = str(error)
                 in_doubt |= not isinstance(error, ConnectTimeoutError)  # A refused connection is one too.
+                self._gives_up_early &= not in_doubt
+                if self._gives_up_early and failures > len(self._urls) and time.monotonic() > early_deadline:
+                    message = f"the cluster is not running, or not at these addresses, and nothing was sent: {error}"
+                    raise Unreachable(message) from None
                 timeout_s *= 2 if isinstance(error, ReadTimeoutError) else 1
                 self.move_on()
             else:

@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 import pyarrow as pa
 
-from ._errors import Refused, RoundhouseError
+from ._errors import Refused, RoundhouseError, Unreachable
 from ._gateways import ARROW, Gateways
 from ._results import ClaimOutcome, Receipt
 
@@ -115,7 +115,7 @@ class Producer:
                 body=json.dumps({"left": claim.left, "right": claim.right, "owner": claim.owner}).encode(),
                 in_doubt=in_doubt,
             )
-        except Refused:
+        except (Refused, Unreachable):
             self.place = replace(place, unanswered=None)
             raise
         except BaseException as error:
@@ -134,7 +134,9 @@ class Producer:
             saved_rows = self.place.saved_rows
             if isinstance(error, RoundhouseError):
                 error.saved_rows = saved_rows
-            if isinstance(error, Refused):
+            if isinstance(error, Unreachable):
+                self.place = replace(self.place, unsaved=None)
+            elif isinstance(error, Refused):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and no others. The message counts from there.")
             else:

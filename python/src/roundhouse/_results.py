@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
 import pyarrow as pa
 
+from ._names import Vertex
+
 if TYPE_CHECKING:
     import networkx
     import pandas
@@ -61,13 +63,13 @@ class Partner(_Answer):
     """One vertex and its partner, which is None if it is unmatched."""
 
     batch: int
-    left: int | None
-    right: int | None
+    left: Vertex | None
+    right: Vertex | None
     weight: int | None = None
     """For a left vertex, the weight of its pair."""
     owner: int | None = None
     """For a left vertex, who has claimed its pair."""
-    lefts: list[int] = field(default_factory=list)
+    lefts: list[Vertex] = field(default_factory=list)
     """For a right vertex, all its partners by ascending id, up to 10,000. `left` is the first."""
 
 
@@ -99,6 +101,9 @@ class Status:
 class _Tabular(_Answer):
     batch: int
     table: pa.Table
+    """Where vertices have names, their columns are text."""
+    _named: Mapping[str, list[Vertex]] = field(default_factory=dict, kw_only=True, repr=False, compare=False)
+    """Those columns as the names themselves, which need not be text."""
 
     def __len__(self) -> int:
         return len(self.table)
@@ -113,7 +118,8 @@ class _Tabular(_Answer):
     def to_pandas(self) -> pandas.DataFrame:
         """The rows as a pandas frame."""
         frame: pandas.DataFrame = self.table.to_pandas()
-        return frame
+        named = {name: column for name, column in self._named.items() if self.table[name].type == pa.string()}
+        return frame.assign(**named)
 
     def to_polars(self) -> polars.DataFrame:
         """The rows as a Polars frame."""
@@ -122,25 +128,30 @@ class _Tabular(_Answer):
         return polars.DataFrame(self.table)
 
     def _rows(self) -> Iterator[tuple[Any, ...]]:
-        return zip(*self.table.to_pydict().values(), strict=True)
+        return zip(*(self.table.to_pydict() | self._named).values(), strict=True)
 
 
 @dataclass(frozen=True)
 class Pairs(_Tabular):
     """Matched pairs, in no order, with the columns `left` and `right`."""
 
-    def __iter__(self) -> Iterator[tuple[int, int]]:
+    def __iter__(self) -> Iterator[tuple[Vertex, Vertex]]:
         return self._rows()
 
-    def to_networkx(self) -> networkx.Graph[tuple[str, int]]:
-        """A bipartite graph of the nodes `("left", id)` and `("right", id)`, since both sides may use an id."""
+    def to_networkx(self) -> networkx.Graph[Any]:
+        """A bipartite graph of the nodes `("left", id)` and `("right", id)`, since both sides may use an id.
+
+        Where vertices have names, and none is on both sides, the nodes are just those.
+        """
         import networkx
 
-        graph: networkx.Graph[tuple[str, int]] = networkx.Graph()
-        for left, right in self:
-            graph.add_node(("left", left), bipartite=0)
-            graph.add_node(("right", right), bipartite=1)
-            graph.add_edge(("left", left), ("right", right))
+        graph: networkx.Graph[Any] = networkx.Graph()
+        is_plain = bool(self._named) and set(self._named["left"]).isdisjoint(self._named["right"])
+        for pair in self:
+            left, right = pair if is_plain else zip(("left", "right"), pair, strict=True)
+            graph.add_node(left, bipartite=0)
+            graph.add_node(right, bipartite=1)
+            graph.add_edge(left, right)
         return graph
 
 
@@ -148,7 +159,7 @@ class Pairs(_Tabular):
 class Claims(_Tabular):
     """Claims, in no order, with the columns `left`, `right` and `owner`."""
 
-    def __iter__(self) -> Iterator[tuple[int, int, int]]:
+    def __iter__(self) -> Iterator[tuple[Vertex, Vertex, int]]:
         return self._rows()
 
 
@@ -181,5 +192,5 @@ class Betweenness(_Tabular):
     confidence: float
     rounds: int
 
-    def __iter__(self) -> Iterator[tuple[int, float]]:
+    def __iter__(self) -> Iterator[tuple[Vertex, float]]:
         return self._rows()

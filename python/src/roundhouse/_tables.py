@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, cast
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from ._names import Names, Side, Vertex
 from ._results import Definition
 
 if TYPE_CHECKING:
@@ -26,10 +27,10 @@ class ArrowStream(Protocol):
 Graph: TypeAlias = str
 """A graph's name. A new cluster has `compat`, with a matching, and `routes`, with weights and betweenness."""
 
-Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[Sequence[int]]"
+Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[Sequence[Any]]"
 """A table, a dict of columns, a NetworkX graph, or tuples of (src, dst) or, with weights, (src, dst, weight)."""
 
-Capacities: TypeAlias = "Mapping[int, int] | pandas.Series[int] | Edges"
+Capacities: TypeAlias = "Mapping[Any, int] | pandas.Series[int] | Edges"
 """A dict or a series by right vertex, two columns or tuples of (vertex, capacity), or a NetworkX graph's nodes."""
 
 _EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
@@ -38,6 +39,7 @@ _EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
 def edge_updates(
     op: str,
     definition: Callable[[], Definition],
+    names: Names,
     edges: Edges,
     src: str | None,
     dst: str | None,
@@ -45,7 +47,7 @@ def edge_updates(
 ) -> pa.Table:
     """The same `op` for every edge. The graph's `definition` is asked for only if it matters."""
     if _is_a(edges, "networkx", "Graph"):
-        edges, weight = _graph_edges(edges, definition(), weight if op == "insert" else None), None
+        edges, weight = _graph_edges(edges, definition(), names, weight if op == "insert" else None), None
     columns = _columns(edges, may_have_weights=lambda: definition().weighted)
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
@@ -56,32 +58,35 @@ def edge_updates(
         src, dst = ("src", "dst") if {"src", "dst"} <= columns.keys() else columns
     if weight is None and op == "insert" and "weight" in columns and definition().weighted:
         weight = "weight"
+    columns = _without_names(columns, names, {src: "left", dst: "right"})
     chosen = {"src": src, "dst": dst, "weight": weight}
     table = pa.table({role: _ids(columns, name) for role, name in chosen.items() if name is not None})
     return table if op == "insert" else _with_op(op, table)
 
 
-def vertex_updates(op: str, vertices: Iterable[int]) -> pa.Table:
+def vertex_updates(op: str, names: Names, vertices: Iterable[Vertex]) -> pa.Table:
     """The same `op` for every vertex."""
     if isinstance(vertices, str | bytes):
         raise TypeError("the vertices are a list of ids")
-    return _with_op(op, pa.table({"src": _ids({"vertices": list(vertices)}, "vertices")}))
+    ids = names.ids("right" if op == "delete_right" else "left", vertices)
+    return _with_op(op, pa.table({"src": _ids({"vertices": ids}, "vertices")}))
 
 
-def capacity_updates(capacities: Capacities) -> pa.Table:
+def capacity_updates(names: Names, capacities: Capacities) -> pa.Table:
     """The capacity of each right vertex."""
     if _is_a(capacities, "networkx", "Graph"):
         nodes = cast("networkx.Graph[Any]", capacities).nodes(data=True)
         chosen = {node: data for node, data in nodes if "capacity" in data}
         if any(data.get("bipartite") == 0 for data in chosen.values()):
             raise ValueError("only right vertices (bipartite=1) have a capacity")
-        capacities = {_bare(node, "right"): data["capacity"] for node, data in chosen.items()}
+        capacities = {names.learn("right", _bare(node, "right")): data["capacity"] for node, data in chosen.items()}
     if isinstance(capacities, Mapping) or _is_a(capacities, "pandas", "Series"):
         capacities = list(cast("Mapping[int, int]", capacities).items())
     columns = _columns(capacities)
     if len(columns) != 2:
         raise ValueError(f"capacities have two columns, the vertex and its capacity, not {list(columns)}")
     vertex, capacity = sorted(columns, key=lambda name: name == "capacity")
+    columns = _without_names(columns, names, {vertex: "right"})
     return _with_op("capacity", pa.table({"src": _ids(columns, vertex), "capacity": _ids(columns, capacity)}))
 
 
@@ -99,6 +104,16 @@ def mixed_updates(updates: ArrowStream | pandas.DataFrame) -> pa.Table:
     ids = {name: _ids(columns, name, may_be_null=True).cast(kind) for name, kind in kinds.items() if name in columns}
     required = {"op": _column(columns, "op").cast(pa.string()), "src": _ids(columns, "src")}
     return pa.table(required | ids)
+
+
+def _without_names(columns: dict[str, Any], names: Names, sides: Mapping[str | None, Side]) -> dict[str, Any]:
+    """`columns`, with ids for the known names in those that have `sides`."""
+    for name in columns.keys() & sides.keys() if names else ():
+        values = columns[name]
+        if not isinstance(values, str | bytes):
+            listed = values.to_pylist() if hasattr(values, "to_pylist") else values
+            columns = columns | {name: names.ids(sides[name], listed)}
+    return columns
 
 
 def _with_op(op: str, table: pa.Table) -> pa.Table:
@@ -165,12 +180,15 @@ def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> An
         raise ValueError(f"{name!r} must hold whole numbers from 0 to 2**64 - 1: {error}") from None
 
 
-def _graph_edges(network: Any, definition: Definition, weight: str | None) -> list[tuple[int, ...]]:
+def _graph_edges(network: Any, definition: Definition, names: Names, weight: str | None) -> list[tuple[int, ...]]:
     weighted_edges = network.edges(data=weight or "weight", default=None if weight else 1)
     if definition.measure != "matching":
         if network.is_directed() or network.is_multigraph():
             raise ValueError("the graph has one weight between two vertices, so it takes a plain networkx.Graph")
-        return list(weighted_edges)
+        ids = {node: names.learn_undirected(node) for node in network}
+        if len(set(ids.values())) < len(ids):
+            raise ValueError("two nodes would have the same id, as a number and its digits as text do")
+        return [(ids[one], ids[other], edge_weight) for one, other, edge_weight in weighted_edges]
     sides = dict(network.nodes(data="bipartite"))
     edges: list[tuple[int, ...]] = []
     for one, other, edge_weight in weighted_edges:
@@ -178,11 +196,11 @@ def _graph_edges(network: Any, definition: Definition, weight: str | None) -> li
         if ends not in ((0, 1), (1, 0)) and not (network.is_directed() and ends == (None, None)):
             raise ValueError(f"{one!r} and {other!r} need bipartite=0 (left) and 1 (right), or a directed graph")
         left, right = (other, one) if ends == (1, 0) else (one, other)
-        edge = (_bare(left, "left"), _bare(right, "right"))
+        edge = (names.learn("left", _bare(left, "left")), names.learn("right", _bare(right, "right")))
         edges.append((*edge, edge_weight) if definition.weighted else edge)
     return edges
 
 
 def _bare(node: Any, side: str) -> Any:
     """The id of a node that `Pairs.to_networkx` may have named."""
-    return node[1] if isinstance(node, tuple) and node[0] == side else node
+    return node[1] if isinstance(node, tuple) and len(node) == 2 and node[0] == side else node
