@@ -1,0 +1,41 @@
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "roundhouse.labels" . | nindent 4 }}
+data:
+  config.json: {{ include "roundhouse.config" . | quote }}
+---
+# Gives each pod its name. A node is ready only once it has reached the others, so the names must not wait for that.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-nodes
+  labels: {{- include "roundhouse.labels" . | nindent 4 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- include "roundhouse.nodeLabels" . | nindent 4 }}
+  ports:
+    - {name: nodes, port: 7300}
+---
+# For clients.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "roundhouse.labels" . | nindent 4 }}
+spec:
+  selector: {{- include "roundhouse.nodeLabels" . | nindent 4 }}
+  ports:
+    - {name: clients, port: 7400}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "roundhouse.labels" . | nindent 4 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- include "roundhouse.nodeLabels" . | nindent 6 }}

@@ -1,0 +1,32 @@
+# No image is published. Build one from the repository's Dockerfile, and push it to your own registry.
+image: roundhouse:0.1.0
+imagePullSecrets: []
+
+# Values of the label `zoneLabel` on your machines. With three or more, the cluster goes on without any one of them.
+# With none, the pods go anywhere, on different machines where there is a choice.
+zones: []
+zoneLabel: topology.kubernetes.io/zone
+
+# The number of pods, which take the zones in turn. Like `zones`, it is fixed when the cluster first starts.
+nodes: 3
+# The cap on each node. Its pod may use a quarter more, for the cache of its files.
+memoryMiB: 1024
+cpu: "1"
+
+volume:
+  size: 20Gi
+  storageClass: null
+
+# The Secret with the files of `roundhouse keys`. Or set `insecure`, to let all who can reach a pod read and destroy all data.
+keysSecret: null
+insecure: false
+
+# Further fields of the configuration, from docs/machines.md.
+config: {}
+
+# The connectors, by name. `secret` is optional: its keys are both variables and files in /etc/connector. For example:
+#
+#   offers:
+#     args: [from-postgres, --postgres, "postgres://feed@db/freight", --table, offers]
+#     secret: freight-db    # It has PGPASSWORD.
+connectors: {}

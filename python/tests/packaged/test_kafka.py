@@ -1,0 +1,260 @@
+"""The connectors from and to a real broker. They need a program that was built with `--features kafka`."""
+
+import json
+import random
+import signal
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import PROGRAM, Cluster, Start, eventually
+from front import Front
+from services import PASSWORD, Connect, Connector, Kafka, certify, digest, free_port, harass, while_running
+from services import connect as connect
+
+from roundhouse import Client
+
+TOP_ID = 2**64 - 1
+
+
+@pytest.fixture
+def front_port() -> int:
+    return free_port()
+
+
+@pytest.fixture
+def kafka(front_port: int, request: pytest.FixtureRequest) -> Iterator[Kafka]:
+    """A broker that is reached through `front`, if the test has one."""
+    usage = subprocess.run([PROGRAM, "connect", "from-kafka", "--help"], capture_output=True, text=True).stdout
+    assert "--brokers" in usage, "build the program with --features kafka, or leave this file out"
+    yield (broker := Kafka(advertised_port=front_port if "front" in request.fixturenames else None))
+    broker.close()
+
+
+@pytest.fixture
+def front(kafka: Kafka, front_port: int) -> Iterator[Front]:
+    yield (proxy := Front(front_port, kafka.port))
+    proxy.close()
+
+
+def on(kafka: Kafka, topic: str) -> tuple[str, ...]:
+    return ("--brokers", kafka.address, "--topic", topic)
+
+
+def upset(kafka: Kafka, front: Front) -> None:
+    """The nearest thing to a restart, for a broker that has no disk."""
+    kafka.process.send_signal(signal.SIGSTOP)
+    front.cut()
+    time.sleep(1)
+    front.cut()
+    kafka.process.send_signal(signal.SIGCONT)
+
+
+def test_every_record_is_applied_once_whatever_fails(
+    start: Start, kafka: Kafka, front: Front, connect: Connect
+) -> None:
+    cluster, chance = start(3), random.Random(1)
+    client = cluster.client()
+    graphs: dict[str, dict[tuple[int, int], int | None]] = {"compat": {}, "berlin": {}}
+    client.create_graph("berlin", "betweenness")
+    kafka.create("offers", 3)
+    counts: Counter[str] = Counter()
+
+    def record(graph: str, edge: tuple[int, int], weight: int | None) -> tuple[str, str]:
+        counts[graph] += 1
+        graphs[graph][edge] = weight
+        fields = {"market": graph, "op": "insert" if weight else "delete", "src": edge[0], "dst": edge[1]}
+        return str(edge), json.dumps(fields | {"weight": weight})
+
+    def write() -> None:
+        markets = chance.choices(list(graphs), [20, 1], k=2_000)
+        edges = [(chance.randrange(60), TOP_ID - chance.randrange(60)) for _ in markets]
+        kafka.write("offers", [record(*it, chance.choice([None, 3, 5])) for it in zip(markets, edges, strict=True)])
+
+    words = ("from-kafka", *on(kafka, "offers"), "--graph", "compat,berlin", "--graph-field", "market")
+    connectors: list[Connector] = []
+    while_running(
+        lambda: connectors.extend(harass(cluster, lambda: connect(cluster, *words), lambda: upset(kafka, front), 1)),
+        write,
+    )
+
+    eventually("every record", lambda: Counter(cluster.status()["saved_updates"]) >= counts)
+    compat = digest(edge for edge, weight in graphs["compat"].items() if weight)
+    berlin = digest((*edge, weight) for edge, weight in graphs["berlin"].items() if weight)
+    eventually(
+        "the digests",
+        lambda: (client.matching().graph_digest, client.betweenness(graph="berlin").graph_digest) == (compat, berlin),
+    )
+    eventually("one connector", lambda: sum(connector.is_running for connector in connectors) == 1)
+    eventually("no lag", lambda: any(connector.metric("lag") == 0 for connector in connectors))
+    assert +Counter(cluster.status()["saved_updates"]) == counts
+
+
+def change(op: str, before: tuple[int, int] | None, after: tuple[int, int] | None) -> dict[str, Any]:
+    rows = {name: row and {"load": row[0], "carrier": row[1]} for name, row in [("before", before), ("after", after)]}
+    return {"op": op, **rows, "source": {"table": "offers"}, "ts_ms": 1}
+
+
+FORMATS: dict[str, tuple[list[str], list[tuple[str | None, str | None]]]] = {
+    "json": (
+        ["--src", "load.id", "--dst", "carrier"],
+        [
+            (
+                None,
+                f'{{"load": {{"id": 1}}, "carrier": {TOP_ID}}}\n{{"load": {{"id": "2"}}, "carrier": 4, "a\\"b": []}}',
+            ),
+            (None, '{"load": {"id": 5}, "carrier": 6} {"load": {"id": 7}, "carrier": 8}'),
+            (None, '{"op": "delete_left", "load": {"id": 5}}'),
+            ('{"load": {"id": 7}, "carrier": 8}', None),
+        ],
+    ),
+    "csv": (
+        ["--columns", "note,src,dst,op", "--signed-ids"],
+        [(None, '"a, b",1,-1\r\n,2,4,insert\n'), (None, ",5,6\n,7,8"), (None, ",5,,delete_left"), ("7,8", None)],
+    ),
+    "debezium": (
+        ["--src", "load", "--dst", "carrier"],
+        [
+            (None, json.dumps(change("r", None, (1, -1)))),
+            (None, json.dumps({"schema": {}, "payload": change("c", None, (2, 3))})),
+            (None, json.dumps(change("u", (2, 3), (2, 4)))),
+            (None, json.dumps(change("u", None, (7, 8)))),
+            (None, json.dumps(change("d", (7, 8), None))),
+            ('{"id": 9}', None),
+        ],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", FORMATS)
+def test_each_format(cluster: Cluster, client: Client, kafka: Kafka, connect: Connect, name: str) -> None:
+    flags, records = FORMATS[name]
+    kafka.create("offers")
+    kafka.write("offers", records)
+    connector = connect(cluster, "from-kafka", *on(kafka, "offers"), "--format", name, *flags)
+    eventually(
+        "the edges", lambda: client.matching().graph_digest == digest([(1, TOP_ID), (2, 4)]) or not connector.is_running
+    )
+    assert connector.is_running
+
+
+def test_a_bad_record_stops_it_or_is_set_aside(
+    cluster: Cluster, client: Client, kafka: Kafka, connect: Connect, tmp_path: Path
+) -> None:
+    bad = ['{"src": 3, "dst": 4} {"src": 1.5, "dst": 2}', '{"src": -1, "dst": 2}', '{"src": 1}', "[1, 2]", ""]
+    kafka.create("offers")
+    kafka.write("offers", [(None, value) for value in ['{"src": 1, "dst": 2}', *bad, '{"src": 5, "dst": 6}']])
+    words = ("from-kafka", *on(kafka, "offers"))
+    assert "offset 1 of partition 0 of offers is bad: src is `1.5`" in connect(cluster, *words).failure()
+    assert cluster.saved_updates() == 1
+
+    connector = connect(cluster, *words, "--rejects", tmp_path / "rejects")
+    eventually("the rest", lambda: client.matching().graph_digest == digest([(1, 2), (5, 6)]))
+    assert [json.loads(line)["record"]["value"] or "" for line in (tmp_path / "rejects").open()] == bad
+    assert (cluster.saved_updates(), connector.metric("rejects_total")) == (2, len(bad))
+
+
+def test_it_stops_at_a_topic_that_was_made_anew(cluster: Cluster, kafka: Kafka, connect: Connect) -> None:
+    kafka.create("offers")
+    kafka.write("offers", [(None, '{"src": 1, "dst": 2}')] * 3)
+    first = connect(cluster, "from-kafka", *on(kafka, "offers"))
+    eventually("the records", lambda: cluster.saved_updates() == 3)
+    first.kill()
+    other = Kafka()
+    try:
+        other.create("offers")
+        assert "made anew" in connect(cluster, "from-kafka", *on(other, "offers")).failure()
+    finally:
+        other.close()
+
+
+def test_tls_and_sasl(
+    cluster: Cluster, kafka: Kafka, front: Front, front_port: int, connect: Connect, tmp_path: Path
+) -> None:
+    kafka.create("offers")
+    kafka.write("offers", [(None, '{"src": 1, "dst": 2}')])
+    front.close()
+    certify(tmp_path)
+    (other := tmp_path / "other").mkdir()
+    certify(other)
+    guarded = Front(front_port, kafka.port, tmp_path, PASSWORD)
+    (settings := tmp_path / "kafka.properties").write_text(
+        f"security.protocol=SASL_SSL\nssl.ca.location = {tmp_path}/ca.pem\nsasl.mechanism=PLAIN\nsasl.username=feed"
+    )
+    words = ("from-kafka", *on(kafka, "offers"), "--kafka-config", settings)
+    wrong = {
+        "authentication": connect(cluster, *words, ROUNDHOUSE_KAFKA_SASL_PASSWORD=PASSWORD + "x"),
+        "sasl.pasword": connect(cluster, *words, ROUNDHOUSE_KAFKA_SASL_PASWORD=PASSWORD),
+        "certificate": connect(
+            cluster, *words, ROUNDHOUSE_KAFKA_SASL_PASSWORD=PASSWORD, ROUNDHOUSE_KAFKA_SSL_CA_LOCATION=f"{other}/ca.pem"
+        ),
+    }
+    for reason, connector in wrong.items():
+        assert reason in connector.failure().lower() and PASSWORD not in connector.output
+    assert cluster.saved_updates() == 0
+    right = connect(cluster, *words, ROUNDHOUSE_KAFKA_SASL_PASSWORD=PASSWORD)
+    eventually("the record", lambda: cluster.saved_updates() == 1)
+    assert PASSWORD not in right.output
+    guarded.close()
+
+
+def summaries(kafka: Kafka, topic: str) -> list[dict[str, Any]]:
+    """Follows a topic as a consumer would, and checks that the pairs it has at each summary are those summarised."""
+    pairs: dict[int, int] = {}
+    found = []
+    for record in kafka.read(topic):
+        key, value = record.key(), json.loads(record.value() or "null")
+        if key == b"summary":
+            assert digest(pairs.items()) == value["matching_digest"]
+            found.append(value)
+        elif value:
+            assert record.headers() == [("batch", b"%d" % value["batch"])]
+            pairs[value["left"]] = value["right"]
+        else:
+            del pairs[int(key or "")]
+    return found
+
+
+def test_the_topic_has_a_whole_matching_at_every_summary(
+    start: Start, kafka: Kafka, front: Front, connect: Connect
+) -> None:
+    cluster, chance = start(3), random.Random(3)
+    client = cluster.client()
+    kafka.create("pairs")
+
+    def change() -> None:
+        client.delete_vertices("left", [TOP_ID - chance.randrange(500) for _ in range(10)])
+        client.insert("compat", [(TOP_ID - chance.randrange(500), chance.randrange(500)) for _ in range(30)])
+
+    words = ("to-kafka", *on(kafka, "pairs"))
+    while_running(lambda: harass(cluster, lambda: connect(cluster, *words), lambda: upset(kafka, front), 3), change)
+    last = client.insert("compat", [(1, 1_000)])
+    eventually("the last batch", lambda: any(summary["batch"] >= last.batch for summary in summaries(kafka, "pairs")))
+    batches = [summary["batch"] for summary in summaries(kafka, "pairs")]
+    assert batches == sorted(batches) and len(set(batches)) > 5
+
+
+def test_a_second_connector_fences_the_first_and_repeats_no_pair(
+    cluster: Cluster, client: Client, kafka: Kafka, connect: Connect
+) -> None:
+    client.matching(after=client.insert("compat", [(1, 1)]))
+    first = connect(cluster, "to-kafka", *on(kafka, "pairs"))
+    eventually("a result", lambda: first.metric("batch"))
+    second = connect(cluster, "to-kafka", *on(kafka, "pairs"))
+    eventually("the same result", lambda: second.metric("batch"))
+    client.insert("compat", [(2, 2)])
+    assert "taken over" in first.failure()
+    eventually("the next result", lambda: summaries(kafka, "pairs")[-1]["size"] == 2)
+    assert [record.key() for record in kafka.read("pairs") if record.key() != b"summary"] == [b"1", b"2"]
+
+
+def test_the_top_vertices(cluster: Cluster, client: Client, kafka: Kafka, connect: Connect) -> None:
+    result = client.betweenness(after=client.insert("routes", [(1, TOP_ID), (TOP_ID, 3)]))
+    connector = connect(cluster, "to-kafka", *on(kafka, "top"), "--graph", "routes", "--top", 1)
+    eventually("a result", lambda: connector.metric("batch"))
+    top = json.loads(kafka.read("top")[0].value() or "")
+    assert top["batch"] >= result.batch and [each["vertex"] for each in top["top"]] == [TOP_ID]

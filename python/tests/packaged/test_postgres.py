@@ -1,0 +1,253 @@
+"""The connectors from and to a real PostgreSQL."""
+
+import json
+import random
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+import pytest
+from conftest import Cluster, Start, eventually
+from services import PASSWORD, Connect, Connector, Postgres, digest, harass, while_running
+from services import connect as connect
+
+from roundhouse import Client
+
+EDGES = "CREATE TABLE edges (src bigint, dst bigint, PRIMARY KEY (src, dst))"
+TOP_ID = 2**64 - 1
+
+
+@pytest.fixture
+def postgres() -> Iterator[Postgres]:
+    yield (server := Postgres())
+    server.close()
+
+
+def feeding(postgres: Postgres, *flags: object) -> tuple[object, ...]:
+    return ("from-postgres", "--postgres", postgres.url, "--table", "edges", *flags)
+
+
+def await_table(client: Client, postgres: Postgres) -> None:
+    wanted = digest(postgres.sql("SELECT src, dst FROM edges"))
+    eventually("the table's digest", lambda: client.matching().graph_digest == wanted)
+
+
+def test_every_change_is_applied_once_whatever_fails(start: Start, postgres: Postgres, connect: Connect) -> None:
+    cluster, chance = start(3), random.Random(1)
+    # Each change is counted in its own transaction, which a crash may or may not have let through.
+    postgres.sql(f"{EDGES}; CREATE TABLE tally (updates bigint); INSERT INTO tally VALUES (0)")
+    first = connect(cluster, *feeding(postgres))
+    eventually("the snapshot", lambda: "is read" in first.output)
+    postgres.sql("INSERT INTO edges VALUES (-1, -1); UPDATE tally SET updates = 1")
+    await_table(cluster.client(), postgres)
+
+    def change() -> None:
+        low, count = chance.randrange(50_000), 40_000 if chance.random() < 0.03 else 200
+        rows, series = f"WHERE src BETWEEN {low} AND {low + count}", f"generate_series({low}, {low + count}) i"
+        statement, updates_per_row = chance.choice([
+            (f"INSERT INTO edges SELECT i, i % 997 FROM {series} ON CONFLICT DO NOTHING", 1),
+            (f"DELETE FROM edges {rows}", 1),
+            (f"UPDATE edges SET dst = dst + 1000 + {chance.randrange(10**9)} {rows}", 2),
+        ])  # fmt: skip
+        tally = f"UPDATE tally SET updates = updates + {updates_per_row} * (SELECT count(*) FROM changed)"
+        with suppress(psycopg.OperationalError):
+            postgres.sql(f"WITH changed AS ({statement} RETURNING 1) {tally}")
+
+    def crash() -> None:
+        postgres.crash()
+        postgres.start()
+
+    while_running(lambda: harass(cluster, lambda: connect(cluster, *feeding(postgres)), crash, seed=1), change)
+    postgres.sql("INSERT INTO edges VALUES (-2, -2); UPDATE tally SET updates = updates + 1")
+    await_table(cluster.client(), postgres)
+    assert [(cluster.saved_updates(),)] == postgres.sql("SELECT updates FROM tally")
+    assert not first.is_running
+
+
+def test_a_snapshot_goes_on_after_kills_while_rows_change(
+    cluster: Cluster, postgres: Postgres, connect: Connect
+) -> None:
+    chance, row_count = random.Random(2), 300_000
+    postgres.sql(f"{EDGES}; INSERT INTO edges SELECT i / 7 - 20000, i FROM generate_series(1, {row_count}) i")
+    changed = 0
+
+    def change() -> None:
+        nonlocal changed
+        changed += 2
+        dst = chance.randrange(row_count)
+        postgres.sql(f"UPDATE edges SET src = -src, dst = -dst WHERE src = {dst // 7 - 20000} AND dst = {dst}")
+
+    def kill_thrice() -> None:
+        for _ in range(3):
+            connector = connect(cluster, *feeding(postgres))
+            eventually("some rows", lambda: connector.metric("updates_total"))  # noqa: B023
+            connector.kill()
+        last = connect(cluster, *feeding(postgres))
+        eventually("a connector that resumes", lambda: '"after":["' in last.output)
+
+    while_running(kill_thrice, change)
+    await_table(cluster.client(), postgres)
+    assert cluster.saved_updates() <= row_count + 2 * changed
+
+
+def test_weights_tls_and_a_slot_that_advances_while_idle(
+    cluster: Cluster, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql("""
+        CREATE TABLE "Roads" (id serial PRIMARY KEY, a numeric, b numeric, minutes int, note text, UNIQUE (a, b));
+        ALTER TABLE "Roads" REPLICA IDENTITY FULL;
+        INSERT INTO "Roads" (a, b, minutes) VALUES (1, 2, 5), (2, 18446744073709551615, 7)""")
+    flags = ["--table", '"Roads"', "--graph", "routes", "--src", "a", "--dst", "b", "--weight", "minutes"]
+    connector = connect(
+        cluster, "from-postgres", "--postgres", postgres.url, "--postgres-ca-file", postgres.folder / "ca.pem", *flags
+    )
+    eventually(
+        "the snapshot", lambda: cluster.client().betweenness().graph_digest == digest([(1, 2, 5), (2, TOP_ID, 7)])
+    )
+    postgres.sql('UPDATE "Roads" SET minutes = 9; ALTER TABLE "Roads" DROP COLUMN id; DELETE FROM "Roads" WHERE a = 2')
+    eventually("the changes", lambda: cluster.client().betweenness().graph_digest == digest([(1, 2, 9)]))
+    encrypted = (
+        "SELECT bool_and(ssl) FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name = 'roundhouse'"
+    )
+    assert postgres.sql(encrypted) == [(True,)]
+
+    postgres.sql("CREATE TABLE other AS SELECT generate_series(1, 100000)")
+    [(end,)] = postgres.sql("SELECT pg_current_wal_lsn()::text")
+    eventually(
+        "the slot", lambda: postgres.sql(f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{end}'")
+    )
+    eventually("no lag", lambda: connector.metric("lag") == 0)
+    assert PASSWORD not in connector.output
+
+
+def test_a_bad_row_stops_it_or_is_set_aside(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
+) -> None:
+    postgres.sql("CREATE TABLE edges (src text, dst text, PRIMARY KEY (src, dst)); INSERT INTO edges VALUES (1, 2)")
+    strict = connect(cluster, *feeding(postgres))
+    eventually("the snapshot", lambda: client.matching().edges == 1)
+    postgres.sql("INSERT INTO edges VALUES (3, 4)")
+    postgres.sql("INSERT INTO edges VALUES ('5', '6'), ('seven', '8')")
+    assert "change 2 of the transaction at 0/" in strict.failure()
+    assert cluster.saved_updates() == 2
+
+    connect(cluster, *feeding(postgres, "--rejects", tmp_path / "rejects"))
+    eventually("the rest", lambda: client.matching().graph_digest == digest([(1, 2), (3, 4), (5, 6)]))
+    assert json.loads((tmp_path / "rejects").read_text())["record"] == {"src": "seven", "dst": "8"}
+
+
+@pytest.mark.parametrize(
+    ("loss", "words"),
+    [
+        ("TRUNCATE edges", "truncated"),
+        ("SELECT pg_drop_replication_slot('roundhouse_compat')", "is gone"),
+        ("SELECT pg_replication_slot_advance('roundhouse_compat', pg_current_wal_lsn())", "has moved past"),
+        (f"DROP TABLE edges; {EDGES}", "another table"),
+    ],
+)
+def test_it_stops_rather_than_miss_changes(
+    cluster: Cluster, postgres: Postgres, connect: Connect, loss: str, words: str
+) -> None:
+    postgres.sql(f"{EDGES}; INSERT INTO edges VALUES (1, 2)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(cluster.client(), postgres)
+    connector.kill()
+    eventually("a free slot", lambda: postgres.sql("SELECT 1 FROM pg_replication_slots WHERE NOT active"))
+    postgres.sql("DELETE FROM edges")
+    postgres.sql(loss)
+    assert words in connect(cluster, *feeding(postgres)).failure()
+
+
+def test_a_bad_setting_fails_at_the_start(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    def failure(*flags: object, url: str = postgres.url, **variables: str) -> str:
+        connector = connect(cluster, "from-postgres", "--postgres", url, "--table", "edges", *flags, **variables)
+        assert PASSWORD not in connector.failure()
+        return connector.failure()
+
+    assert '"edges" does not exist' in failure()
+    postgres.sql("CREATE TABLE edges (id serial PRIMARY KEY, src bigint, dst bigint)")
+    assert "authentication failed" in failure(PGPASSWORD=PASSWORD + "x")
+    assert "put the password in" in failure(url=postgres.url.replace("@", f":{PASSWORD}@"))
+    assert "certificate" in failure(
+        "--postgres-ca-file", postgres.folder / "ca.pem", url=postgres.url.replace("localhost", "127.0.0.1")
+    )
+    assert "among id, src, dst" in failure("--src", "load")
+    assert "no graph" in failure("--graph", "berlin")
+    postgres.sql(failure().partition("Run: ")[2])
+    postgres.sql(failure().partition("Run: ")[2])
+    postgres.sql("CREATE PUBLICATION some_rows FOR TABLE edges WHERE (src > 5)")
+    assert "every row" in failure("--publication", "some_rows")
+    client.matching(after=client.insert("compat", [(1, 2)]))
+    assert "--keep-edges" in failure()
+    assert postgres.sql("SELECT 1 FROM pg_replication_slots") == []
+
+
+def test_the_table_is_always_one_whole_matching(start: Start, postgres: Postgres, connect: Connect) -> None:
+    cluster, chance = start(3), random.Random(3)
+    client = cluster.client()
+    checked: set[int] = set()
+    whole = (
+        "SELECT r.batch, left_id, right_id FROM roundhouse_results r LEFT JOIN pairs ON true WHERE table_name = 'pairs'"
+    )
+
+    def launch() -> Connector:
+        return connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs", "--interval", "20ms")
+
+    def check() -> int:
+        """The table's batch, once its rows are found to be that batch's pairs."""
+        rows = []
+        with suppress(psycopg.OperationalError, psycopg.errors.UndefinedTable):
+            rows = postgres.sql(whole)
+        if not rows:
+            return 0
+        batch = int(rows[0][0])
+        assert digest(row[1:] for row in rows if row[1] is not None) == client.matching(batch=batch).matching_digest
+        assert batch >= max(checked, default=0)
+        checked.add(batch)
+        return batch
+
+    def change() -> None:
+        client.delete_vertices("left", [TOP_ID - chance.randrange(2_000) for _ in range(50)])
+        client.insert("compat", [(TOP_ID - chance.randrange(2_000), chance.randrange(2_000) << 53) for _ in range(200)])
+        check()
+
+    def crash() -> None:
+        postgres.crash()
+        postgres.start()
+
+    while_running(lambda: harass(cluster, launch, crash, seed=3), change)
+    last = client.insert("compat", [(1, 1)])
+    eventually("the last batch", lambda: check() >= last.batch)
+    assert len(checked) > 10
+
+
+def test_it_mends_a_table_whose_batch_the_cluster_no_longer_has(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    words = ("to-postgres", "--postgres", postgres.url, "--table")
+    connect(cluster, *words, "pairs")
+    connect(cluster, *words, "top", "--graph", "routes", "--top", 1)
+    client.insert("compat", [(1, 1), (2, 2)])
+    client.insert("routes", [(1, TOP_ID), (TOP_ID, 3)])
+    eventually(
+        "both tables", lambda: len(postgres.sql("SELECT 1 FROM pg_tables WHERE tablename IN ('pairs', 'top')")) == 2
+    )
+    eventually("the top", lambda: postgres.sql("SELECT rank, vertex FROM top") == [(1, -1)])
+    eventually("the pairs", lambda: len(postgres.sql("SELECT 1 FROM pairs")) == 2)
+
+    postgres.crash()
+    before = client.matching().batch
+    client.matching(after=client.delete("compat", [(1, 1)]))
+
+    def is_gone() -> bool:
+        client.insert("compat", [(3, 3)])
+        time.sleep(1)
+        return cluster.attempt("matching", "--batch", before).returncode != 0
+
+    eventually("the batch to expire", is_gone)
+    postgres.start()
+    eventually("the new pairs", lambda: sorted(postgres.sql("SELECT left_id FROM pairs")) == [(2,), (3,)])
