@@ -160,11 +160,9 @@ async fn save(
     sender: Option<(String, u64)>,
     claims: &[Update],
 ) -> Result<roundhouse_protocol::Receipt, Error> {
-    match gateway
-        .writer
-        .submit(graph.newest().packer.pack_claims(claims, graph.matching()?.claims_per_job_max(), sender))
-        .await
-    {
+    let layout = graph.newest();
+    let request = layout.packer.pack_claims(claims, layout.matching()?.claims_per_job_max(), sender);
+    match gateway.writer.submit(request).await {
         Ok(receipt) => Ok(receipt),
         Err(refusal) => Err(explain(gateway, graph, refusal).await),
     }
