@@ -69,7 +69,13 @@ def test_a_backup_has_every_graph_or_those_named(start: Start, tmp_path: Path, f
     cluster = start(3, *flags)
     client = cluster.client()
     client.drop_graph("routes")
-    measures = {"idle": "matching", "berlin": "matching", "roads": "betweenness", "routes": "matching", "hubs": "degree"}
+    measures = {
+        "idle": "matching",
+        "berlin": "matching",
+        "roads": "betweenness",
+        "routes": "matching",
+        "hubs": "degree",
+    }
     for number, (graph, measure) in enumerate(measures.items()):
         client.create_graph(graph, measure)
         client.insert(graph, [(edge, 100 + edge) for edge in range(number)])

@@ -105,6 +105,10 @@ class Postgres:
         self.crash()
         shutil.rmtree(self.folder)
 
+    def pids(self, kind: str) -> list[int]:
+        with psycopg.connect(host=str(self.folder), port=self.port, user="postgres") as admin:
+            return [pid for (pid,) in admin.execute("SELECT pid FROM pg_stat_activity WHERE backend_type = %s", [kind])]
+
     def connect(self) -> psycopg.Connection[Any]:
         return psycopg.connect(self.url, password=PASSWORD, autocommit=True)
 

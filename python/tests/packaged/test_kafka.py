@@ -11,7 +11,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import PROGRAM, Cluster, Start, eventually
+from confluent_kafka import Producer
+from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
 from front import Front
 from services import PASSWORD, Connect, Connector, Kafka, certify, digest, free_port, harass, while_running
 from services import connect as connect
@@ -170,6 +171,29 @@ def test_it_stops_at_a_topic_that_was_made_anew(cluster: Cluster, kafka: Kafka, 
         assert "made anew" in connect(cluster, "from-kafka", *on(other, "offers")).failure()
     finally:
         other.close()
+
+
+def test_it_lags_and_then_stops_if_records_are_discarded_unread(cluster: Cluster, connect: Connect) -> None:
+    """Tansu discards nothing. The brokers that librdkafka has for tests keep 5 MiB of a partition."""
+    producer = Producer({"test.mock.num.brokers": 3, "enable.metrics.push": False, "log_level": 0})
+    brokers = ",".join(f"{each.host}:{each.port}" for each in producer.list_topics().brokers.values())
+
+    def write(count: int, padding: str = "") -> None:
+        for number in range(count):
+            producer.produce("offers", json.dumps({"src": number, "dst": 1, "note": padding}), partition=number % 2)
+        assert producer.flush(PATIENCE_S) == 0
+
+    write(2)
+    words = ("from-kafka", "--brokers", brokers, "--topic", "offers")
+    first = connect(cluster, *words)
+    eventually("the records", lambda: first.metric("updates_total") == 2)
+    cluster.signal(signal.SIGSTOP, 0)
+    write(5)
+    eventually("the lag", lambda: first.metric("lag") == 5)
+    first.kill()
+    cluster.signal(signal.SIGCONT, 0)
+    write(200, "x" * 100_000)
+    assert "no longer has the records" in connect(cluster, *words).failure()
 
 
 def test_tls_and_sasl(

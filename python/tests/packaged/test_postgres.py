@@ -1,11 +1,15 @@
 """The connectors from and to a real PostgreSQL."""
 
+import itertools
 import json
+import os
 import random
+import signal
 import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from urllib.request import urlopen
 
 import psycopg
 import pytest
@@ -119,6 +123,9 @@ def test_weights_tls_and_a_slot_that_advances_while_idle(
         "the slot", lambda: postgres.sql(f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{end}'")
     )
     eventually("no lag", lambda: connector.metric("lag") == 0)
+    cluster.signal(signal.SIGSTOP, 0)
+    postgres.sql("DELETE FROM other")
+    eventually("a lag", lambda: (connector.metric("lag") or 0) > 1_000_000)
     assert PASSWORD not in connector.output
 
 
@@ -136,6 +143,58 @@ def test_a_bad_row_stops_it_or_is_set_aside(
     connect(cluster, *feeding(postgres, "--rejects", tmp_path / "rejects"))
     eventually("the rest", lambda: client.matching().graph_digest == digest([(1, 2), (3, 4), (5, 6)]))
     assert json.loads((tmp_path / "rejects").read_text())["record"] == {"src": "seven", "dst": "8"}
+
+
+def test_the_snapshot_has_no_row_that_a_crash_undoes(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
+) -> None:
+    postgres.sql("CREATE TABLE edges (src text, dst text, PRIMARY KEY (src, dst)); INSERT INTO edges VALUES ('x', 1)")
+    assert "of the snapshot is bad" in connect(cluster, *feeding(postgres)).failure()
+    for pid in postgres.pids("walwriter"):
+        os.kill(pid, signal.SIGSTOP)
+    postgres.sql("SET synchronous_commit = off; INSERT INTO edges VALUES (1, 2)")
+    connector = connect(cluster, *feeding(postgres, "--rejects", tmp_path / "rejects"))
+    eventually("the row", lambda: client.matching().edges == 1)
+    connector.kill()
+    for pid in postgres.pids("walwriter"):
+        os.kill(pid, signal.SIGKILL)
+
+    def recovered_rows() -> object:
+        with suppress(psycopg.OperationalError):
+            return "automatic recovery" in (postgres.folder / "log.txt").read_text() and postgres.sql("TABLE edges")
+        return None
+
+    assert eventually("the recovery", recovered_rows) == [("x", "1"), ("1", "2")]
+
+
+def test_a_partitioned_table_feeds_a_graph_that_grows(start: Start, postgres: Postgres, connect: Connect) -> None:
+    cluster = start(3, "--memory", "64MiB")
+    client, count = cluster.client(), itertools.count()
+    client.create_graph("berlin")
+    postgres.sql(f"""{EDGES} PARTITION BY HASH (src);
+        CREATE TABLE even PARTITION OF edges FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+        CREATE TABLE odd PARTITION OF edges FOR VALUES WITH (MODULUS 2, REMAINDER 1)""")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    eventually("the snapshot", lambda: "is read" in connector.output)
+
+    def cell_count() -> int:
+        with urlopen(f"http://{cluster.nodes[0]['http']}/v1/nodes") as answer:
+            return sum(map(len, json.load(answer)["grids"]["berlin"]))
+
+    def insert() -> None:
+        if (turn := next(count)) < 150:
+            postgres.sql(f"INSERT INTO edges SELECT i % 1000, {turn} * 10000 + i FROM generate_series(1, 10000) i")
+
+    def grow() -> None:
+        cluster.run("add", "--count", 3)
+        eventually("a larger grid", lambda: cell_count() > 1)
+
+    while_running(grow, insert)
+    [(row_count,)] = postgres.sql("SELECT count(*) FROM edges")
+    postgres.sql("UPDATE edges SET src = src + 1 WHERE dst <= 100")
+    wanted = digest(postgres.sql("TABLE edges"))
+    eventually("the digest", lambda: client.matching(graph="berlin").graph_digest == wanted)
+    assert connector.is_running and cluster.status()["saved_updates"]["berlin"] == row_count + 200
 
 
 @pytest.mark.parametrize(
@@ -181,6 +240,9 @@ def test_a_bad_setting_fails_at_the_start(
     postgres.sql(failure().partition("Run: ")[2])
     postgres.sql("CREATE PUBLICATION some_rows FOR TABLE edges WHERE (src > 5)")
     assert "every row" in failure("--publication", "some_rows")
+    postgres.sql("CREATE TABLE heir () INHERITS (edges)")
+    assert "inherit" in failure()
+    postgres.sql("DROP TABLE heir")
     client.matching(after=client.insert("compat", [(1, 2)]))
     assert "--keep-edges" in failure()
     assert postgres.sql("SELECT 1 FROM pg_replication_slots") == []

@@ -39,10 +39,12 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
     }
 
     /// Takes the source over from any other connector. A source that the cluster does not know begins at `first`.
-    pub async fn take_over(context: &Context, graph: &Graph, source: &str, first: P) -> Result<Self> {
+    pub async fn take_over(context: &Context, graph: &Graph, source: &str, first: Option<P>) -> Result<Self> {
         let run = fastrand::u32(..);
         loop {
-            let (version, position) = Self::read(context, graph, source).await?.unwrap_or((0, first.clone()));
+            let (version, position) =
+                (Self::read(context, graph, source).await?.or(first.clone().map(|first| (0, first))))
+                    .with_context(|| format!("the source {source} has just been deleted"))?;
             let text = serde_json::to_string(&Saved { run, position: &position })?;
             match context.client.advance_source(graph.id, source, version, &text, Body::new(&[])).await {
                 Ok(receipt) => {

@@ -1,6 +1,9 @@
 //! What the connectors that feed graphs share.
 
 mod feed;
+// Its tests need no Kafka client.
+#[cfg(any(feature = "kafka", test))]
+pub mod records;
 mod rejects;
 
 use std::time::Duration;

@@ -13,7 +13,7 @@ use crate::sessions::fatal;
 /// Further rejects are only written to the file, and counted.
 const LOGGED_MAX: u64 = 20;
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct RejectFlags {
     /// Appends each bad record to this file, as a line of JSON, and goes on. Without it, a bad record stops the connector.
     #[arg(long, value_name = "FILE")]

@@ -1,7 +1,6 @@
 //! The connectors from and to Kafka.
 
 mod brokers;
-mod records;
 mod sink;
 mod source;
 

@@ -160,10 +160,11 @@ impl TopicSink {
         let sink = self.clone();
         let outcome = spawn_blocking(move || {
             let producer = &sink.producer;
-            let outcome = producer.begin_transaction().and_then(|()| send(&sink));
+            let outcome =
+                producer.begin_transaction().and_then(|()| send(&sink)).and_then(|()| producer.flush(6 * TIMEOUT));
             // Only an attempt to abort makes the library sure that it is fenced.
             outcome
-                .and_then(|()| producer.commit_transaction(6 * TIMEOUT))
+                .and_then(|()| producer.commit_transaction(TIMEOUT))
                 .inspect_err(|_| drop(producer.abort_transaction(TIMEOUT)))
         });
         match (outcome.await?, self.producer.client().fatal_error()) {

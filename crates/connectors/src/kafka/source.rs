@@ -22,8 +22,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::brokers::{BrokerFlags, Consumer, TIMEOUT, first_contact, partition_count, partitions_at};
-use super::records::{Decoder, Flaw, Mapping, Routed};
 use crate::graphs::Graph;
+use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
 use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
 use crate::sessions::{Retries, fatal};
 use crate::{Context, Metrics};
@@ -94,12 +94,12 @@ impl FromKafka {
         for graph in &graphs {
             let other = Feed::<Position>::peek(&context, graph, &source).await?.filter(|saved| saved.topic != topic);
             ensure!(other.is_none(), "the source {source} has the offsets of another topic; choose another --source");
-            feeds.push(Feed::take_over(&context, graph, &source, first.clone()).await?);
+            feeds.push(Feed::take_over(&context, graph, &source, Some(first.clone())).await?);
         }
         let mut retries = Retries::new(&context.metrics);
         loop {
             let saved: Vec<Position> = feeds.iter().map(|feed| feed.position().clone()).collect();
-            let ((chunks, queue), (progress, news)) = (mpsc::channel(1), watch::channel(0));
+            let ((chunks, queue), (progress, news)) = (mpsc::channel(1), watch::channel(None));
             let reading = spawn_blocking(move || (reader.read(&saved, &chunks, news), reader));
             save(&mut feeds, queue, progress).await?;
             let outcome;
@@ -113,7 +113,7 @@ impl FromKafka {
 async fn save(
     feeds: &mut [Feed<Position>],
     mut queue: mpsc::Receiver<Chunk>,
-    progress: watch::Sender<i64>,
+    progress: watch::Sender<Option<i64>>,
 ) -> Result<()> {
     let mut all_saved = Instant::now();
     while let Some(Chunk { updates, offsets }) = queue.recv().await {
@@ -130,7 +130,7 @@ async fn save(
             feed.save(updates, position)
         }))
         .await?;
-        progress.send_replace(offsets.iter().sum());
+        progress.send_replace(Some(offsets.iter().sum()));
     }
     Ok(())
 }
@@ -145,7 +145,12 @@ impl Reader {
     }
 
     /// Reads until something fails, the topic gains partitions, or nobody takes the chunks. `saved` is for each graph.
-    fn read(&mut self, saved: &[Position], chunks: &mpsc::Sender<Chunk>, progress: watch::Receiver<i64>) -> Result<()> {
+    fn read(
+        &mut self,
+        saved: &[Position],
+        chunks: &mpsc::Sender<Chunk>,
+        progress: watch::Receiver<Option<i64>>,
+    ) -> Result<()> {
         let (consumer, topic) = (Arc::new(self.brokers.consumer(&[])?), self.brokers.topic.clone());
         let count = first_contact(&consumer, &topic)?.with_context(|| format!("there is no topic {topic}"))?;
         let ends = watermarks(&consumer, &topic, count)?;
@@ -158,7 +163,10 @@ impl Reader {
         let least = |partition| saved.iter().map(|saved| saved.offset(partition)).min().unwrap_or(0);
         let mut chunk = Chunk { updates: vec![Vec::new(); saved.len()], offsets: (0..count).map(least).collect() };
         consumer.assign(&partitions_at(&topic, chunk.offsets.iter().copied().map(Offset::Offset))?)?;
-        let newest_count = watch_topic(&consumer, &topic, count, progress, self.metrics.clone());
+        let start: i64 = chunk.offsets.iter().sum();
+        self.metrics.lag.set(lag(&ends, start));
+        let carried = move || progress.has_changed().ok().map(|_| progress.borrow().unwrap_or(start));
+        let newest_count = watch_topic(&consumer, &topic, count, carried, self.metrics.clone());
 
         let (mut routed, mut sent, mut is_empty) = (Vec::new(), Instant::now(), true);
         while newest_count.load(Relaxed) == count && !chunks.is_closed() {
@@ -256,23 +264,28 @@ fn watermarks(consumer: &Consumer, topic: &str, partition_count: usize) -> Resul
     (0..partition_count as i32).map(|partition| Ok(consumer.fetch_watermarks(topic, partition, TIMEOUT)?)).collect()
 }
 
-/// Keeps the lag and the count of partitions current, until the session ends.
+/// How many records come after those whose offsets add up to `carried`.
+fn lag(watermarks: &[(i64, i64)], carried: i64) -> i64 {
+    (watermarks.iter().map(|(_, high)| high).sum::<i64>() - carried).max(0)
+}
+
+/// Keeps the lag and the count of partitions current, until the session ends and `carried` gives nothing.
 fn watch_topic(
     consumer: &Arc<Consumer>,
     topic: &str,
     count: usize,
-    progress: watch::Receiver<i64>,
+    carried: impl Fn() -> Option<i64> + Send + 'static,
     metrics: Metrics,
 ) -> Arc<AtomicUsize> {
     let newest_count = Arc::new(AtomicUsize::new(count));
     let (consumer, topic, shared) = (consumer.clone(), topic.to_owned(), newest_count.clone());
     std::thread::spawn(move || {
-        while progress.has_changed().is_ok() {
+        while carried().is_some() {
             std::thread::sleep(IDLE_TICK);
             // A topic that has gone, or a broker, is left to the next session to report.
             shared.store(partition_count(&consumer, &topic).ok().flatten().unwrap_or(0), Relaxed);
-            if let Ok(ends) = watermarks(&consumer, &topic, count) {
-                metrics.lag.set((ends.iter().map(|(_, high)| high).sum::<i64>() - *progress.borrow()).max(0));
+            if let (Ok(ends), Some(carried)) = (watermarks(&consumer, &topic, count), carried()) {
+                metrics.lag.set(lag(&ends, carried));
             }
         }
     });

@@ -179,3 +179,6 @@ fn row<'t>(places: &[usize], tuple: &'t TupleData) -> Row<'t> {
         column.is_text().then(|| column.as_bytes())
     })
 }
+
+#[cfg(test)]
+mod tests;

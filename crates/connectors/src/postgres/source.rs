@@ -112,8 +112,8 @@ async fn session(reader: &mut Reader, feed: &mut Feed<Position>) -> Result<()> {
 }
 
 impl Reader {
-    /// Checks the server, and returns the saved position or else a first one.
-    async fn prepare(&self, sql: &Client, saved: Option<Position>) -> Result<Position> {
+    /// Checks the server, and returns a first position unless one is saved.
+    async fn prepare(&self, sql: &Client, saved: Option<Position>) -> Result<Option<Position>> {
         let rights =
             "SELECT current_setting('wal_level') = 'logical', has_column_privilege($1::oid, $2::text, 'SELECT')";
         let row = sql.query_one(rights, &[&self.table.oid, &self.table.columns[0]]).await?;
@@ -123,8 +123,8 @@ impl Reader {
             self.check(sql, position, false).await?;
         }
         self.table.publish(sql, &self.publication).await?;
-        if let Some(position) = saved {
-            return Ok(position);
+        if saved.is_some() {
+            return Ok(None);
         }
         let create = "SELECT pg_create_logical_replication_slot($1, 'pgoutput') \
             WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)";
@@ -133,20 +133,20 @@ impl Reader {
         while self.slot_lsn(sql).await? == Some(0) {
             sleep(IDLE_TICK / 10).await;
         }
-        let lsn = sql.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?.get::<_, i64>(0) as u64;
+        let lsn = wal_end(sql).await?;
         // A commit is in the WAL a moment before others see it. One that is just before `lsn` must be seen by the scan.
         let ours: i64 = sql.query_one("SELECT txid_current()", &[]).await?.get(0);
         tracing::info!("waiting for the transactions that are under way");
         while sql.query_one("SELECT txid_snapshot_xmin(txid_current_snapshot()) < $1", &[&ours]).await?.get(0) {
             sleep(Duration::from_millis(50)).await;
         }
-        Ok(Position {
+        Ok(Some(Position {
             system: system(sql).await?,
             table: self.table.oid,
             snapshot: Snapshot::After(None),
             lsn,
             part: None,
-        })
+        }))
     }
 
     /// Fails for good unless the server still has every change after `position`. The slot stands still only while it is held.
@@ -157,6 +157,9 @@ impl Reader {
             fatal!(
                 "the position saved as {slot} is of another table or server. Choose another --slot, or: {START_AFRESH}"
             );
+        }
+        if wal_end(sql).await? < position.lsn {
+            fatal!("the server has gone back to before changes that this graph has. {START_AFRESH}");
         }
         match self.slot_lsn(sql).await? {
             None => fatal!("the slot {slot} is gone or has lost its WAL, and changes with it. {START_AFRESH}"),
@@ -180,14 +183,14 @@ impl Reader {
         let (lag, lagging) = (self.metrics.lag.clone(), saved.clone());
         let measuring = async {
             loop {
-                let end: i64 = sql.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?.get(0);
-                lag.set((end - lagging.borrow().lsn as i64).max(0));
+                let end = wal_end(&sql).await?;
+                lag.set(end.saturating_sub(lagging.borrow().lsn) as i64);
                 sleep(IDLE_TICK).await;
             }
         };
         let reading = async {
             if position.snapshot != Snapshot::Done {
-                self.scan(&mut position, &requests).await?;
+                self.scan(&sql, &mut position, &requests).await?;
                 saved.wait_for(|saved| saved.snapshot == Snapshot::Done).await?;
             }
             let stream = self.server.replicate(&self.slot, &self.publication, Lsn::from_u64(position.lsn)).await?;
@@ -201,12 +204,21 @@ impl Reader {
         }
     }
 
-    async fn scan(&mut self, position: &mut Position, requests: &mpsc::Sender<Request>) -> Result<()> {
+    async fn scan(
+        &mut self,
+        control: &Client,
+        position: &mut Position,
+        requests: &mpsc::Sender<Request>,
+    ) -> Result<()> {
         let Snapshot::After(after) = &position.snapshot else { return Ok(()) };
         let sql = self.server.connect().await?;
         // Hidden rows would be missing from the snapshot, and not from the changes. This makes that an error.
         sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
         let mut rows = pin!(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?);
+        // The scan also sees commits that did not wait for the disk, and a crash would undo those without a trace in the WAL.
+        // A commit that does wait flushes all before it.
+        let flush = "BEGIN; SET LOCAL synchronous_commit = local; SELECT pg_logical_emit_message(true, 'roundhouse', ''); COMMIT";
+        control.batch_execute(flush).await?;
         let mut updates = Vec::new();
         while let Some(found) = rows.try_next().await? {
             let texts: [Option<&str>; 3] =
@@ -265,6 +277,11 @@ impl Reader {
             taken?;
         }
     }
+}
+
+/// How much of the WAL is on the disk. Only that is ever streamed.
+async fn wal_end(sql: &Client) -> Result<u64> {
+    Ok(sql.query_one("SELECT (pg_current_wal_flush_lsn() - '0/0')::int8", &[]).await?.get::<_, i64>(0) as u64)
 }
 
 async fn system(sql: &Client) -> Result<String> {

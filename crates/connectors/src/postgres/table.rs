@@ -53,7 +53,7 @@ pub struct Table {
     pub name: String,
     /// The two ends, and the weight if it has one.
     pub columns: Vec<String>,
-    graph: Graph,
+    pub graph: Graph,
 }
 
 impl TableFlags {
@@ -78,6 +78,9 @@ impl TableFlags {
         let columns: Vec<String> = [self.src.clone(), self.dst.clone()].into_iter().chain(weight).collect();
         let numbers = columns.iter().map(|column| number(column)).collect::<Result<Vec<_>>>()?;
 
+        let has_children = "SELECT relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = $1) FROM pg_class WHERE oid = $1";
+        let has_children: bool = sql.query_one(has_children, &[&oid]).await?.get(0);
+        ensure!(!has_children, "other tables inherit from {name}, and their changes would be missed");
         let holds = async |query| anyhow::Ok(sql.query_one(query, &[&oid, &&numbers[..2]]).await?.get::<_, bool>(0));
         let ends = format!("{}, {}", quoted(&self.src), quoted(&self.dst));
         if !holds(HAS_UNIQUE_ENDS).await? {

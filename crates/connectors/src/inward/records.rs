@@ -1,4 +1,4 @@
-//! From the bytes of a record to updates.
+//! From the bytes of a Kafka record to updates.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -242,3 +242,6 @@ impl<'a> Object<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,76 @@
+//! Records in, updates out. The tests in `python/tests/packaged` send each format through a broker.
+
+use clap::Parser;
+use proptest::prelude::*;
+use roundhouse_client::Definition;
+
+use super::*;
+
+const DEBEZIUM: &str = r#"{"op":"u","before":{"src":1,"dst":2},"after":{"src":1,"dst":3,"weight":9}}"#;
+
+fn decoder(flags: &str) -> Decoder {
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        mapping: Mapping,
+    }
+    let graph = Graph { id: roundhouse_client::Graph::Compat, definition: Definition::matching(true) };
+    Decoder::new(Flags::parse_from(["connect"].into_iter().chain(flags.split_whitespace())).mapping, vec![graph])
+        .unwrap()
+}
+
+/// The updates as the API's lines with spaces between them, or else the flaw.
+fn decode(flags: &str, value: &str) -> String {
+    let mut updates = Vec::new();
+    match decoder(flags).decode(None, Some(value.as_bytes()), &mut updates) {
+        Ok(()) => updates.iter().map(|(_, update)| update.to_string()).collect::<Vec<_>>().join(" "),
+        Err(Flaw::Bad(why)) => format!("! {why}"),
+        Err(Flaw::Truncation) => "! truncation".into(),
+    }
+}
+
+#[test]
+fn records_become_their_updates_or_are_refused_whole() {
+    let (csv, debezium) = ("--format csv", "--format debezium");
+    for (flags, value, expected) in [
+        ("", r#"{"src": 9007199254740993, "dst": "2", "weight": 7}"#, "insert,9007199254740993,2,7"),
+        ("", r#"{"op": "delete", "src": 1, "dst": 2, "weight": 7}"#, "delete,1,2"),
+        ("", r#"{"op": "capacity", "src": 40, "capacity": 3}"#, "capacity,40,3"),
+        ("", r#"{"op": "capacity", "src": 40, "dst": 3}"#, "! capacity is missing"),
+        ("", r#"{"op": "release", "src": 1, "dst": 2, "owner": 7}"#, "release,1,2,7"),
+        ("", r#"{"src": 1, "dst": 2, "weight": 0}"#, "! a weight is from 1 to 4294967295"),
+        ("--weight price", r#"{"src": 1, "dst": 2, "price": null}"#, "! price is missing"),
+        ("--op kind", r#"{"src": 1, "dst": 2}"#, "! kind is missing"),
+        ("--graph-field in", r#"{"src": 1, "dst": 2, "in": "paris"}"#, "! its graph, paris, is none of --graph"),
+        (csv, "insert,1,2,5\ncapacity,2,3\nrelease,1,2,7", "insert,1,2,5 capacity,2,3 release,1,2,7"),
+        (csv, "insert,1,2\ninsert,1,2,3,4", "! a line has more fields than op,src,dst,weight"),
+        (debezium, DEBEZIUM, "delete,1,2 insert,1,3,9"),
+        (debezium, &DEBEZIUM.replace('3', "2"), "insert,1,2,9"),
+        (debezium, r#"{"op":"d","before":{"id":5,"src":null,"dst":null}}"#, "! src is missing"),
+        (debezium, r#"{"op":"t"}"#, "! truncation"),
+    ] {
+        assert_eq!(decode(flags, value), expected, "{flags} {value}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_record_causes_no_panic_and_spoils_no_later_one(
+        (format, sample) in prop::sample::select(vec![
+            ("json", r#"{"src":1,"dst":"2"} {"op":"delete_left","src":1}"#),
+            ("csv", "insert,\"1\",2,3\r\ndelete_left,1\n"),
+            ("debezium", DEBEZIUM),
+        ]),
+        damage in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 0..4),
+        length: prop::sample::Index,
+    ) {
+        let mut bytes = sample.as_bytes().to_vec();
+        damage.into_iter().for_each(|(place, byte)| *place.get_mut(&mut bytes) = byte);
+        let (mut decoder, mut updates) = (decoder(&format!("--format {format}")), Vec::new());
+        for bytes in [&bytes[..], &bytes[..length.index(bytes.len())]] {
+            let _ = [decoder.decode(None, Some(bytes), &mut updates), decoder.decode(Some(bytes), None, &mut updates)];
+        }
+        prop_assert_eq!(decoder.decode(None, Some(sample.as_bytes()), &mut updates), Ok(()));
+        prop_assert_eq!(updates.len(), 2);
+    }
+}
