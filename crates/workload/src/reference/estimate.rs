@@ -1,8 +1,10 @@
-//! Betweenness from sampled sources, by the bisection of Geisberger, Sanders and Schultes (2008).
+//! Betweenness from sampled sources, for graphs that are too large for exact scores.
 //!
-//! Plain sampling gives the neighbours of each source a huge score, which swamps the ranking of a large graph. Here a
-//! path counts only for the vertices in its far half, and twice. Every path can be found from either end, so the
-//! estimate is still unbiased. Among equally short paths, one is drawn at random.
+//! Plain sampling gives the vertices near each source a huge score, which swamps the ranking of a large graph. Geisberger,
+//! Sanders and Schultes (2008) mend that by counting a path only for its far half, and twice: every path can be found
+//! from either end, so the estimate is still unbiased. Here a path is split not at its middle but at its *peak*, the
+//! vertex that is highest in a fixed order. Any order is unbiased, and one by importance has the least noise. So a few
+//! sources of their own find the order first. Among equally short paths, one is drawn at random.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -12,7 +14,8 @@ use super::recall;
 use crate::WeightedEdge;
 use crate::dice::Dice;
 
-const NONE: u32 = u32::MAX;
+/// One source is spent on finding the order for so many others.
+const SOURCES_PER_PILOT: usize = 8;
 
 /// Estimated scores, and those from each half of the sources alone.
 pub struct Estimate {
@@ -34,22 +37,28 @@ impl Estimate {
         let edges: Vec<_> = edges.map(|(a, b, weight)| (number(a), number(b), weight)).collect();
         let (lists, count, each) =
             (&Lists::new(vertices.len(), edges.iter().copied()), vertices.len(), sources.div_ceil(2));
-        let halves = [0, 1].map(|half| {
+        let sum = |purpose: &str, sources: usize, heights: &[Height]| {
             let sum_from = move |first: usize| {
                 let mut sums = vec![0; count];
-                for sample in (first..each).step_by(threads).filter(|_| count > 0) {
-                    let mut dice = Dice::new(seed, &format!("source {half} {sample}"));
-                    Tree::new(lists, count, dice.below(count) as u32, &mut dice).add_far_halves(&mut sums);
+                for sample in (first..sources).step_by(threads).filter(|_| count > 0) {
+                    let mut dice = Dice::new(seed, &format!("{purpose} {sample}"));
+                    Tree::new(lists, count, dice.below(count) as u32, &mut dice).add_descents(heights, &mut sums);
                 }
                 sums
             };
             #[allow(clippy::disallowed_methods, reason = "the parts are summed as integers, so threads change nothing")]
-            let parts: Vec<Vec<i64>> = std::thread::scope(|scope| {
+            let parts: Vec<Vec<u64>> = std::thread::scope(|scope| {
                 let threads: Vec<_> = (0..threads).map(|first| scope.spawn(move || sum_from(first))).collect();
                 threads.into_iter().map(|thread| thread.join().expect("a search does not panic")).collect()
             });
-            let score = |at: usize| parts.iter().map(|sums| sums[at]).sum::<i64>() as f64 / (each * (count - 1)) as f64;
-            BTreeMap::from_iter((0..count).map(|at| (vertices[at], score(at))))
+            Vec::<u64>::from_iter((0..count).map(|at| parts.iter().map(|sums| sums[at]).sum()))
+        };
+        let by_degree = heights(count, |at| lists.of(at).len() as u64);
+        let pilot = sum("pilot", sources.div_ceil(SOURCES_PER_PILOT), &by_degree);
+        let by_pilot = heights(count, |at| pilot[at as usize]);
+        let halves = ["first half", "second half"].map(|half| {
+            let scores = sum(half, each, &by_pilot).into_iter().map(|sum| sum as f64 / (each * (count - 1)) as f64);
+            BTreeMap::from_iter(vertices.iter().copied().zip(scores))
         });
         let scores = halves[0].iter().zip(halves[1].values()).map(|((&id, a), b)| (id, (a + b) / 2.0)).collect();
         Self { scores, halves }
@@ -63,9 +72,19 @@ impl Estimate {
     }
 }
 
+/// A vertex's place in the order, from 0.
+type Height = u32;
+
+fn heights(count: usize, importance: impl Fn(u32) -> u64) -> Vec<Height> {
+    let (mut order, mut heights) = (Vec::from_iter(0..count as u32), vec![0; count]);
+    order.sort_by_key(|&vertex| importance(vertex));
+    (0..).zip(order).for_each(|(height, vertex)| heights[vertex as usize] = height);
+    heights
+}
+
 /// A random tree of shortest paths.
 struct Tree {
-    /// The vertices that it reaches, the nearest first.
+    /// The vertices that it reaches, each after its parent.
     order: Vec<u32>,
     nodes: Vec<Node>,
 }
@@ -80,7 +99,7 @@ struct Node {
 
 impl Tree {
     fn new(lists: &Lists, count: usize, source: u32, dice: &mut Dice) -> Self {
-        let mut nodes = vec![Node { distance: u64::MAX, parent: NONE, log_paths: 0.0 }; count];
+        let mut nodes = vec![Node { distance: u64::MAX, parent: source, log_paths: 0.0 }; count];
         let (mut order, mut queue) = (Vec::new(), BinaryHeap::from([Reverse((0, source))]));
         nodes[source as usize].distance = 0;
         while let Some(Reverse((distance, vertex))) = queue.pop() {
@@ -93,7 +112,10 @@ impl Tree {
                 let (node, distance) = (&mut nodes[next as usize], distance + u64::from(weight));
                 if distance < node.distance {
                     *node = Node { distance, parent: vertex, log_paths };
-                    queue.push(Reverse((distance, next)));
+                    match lists.of(next).len() {
+                        1 => order.push(next),
+                        _ => queue.push(Reverse((distance, next))),
+                    }
                 } else if distance == node.distance {
                     node.log_paths =
                         node.log_paths.max(log_paths) + (-(node.log_paths - log_paths).abs()).exp().ln_1p();
@@ -106,32 +128,21 @@ impl Tree {
         Self { order, nodes }
     }
 
-    /// Adds 2 to a vertex for each path of the tree that has it in its far half, and 1 if it is at the very middle.
-    fn add_far_halves(&self, sums: &mut [i64]) {
-        let (mut first_child, mut sibling) = (vec![NONE; sums.len()], vec![NONE; sums.len()]);
-        for &vertex in &self.order[1..] {
-            let parent = self.nodes[vertex as usize].parent as usize;
-            sibling[vertex as usize] = std::mem::replace(&mut first_child[parent], vertex);
-        }
-        // A depth-first walk. Each path puts its credit on its last inner vertex, and takes it off again at its middle.
-        // What is on a vertex moves up to its parent when the walk leaves it.
-        let mut path = vec![(self.order[0], 0, 0)];
-        while let Some(&(vertex, _, credit)) = path.last() {
-            let (child, last) = (first_child[vertex as usize], path.len() - 1);
-            if child == NONE {
-                path.pop();
-                sums[vertex as usize] += credit;
-                path.last_mut().into_iter().for_each(|parent| parent.2 += credit);
-                continue;
+    /// Adds 2 to a vertex for each path of the tree that passes it after its peak, and 1 if it is that peak.
+    fn add_descents(&self, heights: &[Height], sums: &mut [u64]) {
+        // Of each vertex: the peak of its own path, and how many paths go on from it without reaching a higher one.
+        let mut paths: Vec<(Height, u32)> = heights.iter().map(|&height| (height, 0)).collect();
+        let steps =
+            self.order[1..].iter().map(|&vertex| (vertex as usize, self.nodes[vertex as usize].parent as usize));
+        steps.clone().for_each(|(vertex, parent)| paths[vertex].0 = paths[vertex].0.max(paths[parent].0));
+        for (vertex, parent) in steps.rev() {
+            let (peak, onward) = paths[vertex];
+            if peak == heights[vertex] {
+                sums[vertex] += u64::from(onward);
+            } else {
+                sums[vertex] += 2 * u64::from(onward);
+                paths[parent].1 += onward + 1;
             }
-            first_child[vertex as usize] = sibling[child as usize];
-            let distance = self.nodes[child as usize].distance;
-            let before_middle = path.partition_point(|step| 2 * step.1 < distance) - 1;
-            let is_next_at_middle = path.get(before_middle + 1).is_some_and(|step| 2 * step.1 == distance);
-            path[last].2 += 2;
-            path[before_middle].2 -= 1;
-            path[before_middle + usize::from(is_next_at_middle)].2 -= 1;
-            path.push((child, distance, 0));
         }
     }
 }
