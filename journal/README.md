@@ -80,6 +80,6 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [outside-checker](outside-checker.md) | judging a record in which some outcomes are unknown |
 | [real-machines](real-machines.md) | power loss on real machines |
 | [a-node-that-ended](a-node-that-ended.md) | a failure that looked like a rare race, and was a session without an id |
-| [workloads](workloads.md) | graphs and streams that do not flatter the engine |
+| [workloads](workloads.md) | graphs and streams that do not flatter the engine, their references, and measuring pair wait |
 | [measuring](measuring.md) | measuring without disturbing |
 | [peers](peers.md) | making the peers as strong as they can be |

@@ -56,3 +56,69 @@ so higher rates use `--markets`, which splits the graph into unconnected parts w
 
 An id is a bijective scramble of (place, generation). So ids never repeat, and a published pair leads back to its places
 without a table of 40M ids.
+
+## Weights, and families that the matching was not written for
+
+`dense` and `wide` have even traffic, and the matching had been tuned on them. The later families were written without reading the
+matching's code, from what an exchange or an adversary would do. Three were held back until it was finished. Each figure is from
+`describe FAMILY 2000000`, after the load and after as many updates again.
+
+| family | loads | slots | greedy, heaviest first | exact solver, s |
+|---|--:|--:|---|--:|
+| sparse | 490,770 | 490,758 | 0.818, 0.825 | 18.9 |
+| rush | 19,912 | 20,104 | 0.748, 0.751 | 2.6 |
+| fleets | 98,936 | 103,970 | 0.734, 0.731 | 0.8 |
+| weighted-dense | 19,912 | 20,156 | 0.926, 0.931 | 0.5 |
+| weighted-giant | 19,912 | 24,139 | 0.942, 0.944 | 0.5 |
+| weighted-wide | 882,968 | 727,658 | 0.956, 0.959 | 6.3 |
+| weighted-sparse | 490,770 | 490,820 | 0.936, 0.951 | 6.9 |
+| weighted-fleets | 98,936 | 103,970 | 0.915, 0.938 | 0.7 |
+| no-geometry | 100,013 | 99,807 | 0.852, 0.917 | 1.1 |
+| magnitudes | 19,912 | 20,104 | 0.968, 0.969 | 0.5 |
+| greedy-trap | 333,334 | 333,334 | 0.516, 0.524 | 2.7 |
+
+The times are of one core of a busy machine. Weights make greedy look good, as a few heavy loads hold much of the value: judge a method
+by how much of greedy's shortfall it makes up. Where prices surge, greedy gains as the stream goes on.
+
+- **Capacities must keep the market tight.** With room to spare, each load just takes its best carrier. So they average one slot for each load.
+- **A capacity goes with the place, not the vertex.** At first each newcomer drew its own. But bookings take the carriers that have room, and
+  leave those who are off duty: the slots of `fleets` fell from 106,035 to 81,813 in 2M updates. Now they go from 103,970 to 103,957.
+- **The exact solver is an auction with ε-scaling**, and proves each answer by its dual. That proof earned its place at once: the first
+  version was wrong by 0.02% to 0.5% with capacities, as a load that had bid more than its carrier's price could be lured to a worse one.
+  It finds the known optima of two real graphs of 2.3M and 2.5M edges, in 0.4 s and 1.7 s, and agrees with OR-Tools in `peers/weighted.sh`.
+
+## A graph of any size
+
+2B edges do not fit beside a generator, let alone a reference. In `planted`, a load's edges are a formula of its place and generation, at 32 to
+37 ns an edge, and the optimum is planted by its dual. Greedy gets 0.79 of it without weights and 0.91 with, at 5M edges.
+
+- **A fixed planted partner would flatter**: the newcomer would simply take the carrier that the leaver had freed. So places form rings in
+  which a newcomer can move up to seven pairs.
+- **The digest is a sum**, so each request's share of it is known when it is generated, provided that requests which touch one load are applied
+  in order. Each says which earlier ones it needs, and waits for those alone.
+- **A later trial finds its place from the cluster's digest**, by running the stream forward. A file of state would have to be kept and copied, and
+  would be just as wrong after an interrupted run.
+
+Its carriers never leave and its hub stays, since the formula cannot list a carrier's loads. `wide` tests those.
+
+## Pair wait without probes
+
+A probe, such as a new load with a new carrier of its own, is the easiest case, and an engine could be tuned to it. So nothing is sent. The
+record is replayed beside the published pairs, and every update that leaves an edge with two free ends starts a wait. On the engine of e75e891,
+with 2M edges on 4 nodes at 20,000 updates a second, `dense` had a freshness p99 of 115 ms and a pair wait p99 of 739 ms, and `wide` 138 ms and 1,030 ms.
+
+## Judging betweenness at 3M vertices
+
+Exact scores would take months. The reference samples sources, and says how well the top 1,000 of its two halves agree. These are from
+`cargo run --release -p roundhouse-workload --example halves -- FAMILY VERTICES 256`.
+
+| a path counts for | tiered, 300,000 | small-world, 300,000 | roads, 300,000 | tiered, 3M |
+|---|--:|--:|--:|--:|
+| its far half by distance (`26af24e`) | 0.917 | 0.824 | 0.775 | 0.799 |
+| what comes after its most important vertex | 0.957 | 0.926 | 0.718 | @A@ |
+
+We kept the second, since roads have a reference of their own. We think that the first loses on tiers because a source's own regional hub is often in
+the far half of a short path, and so gets a spike. @B@
+
+The first `tiered` had hours for weights, so local routes were the short ones, and a customer with two depots was a cheaper link between them than any hub. It is
+kept as `tiered-shortcuts`. In `tiered` the trunk routes are the cheap ones.
