@@ -149,6 +149,7 @@ impl Source {
         if before.edges == 0 {
             session.load_planted(planted.clone(), 0..planted.place_count(), producers).await?;
         } else {
+            ensure!(before.claimed == 0, "the graph has claims already, so its answers could not be checked");
             eprintln!("finding where the last run left the graph");
             let find = move || take_up(&mut planted, before.graph_digest).map(|found| (planted, found));
             (planted, found) = spawn_blocking(find).await??;
@@ -217,6 +218,10 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     let readings = target.readings(before_load, before_stream).await?;
     let planted = planted.map(|(found, start, changing)| PlantedRun { found, start, end: changing.lock().clone() });
     let record = Record { planted, ..std::mem::take(&mut *session.record.lock()) };
+    drop(background);
+    if let Some(dispatchers) = markets.dispatchers.filter(|_| record.planted.is_some()) {
+        dispatchers.release_all().await?;
+    }
     let milestones = Milestones { load_start, loaded, stream_start: pace.start };
     Ok(Measured { graph: session.graph, record, milestones, readings, traffic, routes_clients })
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use roundhouse_client::{Body, Change, Claim, Client, Pair, Producer};
+use roundhouse_client::{At, Body, Change, Claim, Client, Pair, Producer};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, sleep_until};
@@ -20,6 +20,8 @@ const JUST_PUBLISHED: Duration = Duration::from_secs(1);
 /// Unless a share of the pairs is to stay claimed, as many do as are made in this time, up to a quarter of all.
 const HOLD: Duration = Duration::from_secs(2);
 const RELEASE_EVERY: Duration = Duration::from_millis(100);
+/// In one request. Their lines can be longer than an insert's.
+const RELEASES_MAX: usize = Body::UPDATES_MAX / 2;
 /// How many claims are in flight while that share is claimed, before the stream.
 const FIRST_CLAIMS_AT_ONCE: usize = 2_000;
 
@@ -119,6 +121,17 @@ impl Dispatchers {
         tasks.finish().await
     }
 
+    /// Leaves the cluster without claims, for the next run. This is not recorded.
+    pub async fn release_all(&self) -> Result<()> {
+        let releases: Vec<_> = self.desk.lock().held.drain(..).map(Claim::release).collect();
+        let mut producer = self.client.producer();
+        for updates in releases.chunks(RELEASES_MAX) {
+            let receipt = producer.send(self.session.graph, updates).await.context("a release failed")?;
+            self.client.matching(At::showing(receipt)).await?;
+        }
+        Ok(())
+    }
+
     async fn claim(self, due: Instant) -> Result<()> {
         let Some((claim, is_just_published)) = self.desk.lock().next_claim() else { return Ok(()) };
         let mut producer = self.desk.lock().idle.pop().unwrap_or_else(|| self.client.producer());
@@ -137,7 +150,7 @@ impl Dispatchers {
     /// Releases the oldest claims while more are held than is wanted.
     async fn release(self, claims_per_s: f64, share: f64, end: Instant) -> Result<()> {
         let mut producer = self.client.producer();
-        let count_max = ((2.0 * claims_per_s * RELEASE_EVERY.as_secs_f64()).ceil() as usize).min(Body::UPDATES_MAX / 2);
+        let count_max = ((2.0 * claims_per_s * RELEASE_EVERY.as_secs_f64()).ceil() as usize).min(RELEASES_MAX);
         while Instant::now() < end {
             sleep(RELEASE_EVERY).await;
             let result = self.session.newest.borrow().matching;
