@@ -115,10 +115,10 @@ Exact scores would take months. The reference samples sources, and says how well
 | a path counts for | tiered, 300,000 | small-world, 300,000 | roads, 300,000 | tiered, 3M |
 |---|--:|--:|--:|--:|
 | its far half by distance (`26af24e`) | 0.917 | 0.824 | 0.775 | 0.799 |
-| what comes after its most important vertex | 0.957 | 0.926 | 0.718 | @A@ |
+| what comes after its most important vertex | 0.957 | 0.926 | 0.718 | 0.928 |
 
 We kept the second, since roads have a reference of their own. We think that the first loses on tiers because a source's own regional hub is often in
-the far half of a short path, and so gets a spike. @B@
+the far half of a short path, and so gets a spike. With 1,024 sources, which took 13 minutes on three busy cores, the halves agree to 0.967 at 3M.
 
 The first `tiered` had hours for weights, so local routes were the short ones, and a customer with two depots was a cheaper link between them than any hub. It is
 kept as `tiered-shortcuts`. In `tiered` the trunk routes are the cheap ones.
