@@ -69,7 +69,8 @@ impl UndoLog {
     /// Ends the job of `batch`. After an error the log must be dropped.
     pub fn commit(&mut self, batch: Batch) -> io::Result<()> {
         self.flush();
-        (self.next, self.job_count) = (Stamp::first_after(batch), self.job_count + 1);
+        // The first job on a new grid runs the old grid's last batch again, and changes no edge.
+        (self.next, self.job_count) = (self.next.max(Stamp::first_after(batch)), self.job_count + 1);
         if self.job_count == JOBS_KEPT {
             (self.horizons, self.job_count) = ([self.horizons[1], batch], 0);
             self.blocks.seal();
@@ -128,6 +129,7 @@ mod tests {
         let changes_of = |job: u64| (0..[0, 3, 5_000][job as usize % 3]).map(move |number| change(job, number));
         let (mut log, mut held) = (UndoLog::new(SimDisk::new(0).mount(), Batch(8)), None);
         assert!(log.since(Batch(7)).is_none() && log.since(Batch(9)).is_none());
+        log.commit(Batch(8)).unwrap();
         for job in 9..120 {
             changes_of(job).for_each(|change| log.record(change));
             let oldest = job.saturating_sub(JOBS_KEPT.into()).max(8);
