@@ -2,7 +2,7 @@
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use axum::http::Request;
+use axum::http::{Method, Request};
 use roundhouse_model::Update;
 use roundhouse_workload::Edge;
 use serde_json::{Value, json};
@@ -96,6 +96,18 @@ pub(crate) async fn call(routes: Router, ask: Ask, request: Request<Body>) -> An
             Answer::Result(label.expect("a result has a label"), content(what, body))
         }
     }
+}
+
+/// A status, the label if there is one, and the body. `None` if no whole answer came.
+pub type Reply = Option<(u16, Option<u64>, String)>;
+
+/// Has a gateway's routes answer a request for which there is no [`Ask`].
+pub(crate) async fn call_plain(routes: Router, method: Method, url: String, body: String) -> Reply {
+    let request = Request::builder().method(method).uri(url).header("content-type", "text/csv").body(Body::from(body));
+    let Ok(response) = routes.oneshot(request.expect("the request is well formed")).await;
+    let (head, body) = response.into_parts();
+    let label = head.headers.get("roundhouse-batch").and_then(|label| label.to_str().ok()?.parse().ok());
+    Some((head.status.as_u16(), label, String::from_utf8(to_bytes(body, usize::MAX).await.ok()?.into()).ok()?))
 }
 
 fn content(what: What, body: &str) -> Content {

@@ -34,8 +34,10 @@ mod record;
 mod scenario;
 mod simulation;
 mod sweep;
+mod tenants;
 
 pub use checkers::{Broken, Promise};
+pub use http::Reply;
 pub use layouts::Layouts;
 pub use machines::Machines;
 pub use operator::Change;

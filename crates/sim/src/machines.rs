@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Router;
+use axum::http::Method;
 use roundhouse_betweenness::Effort;
 use roundhouse_model::{Generation, NodeId};
 use roundhouse_node::{BetweennessKind, MatchingKind, Node, kinds};
@@ -11,7 +12,7 @@ use roundhouse_plan::{Cluster, Plan};
 use roundhouse_rounds::{Figures, Kind, Layout, Measure, Setup};
 use roundhouse_sim_machine::{Task, Weather, World};
 
-use crate::{Answer, Ask, Layouts, Record, http};
+use crate::{Answer, Ask, Layouts, Record, Reply, http};
 
 /// A cluster's machines, and the hands of whoever runs them.
 pub struct Machines {
@@ -119,6 +120,12 @@ impl Machines {
             self.world.set_slowness(node, self.slowness_ms);
         }
         self.start_all();
+    }
+
+    /// Hands any request to a gateway, if it is up. It is not recorded, so no checker learns of it.
+    pub fn send_plain(&self, gateway: NodeId, method: Method, url: &str, body: String) -> Option<Task<Reply>> {
+        let call = |_| http::call_plain(self.routes[&gateway].clone(), method, url.into(), body);
+        self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
     }
 
     /// Hands a request to a gateway, if it is up. Giving up on the task does not stop the gateway's work.

@@ -39,12 +39,17 @@ struct Flags {
     /// Adds many workers and then drains them, and aims faults at the graphs that move.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers"])]
     growth: bool,
+    /// Has the clients create graphs of every measure, use them and drop them.
+    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth"])]
+    tenants: bool,
 }
 
 fn main() -> ExitCode {
-    let Flags { seed, count, threads, verbose, many_routes, long_jobs, zones, dispatchers, growth } = Flags::parse();
+    let Flags { seed, count, threads, verbose, many_routes, long_jobs, zones, dispatchers, growth, tenants } =
+        Flags::parse();
     let scenario = match (many_routes, long_jobs) {
         _ if growth => Scenario::with_growth,
+        _ if tenants => Scenario::with_tenants,
         _ if zones => Scenario::with_zones,
         (true, _) => Scenario::with_many_routes,
         (_, true) => Scenario::with_long_jobs,

@@ -15,7 +15,8 @@ use strum::VariantArray;
 
 use crate::clients::{Load, Planner, Producer, Reader, Surveyor};
 use crate::faults::{Fault, Mischief, Nemesis};
-use crate::{Broken, Change, Report, Simulation};
+use crate::tenants::Tenant;
+use crate::{Broken, Change, Promise, Report, Simulation};
 
 /// What a cramped node has beyond its empty cells: enough for any one request.
 const SPARE_ROOM_BYTES: u64 = 80_000;
@@ -29,6 +30,8 @@ pub struct Scenario {
     dispatcher_count: usize,
     /// How many workers join after a tenth of the run. They are drained in its second half.
     added_count: usize,
+    /// If there are any, they are the only clients that write.
+    tenant_count: usize,
     mischief: Mischief,
     slowness_ms: u64,
     length: Duration,
@@ -63,6 +66,11 @@ impl Scenario {
         roomy.load = Load { vertices, weight_max, has_fleets: true, rare_updates_max: 60, ..roomy.load };
         roomy.cluster.is_compat_weighted = weight_max > 1;
         roomy.resized()
+    }
+
+    /// One in which several clients create graphs of every measure, use them and drop them.
+    pub fn with_tenants(seed: u64) -> Self {
+        Self { tenant_count: 2 + (mix(!seed) % 5) as usize, ..Self::roomy(seed) }
     }
 
     /// Makes a roomy scenario large or cramped, if its seed calls for that.
@@ -153,6 +161,7 @@ impl Scenario {
             producer_count: rng.usize(1..=3),
             dispatcher_count: 0,
             added_count: 0,
+            tenant_count: 0,
             mischief,
             slowness_ms: pick(rng, &[1, 1, 3, 10]),
             length,
@@ -172,6 +181,9 @@ impl Scenario {
         sim.machines.slowness_ms = self.slowness_ms;
         sim.machines.mend();
         tamper(&mut sim);
+        if self.tenant_count > 0 {
+            return self.run_tenants(sim);
+        }
         (1..=self.producer_count).for_each(|name| sim.clients.add(Producer::new(name, self.load)));
         (0..2).for_each(|_| sim.clients.add(Reader { load: self.load, seen_batch: 0 }));
         sim.clients.add(Surveyor);
@@ -198,6 +210,31 @@ impl Scenario {
         }
         nemesis.end_by(Duration::MAX, &mut sim.machines);
         sim.finish()
+    }
+
+    /// The usual checkers know only of `compat`, and that it skips no batch. So the tenants check for themselves.
+    fn run_tenants(&self, mut sim: Simulation) -> Result<Report, Broken> {
+        let rng = &mut sim.clients.shared.rng;
+        let mut tenants = Vec::from_iter((0..self.tenant_count).map(|number| Tenant::new(number, rng.fork())));
+        let mut nemesis = Nemesis::new(rng.fork(), self.mischief.clone());
+        while sim.machines.world.now() < self.length {
+            nemesis.poll(&mut sim);
+            sim.step();
+            tenants.iter_mut().try_for_each(|tenant| tenant.poll(&mut sim))?;
+        }
+        nemesis.end_by(Duration::MAX, &mut sim.machines);
+        sim.clients.shared.is_loading = false;
+        sim.machines.mend();
+        let (has_time, stuck) = (sim.patience(), |evidence| Broken { promise: Promise::Live, evidence });
+        while let Some(waiting) = tenants.iter_mut().filter_map(|it| (!it.wind_down()).then(|| it.describe())).last() {
+            if !has_time(&sim) {
+                return Err(stuck(format!("{waiting} never ends; the status is {:?}", sim.clients.shared.health)));
+            }
+            sim.step();
+            tenants.iter_mut().try_for_each(|tenant| tenant.poll(&mut sim))?;
+        }
+        sim.try_await_health().map_err(|last| stuck(format!("the cluster is never healthy: {last:?}")))?;
+        Ok(sim.report())
     }
 }
 

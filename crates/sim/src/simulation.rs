@@ -169,8 +169,12 @@ impl Simulation {
         (self.clients.shared.is_loading, self.clients.shared.is_batch_held) = (false, false);
         self.machines.mend();
         checkers::check_all(&mut self)?;
+        Ok(self.report())
+    }
+
+    pub(crate) fn report(&self) -> Report {
         let (world, handovers) = (&self.machines.world, self.machines.layouts.handovers.values());
-        Ok(Report {
+        Report {
             trace: world.trace(),
             frames: world.sent_count(),
             exchanges: self.record().exchanges.len() as u64,
@@ -180,7 +184,7 @@ impl Simulation {
                 handovers.filter(|handover| handover.saved_as.is_some()).count() as u64,
             ],
             length: world.now(),
-        })
+        }
     }
 
     /// Says, whenever it is asked, whether there is still time for something that is waited for from now on.

@@ -33,6 +33,11 @@ fn and_while_whole_zones_fail() {
 }
 
 #[test]
+fn and_while_graphs_are_created_and_dropped() {
+    assert_pass_as(Scenario::with_tenants, 0..20);
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let traces = |thread_count| {
         let outcomes = sweep(100..110, thread_count, |seed| Scenario::new(seed).run());
