@@ -141,6 +141,7 @@ impl Ledger {
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
             Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}
         }
+        self.note_idle();
         self.cut_what_is_done();
         answer
     }

@@ -28,6 +28,7 @@ mod cuts;
 mod entry;
 mod generation;
 mod handover;
+mod idle;
 pub mod leader;
 mod ledger;
 mod limits;

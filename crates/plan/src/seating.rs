@@ -74,6 +74,7 @@ impl Seating {
             relays,
             stable: Checkpoint::default(),
             pending: None,
+            idle_after: None,
         }
     }
 

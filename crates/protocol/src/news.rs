@@ -29,8 +29,8 @@ impl roundhouse_host::Notice for BoardNews {
 pub struct Amendment {
     since_version: u64,
     version: u64,
-    /// The stable and the pending one of each measure.
-    checkpoints: Vec<(Checkpoint, Option<Batch>)>,
+    /// Each measure's stable and pending checkpoint, and the job after which it is idle.
+    checkpoints: Vec<(Checkpoint, Option<Batch>, Option<Batch>)>,
     moved: Vec<Moved>,
 }
 
@@ -75,7 +75,7 @@ impl Amendment {
         Self {
             since_version,
             version: board.version,
-            checkpoints: board.measures.values().map(|part| (part.stable, part.pending)).collect(),
+            checkpoints: board.measures.values().map(|part| (part.stable, part.pending, part.idle_after)).collect(),
             moved: board.moved_versions.iter().filter(|&(_, &version)| version > since_version).map(moved).collect(),
         }
     }
@@ -85,7 +85,7 @@ impl Amendment {
         let mut board = (self.since_version..self.version).contains(&known.version).then(|| known.clone())?;
         board.version = self.version;
         for (part, checkpoints) in board.measures.values_mut().zip(self.checkpoints) {
-            (part.stable, part.pending) = checkpoints;
+            (part.stable, part.pending, part.idle_after) = checkpoints;
         }
         for Moved { what: (measure, sender), version, runners, keepers } in self.moved {
             let part = board.measures.get_mut(&measure)?;

@@ -1,5 +1,6 @@
 //! Creating and dropping graphs, and keeping the gateways up to date with them and their results.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ const GATEWAY_SILENCE: Duration = Duration::from_secs(1);
 const GATEWAY_PAUSE: Duration = Duration::from_millis(2);
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
+    tokio::spawn(wake_relays(log_node.clone()));
     let (server, turn) = (log_node.clone(), Arc::new(Mutex::new(())));
     log_node.serve(ask_again, move |call| create(server.clone(), turn.clone(), call));
     let server = log_node.clone();
@@ -100,6 +102,24 @@ async fn await_gateways(log_node: &LogNode) {
 
 fn gateways(ledger: &Ledger) -> impl Iterator<Item = NodeId> {
     ledger.board().nodes.iter().filter(|node| node.roles.gateway).map(|node| node.id)
+}
+
+/// Tells the relays of an idle graph that it has an update. Their next heartbeats would fetch the board up to 0.7 s later.
+async fn wake_relays(log_node: Arc<LogNode>) {
+    let (mut news, mut known) = (log_node.news(), log_node.read(|ledger| ledger.board().clone()));
+    loop {
+        news.wait(Instant::now() + WATCH_WAIT_MAX).await;
+        let board = log_node.read(|ledger| ledger.board().clone());
+        if board.version != known.version && log_node.status.borrow().is_leading {
+            let was_idle = |measure| known.measures.get(measure).is_some_and(|part| part.idle_after.is_some());
+            let woken = board.measures.iter().filter(|&(measure, part)| part.idle_after.is_none() && was_idle(measure));
+            let relays = BTreeSet::from_iter(woken.flat_map(|(_, part)| part.relays.concat()));
+            if let Some(amendment) = BoardNews::of(&board, board.members_version).filter(|_| !relays.is_empty()) {
+                log_node.host.tell(relays, &amendment);
+            }
+        }
+        known = board;
+    }
 }
 
 async fn watch(log_node: Arc<LogNode>, call: Watch) -> FromLeader<Watched> {

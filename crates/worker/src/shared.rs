@@ -80,6 +80,15 @@ impl Shared {
         let _or_shutting_down = self.is_at_rest.clone().wait_for(|is_at_rest| !is_at_rest).await.is_err();
     }
 
+    /// Returns once it `is` so that the board calls `measure` idle after the job `batch`.
+    pub(crate) async fn until_idle(&self, measure: MeasureId, batch: Batch, is: bool) {
+        let idle_after = |board: &Option<Arc<Board>>| board.as_ref()?.measures.get(&measure)?.idle_after;
+        if self.board.clone().wait_for(|board| (idle_after(board) == Some(batch)) == is).await.is_err() {
+            // The node is shutting down.
+            std::future::pending().await
+        }
+    }
+
     /// Holds a message between workers for the round delay.
     pub(crate) async fn hold(&self) {
         if !self.round_delay.is_zero() {

@@ -67,7 +67,8 @@ impl<'a> Survey<'a> {
     pub fn chore(&self, limits: Limits) -> Option<Command> {
         let ledger = self.ledger;
         let is_tick_wanted = || {
-            let is_ageing = ledger.tracks.values().any(|track| track.results.wants_tick(self.now_ms));
+            let is_ageing = ledger.tracks.values().any(|track| track.results.wants_tick(self.now_ms))
+                || !ledger.idle_changes(self.now_ms).is_empty();
             ledger.now_ms + TICK_PAUSE_MS <= self.now_ms && (is_ageing || ledger.producers.wants_sweep(self.now_ms))
         };
         let stabilize = |measure| self.whole_checkpoint(measure).map(|batch| Command::Stabilize(measure, batch));

@@ -115,6 +115,7 @@ impl<'a> Collector<'a> {
                 sleep_until(look_again_at).await;
                 if stamp.stage == Stage::Page(0) {
                     self.shared.stirring().await;
+                    self.shared.until_idle(self.handle.measure, stamp.after, false).await;
                 }
             };
             tokio::select! {

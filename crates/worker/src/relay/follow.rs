@@ -33,6 +33,7 @@ impl<'a> Follower<'a> {
     }
 
     /// The next stretch of the log. If that has been cut this waits for ever, and the supervisor starts a new relay.
+    /// It is safe to cancel.
     pub(super) async fn next(&mut self) -> Vec<FeedItem> {
         let first_choice = self.preferences().next();
         let mut patience = if self.line.is_some() { HEDGE_AFTER } else { FIRST_HEDGE_AFTER };

@@ -27,7 +27,13 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
     // Only a replaying cell wants older pages, and it asks. Posting them all would flood the others.
     let published = shared.published(handle.measure).await;
     loop {
-        for item in follower.next().await {
+        shared.until_idle(handle.measure, handle.reached(), false).await;
+        let items = tokio::select! {
+            biased;
+            items = follower.next() => items,
+            () = shared.until_idle(handle.measure, handle.reached(), true) => continue,
+        };
+        for item in items {
             let close = match item {
                 FeedItem::Updates(_) | FeedItem::Weigh(_) => None,
                 FeedItem::Close(job) => Some(job),

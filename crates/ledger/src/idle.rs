@@ -1,0 +1,37 @@
+//! Which graphs are idle.
+//!
+//! A relay keeps calls waiting at the log, and a cell asks its relay about once a second, because a lone update's messages
+//! may be lost with none to follow. Over many graphs that adds up. So the board says which graphs have nothing coming,
+//! and their copies wait for the board to change. Heartbeats bring every change of it, whatever else is lost.
+
+use roundhouse_model::{Batch, MeasureId};
+
+use crate::Ledger;
+use crate::track::Track;
+
+/// Longer than the gaps in a slow stream of updates, as every node is told when a graph goes idle and when it wakes.
+const IDLE_AFTER_MS: u64 = 10_000;
+
+impl Ledger {
+    /// The graphs of which the board should say otherwise at `now_ms`, with what it should say.
+    pub(crate) fn idle_changes(&self, now_ms: u64) -> Vec<(MeasureId, Option<Batch>)> {
+        let parts = self.board().measures.iter().zip(self.tracks.values());
+        // The first two graphs follow the batches of all the others.
+        let created = parts.filter(|((_, part), _)| part.graph.created > Batch(0));
+        let states = created.map(|((&measure, part), track)| (measure, part.idle_after, idle_after(track, now_ms)));
+        states.filter(|(_, said, state)| said != state).map(|(measure, _, state)| (measure, state)).collect()
+    }
+
+    /// Brings the board up to date in the entry that has just been applied.
+    pub(crate) fn note_idle(&mut self) {
+        for (measure, state) in self.idle_changes(self.now_ms) {
+            self.seats.edit(measure).idle_after = state;
+        }
+    }
+}
+
+fn idle_after(track: &Track, now_ms: u64) -> Option<Batch> {
+    let since_ms = track.results.newest_ms().max(track.created_ms.unwrap_or(0));
+    let is_idle = !track.has_updates && track.in_flight.is_empty() && since_ms + IDLE_AFTER_MS <= now_ms;
+    is_idle.then(|| track.results.newest())
+}

@@ -1,0 +1,117 @@
+//! Many graphs in one cluster: what an idle one costs, what a stuck one does to the others, and what a drop gives back.
+
+use std::time::Duration;
+
+use axum::http::Method;
+use roundhouse_model::NodeId;
+use roundhouse_plan::Cluster;
+use roundhouse_sim::Simulation;
+use serde_json::{Value, json};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn ask(sim: &mut Simulation, gateway: u32, method: Method, path: &str, body: &str) -> (u16, Value) {
+    let mut task = sim.machines.send_plain(NodeId(gateway), method, &format!("/v1/{path}"), body.into()).unwrap();
+    loop {
+        sim.step();
+        if let Some(reply) = task.poll() {
+            let (status, _, body) = reply.flatten().unwrap();
+            return (status, serde_json::from_str(&body).unwrap());
+        }
+    }
+}
+
+fn create(sim: &mut Simulation, name: &str, measure: &str) -> u16 {
+    ask(sim, 0, Method::PUT, &format!("graphs/{name}"), &json!({ "measure": measure }).to_string()).0
+}
+
+/// How long one insert takes from its sending until it can be read.
+fn freshness(sim: &mut Simulation, name: &str, measure: &str) -> Duration {
+    let began = sim.machines.world.now();
+    let (_, receipt) = ask(sim, 0, Method::POST, &format!("graphs/{name}/updates"), "insert,1,2");
+    let path = format!("graphs/{name}/{measure}?min_batch={}&wait_ms=30000", receipt["batch"]);
+    assert_eq!(ask(sim, 0, Method::GET, &path, "").1["edges"], 1);
+    sim.machines.world.now() - began
+}
+
+fn frames_in_a_quiet_minute(sim: &mut Simulation) -> u64 {
+    sim.run_for(20 * SECOND);
+    let before = sim.machines.world.sent_count();
+    sim.run_for(60 * SECOND);
+    sim.machines.world.sent_count() - before
+}
+
+#[test]
+fn an_idle_graph_sends_nothing_and_wakes_at_once() {
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    sim.await_health();
+    let without = frames_in_a_quiet_minute(&mut sim);
+    for number in 0..30 {
+        assert_eq!(create(&mut sim, &format!("g{number}"), "degree"), 201);
+    }
+    let awake = freshness(&mut sim, "g0", "degree");
+    let with = frames_in_a_quiet_minute(&mut sim);
+    let woken = [0, 1, 2].map(|number| {
+        sim.run_for(SECOND);
+        freshness(&mut sim, &format!("g{number}"), "degree")
+    });
+    println!("frames in a minute: {without} without the graphs, {with} with. Freshness: {awake:?}, and then {woken:?}");
+    assert!(with < without + without / 20);
+    assert!(woken.iter().all(|&time| time < SECOND / 10));
+}
+
+#[test]
+fn a_graph_whose_cells_are_slow_holds_up_no_other() {
+    let mut sim = Simulation::start(&Cluster { round_delay_ms: 150, ..Cluster::of_size(3) }, 1);
+    sim.await_health();
+    assert_eq!(create(&mut sim, "other", "matching"), 201);
+    sim.run_for(SECOND);
+    let alone = freshness(&mut sim, "other", "matching");
+    sim.run_for(5 * SECOND);
+    // Two jobs of compat are now under way, and a third could not be closed until one of them had ended.
+    for load in 0..2 {
+        ask(&mut sim, 0, Method::POST, "graphs/compat/updates", &format!("insert,{load},{load}"));
+        sim.run_for(SECOND / 8);
+    }
+    let beside = freshness(&mut sim, "other", "matching");
+    assert!(beside <= alone + SECOND / 10, "{beside:?} against {alone:?}");
+}
+
+#[test]
+fn a_drop_gives_back_the_room_and_the_files() {
+    let cluster = Cluster { checkpoint_every_bytes: Some(1), room_bytes_max: Some(6 << 20), ..Cluster::of_size(3) };
+    let mut sim = Simulation::start(&cluster, 1);
+    sim.await_health();
+    let checkpoint_count = |sim: &Simulation| {
+        let names = sim.machines.world.enter(NodeId(1), |host| host.disk().list().unwrap());
+        names.iter().filter(|name| name.ends_with(".checkpoint")).count()
+    };
+    let count = (0..).take_while(|number| create(&mut sim, &format!("g{number}"), "betweenness") == 201).count();
+    assert!(count > 1 && create(&mut sim, "more", "betweenness") == 507);
+    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/g0", "").0, 200);
+    freshness(&mut sim, "g1", "betweenness");
+    sim.run_for(5 * SECOND);
+    assert!(checkpoint_count(&sim) > 0);
+    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/g1", "").0, 200);
+    assert_eq!(["more", "most"].map(|name| create(&mut sim, name, "betweenness")), [201; 2]);
+    sim.run_for(5 * SECOND);
+    assert_eq!(checkpoint_count(&sim), 0);
+}
+
+#[test]
+fn a_gateway_that_missed_a_drop_and_a_creation_neither_shows_the_old_graph_nor_denies_the_new() {
+    let mut sim = Simulation::start(&Cluster::of_size(5), 1);
+    let leader = sim.await_health().leader.unwrap();
+    let cut_off = if leader == NodeId(2) { 1 } else { 2 };
+    assert_eq!(create(&mut sim, "berlin", "matching"), 201);
+    freshness(&mut sim, "berlin", "matching");
+    sim.machines.world.partition(&[NodeId(cut_off)], &sim.machines.nodes());
+    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/berlin", "").0, 200);
+    assert_eq!(create(&mut sim, "berlin", "matching"), 201);
+    assert_eq!(ask(&mut sim, cut_off, Method::GET, "graphs/berlin/matching", "").0, 503);
+    sim.machines.world.heal();
+    let (status, result) = ask(&mut sim, cut_off, Method::GET, "graphs/berlin/matching", "");
+    assert!(status == 503 || result["edges"] == 0, "{result}");
+    sim.run_for(2 * SECOND);
+    assert_eq!(ask(&mut sim, cut_off, Method::GET, "graphs/berlin/matching?min_batch=0", "").1["edges"], 0);
+}
