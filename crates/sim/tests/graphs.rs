@@ -107,11 +107,11 @@ fn a_gateway_that_missed_a_drop_and_a_creation_neither_shows_the_old_graph_nor_d
     freshness(&mut sim, "berlin", "matching");
     sim.machines.world.partition(&[NodeId(cut_off)], &sim.machines.nodes());
     assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/berlin", "").0, 200);
-    assert_eq!(create(&mut sim, "berlin", "matching"), 201);
-    assert_eq!(ask(&mut sim, cut_off, Method::GET, "graphs/berlin/matching", "").0, 503);
+    assert_eq!(create(&mut sim, "berlin", "degree"), 201);
+    for path in ["graphs/berlin/matching", "graphs/berlin/degree?min_batch=0"] {
+        assert_eq!(ask(&mut sim, cut_off, Method::GET, path, "").0, 503, "{path}");
+    }
     sim.machines.world.heal();
-    let (status, result) = ask(&mut sim, cut_off, Method::GET, "graphs/berlin/matching", "");
-    assert!(status == 503 || result["edges"] == 0, "{result}");
     sim.run_for(2 * SECOND);
-    assert_eq!(ask(&mut sim, cut_off, Method::GET, "graphs/berlin/matching?min_batch=0", "").1["edges"], 0);
+    assert_eq!(ask(&mut sim, cut_off, Method::GET, "graphs/berlin/degree?min_batch=0", "").1["edges"], 0);
 }

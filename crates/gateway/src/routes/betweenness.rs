@@ -13,7 +13,7 @@ use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{GraphName, Named, Params, ReadErrors, Which};
+use super::extract::{GraphName, OfMeasure, Params, ReadErrors, Which};
 use super::{hex, labelled};
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -76,14 +76,11 @@ struct Scored {
     params(GraphName, HowMany, Which), responses((status = 200, description = "The result.", body = Betweenness), ReadErrors),
 )]
 pub(super) async fn top(
-    Named(graph): Named,
+    OfMeasure(graph): OfMeasure,
     Params(how_many): Params<HowMany>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
     let ranks = how_many.checked()?;
-    if graph.kind.name() != "betweenness" {
-        return Err(graph.has_other_measure());
-    }
     let result = graph.results.choose(wanted).await?;
     let summary = Summary::decode(&result.summary);
     let Summary { vertices, edges, graph_digest, samples, error_bound, confidence, .. } =

@@ -16,6 +16,8 @@ use crate::graphs::Graph;
 use crate::read::Wanted;
 
 const WAIT_MS_MAX: u64 = 30_000;
+/// Where the measure stands in `/v1/graphs/{graph}/{measure}`.
+const MEASURE_SEGMENT: usize = 4;
 
 /// The parameters of the query that `T` names. Others are ignored.
 pub(super) struct Params<T>(pub T);
@@ -55,18 +57,26 @@ impl FromRequestParts<Arc<Gateway>> for Named {
     }
 }
 
-/// The same, if its measure is a matching.
-pub(super) struct OfMatching(pub Arc<Graph>);
+/// The same, if its measure is the one that the path names next.
+pub(super) struct OfMeasure(pub Arc<Graph>);
 
-impl FromRequestParts<Arc<Gateway>> for OfMatching {
+impl FromRequestParts<Arc<Gateway>> for OfMeasure {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
-        let Named(graph) = Named::from_request_parts(parts, gateway).await?;
-        graph.matching()?;
-        Ok(Self(graph))
+        let Named(mut graph) = Named::from_request_parts(parts, gateway).await?;
+        let is_asked = |graph: &Graph| parts.uri.path().split('/').nth(MEASURE_SEGMENT) == Some(graph.kind.name());
+        if !is_asked(&graph) {
+            // This gateway may have missed both a drop and a new graph of the same name.
+            gateway.graphs.confirm().await?;
+            graph = gateway.graphs.get(&graph.entry.name).await?;
+        }
+        if is_asked(&graph) { Ok(Self(graph)) } else { Err(graph.has_other_measure()) }
     }
 }
+
+/// The same, for the routes of the matching.
+pub(super) use OfMeasure as OfMatching;
 
 /// The graph in the path of a route.
 #[derive(IntoParams)]
