@@ -13,6 +13,7 @@ use serde::Serialize;
 use tokio::task::spawn_blocking;
 
 use crate::drive::{Feed, Load, Pace, Session, take_up};
+use crate::neighbours::{Neighbours, NeighboursReport};
 use crate::record::{Milestones, PlantedRun, Record, Seen};
 use crate::report::{Counts, Readings, Report, RoutesAlone, Samples, Traffic};
 use crate::routes::{Routes, RoutesClients};
@@ -79,7 +80,7 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     let source = Source::generate(args).await?;
 
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let Measured { graph, record, milestones, readings, traffic, routes_clients } =
+    let Measured { graph, record, milestones, readings, traffic, routes_clients, neighbours } =
         measure(args, &target, source).await?;
     if let Some(path) = &args.writes {
         let routes = routes_clients.as_ref().map(|clients| clients.record.lock());
@@ -100,7 +101,9 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     };
     let check = move || {
         let verified = verify(&record, &samples.batches(), epsilon).context("WRONG ANSWER")?;
-        Ok(Report::new(name, &record, milestones, &samples, &verified, readings, traffic).with_routes(routes))
+        Ok(Report::new(name, &record, milestones, &samples, &verified, readings, traffic)
+            .with_routes(routes)
+            .with_neighbours(neighbours))
     };
     spawn_blocking(check).await?
 }
@@ -168,6 +171,7 @@ struct Measured {
     readings: Option<Readings>,
     traffic: Option<Traffic>,
     routes_clients: Option<RoutesClients>,
+    neighbours: Option<NeighboursReport>,
 }
 
 async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measured> {
@@ -184,6 +188,7 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     eprintln!("loading");
     let (before_load, load_start) = (target.usage().await?, Instant::now());
     let Loaded { first: loaded, feeds, planted } = background.during(source.load(&session, args.producers)).await?;
+    let neighbours = background.during(Neighbours::load(&args.neighbours, args.seed, &session)).await?;
     eprintln!("settling");
     session.settle(args.settle).await;
     let mut markets = session.follow(feeds, args.claims.claims.is_some(), &mut background).await?;
@@ -212,7 +217,8 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     };
     let faults = target.inject_faults(args, &session, pace);
     let reads = session.read(&args.readers, &markets.loads, pace);
-    background.during(async { tokio::try_join!(writes, route_writes, faults, reads) }).await?;
+    let all = async { tokio::try_join!(neighbours.stream(pace), writes, route_writes, faults, reads) };
+    let (neighbours, ..) = background.during(all).await?;
 
     let traffic = first_counts.zip(Counts::take(&client).await).map(|(first, last)| Traffic::between(&first, &last));
     let readings = target.readings(before_load, before_stream).await?;
@@ -223,5 +229,5 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
         dispatchers.release_all().await?;
     }
     let milestones = Milestones { load_start, loaded, stream_start: pace.start };
-    Ok(Measured { graph: session.graph, record, milestones, readings, traffic, routes_clients })
+    Ok(Measured { graph: session.graph, record, milestones, readings, traffic, routes_clients, neighbours })
 }

@@ -19,6 +19,7 @@ mod bench;
 pub mod demo;
 mod drive;
 mod local;
+mod neighbours;
 mod record;
 mod report;
 mod routes;
@@ -29,4 +30,5 @@ mod writes;
 
 pub use args::{Args, ClaimArgs, ClusterArgs, FaultArgs, GraphArgs, ReaderArgs};
 pub use bench::run;
+pub use neighbours::NeighbourArgs;
 pub use routes::RoutesArgs;

@@ -157,3 +157,12 @@ fn a_planted_graph_is_loaded_in_parts_and_taken_up_by_one_trial_after_another() 
         assert!(report["stream"]["pair_wait"]["new"].as_u64().unwrap() > 0);
     }
 }
+
+#[test]
+fn small_graphs_beside_the_main_one_are_checked_and_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let report = report("dense --edges 20k --nodes 3 --rate 1k --duration 2s --neighbours 3", folder.path());
+    assert_eq!(report["neighbours"]["graphs"], 3);
+    assert!(report["neighbours"]["results_checked"].as_u64().unwrap() >= 3);
+    assert!(report["neighbours"]["worst_p99_ms"].as_f64().unwrap() > 0.0);
+}

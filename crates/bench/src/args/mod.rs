@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use humantime::parse_duration;
 
+use crate::neighbours::NeighbourArgs;
 use crate::routes::RoutesArgs;
 pub use faults::{Fault, FaultArgs, Victim};
 pub use graph::GraphArgs;
@@ -59,6 +60,9 @@ pub struct Args {
     /// Who books meanwhile.
     #[command(flatten)]
     pub claims: ClaimArgs,
+    /// What other graphs do meanwhile.
+    #[command(flatten)]
+    pub neighbours: NeighbourArgs,
     /// What fails meanwhile.
     #[command(flatten)]
     pub faults: FaultArgs,

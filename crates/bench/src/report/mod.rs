@@ -13,6 +13,7 @@ use roundhouse_model::NodeId;
 use serde::Serialize;
 
 use crate::local::Usage;
+use crate::neighbours::NeighboursReport;
 use crate::record::{Milestones, Record, weight};
 use crate::routes::RoutesReport;
 use crate::verify::Verified;
@@ -43,6 +44,9 @@ pub struct Report {
     /// Of the route graph, if there was one beside the matching.
     #[serde(skip_serializing_if = "Option::is_none")]
     routes: Option<RoutesReport>,
+    /// Of the small graphs beside it, if there were any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    neighbours: Option<NeighboursReport>,
 }
 
 /// The report of a run that has no matching.
@@ -119,11 +123,16 @@ impl Report {
             traffic,
             stream,
             routes: None,
+            neighbours: None,
         }
     }
 
     pub fn with_routes(self, routes: Option<RoutesReport>) -> Self {
         Self { routes, ..self }
+    }
+
+    pub fn with_neighbours(self, neighbours: Option<NeighboursReport>) -> Self {
+        Self { neighbours, ..self }
     }
 }
 

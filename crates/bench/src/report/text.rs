@@ -42,6 +42,7 @@ impl Display for Report {
         self.load.fmt(f)?;
         self.worst.iter().try_for_each(|worst| line(f, "worst", worst))?;
         self.write_exact(f)?;
+        self.neighbours.iter().try_for_each(|neighbours| neighbours.fmt(f))?;
         self.stream.iter().try_for_each(|stream| stream.write_headlines(f))
     }
 }
