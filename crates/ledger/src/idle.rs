@@ -18,7 +18,9 @@ impl Ledger {
         let parts = self.board().measures.iter().zip(self.tracks.values());
         // The first two graphs follow the batches of all the others.
         let created = parts.filter(|((_, part), _)| part.graph.created > Batch(0));
-        let states = created.map(|((&measure, part), track)| (measure, part.idle_after, idle_after(track, now_ms)));
+        let is_moving = |measure| self.board().handover_from(measure).or(self.board().handover_to(measure)).is_some();
+        let state = |measure, track| idle_after(track, now_ms).filter(|_| !is_moving(measure));
+        let states = created.map(|((&measure, part), track)| (measure, part.idle_after, state(measure, track)));
         states.filter(|(_, said, state)| said != state).map(|(measure, _, state)| (measure, state)).collect()
     }
 
