@@ -111,7 +111,9 @@ impl Archive {
         let damaged = || format!("{MANIFEST} is damaged");
         let Versioned { format } = serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(format == FORMAT, "the backup has format {format}, and this program reads format {FORMAT}");
-        serde_json::from_slice(&bytes).with_context(damaged).map(Some)
+        let manifest: Manifest = serde_json::from_slice(&bytes).with_context(damaged)?;
+        ensure!(!manifest.graphs.is_empty(), "{}: it lists no graphs", damaged());
+        Ok(Some(manifest))
     }
 
     pub(crate) async fn seal(&self, manifest: &Manifest) -> Result<()> {

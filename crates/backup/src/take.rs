@@ -81,6 +81,7 @@ impl Source {
             is_named && named.is_none_or(|batch| graph.created <= batch)
         };
         let chosen = Vec::from_iter(board.measures.iter().filter(|(_, part)| is_chosen(&part.graph)));
+        ensure!(!chosen.is_empty(), "there is no graph to back up");
         // The first two graphs come to a common batch by themselves. With others, each has jobs only as it needs them.
         let needs_close = board.measures.values().any(|part| part.graph.created > Batch(0));
         let wanted = match named {
