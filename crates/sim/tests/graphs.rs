@@ -86,14 +86,14 @@ fn a_drop_gives_back_the_room_and_the_files() {
         let names = sim.machines.world.enter(NodeId(1), |host| host.disk().list().unwrap());
         names.iter().filter(|name| name.ends_with(".checkpoint")).count()
     };
-    let count = (0..).take_while(|number| create(&mut sim, &format!("g{number}"), "betweenness") == 201).count();
-    assert!(count > 1 && create(&mut sim, "more", "betweenness") == 507);
-    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/g0", "").0, 200);
-    freshness(&mut sim, "g1", "betweenness");
+    assert_eq!(create(&mut sim, "written", "betweenness"), 201);
+    freshness(&mut sim, "written", "betweenness");
     sim.run_for(5 * SECOND);
     assert!(checkpoint_count(&sim) > 0);
-    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/g1", "").0, 200);
-    assert_eq!(["more", "most"].map(|name| create(&mut sim, name, "betweenness")), [201; 2]);
+    let count = (0..).take_while(|number| create(&mut sim, &format!("g{number}"), "betweenness") == 201).count();
+    assert!(count > 1 && create(&mut sim, "more", "betweenness") == 507);
+    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/written", "").0, 200);
+    assert_eq!(create(&mut sim, "more", "betweenness"), 201);
     sim.run_for(5 * SECOND);
     assert_eq!(checkpoint_count(&sim), 0);
 }
@@ -111,6 +111,7 @@ fn a_gateway_that_missed_a_drop_and_a_creation_neither_shows_the_old_graph_nor_d
     for path in ["graphs/berlin/matching", "graphs/berlin/degree?min_batch=0"] {
         assert_eq!(ask(&mut sim, cut_off, Method::GET, path, "").0, 503, "{path}");
     }
+    assert_eq!(ask(&mut sim, cut_off, Method::POST, "graphs/berlin/updates", "delete_vertex,1").0, 503);
     sim.machines.world.heal();
     sim.run_for(2 * SECOND);
     assert_eq!(ask(&mut sim, cut_off, Method::GET, "graphs/berlin/degree?min_batch=0", "").1["edges"], 0);

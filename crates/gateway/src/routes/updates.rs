@@ -146,6 +146,14 @@ pub(super) async fn explain(gateway: &Gateway, graph: &Graph, refusal: Error) ->
             Ok(None) => Error::no_graph(name),
             Ok(Some(_)) | Err(_) => Refusal::Behind(format!("the graph {name} has just been replaced")).into(),
         },
+        // It would then have judged the lines by the old graph's rules.
+        StatusCode::BAD_REQUEST => match gateway.graphs.confirm().await {
+            Ok(()) if graph.results.ending().is_none() => refusal,
+            Ok(()) => Error::unavailable(format!("the graph {name} has just been dropped or replaced: send it again")),
+            Err(_) => Error::unavailable(format!(
+                "no quorum is within reach to say what {name} takes; as last heard, {refusal}"
+            )),
+        },
         _ if refusal == Refusal::Full.into() => refusal.reworded(full(graph, gateway.status.ask().await)),
         _ => refusal,
     }
