@@ -1,5 +1,7 @@
 //! Graphs by name: creating, using and dropping them.
 
+use std::fmt::Write;
+
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
@@ -124,4 +126,29 @@ fn a_third_measure_is_served_and_restarted_like_the_first_two() {
     }
     assert_eq!(cluster.gateway(0).get("/v1/graphs/hubs/betweenness").status, 404);
     assert_eq!(cluster.gateway(0).get("/v1/graphs/compat/degree").status, 404);
+}
+
+#[test]
+fn three_nodes_take_32_graphs_of_a_thousand_edges_and_keep_them_through_a_restart() {
+    let mut cluster = Cluster::new(3, "");
+    let mut written = Vec::new();
+    for number in 0..32 {
+        let (gateway, name) = (cluster.gateway(number), format!("market-{number}"));
+        let (definition, measure) = if number % 4 == 3 { (BETWEENNESS, "betweenness") } else { (MATCHING, "matching") };
+        create(gateway, &name, definition);
+        let mut lines = String::new();
+        (0..1_000).for_each(|edge| writeln!(lines, "insert,{edge},{}", 5_000 + edge + number).unwrap());
+        written.push((format!("{name}/{measure}"), write(gateway, &name, "", &lines).number("batch")));
+    }
+    let digests = |cluster: &Cluster| {
+        let results = written.iter().map(|(path, batch)| read(cluster.gateway(0), path, *batch).json());
+        Vec::from_iter(results.inspect(|it| assert_eq!(it["edges"], 1_000)).map(|it| it["graph_digest"].clone()))
+    };
+    let before = digests(&cluster);
+    cluster.await_health();
+    cluster.down();
+    cluster.up();
+    assert_eq!(digests(&cluster), before);
+    cluster.await_health();
+    cluster.check_memory();
 }
