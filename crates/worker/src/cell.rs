@@ -141,6 +141,7 @@ impl RunningCell<'_> {
             let body = self.collector.receive(stamp, &relay).await.remove(0);
             idle += began.elapsed();
             let page: Page = postcard::from_bytes(&body).expect("a relay sends pages");
+            drop(body);
             self.has_pages = page.close.is_none();
             if let Some(job) = page.close {
                 self.handle.weight.send_replace(None);

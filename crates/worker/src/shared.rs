@@ -18,6 +18,7 @@ use crate::ailments::Ailments;
 use crate::checkpoints::CheckpointFiles;
 use crate::detour::Detours;
 use crate::handle::CopyHandle;
+use crate::mail::EarlyBytes;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     /// Tells the supervisor that a copy must start afresh.
     pub(crate) restart_wanted: Arc<Notify>,
     pub(crate) detours: Detours,
+    pub(crate) early_bytes: EarlyBytes,
     pub(crate) ailments: Ailments,
 }
 
@@ -47,6 +49,7 @@ impl Shared {
             board_version: AtomicU64::new(0),
             restart_wanted: Arc::default(),
             detours: Detours::default(),
+            early_bytes: EarlyBytes::default(),
             ailments: Ailments::default(),
             host,
             log,

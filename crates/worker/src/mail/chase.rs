@@ -8,7 +8,7 @@ use std::time::Duration;
 use roundhouse_protocol::{Sender, Stage, Stamp};
 use tokio::time::Instant;
 
-use super::mailbox::{EARLY_BYTES_MAX, Mailbox};
+use super::mailbox::Mailbox;
 
 /// How long a letter may simply be late, while nothing shows that it was sent.
 const PATIENCE: Duration = Duration::from_millis(150);
@@ -70,7 +70,7 @@ impl Chase {
             due.dedup();
         }
         let cell_count = due.iter().filter(|from| matches!(from, Sender::Cell(_))).count();
-        let asks = due.into_iter().map(|from| self.ask(from, mailbox.wanted(), cell_count, now)).collect();
+        let asks = due.into_iter().map(|from| self.ask(from, mailbox, cell_count, now)).collect();
         (asks, mailbox.missing().map(|from| self.due_at(mailbox, from, delays)).min().unwrap_or(now))
     }
 
@@ -90,16 +90,16 @@ impl Chase {
         }
     }
 
-    fn ask(&mut self, from: Sender, start: Stamp, cell_count: usize, now: Instant) -> Ask {
+    fn ask(&mut self, from: Sender, mailbox: &Mailbox, cell_count: usize, now: Instant) -> Ask {
         let (count, at) = self.asked.entry(from).or_insert((0, now));
         let turn = self.turns.entry(from).or_default();
         *turn += usize::from(*count > 0);
         (*count, *at) = (*count + 1, now);
         let bytes_max = match from {
-            Sender::Relay(_) => EARLY_BYTES_MAX / 3,
-            Sender::Cell(_) => EARLY_BYTES_MAX * 2 / 3 / cell_count.max(4),
+            Sender::Relay(_) => mailbox.early_bytes_max() / 3,
+            Sender::Cell(_) => mailbox.early_bytes_max() * 2 / 3 / cell_count.max(4),
         };
-        Ask { from, turn: *turn, start, bytes_max: bytes_max as u32 }
+        Ask { from, turn: *turn, start: mailbox.wanted(), bytes_max: bytes_max as u32 }
     }
 }
 

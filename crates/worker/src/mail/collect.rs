@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::chase::{Ask, Chase, Delays};
-use super::mailbox::Mailbox;
+use super::mailbox::{EarlyBytes, Mailbox};
 use super::plane::Plane;
 use super::post::GRACE;
 use super::round_trip::RoundTrip;
@@ -35,8 +35,12 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    pub(crate) fn new(first: Stamp) -> Self {
-        Self { mailbox: Mutex::new(Mailbox::new(first)), news: Notify::new(), round_trip: Mutex::default() }
+    pub(crate) fn new(first: Stamp, node_early_bytes: EarlyBytes) -> Self {
+        Self {
+            mailbox: Mutex::new(Mailbox::new(first, node_early_bytes)),
+            news: Notify::new(),
+            round_trip: Mutex::default(),
+        }
     }
 
     /// Takes letters that may be opened at `ready_at`, and word of how far their sender has got.

@@ -1,6 +1,8 @@
 //! The letters that a cell has not opened yet. No I/O, and no clock of its own.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use roundhouse_protocol::{Letter, Sender, Stamp};
@@ -10,9 +12,17 @@ use tokio::time::Instant;
 ///
 /// The wanted ones do not count: they are the cell's inbox, which the log has reserved room for.
 pub(super) const EARLY_BYTES_MAX: usize = 3 << 19;
+/// The same for all the cells of a node, which replay together when it starts or stands in for another.
+const NODE_EARLY_BYTES_MAX: usize = 2 * EARLY_BYTES_MAX;
+/// Each may keep this much whatever the others do, so that a small graph's rounds go on beside a large replay.
+const OWN_EARLY_BYTES: usize = 16 << 10;
 const OVERHEAD_BYTES: usize = 160;
 /// How many opened letters are remembered, to compare with a twin's copies that come later.
 const OPENED_MAX: usize = 256;
+
+/// What the early letters of all of a node's cells take.
+#[derive(Clone, Default)]
+pub(crate) struct EarlyBytes(Arc<AtomicUsize>);
 
 pub(super) struct Mailbox {
     wanted: Stamp,
@@ -23,6 +33,7 @@ pub(super) struct Mailbox {
     is_taken: bool,
     letters: BTreeMap<(Stamp, Sender), Waiting>,
     early_bytes: usize,
+    node_early_bytes: EarlyBytes,
     /// The latest stamp that some copy of each sender is known to have sent.
     heard: BTreeMap<Sender, Stamp>,
     opened: VecDeque<(Stamp, Sender, u32)>,
@@ -34,7 +45,7 @@ struct Waiting {
 }
 
 impl Mailbox {
-    pub(super) fn new(first: Stamp) -> Self {
+    pub(super) fn new(first: Stamp, node_early_bytes: EarlyBytes) -> Self {
         Self {
             wanted: first,
             senders: Vec::new(),
@@ -42,6 +53,7 @@ impl Mailbox {
             is_taken: false,
             letters: BTreeMap::new(),
             early_bytes: 0,
+            node_early_bytes,
             heard: BTreeMap::new(),
             opened: VecDeque::new(),
         }
@@ -54,7 +66,7 @@ impl Mailbox {
     pub(super) fn want(&mut self, stamp: Stamp, senders: &[Sender]) {
         if stamp > self.wanted {
             let no_longer_early = self.letters.iter().take_while(|((sent, _), _)| *sent <= stamp);
-            self.early_bytes -= no_longer_early.map(|(_, waiting)| cost(&waiting.letter)).sum::<usize>();
+            self.release(no_longer_early.map(|(_, waiting)| cost(&waiting.letter)).sum());
         }
         (self.wanted, self.is_taken) = (stamp, false);
         senders.clone_into(&mut self.senders);
@@ -92,14 +104,26 @@ impl Mailbox {
         }
         if stamp > self.wanted {
             self.early_bytes += cost(&letter);
+            self.node_early_bytes.0.fetch_add(cost(&letter), Relaxed);
         } else {
             self.missing.retain(|&sender| sender != from);
         }
         self.letters.insert((stamp, from), Waiting { letter, ready_at });
-        while self.early_bytes > EARLY_BYTES_MAX {
+        while self.early_bytes > self.early_bytes_max() {
             let (_, latest) = self.letters.pop_last().expect("early bytes belong to letters");
-            self.early_bytes -= cost(&latest.letter);
+            self.release(cost(&latest.letter));
         }
+    }
+
+    /// The room for its early letters, beside those of the node's other cells.
+    pub(super) fn early_bytes_max(&self) -> usize {
+        let others_bytes = self.node_early_bytes.0.load(Relaxed) - self.early_bytes;
+        NODE_EARLY_BYTES_MAX.saturating_sub(others_bytes).clamp(OWN_EARLY_BYTES, EARLY_BYTES_MAX)
+    }
+
+    fn release(&mut self, bytes: usize) {
+        self.early_bytes -= bytes;
+        self.node_early_bytes.0.fetch_sub(bytes, Relaxed);
     }
 
     /// The senders whose wanted letter is not here.
@@ -144,6 +168,12 @@ impl Mailbox {
     }
 }
 
+impl Drop for Mailbox {
+    fn drop(&mut self) {
+        self.release(self.early_bytes);
+    }
+}
+
 fn cost(letter: &Letter) -> usize {
     letter.body.len() + OVERHEAD_BYTES
 }
@@ -168,7 +198,7 @@ pub(super) mod tests {
     }
 
     pub(in crate::mail) fn wanting(after: u64) -> Mailbox {
-        let mut mailbox = Mailbox::new(stamp(after));
+        let mut mailbox = Mailbox::new(stamp(after), EarlyBytes::default());
         mailbox.want(stamp(after), &PEERS);
         mailbox
     }
@@ -197,6 +227,23 @@ pub(super) mod tests {
         }
         mailbox.want(stamp(3), &PEERS);
         assert!(mailbox.has_lost(PEERS[0]) && mailbox.early_bytes == 0);
+    }
+
+    #[test]
+    fn many_cells_together_keep_little_more_than_two_do() {
+        let shared = EarlyBytes::default();
+        let fill = |_| {
+            let mut mailbox = Mailbox::new(stamp(0), shared.clone());
+            (1..200).for_each(|after| put(&mut mailbox, 0, after, &[0; 10_000]));
+            mailbox
+        };
+        let mailboxes = Vec::from_iter((0..30).map(fill));
+        assert!(mailboxes.iter().all(|mailbox| !mailbox.letters.is_empty()));
+        let kept_bytes: usize =
+            mailboxes.iter().flat_map(|it| it.letters.values()).map(|it| it.letter.body.len()).sum();
+        assert!(kept_bytes <= NODE_EARLY_BYTES_MAX + 30 * OWN_EARLY_BYTES);
+        drop(mailboxes);
+        assert_eq!(shared.0.load(Relaxed), 0);
     }
 
     #[test]

@@ -9,4 +9,5 @@ mod round_trip;
 mod stock;
 
 pub(crate) use collect::{Collector, Inbox};
+pub(crate) use mailbox::EarlyBytes;
 pub(crate) use post::{Poster, Twin};

@@ -23,6 +23,7 @@ use crate::shared::Shared;
 
 /// What all calls fetch at a time: a third from the relay, and the rest from the cells. It is in memory until it is written.
 const FETCH_BYTES: usize = 3 << 20;
+const LONE_FETCH_BYTES: u32 = 128 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
 
 /// The stocks of one copy of a cell. Each lasts until the replay has caught up with its sender.
@@ -49,6 +50,8 @@ impl Stocks {
         let stock = letters.clone();
         let filling = tokio::spawn(async move {
             let bytes_max = match ask.from {
+                // A node may have a hundred graphs of one cell.
+                Sender::Relay(_) if handle.receivers.len() == 1 => ask.bytes_max.min(LONE_FETCH_BYTES) as usize,
                 Sender::Relay(_) => FETCH_BYTES / 3,
                 Sender::Cell(_) => FETCH_BYTES * 2 / 3 / handle.receivers.len(),
             };
@@ -127,7 +130,7 @@ mod tests {
     /// The fetching began at job 1, posted letters have since taken the copy to job 5, and the sender has dropped the rest.
     #[tokio::test(start_paused = true)]
     async fn a_replay_that_overtakes_its_own_fetching_gets_the_letters_that_it_wants_now() {
-        let (stock, inbox) = (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5)));
+        let (stock, inbox) = (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5), Default::default()));
         inbox.put(PEERS[0], Some(stamp(9)), [], Instant::now());
         let sender = |ask: Ask| async move {
             let letter = |after| Letter { stamp: stamp(after), checksum: 0, body: Bytes::new() };

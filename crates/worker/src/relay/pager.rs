@@ -9,6 +9,8 @@ use roundhouse_protocol::{FeedItem, Job, LogIndex, Page, Stage, Stamp};
 
 /// The pages of one stamp hold about this much together.
 const PAGES_BYTES: usize = 240 << 10;
+/// The same for a graph of one cell, of which a node may have a hundred, each with a page in its relay and one in its cell.
+const LONE_PAGE_BYTES: usize = 32 << 10;
 
 /// One page for each cell.
 #[derive(Debug, PartialEq, Eq)]
@@ -22,13 +24,19 @@ pub(super) struct Pager {
     after: Batch,
     number: u32,
     pending_bytes: usize,
+    pages_bytes: usize,
 }
 
 impl Pager {
     /// A pager for cells that listen to `lanes`, starting with the job after `after`.
     pub(super) fn new(lanes: Vec<Vec<Lane>>, after: Batch) -> Self {
         let cells = lanes.into_iter().map(|own| (own.into_iter().collect(), RecordsBuilder::default())).collect();
-        Self { cells, after, number: 0, pending_bytes: 0 }
+        Self { cells, after, number: 0, pending_bytes: 0, pages_bytes: PAGES_BYTES }
+    }
+
+    /// The same, with pages that suit a graph of `cell_count` cells in all.
+    pub(super) fn for_grid_of(self, cell_count: usize) -> Self {
+        Self { pages_bytes: if cell_count == 1 { LONE_PAGE_BYTES } else { PAGES_BYTES }, ..self }
     }
 
     /// The pages that `item` completes.
@@ -45,7 +53,7 @@ impl Pager {
                 page.push(record.lane, record.update);
                 self.pending_bytes += page.len_bytes();
             }
-            if self.pending_bytes >= PAGES_BYTES {
+            if self.pending_bytes >= self.pages_bytes {
                 complete.push(self.cut(None, None));
             }
         }
