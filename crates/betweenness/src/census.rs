@@ -29,8 +29,6 @@ pub(crate) struct Census {
     /// Its part of the core, and what that took. All zero if it has no regions, or they did not contract in their room.
     pub core: Part,
     pub is_contracted: u64,
-    /// The part of `held_bytes` that it could shed.
-    pub cached_bytes: u64,
     pub expansion_bytes: u64,
     pub mass_max: u64,
     pub work: u64,

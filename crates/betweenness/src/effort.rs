@@ -48,14 +48,9 @@ impl Effort {
         self.visits_per_cell * counted.min(2 * cells) / cells
     }
 
-    /// Whether contracting the whole graph takes no longer than searching its core.
-    pub(crate) fn is_quick_to_contract(self, vertices: u64) -> bool {
-        vertices < 128 * self.samples
-    }
-
     /// How many samples to try first. A graph of middling size has the room and the time for twice as many.
     pub(crate) fn first_samples(self, vertices: u64) -> u64 {
-        let is_middling = vertices >= 16 * self.samples && self.is_quick_to_contract(vertices);
+        let is_middling = (16 * self.samples..128 * self.samples).contains(&vertices);
         (self.samples * if is_middling { 2 } else { 1 }).min(self.samples_max)
     }
 

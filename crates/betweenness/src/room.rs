@@ -157,7 +157,7 @@ impl Room {
     }
 
     /// The least that the room is when the graph has `edges`.
-    pub fn comfortable_bytes(&self, edges: u64) -> usize {
+    fn comfortable_bytes(&self, edges: u64) -> usize {
         let level_bytes = self.base_bytes + (edges * self.edge_bytes).div_ceil(self.cells);
         let steep_bytes = level_bytes + self.steep_bytes(edges);
         let bytes = steep_bytes.min(self.steep_bytes_max().max(level_bytes + SMALL_GRAPH_BYTES));

@@ -12,7 +12,7 @@ use crate::regions::Regions;
 use crate::room::Shape;
 use crate::store::Store;
 
-const FORMAT: Format = *b"routes/2";
+const FORMAT: Format = *b"routes/3";
 
 pub(crate) struct Share {
     pub layout: Layout,

@@ -62,7 +62,7 @@ fn reloaded_cells_go_on_bit_for_bit() {
     assert!((13..=40).contains(&rounds[7]), "the order was not renewed: {rounds:?}");
 }
 
-/// In some of these rooms the cells shed what their regions have cached, so that a warm job has to contract them all.
+/// In some of these rooms the cells spill their contractions to the disk, so that a warm job has to contract them all.
 #[test]
 fn cells_that_are_short_of_room_keep_their_order_and_go_on_bit_for_bit() {
     let sheds = |node_kib: u64| {

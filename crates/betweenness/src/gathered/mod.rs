@@ -20,6 +20,7 @@ use crate::estimate::Estimate;
 use crate::flow::{Flow, Peaks};
 use crate::layout::Layout;
 use crate::link::Link;
+use crate::paged::Result;
 use crate::ranking::Best;
 use crate::regions::{Listed, Regions, Shortcut};
 
@@ -86,7 +87,13 @@ impl Gathering {
     }
 
     /// Searches the core, of which this cell has the vertices `listed` and the edges of `regions`.
-    pub async fn run(&self, link: &mut Link, windows: Windows, regions: &Regions, listed: &[Listed]) -> Estimate {
+    pub async fn run(
+        &self,
+        link: &mut Link,
+        windows: Windows,
+        regions: &mut Regions,
+        listed: &[Listed],
+    ) -> Result<Estimate> {
         link.set_window(windows.core_bytes);
         let (graph, numbers) = self.gather(link, listed, regions.core_edges()).await;
         let (flows, spread) = self.search(graph, &numbers, regions.cut.batch);
@@ -100,7 +107,7 @@ impl Gathering {
         };
         let (vertex_flows, edge_flows) = own_flows.split_at(listed.len());
         listed.iter().zip(vertex_flows).for_each(|(vertex, flow)| credit(vertex.id, flow));
-        regions.expand(edge_flows, &mut credit);
+        regions.expand(edge_flows, &mut credit)?;
         drop(own_flows);
         link.set_window(windows.best_bytes);
         link.post(Findings { peaks, best_score: best.score_max() });
@@ -108,7 +115,7 @@ impl Gathering {
         let findings: Vec<Findings> = link.notices();
         let error_bound = spread.error_bound(self.vertices, Peaks::ceiling(findings.iter().map(|cell| cell.peaks)));
         let best_score = findings.iter().map(|cell| cell.best_score).fold(0.0, f64::max);
-        Estimate { ranking, method: Method::Contraction, samples: spread.sources, error_bound, best_score }
+        Ok(Estimate { ranking, method: Method::Contraction, samples: spread.sources, error_bound, best_score })
     }
 
     /// Returns the graph, and the number in it of each listed vertex, cell after cell.

@@ -9,10 +9,11 @@ use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::gathered::Gathering;
 use crate::layout::{Layout, Purpose};
 use crate::order::{self, Place};
+use crate::paged::{Memory, Result};
 use crate::regions::{Cut, Listed, Regions};
 
-/// With fewer samples than this, contraction is not worth having.
-const SAMPLES_MIN: u64 = 512;
+/// The samples are cut to this part of the usual number at most. A search of the graph as it is does better than fewer.
+const SAMPLES_CUT_MAX: u64 = 2;
 /// A core has up to this many edges for each sample just to join the samples. That says nothing against the graph.
 const CORE_EDGES_PER_SAMPLE: u64 = 3;
 
@@ -28,13 +29,13 @@ impl Job<'_> {
         };
         let (bytes_max, mut listed) = (self.allowance.less(share.vital_bytes()).free_bytes(), Vec::new());
         if let Some(regions) = &mut share.regions
+            && (regions.cut.spills == 0 || regions.uncontract(Some(&Memory::new(self.scratch.clone(), 0))).is_ok())
             && let Some(contracted) = regions.contract(bytes_max)
         {
             (own.work, listed) = contracted;
             own.is_contracted = 1;
             own.core = Part { vertices: listed.len() as u64, edges: regions.core_edges().len() as u64 };
             own.mass_max = listed.iter().map(|vertex| u64::from(vertex.mass)).max().unwrap_or(0);
-            own.cached_bytes = regions.cached_bytes() as u64;
             own.expansion_bytes = regions.expansion_bytes(&listed) as u64;
         }
         own.held_bytes = (share.held_bytes() + 2 * size_of_val(&listed[..])) as u64;
@@ -45,27 +46,17 @@ impl Job<'_> {
     }
 
     /// Searches the core, if all cells have contracted and it fits.
-    async fn search_core(&mut self, censuses: &Censuses, listed: &[Listed]) -> Option<Estimate> {
-        let (core, regions, layout) = (censuses.core()?, self.share.regions.as_mut()?, self.share.layout);
-        let gathering = Gathering::new(layout, censuses);
-        let windows = gathering.windows(left_of(self.allowance, censuses, |cell| cell.held_bytes));
-        // Where contracting everything is quick, the samples are worth more than what it saves the next job.
-        let sheds = windows.is_none() && layout.effort.is_quick_to_contract(censuses.vertices());
-        let when_shed = left_of(self.allowance, censuses, |cell| cell.held_bytes - cell.cached_bytes);
-        let windows = if sheds { gathering.windows(when_shed) } else { windows }?;
-        if sheds {
-            regions.shed();
-        }
+    async fn search_core(&mut self, censuses: &Censuses, listed: &[Listed]) -> Option<Result<Estimate>> {
+        let (core, regions) = (censuses.core()?, self.share.regions.as_mut()?);
+        let gathering = Gathering::new(self.share.layout, censuses);
+        let windows = gathering.windows(left_of(self.allowance, censuses))?;
         let estimate = gathering.run(self.link, windows, regions, listed).await;
-        if sheds {
-            regions.uncontract();
-        }
         self.summary.core_edges = core.edges;
-        Some(estimate)
+        Some(if regions.cut.spills == 1 { regions.uncontract(None).and(estimate) } else { estimate })
     }
 
     /// Searches the core of the regions that were made at `cut`, unless they have decayed too far.
-    pub(super) async fn search_again(&mut self, cut: Cut) -> Option<Estimate> {
+    pub(super) async fn search_again(&mut self, cut: Cut) -> Option<Result<Estimate>> {
         let (censuses, listed) = self.contract().await;
         // Uneven strata would cost accuracy, so they are put right at once. A grown core costs only time, so this job
         // makes do with it, and the next one starts anew.
@@ -80,29 +71,36 @@ impl Job<'_> {
     }
 
     /// Makes a new order and new regions, and searches their core with as many samples as there is room and time for.
-    pub(super) async fn search_anew(&mut self, bare: &Censuses) -> Option<Estimate> {
+    ///
+    /// If room is short it first turns to the disk, and only then to fewer samples.
+    pub(super) async fn search_anew(&mut self, bare: &Censuses) -> Option<Result<Estimate>> {
         self.renew(bare).await?;
-        let Layout { cells, effort, .. } = self.share.layout;
-        let (mut censuses, mut listed) = self.contract().await;
-        let mut samples = u64::from(self.share.regions.as_ref()?.cut.strata) * cells as u64;
-        let core = censuses.core()?;
-        // A larger core is hardly cheaper to search than the graph, in which every vertex can be a target.
-        if core.edges > (self.total.edges / 2).max(CORE_EDGES_PER_SAMPLE * samples) {
-            return None;
-        }
-        let mut wanted = samples * effort.samples_factor(samples, core.size() as u64, bare, cells as u64);
+        let (Layout { cells, effort, .. }, mut may_raise) = (self.share.layout, true);
         loop {
-            if wanted != samples {
-                drop(listed);
-                self.share.regions.as_mut()?.cut.strata = (wanted / cells as u64) as u32;
-                ((censuses, listed), samples) = (self.contract().await, wanted);
+            let (censuses, listed) = self.contract().await;
+            let cut = &mut self.share.regions.as_mut()?.cut;
+            let samples = u64::from(cut.strata) * cells as u64;
+            if let Some(core) = censuses.core().filter(|_| std::mem::take(&mut may_raise)) {
+                // A larger core is hardly cheaper to search than the graph, in which every vertex can be a target.
+                if core.edges > (self.total.edges / 2).max(CORE_EDGES_PER_SAMPLE * samples) {
+                    return None;
+                }
+                if let factor @ 2.. = effort.samples_factor(samples, core.size() as u64, bare, cells as u64) {
+                    cut.strata *= factor as u32;
+                    continue;
+                }
             }
-            if let Some(estimate) = self.search_core(&censuses, &listed).await {
-                let cut = &mut self.share.regions.as_mut()?.cut;
+            let estimate = self.search_core(&censuses, &listed).await;
+            let cut = &mut self.share.regions.as_mut()?.cut;
+            if estimate.is_some() {
                 (cut.core_edges, cut.mass_max) = (self.summary.core_edges, censuses.max(|cell| cell.mass_max) as u64);
-                return Some(estimate);
+                return estimate;
             }
-            wanted = Some(samples / 2).filter(|&fewer| fewer >= SAMPLES_MIN)?;
+            if std::mem::replace(&mut cut.spills, 1) == 1 {
+                // Fewer samples would not mend regions that have failed.
+                censuses.core().filter(|_| cut.strata > 1 && samples >= 2 * effort.samples / SAMPLES_CUT_MAX)?;
+                cut.strata /= 2;
+            }
         }
     }
 
@@ -110,7 +108,7 @@ impl Job<'_> {
     async fn renew(&mut self, bare: &Censuses) -> Option<()> {
         let Self { share, link, batch, .. } = self;
         let (edges, vertices) = (bare.max(|cell| cell.stored.edges), bare.max(|cell| cell.stored.vertices));
-        let (layout, allowance) = (share.layout, left_of(self.allowance, bare, |cell| cell.held_bytes));
+        let (layout, allowance) = (share.layout, left_of(self.allowance, bare));
         let lookup_bytes = edges * Ends::<Place>::EDGE_BYTES;
         // The order shares out the edges only roughly.
         let window_bytes =

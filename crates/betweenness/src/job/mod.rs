@@ -20,7 +20,7 @@ use roundhouse_rounds::Scratch;
 use self::opening::{Opening, Openings};
 use crate::Summary;
 use crate::allowance::Allowance;
-use crate::census::{Census, Censuses};
+use crate::census::Censuses;
 use crate::estimate::{CONFIDENCE, EXACT_VERTICES_MAX, Estimate};
 use crate::layout::Purpose;
 use crate::link::Link;
@@ -47,7 +47,7 @@ struct Job<'a> {
     scratch: Arc<dyn Scratch>,
     batch: u64,
     total: Tally,
-    /// The room that contraction may count on.
+    /// The room that the new graph is sure to have.
     allowance: Allowance,
     /// The summary so far.
     summary: Summary,
@@ -66,7 +66,7 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scr
     }
     share.patience = share.patience.saturating_sub(total.changed);
     let summary = Summary { edges: total.edges, graph_digest: total.digest, ..Summary::default() };
-    let allowance = Allowance::new(share.layout.room.comfortable_bytes(total.edges));
+    let allowance = openings.lasting();
     let mut job = Job { share, link, scratch, batch: batch.0, total, allowance, summary };
 
     let Estimate { ranking, method, samples, error_bound, best_score } = job.estimate(&openings, roads).await?;
@@ -78,9 +78,9 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scr
     Ok(Ending { replaced, peak_bytes: openings.peak_bytes(share.shape) })
 }
 
-/// What `allowance` leaves free on the cell with the most `kept_bytes`, but for picking the best.
-fn left_of(allowance: Allowance, censuses: &Censuses, kept_bytes: fn(&Census) -> u64) -> Allowance {
-    allowance.less(censuses.max(kept_bytes) + Best::bytes(censuses.vertices()))
+/// What `allowance` leaves free on the fullest cell, but for picking the best.
+fn left_of(allowance: Allowance, censuses: &Censuses) -> Allowance {
+    allowance.less(censuses.max(|cell| cell.held_bytes) + Best::bytes(censuses.vertices()))
 }
 
 impl Job<'_> {
@@ -101,24 +101,25 @@ impl Job<'_> {
         if let Some(cut) = self.share.regions.as_ref().map(|regions| regions.cut)
             && let Some(estimate) = self.search_again(cut).await
         {
-            return Ok(estimate);
+            return estimate;
         }
         self.share.regions = None;
         let (bare, _) = self.contract().await;
+        self.allowance = Allowance::new(self.share.layout.room.bytes(bare.shape()));
         if bare.vertices() > EXACT_VERTICES_MAX && self.share.patience == 0 && self.share.layout.effort.samples > 0 {
             if let Some(estimate) = self.search_anew(&bare).await {
-                return Ok(estimate);
+                return estimate;
             }
             (self.share.regions, self.share.patience) = (None, self.total.edges / EDGES_PER_PATIENCE);
         }
         self.search_as_it_is(&bare).await
     }
 
-    /// `bare` is what the cells have without regions. This may take all the room, and not just what is comfortable.
+    /// `bare` is what the cells have without regions.
     async fn search_as_it_is(&mut self, bare: &Censuses) -> Result<Estimate> {
         let layout = self.share.layout;
         let coin = layout.coin(Purpose::Source).with(self.batch);
-        let allowance = left_of(Allowance::new(layout.room.bytes(bare.shape())), bare, |cell| cell.held_bytes);
+        let allowance = left_of(self.allowance, bare);
         let plain = Plain::new(self.share, bare, self.total.lightest as u32, coin);
         plain.search(self.link, allowance, self.scratch.clone()).await
     }

@@ -73,6 +73,13 @@ impl Openings {
         Allowance::new(self.room.bytes(self.with_added_edges()))
     }
 
+    /// The room that will be left after the job, even if each removed edge takes two vertices from the fullest cell.
+    pub fn lasting(&self) -> Allowance {
+        let load_bytes_max = self.max(|cell| Shape::load_bytes(cell.tally.edges, cell.residents)) as u64;
+        let load_bytes_max = load_bytes_max.saturating_sub(Shape::load_bytes(0, 2 * self.total.removed));
+        Allowance::new(self.room.bytes(Shape { edges: self.total.edges, load_bytes_max, ..self.before }))
+    }
+
     fn with_added_edges(&self) -> Shape {
         let load_bytes_max = self.max(|cell| Shape::load_bytes(cell.tally.edges + cell.tally.removed, cell.residents));
         Shape { edges: self.before.edges + self.total.added, load_bytes_max: load_bytes_max as u64, ..self.before }

@@ -8,7 +8,6 @@ use crate::directory::{Directory, Ends};
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::store::Store;
-use crate::table::{grow, grown_bytes};
 
 /// The cell that merges the last level.
 const MERGING_CELL: usize = 0;
@@ -38,13 +37,16 @@ pub(super) struct Level {
 
 /// An id, a load and a label.
 const NODE_BYTES: usize = 20;
-/// What clustering takes besides: for each node its label, and its note as it leaves and as it arrives.
-const CLUSTERING_NODE_BYTES: usize = 8 + 2 * NODE_BYTES + 2;
+/// What a node takes besides: while labels spread, while its cluster is made, and while stretches are handed out.
+const SPREADING_NODE_BYTES: usize = 21;
+const CLUSTERING_NODE_BYTES: usize = 12 + NODE_BYTES;
+const CUTTING_NODE_BYTES: usize = size_of::<Note>() + 20;
+/// Notes about the same cluster are joined among so many at a time, which spares the home of a hub most of them.
+const NOTES_JOINED_AT_ONCE: usize = 2_048;
 
 impl Nodes {
-    /// With the answers of [`Nodes::take_stretches`].
     pub fn bytes(&self) -> usize {
-        self.ids.len() * (NODE_BYTES + 4)
+        self.ids.len() * NODE_BYTES
     }
 
     fn index(&self, id: u64) -> usize {
@@ -74,6 +76,13 @@ impl Nodes {
         let starts = self.labels.iter().zip(&self.loads).map(own_cut).collect();
         (self.ids, starts)
     }
+}
+
+/// The `values` of those nodes that have a load, and so have given a cluster its name.
+fn of_clusters<T: Copy>(values: &[T], loads: &[u32]) -> Vec<T> {
+    let mut kept = Vec::with_capacity(loads.iter().filter(|&&load| load > 0).count());
+    kept.extend(values.iter().zip(loads).filter(|(_, load)| **load > 0).map(|(&value, _)| value));
+    kept
 }
 
 impl Level {
@@ -149,8 +158,16 @@ impl Level {
     /// What this cell tells the others. The levels below take `below_bytes`.
     pub fn size(&self, below_bytes: usize) -> Size {
         let Nodes { ids, loads, labels } = &self.nodes;
-        let arc_bytes = self.arcs.capacity() * size_of::<Arc>() + grown_bytes::<Note>(self.crossings_max());
-        let bytes = below_bytes + self.nodes.bytes() + ids.len() * CLUSTERING_NODE_BYTES + arc_bytes;
+        let (arc_bytes, crossing_bytes) =
+            (self.arcs.capacity() * size_of::<Arc>(), self.crossings_max() * size_of::<Note>());
+        // The stages of [`Level::cluster`] come one after another, and each frees what the last one took.
+        let stages_bytes = [
+            ids.len() * SPREADING_NODE_BYTES + arc_bytes.max(crossing_bytes * 3 / 2) + crossing_bytes / 2,
+            ids.len() * CLUSTERING_NODE_BYTES + crossing_bytes,
+            ids.len() * CUTTING_NODE_BYTES,
+        ];
+        let joining_bytes = NOTES_JOINED_AT_ONCE * size_of::<Note>();
+        let bytes = below_bytes + self.nodes.bytes() + joining_bytes + stages_bytes.into_iter().max().unwrap_or(0);
         let mut size = Size { bytes: bytes as u64, linked_records: self.arcs.len() as u64 / 2, ..Size::default() };
         for (node, is_linked) in self.linked().into_iter().enumerate() {
             let load = u64::from(loads[node]);
@@ -195,13 +212,13 @@ impl Level {
         let (crossings_max, Self { layout, nodes, arcs }) = (self.crossings_max(), self);
 
         // Each edge is told one way only, and the end that hears of it makes both arcs of the next level.
-        let mut crossings = Vec::new();
+        let mut crossings = Vec::with_capacity(crossings_max / 2);
         let told = arcs.into_iter().filter(|arc| coin.toss(arc.to) < coin.toss(nodes.ids[arc.from as usize]));
         let told = told.map(|arc| Note { node: arc.to, other: labels[arc.from as usize], weight: arc.weight });
         link.shuffle(told.map(|note| (layout.home(note.node), note)), |_, note: Note| {
             let node = labels[nodes.index(note.node)];
             if node != note.other && crossings.len() < crossings_max / 2 {
-                grow(&mut crossings).push(Note { node: node.min(note.other), other: node.max(note.other), ..note });
+                crossings.push(Note { node: node.min(note.other), other: node.max(note.other), ..note });
             }
         })
         .await;
@@ -211,37 +228,33 @@ impl Level {
             let anchor = if nodes.labels[node] == nodes.ids[node] { labels[node] } else { nodes.labels[node] };
             Note::of_node(labels[node], anchor, nodes.loads[node])
         };
-        let parts = group((0..labels.len()).map(part));
-        let nodes = Nodes { labels, ..nodes };
+        let joined = |start: usize| group((start..labels.len().min(start + NOTES_JOINED_AT_ONCE)).map(part));
+        let parts = (0..labels.len()).step_by(NOTES_JOINED_AT_ONCE).flat_map(joined);
         let arcs = crossings.into_iter().flat_map(|arc| [arc, Note { node: arc.other, other: arc.node, ..arc }]);
-        let (mut next_nodes, mut next_arcs, mut notes_max) = (Vec::new(), Vec::new(), nodes.ids.len() + 256);
-        let notes = parts.into_iter().chain(arcs).map(|note| (layout.home(note.node), note));
-        link.shuffle(notes, |_, note: Note| match note.load() {
-            Some(_) => {
-                // Every cell may send a note about each cluster of this home, and chosen ids can make that happen.
-                if next_nodes.len() >= notes_max {
-                    next_nodes = group(std::mem::take(&mut next_nodes));
-                    notes_max = notes_max.max(next_nodes.len() + next_nodes.len() / 8);
-                }
-                grow(&mut next_nodes).push(note);
+        // A cluster is named after one of its nodes, and adds up in that node's place.
+        let (mut loads, mut anchors) = (vec![0; labels.len()], nodes.ids.clone());
+        let mut next_arcs = Vec::with_capacity(crossings_max);
+        link.shuffle(parts.chain(arcs).map(|note| (layout.home(note.node), note)), |_, note: Note| match note.load() {
+            Some(load) => {
+                let at = nodes.index(note.node);
+                loads[at] += load;
+                anchors[at] = std::cmp::min_by_key(anchors[at], note.other, |&anchor| (anchor == note.node, anchor));
             }
-            None if next_arcs.len() < crossings_max => grow(&mut next_arcs).push(note),
+            None if next_arcs.len() < crossings_max => next_arcs.push(note),
             None => {}
         })
         .await;
-        (nodes, Self::from_notes(layout, group(next_nodes), next_arcs))
-    }
-
-    fn from_notes(layout: Layout, notes: Vec<Note>, mut arcs: Vec<Note>) -> Self {
-        fold_arcs(&mut arcs);
-        let nodes = Nodes {
-            ids: notes.iter().map(|note| note.node).collect(),
-            loads: notes.iter().map(|note| note.amount()).collect(),
-            labels: notes.iter().map(|note| note.other).collect(),
+        let nodes = Nodes { labels, ..{ nodes } };
+        let next = Nodes {
+            ids: of_clusters(&nodes.ids, &loads),
+            labels: of_clusters(&anchors, &loads),
+            loads: of_clusters(&loads, &loads),
         };
-        drop(notes);
-        let arcs = arcs.iter().map(|arc| Arc { from: nodes.index(arc.node) as u32, weight: arc.weight, to: arc.other });
-        Self { layout, arcs: arcs.collect(), nodes }
+        drop((loads, anchors));
+        fold_arcs(&mut next_arcs);
+        let arcs =
+            next_arcs.iter().map(|arc| Arc { from: next.index(arc.node) as u32, weight: arc.weight, to: arc.other });
+        (nodes, Self { layout, arcs: arcs.collect(), nodes: next })
     }
 
     /// Where each node's stretch starts. If `is_merged`, the linked nodes come first, in the order of their merging.

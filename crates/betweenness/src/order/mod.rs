@@ -55,9 +55,10 @@ pub(crate) async fn renew(link: &mut Link, share: &mut Share, edges_max: usize, 
     let Share { layout, store, directory, .. } = share;
     let layout = *layout;
     let mut level = Level::first(link, layout, store, directory, edges_max).await;
-    let mut below: Vec<Nodes> = Vec::new();
+    // Each with the window that it left room for.
+    let mut below: Vec<(Nodes, usize)> = Vec::new();
     let (mut starts, total) = loop {
-        let below_bytes: usize = below.iter().map(Nodes::bytes).sum();
+        let below_bytes: usize = below.iter().map(|(nodes, _)| nodes.bytes()).sum();
         let own = level.size(below_bytes);
         let sizes = link.share(own).await;
         let sum = |part: fn(&Size) -> u64| sizes.iter().map(part).sum::<u64>();
@@ -73,7 +74,7 @@ pub(crate) async fn renew(link: &mut Link, share: &mut Share, edges_max: usize, 
                 let hops = if merging.is_some() { 0 } else { hops };
                 let nodes;
                 (nodes, level) = level.cluster(link, hops, coin.with(below.len() as u64)).await;
-                below.push(nodes);
+                below.push((nodes, window_bytes));
             }
             _ => {
                 link.set_window(merging.unwrap_or(allowance.narrowest_window_bytes()));
@@ -82,7 +83,8 @@ pub(crate) async fn renew(link: &mut Link, share: &mut Share, edges_max: usize, 
         }
     };
     let mut ids = level.into_ids();
-    while let Some(nodes) = below.pop() {
+    while let Some((nodes, window_bytes)) = below.pop() {
+        link.set_window(window_bytes);
         (ids, starts) = nodes.take_stretches(link, layout, ids, starts).await;
     }
     for (id, start) in ids.into_iter().zip(starts) {

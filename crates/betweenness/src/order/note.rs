@@ -43,7 +43,6 @@ pub(super) fn group(notes: impl IntoIterator<Item = Note>) -> Vec<Note> {
 /// Makes one note of each run with the same key, adding up the weights.
 fn fold_notes<K: PartialEq>(notes: &mut Vec<Note>, key: impl Fn(&Note) -> K) {
     fold_runs(notes, key, |kept, next| kept.weight += next.amount());
-    notes.shrink_to_fit();
 }
 
 /// Leaves one arc for each two nodes, in order.

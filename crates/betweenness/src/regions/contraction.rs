@@ -1,13 +1,15 @@
 //! What is kept of a contracted region: the edges that are left, and a tape that turns their flows into scores.
 
 use std::io;
+use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use roundhouse_rounds::{Loader, Saver};
 
 use super::eliminate::{Region, Standing};
 use crate::count::Count;
 use crate::flow::Flow;
+use crate::paged::{Access, Memory, Paged, Result};
 
 const UNUSED: u32 = u32::MAX;
 
@@ -44,6 +46,37 @@ struct Feed {
     share: f32,
 }
 
+/// The tapes of many contractions, end to end on the disk.
+pub(super) struct Tapes {
+    words: Paged<u32>,
+    len: usize,
+}
+
+impl Tapes {
+    /// What it takes in memory: a page, and its file's buffer.
+    pub const BYTES: usize = 2 * Access::Sequential as usize + 512;
+
+    pub fn new(memory: &Memory) -> Result<Self> {
+        Ok(Self { words: Paged::new(1 << 36, Access::Sequential, memory, 0)?, len: 0 })
+    }
+
+    fn append<T: Pod>(&mut self, records: Vec<T>) -> Result<Range<usize>> {
+        let start = self.len;
+        for &word in cast_slice(&records) {
+            (*self.words.get_mut(self.len)?, self.len) = (word, self.len + 1);
+        }
+        Ok(start..self.len)
+    }
+
+    fn read<T: Pod>(&mut self, places: &Range<usize>) -> Result<Vec<T>> {
+        let mut records = vec![T::zeroed(); places.len() * size_of::<u32>() / size_of::<T>()];
+        for (word, at) in cast_slice_mut(&mut records).iter_mut().zip(places.clone()) {
+            *word = *self.words.get(at)?;
+        }
+        Ok(records)
+    }
+}
+
 /// Each edge that flow can reach has a *slot*. The output's edges have the first ones, in their order.
 #[derive(Clone, Default)]
 pub(super) struct Contraction {
@@ -53,14 +86,16 @@ pub(super) struct Contraction {
     /// One for each input, unless the inputs are the graph's own edges.
     feeds: Vec<Feed>,
     slot_count: u32,
-    /// It outlasts [`Contraction::shed`].
+    /// It outlasts the output.
     output_count: usize,
+    /// Where the splits and the feeds are among the [`Tapes`], if they have gone there.
+    spilled: [Range<usize>; 2],
 }
 
 impl Contraction {
     /// Eliminates what it can of the vertices that are free, within `bytes_max`. Also returns the work that it took.
     ///
-    /// A region that is too large is left as it is. Only a leaf's inputs need no flows of their own.
+    /// A region that is too large is left as it is, for no work. Only a leaf's inputs need no flows of their own.
     pub fn new(
         input: Vec<Shortcut>,
         standing: impl Fn(u64) -> Standing,
@@ -95,7 +130,7 @@ impl Contraction {
     /// One that eliminates nothing, and passes flow on to the first `fed_count` inputs.
     fn as_it_is(input: Vec<Shortcut>, fed_count: usize) -> Self {
         let feeds = (0..fed_count as u32).map(|slot| Feed { slot, share: 1.0 }).collect();
-        Self { slot_count: input.len() as u32, output_count: input.len(), output: input, splits: Vec::new(), feeds }
+        Self { slot_count: input.len() as u32, output_count: input.len(), output: input, feeds, ..Self::default() }
     }
 
     /// Keeps only the eliminations that flow on `survivors` can reach. Also returns the slot of each edge.
@@ -124,7 +159,7 @@ impl Contraction {
             Shortcut { ends: { edge.ends }.map(|end| ids[end as usize]), length: edge.length, count: edge.count }
         };
         let (output, output_count) = (survivors.iter().map(shortcut).collect(), survivors.len());
-        (Self { output, splits, feeds: Vec::new(), slot_count, output_count }, slots)
+        (Self { output, splits, slot_count, output_count, ..Self::default() }, slots)
     }
 
     /// The least that making one takes, which is when its region is left as it is.
@@ -136,9 +171,17 @@ impl Contraction {
         self.output
     }
 
-    /// Frees the output, which only the region around this one is made from. It can still be expanded.
-    pub fn shed(&mut self) {
-        self.output = Vec::new();
+    /// Moves the tape to the disk.
+    pub fn spill(&mut self, tapes: &mut Tapes) -> Result<()> {
+        self.spilled =
+            [tapes.append(std::mem::take(&mut self.splits))?, tapes.append(std::mem::take(&mut self.feeds))?];
+        Ok(())
+    }
+
+    /// One that can be expanded, from one that was spilled.
+    pub fn restored(&self, tapes: &mut Tapes) -> Result<Self> {
+        let (splits, feeds) = (tapes.read(&self.spilled[0])?, tapes.read(&self.spilled[1])?);
+        Ok(Self { splits, feeds, slot_count: self.slot_count, output_count: self.output_count, ..Self::default() })
     }
 
     pub fn output_count(&self) -> usize {
@@ -151,7 +194,9 @@ impl Contraction {
 
     /// What [`Contraction::expand`] takes while it runs, and what it returns besides.
     pub fn expansion_bytes(&self) -> [usize; 2] {
-        [self.slot_count as usize, self.feeds.len()].map(|count| count * size_of::<Flow>())
+        let [splits_bytes, feeds_bytes] = self.spilled.each_ref().map(|words| words.len() * size_of::<u32>());
+        let feed_count = self.feeds.len() + feeds_bytes / size_of::<Feed>();
+        [self.slot_count as usize * size_of::<Flow>() + splits_bytes + feeds_bytes, feed_count * size_of::<Flow>()]
     }
 
     /// Given the flows on the output, credits each eliminated vertex once, and returns the flows on the input.
@@ -185,6 +230,6 @@ impl Contraction {
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
         let output: Vec<Shortcut> = loader.list()?;
         let (splits, feeds) = (loader.list()?, loader.list()?);
-        Ok(Self { output_count: output.len(), output, splits, feeds, slot_count: loader.record()? })
+        Ok(Self { output_count: output.len(), output, splits, feeds, slot_count: loader.record()?, ..Self::default() })
     }
 }

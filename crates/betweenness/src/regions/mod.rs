@@ -19,11 +19,13 @@ use roundhouse_rounds::{Loader, Saver};
 
 pub(crate) use contraction::Shortcut;
 
+use self::contraction::Tapes;
 use self::eliminate::Standing;
 use self::tree::Tree;
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 use crate::order::Place;
+use crate::paged::{Memory, Result};
 use crate::store::Road;
 use crate::table::{HASHED_SHELVES, Keyed, Table, grow};
 
@@ -75,6 +77,8 @@ pub(crate) struct Cut {
     /// How many strata each cell has.
     pub strata: u32,
     leaves: u32,
+    /// One if the contractions go to the disk, and are made again in every job.
+    pub spills: u64,
 }
 
 impl Cut {
@@ -107,7 +111,7 @@ impl Regions {
         let leaves = (edges as usize).div_ceil(layout.cells * LEAF_EDGES).max(1);
         let cut = Cut { batch, edges, strata, leaves: leaves as u32, ..Cut::zeroed() };
         let (members, roads) = (Table::new(HASHED_SHELVES), Table::new(leaves));
-        Self { cut, layout, members, roads, tree: Tree::new(leaves), is_new: true, has_overflowed: false }
+        Self { cut, layout, members, roads, tree: Tree::new(leaves, None), is_new: true, has_overflowed: false }
     }
 
     /// What an even share of a graph takes before it is contracted.
@@ -124,19 +128,10 @@ impl Regions {
         self.tree.expansion_bytes() + (listed.len() + self.core_edges().len()) * size_of::<Flow>()
     }
 
-    /// What [`Regions::shed`] frees.
-    pub fn cached_bytes(&self) -> usize {
-        self.tree.cached_bytes()
-    }
-
-    /// Frees what only spares the next job some work. [`Regions::uncontract`] must follow in the same job.
-    pub fn shed(&mut self) {
-        self.tree.shed();
-    }
-
-    /// Leaves all regions to be contracted again.
-    pub fn uncontract(&mut self) {
-        self.tree = Tree::new(self.cut.leaves as usize);
+    /// Leaves all regions to be contracted again: with the disk of `memory`, if that is given.
+    pub fn uncontract(&mut self, memory: Option<&Memory>) -> Result<()> {
+        self.tree = Tree::new(self.cut.leaves as usize, memory.map(Tapes::new).transpose()?);
+        Ok(())
     }
 
     /// Picks the member with the least hash in each stratum. So a sample stays put while its stratum barely changes.
@@ -199,8 +194,8 @@ impl Regions {
     }
 
     /// Given the flows on [`Regions::core_edges`], credits each eliminated vertex that they reach once.
-    pub fn expand(&self, flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) {
-        self.tree.expand(flows, credit);
+    pub fn expand(&mut self, flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) -> Result<()> {
+        self.tree.expand(flows, credit)
     }
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {

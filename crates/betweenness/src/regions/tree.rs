@@ -1,18 +1,30 @@
 //! The nested regions of one cell. Each is contracted from the outputs of its parts, and only when one has changed.
+//!
+//! That takes about 60 bytes for each edge of the graph. A cell that is short of room *spills* instead: it writes each
+//! region's tape to the disk, frees each output once the region around it is made, and starts afresh in every job.
 
 use std::io;
 use std::ops::Range;
 
 use roundhouse_rounds::{Loader, Saver};
 
-use super::contraction::{Contraction, Shortcut};
+use super::contraction::{Contraction, Shortcut, Tapes};
 use super::eliminate::Standing;
 use crate::flow::Flow;
+use crate::paged::Result;
 
 /// A region has up to two parts. With four, a small batch redoes a quarter more, as the top regions are larger.
 pub(super) struct Tree {
     /// The leaves come first, and the last level is the whole cell.
     levels: Vec<Vec<Node>>,
+    /// If it spills.
+    tapes: Option<Tapes>,
+}
+
+/// What is left for one contraction of a tree, and what it has taken.
+struct Progress {
+    free_bytes: usize,
+    work: u64,
 }
 
 #[derive(Clone, Default)]
@@ -28,9 +40,9 @@ pub(super) fn common_level(leaf: usize, other: usize) -> u8 {
 }
 
 impl Tree {
-    pub fn new(leaf_count: usize) -> Self {
+    pub fn new(leaf_count: usize, tapes: Option<Tapes>) -> Self {
         let counts = std::iter::successors(Some(leaf_count), |&count| (count > 1).then(|| count.div_ceil(2)));
-        Self { levels: counts.map(|count| vec![Node::default(); count]).collect() }
+        Self { levels: counts.map(|count| vec![Node::default(); count]).collect(), tapes }
     }
 
     /// Notes that an edge of `leaf` has changed. The regions around it are done again only if its output changes.
@@ -44,7 +56,8 @@ impl Tree {
     }
 
     pub fn bytes(&self) -> usize {
-        self.levels.iter().flatten().map(|node| size_of::<Node>() + node.contraction.bytes()).sum()
+        let nodes = self.levels.iter().flatten().map(|node| size_of::<Node>() + node.contraction.bytes());
+        nodes.chain(self.tapes.as_ref().map(|_| Tapes::BYTES)).sum()
     }
 
     /// What [`Tree::expand`] takes.
@@ -55,23 +68,12 @@ impl Tree {
         })
     }
 
-    /// What [`Tree::shed`] frees.
-    pub fn cached_bytes(&self) -> usize {
-        let inner = self.levels.iter().flatten().rev().skip(1);
-        inner.map(|node| size_of_val(&node.contraction.output[..])).sum()
-    }
-
-    /// Frees what only spares the next job some work. After [`Tree::expand`], the tree must be made anew.
-    pub fn shed(&mut self) {
-        self.levels.iter_mut().flatten().rev().skip(1).for_each(|node| node.contraction.shed());
-    }
-
     fn region(&self, level: usize, index: usize) -> &Contraction {
         &self.levels[level][index].contraction
     }
 
     fn parts(&self, level: usize, index: usize) -> Range<usize> {
-        2 * index..self.levels[level - 1].len().min(2 * index + 2)
+        if level == 0 { 0..0 } else { 2 * index..self.levels[level - 1].len().min(2 * index + 2) }
     }
 
     /// What is left of the whole cell.
@@ -86,50 +88,80 @@ impl Tree {
         standing: impl Fn(u64, u8) -> Standing,
         bytes_max: usize,
     ) -> Option<u64> {
-        let (mut free_bytes, mut work) = (bytes_max.checked_sub(self.bytes())?, 0);
-        for level in 0..self.levels.len() {
-            for index in 0..self.levels[level].len() {
-                if self.levels[level][index].is_current {
-                    continue;
-                }
-                let old = std::mem::take(&mut self.levels[level][index].contraction);
-                free_bytes += old.bytes() - size_of_val(&old.output[..]);
-                let old_output = old.into_output();
-                let fits = |count: usize| (Contraction::bytes_min(count) <= free_bytes).then_some(count);
-                let input = if level == 0 {
-                    let mut input = Vec::with_capacity(fits(edges_of(index).count())?);
-                    input.extend(edges_of(index));
-                    input
-                } else {
-                    let parts = self.parts(level, index).map(|part| &self.region(level - 1, part).output[..]);
-                    fits(parts.clone().map(<[_]>::len).sum())?;
-                    parts.collect::<Vec<_>>().concat()
-                };
-                let (contraction, done) =
-                    Contraction::new(input, |id| standing(id, level as u8), level == 0, free_bytes);
-                free_bytes = free_bytes.checked_sub(contraction.bytes())? + size_of_val(&old_output[..]);
-                work += done;
-                if let Some(above) = self.levels.get_mut(level + 1).filter(|_| contraction.output != old_output) {
-                    above[index / 2].is_current = false;
-                }
-                self.levels[level][index] = Node { contraction, is_current: true };
+        let mut progress = Progress { free_bytes: bytes_max.checked_sub(self.bytes())?, work: 0 };
+        self.update(self.levels.len() - 1, 0, &edges_of, &standing, &mut progress).map(|_| progress.work)
+    }
+
+    /// Brings one region and its parts up to date, and returns whether its output has changed.
+    fn update<I: Iterator<Item = Shortcut>>(
+        &mut self,
+        level: usize,
+        index: usize,
+        edges_of: &impl Fn(usize) -> I,
+        standing: &impl Fn(u64, u8) -> Standing,
+        progress: &mut Progress,
+    ) -> Option<bool> {
+        for part in self.parts(level, index) {
+            if self.update(level - 1, part, edges_of, standing, progress)? {
+                self.levels[level][index].is_current = false;
             }
         }
-        Some(work)
+        if self.levels[level][index].is_current {
+            return Some(false);
+        }
+        let old = std::mem::take(&mut self.levels[level][index].contraction);
+        progress.free_bytes += old.bytes() - size_of_val(&old.output[..]);
+        let old_output = old.into_output();
+        let own = (level == 0).then_some(index).into_iter().flat_map(edges_of);
+        let count =
+            own.count() + self.parts(level, index).map(|part| self.region(level - 1, part).output.len()).sum::<usize>();
+        let mut input = (Contraction::bytes_min(count) <= progress.free_bytes).then(|| Vec::with_capacity(count))?;
+        input.extend((level == 0).then_some(index).into_iter().flat_map(edges_of));
+        for part in self.parts(level, index) {
+            let output = &mut self.levels[level - 1][part].contraction.output;
+            input.extend_from_slice(output);
+            if self.tapes.is_some() {
+                progress.free_bytes += size_of_val(&std::mem::take(output)[..]);
+            }
+        }
+        let (mut contraction, work) =
+            Contraction::new(input, |id| standing(id, level as u8), level == 0, progress.free_bytes);
+        match &mut self.tapes {
+            // If the disk fails, this step is thrown away whatever it returns.
+            Some(tapes) => contraction.spill(tapes).ok()?,
+            // Spilling is better than leaving a region as it is.
+            None if work == 0 && count > 0 => return None,
+            None => {}
+        }
+        progress.free_bytes = progress.free_bytes.checked_sub(contraction.bytes())? + size_of_val(&old_output[..]);
+        progress.work += work;
+        let has_changed = contraction.output != old_output;
+        self.levels[level][index] = Node { contraction, is_current: true };
+        Some(has_changed)
     }
 
     /// Given the flows on [`Tree::output`], credits each eliminated vertex that they reach once.
-    pub fn expand(&self, flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) {
-        self.expand_region(self.levels.len() - 1, 0, flows, credit);
+    pub fn expand(&mut self, flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) -> Result<()> {
+        self.expand_region(self.levels.len() - 1, 0, flows, credit)
     }
 
-    fn expand_region(&self, level: usize, index: usize, flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) {
-        let input_flows = self.region(level, index).expand(flows, credit);
+    fn expand_region(
+        &mut self,
+        level: usize,
+        index: usize,
+        flows: &[Flow],
+        credit: &mut impl FnMut(u64, &Flow),
+    ) -> Result<()> {
+        let region = &self.levels[level][index].contraction;
+        let input_flows = match &mut self.tapes {
+            Some(tapes) => region.restored(tapes)?.expand(flows, credit),
+            None => region.expand(flows, credit),
+        };
         let mut rest = &input_flows[..];
-        for part in if level == 0 { 0..0 } else { self.parts(level, index) } {
+        self.parts(level, index).try_for_each(|part| {
             let own = rest.split_off(..self.region(level - 1, part).output_count()).expect("each input has a flow");
-            self.expand_region(level - 1, part, own, credit);
-        }
+            self.expand_region(level - 1, part, own, credit)
+        })
     }
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
@@ -140,7 +172,7 @@ impl Tree {
     }
 
     pub fn load(leaf_count: usize, loader: &mut Loader) -> io::Result<Self> {
-        let mut tree = Self::new(leaf_count);
+        let mut tree = Self::new(leaf_count, None);
         for node in tree.levels.iter_mut().flatten() {
             *node = Node { is_current: loader.record::<u8>()? == 1, contraction: Contraction::load(loader)? };
         }
@@ -176,7 +208,7 @@ mod tests {
     #[test]
     fn flow_comes_back_through_the_levels_as_the_paths_share_it() {
         let leaf_count = RUNGS as usize / 2;
-        let (mut tree, mut versions) = (Tree::new(leaf_count), vec![0; leaf_count]);
+        let (mut tree, mut versions) = (Tree::new(leaf_count, None), vec![0; leaf_count]);
         for job in 0..60 {
             let touched = Coin::new(job).below(0, leaf_count as u64) as usize;
             versions[touched] = job;
@@ -199,7 +231,7 @@ mod tests {
 
             let mut shares = BTreeMap::new();
             let one_pair = Flow { pairs: 1.0, ..Flow::default() };
-            tree.expand(&[one_pair], &mut |vertex, flow| assert_eq!(shares.insert(vertex, flow.pairs), None));
+            tree.expand(&[one_pair], &mut |vertex, flow| assert_eq!(shares.insert(vertex, flow.pairs), None)).unwrap();
             let insert =
                 |Shortcut { ends, length, .. }| Update { weight: length as u32, ..Update::insert(ends[0], ends[1]) };
             for (vertex, share) in true_shares((0..leaf_count).flat_map(edges_of).map(insert)) {
