@@ -14,6 +14,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Saved updates are waiting over two refreshes for betweenness.
+      - alert: RoundhouseBetweennessRough
+        expr: max by (job, graph) (roundhouse_rough_result) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The error bound of a ranking is over half of its best score. /v1/status says what would help.
       # Without a leader no update is saved, so none is seen to wait, and the two rules above are silent.
       - alert: RoundhouseNoQuorum
         expr: max by (job) (roundhouse_leader_reachable) == 0

@@ -4,7 +4,7 @@ import random
 
 import networkx as nx
 import pytest
-from conftest import Start
+from conftest import Cluster, Start
 
 from roundhouse import Client
 
@@ -51,6 +51,13 @@ def test_sampled_betweenness_is_within_its_bound(client: Client) -> None:
     expected = nx.betweenness_centrality(graph)
     assert len(result) == 50
     assert max(abs(score - expected[vertex] * 4_198 / 4_200) for vertex, score in result) <= result.error_bound + 1e-8
+
+
+def test_a_rough_result_comes_with_a_warning(cluster: Cluster, client: Client) -> None:
+    receipt = client.insert("routes", [(2 * at, 2 * at + 1) for at in range(3_000)])
+    with pytest.warns(RuntimeWarning, match="is rough"):
+        assert client.betweenness(after=receipt).rough
+    assert b"Warning: this ranking is rough" in cluster.run("top").stdout
 
 
 def test_both_sides_may_use_one_id(client: Client) -> None:

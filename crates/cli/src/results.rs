@@ -186,6 +186,12 @@ fn describe_top(out: &mut impl Write, result: &Betweenness) -> io::Result<()> {
     } else {
         writeln!(out, "With {:.0}% confidence, no score is off by more than {error_bound:.6}.", 100. * confidence)?;
     }
+    if result.rough {
+        writeln!(
+            out,
+            "Warning: this ranking is rough, as that is over half of the best score. `roundhouse status` says what would help."
+        )?;
+    }
     let width = top.iter().map(|each| each.vertex.to_string().len()).fold("vertex".len(), usize::max);
     writeln!(out, "\n rank  {:>width$}  betweenness", "vertex")?;
     (1..).zip(top).try_for_each(|(rank, each)| writeln!(out, "{rank:5}  {:width$}  {:11.6}", each.vertex, each.score))

@@ -95,10 +95,16 @@ pub struct Betweenness {
     /// The digest of those edges.
     #[serde(with = "hex")]
     pub graph_digest: u64,
+    /// How the scores were found: `exact`, or from samples by `contraction`, from `sources` or between `pairs`.
+    #[serde(default)]
+    pub method: String,
     /// How many samples the estimate rests on.
     pub samples: u64,
     /// How far from the truth a score may be.
     pub error_bound: f64,
+    /// Whether that is more than half of the best score, so that the ranking may say little.
+    #[serde(default)]
+    pub rough: bool,
     /// The probability that every score is within that bound.
     pub confidence: f64,
     /// How many exchanges between nodes it had to wait for.

@@ -157,12 +157,14 @@ function showGraphs(status, { graphs }) {
   );
 }
 
-function showDepots({ error, batch, vertices, error_bound: bound, top }) {
+function showDepots({ error, batch, vertices, error_bound: bound, rough, top }) {
   if (error) {
     if ($("#depots table").rows.length === 0) $("#depots .note").textContent = error.message;
     return;
   }
-  const exactness = bound > 0 ? `within ${bound.toPrecision(2)}` : "exact";
+  const warning = rough ? " · rough: the ranking may say little" : "";
+  const exactness = bound > 0 ? `within ${bound.toPrecision(2)}${warning}` : "exact";
+  $("#depots .note").classList.toggle("rough", rough);
   $("#depots .note").textContent = vertices === 0 ? "The route graph is empty." : `${SHOWN.betweenness} · batch ${count(batch)} · ${count(vertices)} depots · ${exactness}`;
   $("#depots table").replaceChildren(...top.map(({ vertex, score }) =>
     element("tr", "", element("td", "", vertex), element("td", "", score.toFixed(4)))));

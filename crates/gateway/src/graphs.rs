@@ -58,6 +58,12 @@ impl Graph {
         (&*self.measure as &dyn Any).downcast_ref().ok_or_else(|| self.has_other_measure())
     }
 
+    /// What is poor about the newest result that this gateway has heard of, if anything is.
+    pub fn warning(&self) -> Option<String> {
+        let warning = self.kind.warning(&self.results.at_hand()?.summary)?;
+        Some(format!("the graph {}: {warning}", self.entry.name))
+    }
+
     /// The answer to a client who asks for a measure that it does not have.
     pub fn has_other_measure(&self) -> Error {
         let (name, measure) = (&self.entry.name, self.kind.name());

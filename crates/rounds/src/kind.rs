@@ -27,6 +27,11 @@ pub trait Kind: Send + Sync {
     /// What an [`Outcome::summary`](crate::Outcome::summary) says, or `None` if it is not this kind's.
     fn figures(&self, summary: &[u8]) -> Option<Figures>;
 
+    /// If a summary is that of a poor result: what is wrong with it, and what would help. The status shows this.
+    fn warning(&self, _summary: &[u8]) -> Option<String> {
+        None
+    }
+
     /// Whether its result lists the best vertices. They are then in table 0 of the view of cell 0: the vertex of rank r,
     /// from 0, at id 2r, and the bits of its score, an `f64`, at id 2r + 1.
     fn ranks_vertices(&self) -> bool {

@@ -7,6 +7,7 @@ import operator
 import os
 import threading
 import time
+import warnings
 from collections import defaultdict
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
@@ -305,8 +306,15 @@ class Client:
         return self._names[graph].restore(claims_of(*self._read(graph, "matching/claims", at)))
 
     def betweenness(self, k: int = 1000, *, graph: Graph = "routes", **at: Unpack[At]) -> Betweenness:
-        """The `k` most central vertices, except for any with a score of zero."""
+        """The `k` most central vertices, except for any with a score of zero. It warns if the result is `rough`."""
         answer = json.loads(self._read(graph, "betweenness", at, {"k": k})[1])
+        if answer["rough"]:
+            warnings.warn(
+                f"the betweenness of {graph} is rough: its error bound of {answer['error_bound']:.2g} is over half of "
+                "the best score, so the ranking may say little. The cluster's status says what would help",
+                RuntimeWarning,
+                stacklevel=2,
+            )
         table = pa.Table.from_pylist(answer["top"], _SCORES)
         return self._names[graph].restore(Betweenness._of({**answer, "table": table}))
 

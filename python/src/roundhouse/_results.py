@@ -181,14 +181,17 @@ class Betweenness(_Tabular):
     """The most central vertices, best first, with the columns `vertex` and `score`.
 
     With probability `confidence`, every score is within `error_bound` of the truth. A score is divided by n(n - 1), so
-    it is (n - 2) / n of NetworkX's normalised one.
+    it is (n - 2) / n of NetworkX's normalised one. The result is `rough` if the bound is over half of the best score.
+    `method` is `exact`, or says how it was sampled: by `contraction`, from `sources` or between `pairs`.
     """
 
     vertices: int
     edges: int
     graph_digest: str
+    method: str
     samples: int
     error_bound: float
+    rough: bool
     confidence: float
     rounds: int
 

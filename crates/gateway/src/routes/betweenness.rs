@@ -49,10 +49,14 @@ struct Betweenness {
     edges: u64,
     /// The digest of the edges, in 16 hex digits.
     graph_digest: String,
+    /// How the scores were found: `exact`, or from samples by `contraction`, from `sources` or between `pairs`.
+    method: &'static str,
     /// How many sources, or in a small world pairs, the shortest paths were followed for.
     samples: u64,
     /// With probability `confidence`, every listed score is within this of the truth. It is 0 if they are exact.
     error_bound: f64,
+    /// Whether `error_bound` is more than half of the best score, so that the ranking may say little.
+    rough: bool,
     /// At least 0.9.
     confidence: f64,
     /// The exchanges between nodes that the result waited for.
@@ -83,10 +87,23 @@ pub(super) async fn top(
     let ranks = how_many.checked()?;
     let result = graph.results.choose(wanted).await?;
     let summary = Summary::decode(&result.summary);
-    let Summary { vertices, edges, graph_digest, samples, error_bound, confidence, .. } =
-        summary.ok_or_else(|| Error::unavailable("this result is in an unknown format"))?;
+    let summary = summary.ok_or_else(|| Error::unavailable("this result is in an unknown format"))?;
+    let Summary { vertices, edges, graph_digest, samples, error_bound, confidence, .. } = summary;
+    let (method, rough) = (summary.method().name(), summary.is_rough());
     let (batch, rounds, graph_digest, top) = (result.batch.0, result.rounds, hex(graph_digest), Vec::new());
-    let answer = Betweenness { batch, vertices, edges, graph_digest, samples, error_bound, confidence, rounds, top };
+    let answer = Betweenness {
+        batch,
+        vertices,
+        edges,
+        graph_digest,
+        method,
+        samples,
+        error_bound,
+        rough,
+        confidence,
+        rounds,
+        top,
+    };
     with_ranking(&graph, result.batch, answer, if vertices > 0 { ranks } else { 0 }).await
 }
 

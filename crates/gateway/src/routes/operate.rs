@@ -60,7 +60,7 @@ pub(super) struct ClusterStatus {
     responses((status = 200, description = "As of less than 2 s ago.", body = ClusterStatus)),
 )]
 pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
-    let Some(Status { mut problems, warnings, leader, open_batch, measures, silent, fullness, log_bytes, .. }) =
+    let Some(Status { mut problems, mut warnings, leader, open_batch, measures, silent, fullness, log_bytes, .. }) =
         gateway.status.ask().await
     else {
         let problems = vec!["this node cannot reach a leader of the log".to_owned()];
@@ -69,6 +69,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
     if !gateway.has_caught_up() {
         problems.push("this node is catching up".to_owned());
     }
+    warnings.extend(gateway.graphs.at_hand().iter().filter_map(|graph| graph.warning()));
     let by_graph = |figure: fn(&MeasureStatus) -> u64| {
         measures.values().map(|measure| (measure.name.clone(), figure(measure))).collect()
     };

@@ -35,6 +35,14 @@ impl Kind for BetweennessKind {
         })
     }
 
+    fn warning(&self, summary: &[u8]) -> Option<String> {
+        let Summary { samples, error_bound, .. } = Summary::decode(summary).filter(Summary::is_rough)?;
+        Some(format!(
+            "its betweenness is rough: {samples} samples leave an error bound of {error_bound:.5}, which is over half of \
+             the best score. More nodes or more memory would allow more samples, unless no vertex is central at all"
+        ))
+    }
+
     fn figures(&self, summary: &[u8]) -> Option<Figures> {
         Summary::decode(summary).map(|Summary { edges, graph_digest, .. }| Figures {
             edges,

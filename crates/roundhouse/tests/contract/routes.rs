@@ -136,3 +136,23 @@ fn an_open_batch_takes_200_000_inserts_into_either_graph_on_three_nodes() {
 fn an_open_batch_takes_200_000_inserts_into_either_graph_on_four_nodes() {
     fill_an_open_batch(4);
 }
+
+/// Among lone edges every score is zero, so any error bound is too wide.
+#[test]
+fn a_rough_result_says_so_in_the_status_and_the_metrics_until_it_is_mended() {
+    let (cluster, mut network) = (Cluster::new(1, ""), Network::default());
+    let gateway = cluster.gateway(0);
+    let apart = (0..3_000).map(|at| Update::insert(2 * at, 2 * at + 1));
+    let hub = (0..3_000).map(|at| Update::insert(2 * at, 6_000));
+    for (updates, is_rough) in [(apart.collect(), true), (hub.collect(), false)] {
+        let batch = send(gateway, &mut network, updates);
+        let result = read(gateway, &format!("min_batch={batch}"));
+        let best_score = top(&result).first().map_or(0.0, |best| best.1);
+        assert_eq!(result["error_bound"].as_f64().unwrap() > best_score / 2.0, is_rough, "{result}");
+        assert!(result["rough"] == is_rough && result["method"].is_string(), "{result}");
+        let status = eventually("a leader", || Some(gateway.get("/v1/status").json()).filter(|it| it["leader"] == 0));
+        assert_eq!(status["warnings"].to_string().contains("routes: its betweenness is rough"), is_rough, "{status}");
+        let metric = format!("roundhouse_rough_result{{graph=\"routes\"}} {}", u8::from(is_rough));
+        assert!(gateway.get("/metrics").text().contains(&metric));
+    }
+}
