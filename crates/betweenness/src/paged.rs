@@ -4,6 +4,7 @@
 //! array has a direct-mapped cache of its own. All sizes follow from lengths, so every replay has the same misses, and
 //! a search may count them as work.
 
+use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -221,6 +222,64 @@ impl<T: Pod> Paged<T> {
         pool.transfers.fetch_add(1 + page.saturating_sub(self.written_pages) as u64, Relaxed);
         self.written_pages = self.written_pages.max(page + 1);
         file.write(page, cast_slice(&self.records[span]))
+    }
+}
+
+/// A temporary file of bytes, which is written at its end and read anywhere.
+pub(crate) struct Spill {
+    bytes: Paged<u8>,
+    len: usize,
+    /// Where the next read begins.
+    position: usize,
+}
+
+impl Spill {
+    /// What it takes in memory: a page, and its file's buffer.
+    pub const BYTES: usize = 2 * Access::Sequential as usize + 512;
+
+    pub fn new(scratch: Arc<dyn Scratch>) -> Result<Self> {
+        let bytes = Paged::new(1 << 40, Access::Sequential, &Memory::new(scratch, 0), 0)?;
+        Ok(Self { bytes, len: 0, position: 0 })
+    }
+
+    /// Returns the bytes that the `records` now are.
+    pub fn append<T: Pod>(&mut self, records: &[T]) -> Result<Range<usize>> {
+        let start = self.len;
+        self.write_all(cast_slice(records)).map(|()| start..self.len).map_err(|_| ScratchFailed)
+    }
+
+    pub fn records<T: Pod>(&mut self, bytes: &Range<usize>) -> Result<Vec<T>> {
+        let mut records = vec![T::zeroed(); bytes.len() / size_of::<T>()];
+        self.position = bytes.start;
+        self.read_exact(cast_slice_mut(&mut records)).map(|()| records).map_err(|_| ScratchFailed)
+    }
+
+    /// Where in memory the `count` bytes from `at` on are, as far as they lie in one page.
+    fn piece(&mut self, at: usize, count: usize, will_change: bool) -> io::Result<Range<usize>> {
+        let start = self.bytes.locate(at, will_change).map_err(|_| io::ErrorKind::Other)?;
+        Ok(start..self.bytes.records.len().min(start + count))
+    }
+}
+
+impl Write for Spill {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let piece = self.piece(self.len, bytes.len(), true)?;
+        self.bytes.records[piece.clone()].copy_from_slice(&bytes[..piece.len()]);
+        self.len += piece.len();
+        Ok(piece.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Read for Spill {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let piece = self.piece(self.position, bytes.len().min(self.len - self.position), false)?;
+        bytes[..piece.len()].copy_from_slice(&self.bytes.records[piece.clone()]);
+        self.position += piece.len();
+        Ok(piece.len())
     }
 }
 

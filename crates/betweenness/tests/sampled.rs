@@ -2,11 +2,11 @@
 
 mod support;
 
-use roundhouse_betweenness::Effort;
+use roundhouse_betweenness::{Effort, Method};
 use roundhouse_workload::reference::{Network, recall};
 use roundhouse_workload::routes::{self, Traffic};
 
-use self::support::{HASTY, Rig, assert_covered, inserts, measure, true_scores};
+use self::support::{HASTY, Rig, assert_covered, cramped, inserts, measure, true_scores};
 
 #[test]
 fn roads_stay_within_the_bound_as_they_change() {
@@ -87,4 +87,18 @@ fn only_the_touched_regions_are_done_again() {
     let cold = rig.run(&traffic.load(usize::MAX)).summary.contraction_work;
     let warm = rig.run(&traffic.stream(3)).summary.contraction_work;
     assert!(0 < warm && warm < cold / 5, "{warm} of {cold}");
+}
+
+/// A cluster that is nearly full has no more room than this. Roads once got two samples there, and a ranking of noise.
+#[test]
+fn roads_are_contracted_with_all_their_samples_in_the_least_room() {
+    let effort = Effort { samples: 1_024, samples_max: 1_024, ..Effort::USUAL };
+    for (vertices, rows, columns) in [(30_000, 1, 1), (60_000, 1, 3), (100_000, 2, 3)] {
+        let updates = inserts(routes::roads(vertices, 6));
+        let [tight, roomy] = [cramped(rows, columns, 6), measure(rows, columns, 6)]
+            .map(|it| Rig::new(it.with_effort(effort)).run(&updates));
+        assert!(tight.summary.method() == Method::Contraction && tight.summary.samples >= 1_000, "{:?}", tight.summary);
+        let scores = roomy.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
+        assert!(recall(tight.top.iter().map(|ranked| ranked.vertex), &scores, 1_000) >= 0.9, "{vertices} vertices");
+    }
 }

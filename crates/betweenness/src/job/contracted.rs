@@ -9,7 +9,7 @@ use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::gathered::Gathering;
 use crate::layout::{Layout, Purpose};
 use crate::order::{self, Place};
-use crate::paged::{Memory, Result};
+use crate::paged::{Result, Spill};
 use crate::regions::{Cut, Listed, Regions};
 
 /// The samples are cut to this part of the usual number at most. A search of the graph as it is does better than fewer.
@@ -29,7 +29,8 @@ impl Job<'_> {
         };
         let (bytes_max, mut listed) = (self.allowance.less(share.vital_bytes()).free_bytes(), Vec::new());
         if let Some(regions) = &mut share.regions
-            && (regions.cut.spills == 0 || regions.uncontract(Some(&Memory::new(self.scratch.clone(), 0))).is_ok())
+            && (regions.cut.spills == 0
+                || Spill::new(self.scratch.clone()).map(|it| regions.uncontract(Some(it))).is_ok())
             && let Some(contracted) = regions.contract(bytes_max)
         {
             (own.work, listed) = contracted;
@@ -38,7 +39,9 @@ impl Job<'_> {
             own.mass_max = listed.iter().map(|vertex| u64::from(vertex.mass)).max().unwrap_or(0);
             own.expansion_bytes = regions.expansion_bytes(&listed) as u64;
         }
-        own.held_bytes = (share.held_bytes() + 2 * size_of_val(&listed[..])) as u64;
+        let spilling = share.regions.as_ref().filter(|regions| regions.cut.spills == 1);
+        own.held_bytes =
+            (share.held_bytes() - spilling.map_or(0, Regions::parked_bytes) + 2 * size_of_val(&listed[..])) as u64;
         let censuses = Censuses(self.link.share(own).await);
         share.shape = censuses.shape();
         self.summary.contraction_work += censuses.sum(|cell| cell.work);
@@ -50,9 +53,18 @@ impl Job<'_> {
         let (core, regions) = (censuses.core()?, self.share.regions.as_mut()?);
         let gathering = Gathering::new(self.share.layout, censuses);
         let windows = gathering.windows(left_of(self.allowance, censuses))?;
-        let estimate = gathering.run(self.link, windows, regions, listed).await;
         self.summary.core_edges = core.edges;
-        Some(if regions.cut.spills == 1 { regions.uncontract(None).and(estimate) } else { estimate })
+        if regions.cut.spills == 0 {
+            return Some(gathering.run(self.link, windows, regions, listed).await);
+        }
+        let with_copy_on_disk = async {
+            let mut file = Spill::new(self.scratch.clone())?;
+            regions.park(&mut file)?;
+            let estimate = gathering.run(self.link, windows, regions, listed).await?;
+            regions.uncontract(None);
+            regions.unpark(&mut file).map(|()| estimate)
+        };
+        Some(with_copy_on_disk.await)
     }
 
     /// Searches the core of the regions that were made at `cut`, unless they have decayed too far.

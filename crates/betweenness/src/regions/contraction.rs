@@ -3,13 +3,13 @@
 use std::io;
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+use bytemuck::{Pod, Zeroable};
 use roundhouse_rounds::{Loader, Saver};
 
 use super::eliminate::{Region, Standing};
 use crate::count::Count;
 use crate::flow::Flow;
-use crate::paged::{Access, Memory, Paged, Result};
+use crate::paged::{Result, Spill};
 
 const UNUSED: u32 = u32::MAX;
 
@@ -46,37 +46,6 @@ struct Feed {
     share: f32,
 }
 
-/// The tapes of many contractions, end to end on the disk.
-pub(super) struct Tapes {
-    words: Paged<u32>,
-    len: usize,
-}
-
-impl Tapes {
-    /// What it takes in memory: a page, and its file's buffer.
-    pub const BYTES: usize = 2 * Access::Sequential as usize + 512;
-
-    pub fn new(memory: &Memory) -> Result<Self> {
-        Ok(Self { words: Paged::new(1 << 36, Access::Sequential, memory, 0)?, len: 0 })
-    }
-
-    fn append<T: Pod>(&mut self, records: Vec<T>) -> Result<Range<usize>> {
-        let start = self.len;
-        for &word in cast_slice(&records) {
-            (*self.words.get_mut(self.len)?, self.len) = (word, self.len + 1);
-        }
-        Ok(start..self.len)
-    }
-
-    fn read<T: Pod>(&mut self, places: &Range<usize>) -> Result<Vec<T>> {
-        let mut records = vec![T::zeroed(); places.len() * size_of::<u32>() / size_of::<T>()];
-        for (word, at) in cast_slice_mut(&mut records).iter_mut().zip(places.clone()) {
-            *word = *self.words.get(at)?;
-        }
-        Ok(records)
-    }
-}
-
 /// Each edge that flow can reach has a *slot*. The output's edges have the first ones, in their order.
 #[derive(Clone, Default)]
 pub(super) struct Contraction {
@@ -88,7 +57,7 @@ pub(super) struct Contraction {
     slot_count: u32,
     /// It outlasts the output.
     output_count: usize,
-    /// Where the splits and the feeds are among the [`Tapes`], if they have gone there.
+    /// Where the splits and the feeds are on the disk, if they have gone there.
     spilled: [Range<usize>; 2],
 }
 
@@ -172,15 +141,15 @@ impl Contraction {
     }
 
     /// Moves the tape to the disk.
-    pub fn spill(&mut self, tapes: &mut Tapes) -> Result<()> {
+    pub fn spill(&mut self, tapes: &mut Spill) -> Result<()> {
         self.spilled =
-            [tapes.append(std::mem::take(&mut self.splits))?, tapes.append(std::mem::take(&mut self.feeds))?];
+            [tapes.append(&std::mem::take(&mut self.splits))?, tapes.append(&std::mem::take(&mut self.feeds))?];
         Ok(())
     }
 
     /// One that can be expanded, from one that was spilled.
-    pub fn restored(&self, tapes: &mut Tapes) -> Result<Self> {
-        let (splits, feeds) = (tapes.read(&self.spilled[0])?, tapes.read(&self.spilled[1])?);
+    pub fn restored(&self, tapes: &mut Spill) -> Result<Self> {
+        let (splits, feeds) = (tapes.records(&self.spilled[0])?, tapes.records(&self.spilled[1])?);
         Ok(Self { splits, feeds, slot_count: self.slot_count, output_count: self.output_count, ..Self::default() })
     }
 
@@ -194,7 +163,7 @@ impl Contraction {
 
     /// What [`Contraction::expand`] takes while it runs, and what it returns besides.
     pub fn expansion_bytes(&self) -> [usize; 2] {
-        let [splits_bytes, feeds_bytes] = self.spilled.each_ref().map(|words| words.len() * size_of::<u32>());
+        let [splits_bytes, feeds_bytes] = self.spilled.each_ref().map(ExactSizeIterator::len);
         let feed_count = self.feeds.len() + feeds_bytes / size_of::<Feed>();
         [self.slot_count as usize * size_of::<Flow>() + splits_bytes + feeds_bytes, feed_count * size_of::<Flow>()]
     }

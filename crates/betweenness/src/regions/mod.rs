@@ -15,17 +15,16 @@ mod tree;
 use std::io;
 
 use bytemuck::{Pod, Zeroable};
-use roundhouse_rounds::{Loader, Saver};
+use roundhouse_rounds::{Format, Loader, Saver, ScratchFailed};
 
 pub(crate) use contraction::Shortcut;
 
-use self::contraction::Tapes;
 use self::eliminate::Standing;
 use self::tree::Tree;
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 use crate::order::Place;
-use crate::paged::{Memory, Result};
+use crate::paged::{Result, Spill};
 use crate::store::Road;
 use crate::table::{HASHED_SHELVES, Keyed, Table, grow};
 
@@ -33,6 +32,7 @@ use crate::table::{HASHED_SHELVES, Keyed, Table, grow};
 const LEAF_EDGES: usize = 1_024;
 /// The level of a vertex that has edges in other cells.
 const PINNED: u8 = u8::MAX;
+const PARKED: Format = *b"regions ";
 
 /// A vertex whose place is in this cell's slice.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -128,9 +128,32 @@ impl Regions {
         self.tree.expansion_bytes() + (listed.len() + self.core_edges().len()) * size_of::<Flow>()
     }
 
-    /// Leaves all regions to be contracted again: with the disk of `memory`, if that is given.
-    pub fn uncontract(&mut self, memory: Option<&Memory>) -> Result<()> {
-        self.tree = Tree::new(self.cut.leaves as usize, memory.map(Tapes::new).transpose()?);
+    /// Leaves all regions to be contracted again, with their `tapes` on the disk if that is given.
+    pub fn uncontract(&mut self, tapes: Option<Spill>) {
+        self.tree = Tree::new(self.cut.leaves as usize, tapes);
+    }
+
+    /// What [`Regions::park`] frees.
+    pub fn parked_bytes(&self) -> usize {
+        (self.members.len() * size_of::<Member>() + self.roads.len() * size_of::<Road>()).saturating_sub(Spill::BYTES)
+    }
+
+    /// Moves the copy of the graph to the disk, as the search of the core has no use for it.
+    pub fn park(&mut self, file: &mut Spill) -> Result<()> {
+        let mut save = || {
+            let mut saver = Saver::new(file, PARKED)?;
+            std::mem::replace(&mut self.members, Table::new(0)).save(&mut saver)?;
+            std::mem::replace(&mut self.roads, Table::new(0)).save(&mut saver)
+        };
+        save().map_err(|_| ScratchFailed)
+    }
+
+    pub fn unpark(&mut self, file: &mut Spill) -> Result<()> {
+        let mut load = || -> io::Result<_> {
+            let mut loader = Loader::new(file, PARKED)?;
+            Ok((Table::load(HASHED_SHELVES, &mut loader)?, Table::load(self.cut.leaves as usize, &mut loader)?))
+        };
+        (self.members, self.roads) = load().map_err(|_| ScratchFailed)?;
         Ok(())
     }
 

@@ -8,17 +8,17 @@ use std::ops::Range;
 
 use roundhouse_rounds::{Loader, Saver};
 
-use super::contraction::{Contraction, Shortcut, Tapes};
+use super::contraction::{Contraction, Shortcut};
 use super::eliminate::Standing;
 use crate::flow::Flow;
-use crate::paged::Result;
+use crate::paged::{Result, Spill};
 
 /// A region has up to two parts. With four, a small batch redoes a quarter more, as the top regions are larger.
 pub(super) struct Tree {
     /// The leaves come first, and the last level is the whole cell.
     levels: Vec<Vec<Node>>,
     /// If it spills.
-    tapes: Option<Tapes>,
+    tapes: Option<Spill>,
 }
 
 /// What is left for one contraction of a tree, and what it has taken.
@@ -40,7 +40,7 @@ pub(super) fn common_level(leaf: usize, other: usize) -> u8 {
 }
 
 impl Tree {
-    pub fn new(leaf_count: usize, tapes: Option<Tapes>) -> Self {
+    pub fn new(leaf_count: usize, tapes: Option<Spill>) -> Self {
         let counts = std::iter::successors(Some(leaf_count), |&count| (count > 1).then(|| count.div_ceil(2)));
         Self { levels: counts.map(|count| vec![Node::default(); count]).collect(), tapes }
     }
@@ -57,7 +57,7 @@ impl Tree {
 
     pub fn bytes(&self) -> usize {
         let nodes = self.levels.iter().flatten().map(|node| size_of::<Node>() + node.contraction.bytes());
-        nodes.chain(self.tapes.as_ref().map(|_| Tapes::BYTES)).sum()
+        nodes.chain(self.tapes.as_ref().map(|_| Spill::BYTES)).sum()
     }
 
     /// What [`Tree::expand`] takes.
