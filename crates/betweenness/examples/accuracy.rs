@@ -19,13 +19,13 @@ use self::support::{Published, Rig};
 
 #[derive(Parser)]
 struct Arguments {
-    /// roads, airports, hubs, grid, small-world, ring, complete, or a file of lines `u,v,weight`.
+    /// A family of the workload crate, such as roads or tiered; complete; or a file of lines `u,v,weight`.
     graph: String,
     #[arg(long, default_value_t = 100_000)]
     vertices: usize,
     /// The greatest weight in a grid, a small world, a ring or a complete graph.
-    #[arg(long, default_value_t = 1)]
-    weights: u32,
+    #[arg(long)]
+    weights: Option<u32>,
     /// Join a path of this many edges to vertex 0.
     #[arg(long, default_value_t = 0)]
     tail: u64,
@@ -49,7 +49,8 @@ struct Arguments {
     /// After the load, run a job of each of these numbers of updates.
     #[arg(long, value_delimiter = ',')]
     updates: Vec<usize>,
-    /// Judge the first result by a file of lines `vertex,score`, by the mean of several such files, or by `exact` scores.
+    /// Judge the first result by a file of lines `vertex,score`, by the mean of several such files, by `exact` scores, or by
+    /// the reference's estimate from `pairs:COUNT` or `sources:COUNT`. With none, later seeds are judged by the first.
     #[arg(long, value_delimiter = ',')]
     truth: Vec<String>,
     /// Draw this many samples whatever time and memory they cost, and print the first result as a file for --truth.
@@ -65,25 +66,30 @@ struct Arguments {
 
 fn graph(arguments: &Arguments) -> Result<Vec<Route>> {
     let &Arguments { vertices, weights, tail, .. } = arguments;
-    let mut routes = match arguments.graph.as_str() {
-        "roads" => routes::roads(vertices, 1),
-        "airports" => routes::roads_and_airports(vertices, 1),
-        "hubs" => routes::hub_and_spoke(vertices, 1),
-        "grid" => routes::grid(vertices, weights, 1),
-        "small-world" => routes::small_world(vertices, 2, weights, 1),
-        "ring" => routes::ring(vertices, 2, weights, 1),
-        "complete" => support::complete(vertices as u64, weights),
-        path => routes::parse(&std::fs::read_to_string(path).with_context(|| format!("reading {path}"))?)?,
+    let mut routes = match (arguments.graph.as_str(), weights) {
+        ("grid", Some(weights)) => routes::grid(vertices, weights, 1),
+        ("small-world", Some(weights)) => routes::small_world(vertices, 2, weights, 1),
+        ("ring", Some(weights)) => routes::ring(vertices, 2, weights, 1),
+        ("complete", _) => support::complete(vertices as u64, weights.unwrap_or(1)),
+        (name, _) => match Traffic::named(name, vertices, 1) {
+            Some(traffic) => traffic.routes().to_vec(),
+            None => routes::parse(&std::fs::read_to_string(name).with_context(|| format!("reading {name}"))?)?,
+        },
     };
     routes.extend(support::tail(vertices as u64, tail));
     Ok(routes)
 }
 
-fn scores(source: &str, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
-    if source == "exact" {
+fn scores(source: &str, seed: u64, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
+    let (way, count) = source.split_once(':').unwrap_or((source, "0"));
+    if ["exact", "pairs", "sources"].contains(&way) {
         let mut network = Network::default();
         network.extend(traffic.load(usize::MAX));
-        return Ok(network.betweenness());
+        return Ok(match way {
+            "pairs" => network.estimate_by_pairs(count.parse()?, seed),
+            "sources" => network.estimate(count.parse()?, seed, std::thread::available_parallelism()?.get()).scores,
+            _ => network.betweenness(),
+        });
     }
     let text = std::fs::read_to_string(source).with_context(|| format!("reading {source}"))?;
     let scored = |(vertex, score): (&str, &str)| Some((traffic.id(vertex.parse().ok()?), score.parse().ok()?));
@@ -92,7 +98,7 @@ fn scores(source: &str, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
 
 /// The scores of one source, or the mean of several.
 fn truth(sources: &[String], routes: &[Route]) -> Result<Option<BTreeMap<u64, f64>>> {
-    let all = sources.iter().map(|source| scores(source, Traffic::new(routes.to_vec(), 1)));
+    let all = sources.iter().zip(1..).map(|(source, seed)| scores(source, seed, Traffic::new(routes.to_vec(), 1)));
     let all: Vec<BTreeMap<u64, f64>> = all.collect::<Result<_>>()?;
     let mean = |parts: &[BTreeMap<u64, f64>]| {
         let mut mean = BTreeMap::<u64, f64>::new();
@@ -132,7 +138,7 @@ fn run(rig: &mut Rig, updates: &[roundhouse_model::Update]) -> Published {
     let ((peak, room), summary) = (rig.peak_and_room_bytes(), result.summary);
     let megabytes = |bytes: u64| bytes as f64 / 1e6;
     eprintln!(
-        "{} updates: {} vertices, {} edges, {}, core {}, {} samples, bound {:.5}{}, work {}, {} rounds, {:.1} CPU-s, \
+        "{} updates: {} vertices, {} edges, {}, core {}, {} samples, bound {:.5}{}, best {:.5}, work {}, {} rounds, {:.1} CPU-s, \
          sent {:.0} MB, peak {:.1} of {:.1} MB",
         updates.len(),
         summary.vertices,
@@ -142,6 +148,7 @@ fn run(rig: &mut Rig, updates: &[roundhouse_model::Update]) -> Published {
         summary.samples,
         summary.error_bound,
         if summary.is_rough() { " (rough)" } else { "" },
+        result.top.first().map_or(0.0, |best| best.score),
         summary.contraction_work,
         result.rounds,
         cpu_s() - start,
@@ -160,7 +167,7 @@ fn main() -> Result<()> {
         return Ok(());
     }
     let (rows, columns) = arguments.grid.split_once('x').context("a grid is written like 4x5")?;
-    let truth = truth(&arguments.truth, &routes)?;
+    let mut truth = truth(&arguments.truth, &routes)?;
     for seed in (arguments.first_seed..).take(arguments.seeds as usize) {
         let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
         if let Some(samples) = arguments.samples {
@@ -176,9 +183,11 @@ fn main() -> Result<()> {
         if let Some(samples) = arguments.make_truth {
             measure = measure.on_shared_nodes(u64::MAX, 0).with_effort(Effort::of_samples(samples));
         }
-        let (mut rig, mut traffic) = (Rig::new(measure), Traffic::new(routes.clone(), 1));
+        let (mut rig, traffic) = (Rig::new(measure), Traffic::new(routes.clone(), 1));
+        let mut traffic = if arguments.graph.contains("tiered") { traffic.with_closing_hub(0) } else { traffic };
         let result = run(&mut rig, &traffic.load(usize::MAX));
         truth.iter().for_each(|truth| judge(&result, truth));
+        truth.get_or_insert_with(|| result.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect());
         if arguments.print_scores || arguments.make_truth.is_some() {
             let numbers: BTreeMap<u64, u64> =
                 routes.iter().flat_map(|&(a, b, _)| [a, b]).map(|it| (traffic.id(it), it)).collect();

@@ -5,7 +5,7 @@ use crate::census::Censuses;
 /// More cells have no more room for the core, so they make a job faster and not its sample larger.
 const CELLS_COUNTED_MAX: u64 = 20;
 /// The same for a graph that is searched as it is, as its cells may be sharing cores with the matching. It counts one
-/// cell for so many edges, but at least the second number.
+/// cell for so many edges, but at least the second number, and each cell twice at most.
 const EDGES_PER_COUNTED_CELL: u64 = 50_000;
 const WHOLE_CELLS_COUNTED_MIN: u64 = 6;
 /// A graph has hubs if some vertex has more edges.
@@ -44,7 +44,7 @@ impl Effort {
 
     /// How many visits each of `cells` may spend on a graph of `edges` that is searched as it is.
     pub(crate) fn visits_on_whole_graph(self, edges: u64, cells: u64) -> u64 {
-        let counted = (edges / EDGES_PER_COUNTED_CELL).max(WHOLE_CELLS_COUNTED_MIN);
+        let counted = (edges / EDGES_PER_COUNTED_CELL).max(WHOLE_CELLS_COUNTED_MIN.min(cells));
         self.visits_per_cell * counted.min(2 * cells) / cells
     }
 
