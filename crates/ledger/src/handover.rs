@@ -10,12 +10,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{Checkpoint, Finished, GraphEntry, Handover, MeasureBoard};
 use roundhouse_rounds::{Layout, Need};
 use serde::{Deserialize, Serialize};
 
+use crate::seats::Member;
 use crate::{Closing, Duty, FirstPlacement, Ledger};
 
 /// All that the ledger needs to give a graph another layout.
@@ -69,10 +70,8 @@ impl Ledger {
         let later_updates = self.track(from).saved_updates.saturating_sub(regrid.saved_updates);
         let need = regrid.need.after(later_updates.saturating_mul(regrid.update_bytes));
         let claims = self.claims().with(to, need.claim_bytes(0));
-        let mut without_old = self.seats.members.clone();
-        without_old.values_mut().for_each(|member| member.forget(from));
         let fits_beside = self.can_place(duties.clone(), &claims, self.seats.members.clone());
-        if !fits_beside && !self.can_place(duties.clone(), &claims, without_old) {
+        if !fits_beside && !self.can_place(duties.clone(), &claims, self.members_without(from)) {
             return false;
         }
         // Old cells that have begun on the open batch must replay before they can export. A close spares them that.
@@ -100,6 +99,13 @@ impl Ledger {
         old_part.pending = saved_as.or(old_part.pending);
         self.seats.edit_handovers().push(Handover { from, to, saved_as, is_imported: false });
         true
+    }
+
+    /// The members as they would be without the duties of `measure`.
+    pub(crate) fn members_without(&self, measure: MeasureId) -> BTreeMap<NodeId, Member> {
+        let mut members = self.seats.members.clone();
+        members.values_mut().for_each(|member| member.forget(measure));
+        members
     }
 
     /// Whether the oldest unreported job of `measure` is its import.

@@ -94,6 +94,13 @@ impl Ledger {
         self.is_founded
     }
 
+    /// A copy to plan by, without the largest part.
+    #[must_use]
+    pub fn without_producers(&self) -> Self {
+        let (cuts, tracks, seats) = (self.cuts.clone(), self.tracks.clone(), self.seats.clone());
+        Self { cuts, tracks, seats, producers: Producers::default(), ..*self }
+    }
+
     /// The cluster's seed.
     pub fn seed(&self) -> u64 {
         self.seed

@@ -94,9 +94,11 @@ impl Node {
             is_at_rest: rest_sender,
             pulse: Box::new(move || {
                 let pulse = pulsing.as_ref()?.pulse();
-                // Its work must be moved if it has too little memory for it.
-                let is_waiting = heard_board.borrow().is_some() && affordable_board.borrow().is_none();
-                Some(Pulse { is_ailing: pulse.is_ailing || is_waiting, ..pulse })
+                // While it has too little memory for its cells it runs none, and they must be moved.
+                Some(match heard_board.borrow().as_ref().filter(|_| affordable_board.borrow().is_none()) {
+                    Some(board) => Pulse { is_ailing: true, board_version: board.version, ..pulse },
+                    None => pulse,
+                })
             }),
         });
 

@@ -9,15 +9,13 @@ use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::{Roll, Waiters, Waits};
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, NotServed};
 use roundhouse_rounds::Kinds;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
-
-use crate::growth::FoundFull;
 
 /// The most that the ledger's clock moves between two looks at it, which the leader's loop takes ten times a second.
 ///
@@ -57,6 +55,8 @@ pub(crate) struct LogNode {
     pub unmet: watch::Sender<Option<Obstacle>>,
     /// Wakes the loop that closes batches, once [`Tenure::asked_batch`] is set.
     pub close_asked: Notify,
+    /// Held while a graph is given its next layout.
+    pub placing: tokio::sync::Mutex<()>,
     /// The last other node that this one saw leading, until it leads itself.
     followed: Mutex<Option<NodeId>>,
     tenure: Mutex<Option<Tenure>>,
@@ -81,8 +81,6 @@ pub(crate) struct Tenure {
     pub refused_fullness: Option<f64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
-    /// The graphs that have just been full.
-    pub found_full: BTreeMap<MeasureId, FoundFull>,
     /// A report that contradicted a published result, in words.
     pub contradiction: Option<String>,
 }
@@ -102,7 +100,6 @@ impl Tenure {
             wanted_room_ms: None,
             refused_fullness: None,
             asked_batch: None,
-            found_full: BTreeMap::new(),
             contradiction: None,
         }
     }
@@ -127,6 +124,7 @@ impl LogNode {
             log,
             unmet,
             close_asked: Notify::new(),
+            placing: Default::default(),
             followed: Mutex::new(None),
             tenure: Mutex::new(None),
             waits: Mutex::default(),

@@ -10,7 +10,7 @@ use futures::stream::{self, StreamExt};
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{ExportPart, FetchExport, Handover, Holding, MeasureBoard};
 use roundhouse_store::export;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cell::RunningCell;
 use crate::checkpoints;
@@ -44,7 +44,7 @@ fn export_of(handover: Handover, cell: CellId) -> Holding {
 impl RunningCell<'_> {
     /// Writes the export of a cell that has just finished its last job.
     pub(crate) async fn export(&self, handover: Handover) -> io::Result<()> {
-        let (shared, which) = (self.shared, export_of(handover, self.id));
+        let (shared, which, began) = (self.shared, export_of(handover, self.id), Instant::now());
         let successor = shared.with_board(handover.to, |part| part.graph.measure(&shared.kinds));
         let Some(successor) = successor else { return Ok(()) };
         let write =
@@ -55,13 +55,14 @@ impl RunningCell<'_> {
             let file = write(claim.create()?).await?;
             checkpoints::commit_gently(shared.clone(), claim, file).await;
         }
+        tracing::info!(measure = %handover.from, cell = %self.id, took = ?began.elapsed(), "exported");
         self.handle.reach(which.batch.max(self.handle.reached()));
         Ok(())
     }
 
     /// Fills a new cell with its share of every old cell's export, however long that takes.
     pub(crate) async fn import(&self) -> io::Result<()> {
-        let shared = self.shared;
+        let (shared, began) = (self.shared, Instant::now());
         let Some(handover) = shared.with_whole_board(|board| board.handover_to(self.handle.measure)) else {
             // It has been dropped, or has a stable checkpoint by now. Either way this copy is about to be stopped.
             return std::future::pending().await;
@@ -83,6 +84,7 @@ impl RunningCell<'_> {
                 next = imported.map(|()| fetched)?;
             }
         }
+        tracing::info!(measure = %handover.to, cell = %self.id, took = ?began.elapsed(), "imported");
         Ok(())
     }
 }

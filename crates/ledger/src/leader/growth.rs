@@ -11,7 +11,7 @@ use roundhouse_model::{Grid, MeasureId, NodeId, Update};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::NodeEntry;
-use roundhouse_rounds::{Kind, Kinds, Layout, Measure, Need};
+use roundhouse_rounds::{Kind, Kinds, Layout, Measure};
 
 use super::Survey;
 use crate::needs::Depth;
@@ -22,6 +22,8 @@ use crate::{Duty, Regrid, Task};
 const LARGE_BYTES: u64 = 8 * MIB;
 /// A grid grows by this many times in one step, or to the widest if that is within twice as many.
 const GROWTH_MAX: usize = 4;
+/// No more of one graph's layouts are tried.
+const CANDIDATES_MAX: usize = 4;
 /// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
 const STEADY_MS: u64 = 1_500;
 /// A worker that has been silent for this long is no longer waited for.
@@ -60,6 +62,19 @@ pub struct Layouts<'a> {
     is_drain_stuck: bool,
 }
 
+/// A layout that a graph could move to, and that has no nodes yet.
+pub struct Candidate {
+    regrid: Regrid,
+    /// The memory that each of its cells could come to have.
+    allowance_bytes: u64,
+}
+
+impl Candidate {
+    fn need_bytes(&self) -> u64 {
+        self.regrid.need.claim_bytes(0)
+    }
+}
+
 /// A graph as it is.
 struct Subject<'a> {
     id: MeasureId,
@@ -77,28 +92,29 @@ impl<'a> Layouts<'a> {
         Self { survey, plan: plan.for_members(survey.ledger.staying_members()), kinds, seed, is_drain_stuck }
     }
 
-    /// The next change of layout, if any is due once the cluster [is settled](Survey::is_settled).
+    /// The changes of layout that are due once the cluster [is settled](Survey::is_settled), each graph's best first.
+    ///
     /// The graph `refused` has just had an insert refused as full.
-    pub fn next(&self, refused: Option<MeasureId>) -> Option<Regrid> {
-        let mut subjects = self.survey.ledger.graphs().filter_map(|id| self.subject(id));
-        subjects.find_map(|graph| self.best(&graph, self.reason(&graph, refused)?))
+    pub fn candidates(&self, refused: Option<MeasureId>) -> Vec<Candidate> {
+        let subjects = self.survey.ledger.graphs().filter_map(|id| self.subject(id));
+        let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, refused)?)));
+        due.flatten().collect()
     }
 
-    /// The next change of layout that would help the graphs to fit `resized` nodes, unless they cannot.
-    pub fn to_fit(mut self, resized: &[NodeEntry]) -> Option<Regrid> {
+    /// The changes of layout after which the graphs would fit `resized` nodes. There are none if they never would.
+    pub fn to_fit(mut self, resized: &[NodeEntry]) -> Vec<Candidate> {
         let ledger = self.survey.ledger;
         let entry = |node: NodeEntry| resized.iter().find(|new| new.id == node.id).cloned().unwrap_or(node);
         self.plan = self.plan.for_members(ledger.staying_members().into_iter().map(entry).collect());
-        let (mut claims, mut first) = (ledger.claims(), None);
-        for graph in ledger.graphs().filter_map(|id| self.subject(id)) {
+        let smaller = |graph: Subject| {
             let (layout, policy) = self.shape(&graph, graph.layout.setup.grid);
-            if layout.setup.cell_bytes_max < graph.layout.setup.cell_bytes_max {
-                claims = claims.with(graph.id, self.need(&graph, &layout).0.claim_bytes(0));
-                first = first.or_else(|| self.regrid(&graph, layout, policy, 0));
-            }
-        }
+            let is_smaller = layout.setup.cell_bytes_max < graph.layout.setup.cell_bytes_max;
+            is_smaller.then(|| self.candidate(&graph, layout, policy, layout.setup.cell_bytes_max))
+        };
+        let candidates = Vec::from_iter(ledger.graphs().filter_map(|id| self.subject(id)).filter_map(smaller));
+        let claims = candidates.iter().fold(ledger.claims(), |claims, it| claims.with(it.regrid.from, it.need_bytes()));
         let budgets = resized.iter().map(|node| (node.id, self.plan.budget_for(node)));
-        first.filter(|_| ledger.fits(budgets, &claims))
+        if ledger.fits(budgets, &claims) { candidates } else { Vec::new() }
     }
 
     fn subject(&self, id: MeasureId) -> Option<Subject<'a>> {
@@ -126,8 +142,8 @@ impl<'a> Layouts<'a> {
         }
     }
 
-    /// The move to the grid of most capacity, of those that are worth it and that the graph fits.
-    fn best(&self, graph: &Subject, reason: Reason) -> Option<Regrid> {
+    /// The layouts that gain enough and that the graph fits. The one of most capacity comes first.
+    fn worthwhile(&self, graph: &Subject, reason: Reason) -> Vec<Candidate> {
         let (widest, policy) = self.plan.widest_shape(graph.kind.is_urgent());
         let (setup, free_bytes) = (graph.layout.setup, self.free_bytes(graph.id));
         // With more replicas than workers, the tightest node runs several.
@@ -146,12 +162,13 @@ impl<'a> Layouts<'a> {
             grid.cell_count() <= cells_max && 100 * capacity(grid) >= reason.gain_percent_min() * present
         });
         grids.sort_by_key(|&grid| capacity(grid));
-        grids.into_iter().rev().find_map(|grid| {
+        let candidates = grids.into_iter().rev().flat_map(|grid| {
             let ((layout, policy), allowance_bytes) = (self.shape(graph, grid), allowance_bytes(grid, policy.copies));
             // A graph that fills its nodes may not be able to afford the working memory of a larger grid as well.
             let frugal = Layout { working_room_bytes: graph.layout.working_room_bytes, ..layout };
-            [layout, frugal].into_iter().find_map(|layout| self.regrid(graph, layout, policy, allowance_bytes))
-        })
+            [layout, frugal].map(|layout| self.candidate(graph, layout, policy, allowance_bytes))
+        });
+        candidates.filter(|it| it.need_bytes() <= it.allowance_bytes).take(CANDIDATES_MAX).collect()
     }
 
     /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
@@ -174,41 +191,44 @@ impl<'a> Layouts<'a> {
         (layout, policy)
     }
 
-    /// The most that a cell of `layout` needs for the graph, and the most that one more update adds to that.
-    fn need(&self, graph: &Subject, layout: &Layout) -> (Need, u64) {
-        let (track, successor) = (self.survey.ledger.track(graph.id), graph.kind.build(graph.is_weighted, layout));
+    fn candidate(&self, graph: &Subject, layout: Layout, policy: Policy, allowance_bytes: u64) -> Candidate {
+        let (track, successor) = (self.survey.ledger.track(graph.id), graph.kind.build(graph.is_weighted, &layout));
         let published = graph.kind.figures(track.results.newest_summary()).map_or(0, |figures| figures.edges);
-        let need = track.needs.need(Depth::Reserved);
-        let mut update_bytes = vec![0; layout.setup.grid.cell_count()];
-        successor.reserve(&[Update::insert(0, 1)], &mut update_bytes);
-        let need = successor.need_after(&*graph.measure, need, published + track.unpublished_updates());
-        (need, update_bytes.into_iter().max().unwrap_or(0))
-    }
-
-    /// The move to `layout`, if there is room. It tries for nodes that leave each cell most of `allowance_bytes`.
-    fn regrid(&self, graph: &Subject, layout: Layout, policy: Policy, allowance_bytes: u64) -> Option<Regrid> {
-        let (ledger, (need, update_bytes)) = (self.survey.ledger, self.need(graph, &layout));
-        let (to, need_bytes) = (ledger.board().next_measure, need.claim_bytes(0));
-        let wanted_bytes = need_bytes.max(allowance_bytes / 5 * 4);
-        let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
-            let claims = ledger.claims().with(graph.id, old_bytes).with(to, new_bytes);
-            self.survey.place_among(members.clone(), claims, policy)
+        let edges = published + track.unpublished_updates();
+        let mut cell_bytes = vec![0; layout.setup.grid.cell_count()];
+        successor.reserve(&[Update::insert(0, 1)], &mut cell_bytes);
+        let regrid = Regrid {
+            from: graph.id,
+            layout,
+            policy,
+            placement: Vec::new(),
+            need: successor.need_after(&*graph.measure, track.needs.need(Depth::Reserved), edges),
+            saved_updates: track.saved_updates,
+            update_bytes: cell_bytes.into_iter().max().unwrap_or(0),
         };
-        let mut without_old = ledger.seats.members.clone();
-        without_old.values_mut().for_each(|member| member.forget(graph.id));
-        // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.
-        let beside_bytes = (ledger.claims().of(graph.id) + need_bytes).saturating_sub(wanted_bytes);
-        let placement = (need_bytes <= layout.setup.cell_bytes_max).then(|| {
-            place(&ledger.seats.members, beside_bytes, wanted_bytes)
-                .or_else(|| place(&without_old, 0, wanted_bytes))
-                .or_else(|| place(&without_old, 0, need_bytes))
-        })??;
-        let saved_updates = ledger.track(graph.id).saved_updates;
-        Some(Regrid { from: graph.id, layout, policy, placement, need, saved_updates, update_bytes })
+        Candidate { regrid, allowance_bytes }
     }
 }
 
 impl Survey<'_> {
+    /// Finds nodes for a new layout, if there is room. It tries for those that leave each cell most of its allowance.
+    pub fn place_candidate(&self, candidate: Candidate) -> Option<Regrid> {
+        let (ledger, need_bytes) = (self.ledger, candidate.need_bytes());
+        let (from, to) = (Some(candidate.regrid.from).filter(|&id| ledger.has(id))?, ledger.board().next_measure);
+        let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
+        let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
+            let claims = ledger.claims().with(from, old_bytes).with(to, new_bytes);
+            self.place_among(members.clone(), claims, candidate.regrid.policy)
+        };
+        let without_old = ledger.members_without(from);
+        // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.
+        let beside_bytes = (ledger.claims().of(from) + need_bytes).saturating_sub(wanted_bytes);
+        let placement = place(&ledger.seats.members, beside_bytes, wanted_bytes)
+            .or_else(|| place(&without_old, 0, wanted_bytes))
+            .or_else(|| place(&without_old, 0, need_bytes))?;
+        Some(Regrid { placement, ..candidate.regrid })
+    }
+
     /// Whether no graph is moving, and every worker has long been either up or down.
     pub fn is_settled(&self) -> bool {
         let is_settled = |(&node, member): (&NodeId, &Member)| match self.roll.heard(node) {

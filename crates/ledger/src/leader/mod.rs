@@ -17,7 +17,7 @@ mod survey;
 mod waiters;
 mod waits;
 
-pub use growth::Layouts;
+pub use growth::{Candidate, Layouts};
 pub use pace::{Pace, Turn};
 pub use roll::Roll;
 pub use survey::Survey;

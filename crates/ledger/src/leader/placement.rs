@@ -221,7 +221,19 @@ impl<'a> Planner<'a> {
         let others = without(self.survey.ledger.seats.holders(duty), holder);
         let rank = Some(self.rank(holder, duty, &others))
             .filter(|&rank| rank > BEST_RANK && !self.unsettled.contains(&holder))?;
-        self.best(duty, &others, Need::Balance).filter(|&node| self.rank(node, duty, &others) < rank)
+        self.best(duty, &others, Need::Balance)
+            .filter(|&node| self.rank(node, duty, &others) < rank && !self.is_tighter(node, holder, duty))
+    }
+
+    /// Whether `node` has less memory than `holder`, and would leave the cell of `duty` less room to grow.
+    fn is_tighter(&self, node: NodeId, holder: NodeId, duty: Duty) -> bool {
+        let memory_bytes = |node| self.survey.ledger.seats.entry(node).map(|entry| entry.memory_bytes);
+        let free_bytes = |node| {
+            let mut member = self.members[&node].clone();
+            member.give(duty);
+            member.room_bytes().saturating_sub(self.claims.on(&member))
+        };
+        duty.task == Task::Run && memory_bytes(node) < memory_bytes(holder) && free_bytes(node) < free_bytes(holder)
     }
 
     fn add_copy(&mut self, duty: Duty, need: Need) {

@@ -2,6 +2,7 @@
 
 mod bench;
 mod crew;
+mod handover;
 mod health;
 mod log;
 mod pace;

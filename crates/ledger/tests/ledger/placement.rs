@@ -320,3 +320,14 @@ fn a_checkpoint_is_stable_on_two_workers_only_if_there_is_no_third_and_never_on_
         assert_eq!(copies.min().filter(|_| stabilizes), copy_count);
     }
 }
+
+#[test]
+fn no_cell_is_moved_to_a_smaller_node_for_the_sake_of_balance() {
+    let mut crew = Crew::new(Cluster { memory_bytes: 256 << 20, ..Cluster::of_size(3) }, 1 << 20);
+    let (id, roles) = (NodeId(9), Roles { worker: true, ..Roles::default() });
+    let new =
+        NodeEntry { id, address: "new:1".into(), machine: "new".into(), zone: None, roles, memory_bytes: 64 << 20 };
+    crew.bench.commit(Command::Enrol(Membership::Join(new.clone(), crew.bench.plan.budget_for(&new))));
+    crew.run_ms(10_000);
+    assert!(crew.bench.ledger.board().measures.values().all(|part| !part.runners.concat().contains(&id)));
+}

@@ -140,10 +140,13 @@ impl Cluster {
         eventually("health", || self.gateways.iter().all(is_healthy).then_some(()));
     }
 
+    pub fn peak_kib(&self, node: usize) -> u64 {
+        self.process_status(node, "VmHWM:").expect("a node has ended by itself")
+    }
+
     /// Checks that every node is running, and has never passed its cap. Returns the highest peak.
     pub fn check_memory(&self) -> u64 {
-        let peak_kib = |node| self.process_status(node, "VmHWM:").expect("a node has ended by itself");
-        let peaks_kib: Vec<u64> = (0..self.nodes.len()).map(peak_kib).collect();
+        let peaks_kib: Vec<u64> = (0..self.nodes.len()).map(|node| self.peak_kib(node)).collect();
         assert!(peaks_kib.iter().all(|&peak_kib| peak_kib <= MEMORY_KIB_MAX), "peaks in KiB: {peaks_kib:?}");
         peaks_kib.into_iter().max().unwrap()
     }

@@ -1,5 +1,7 @@
 //! Clusters and graphs that grow and shrink, and memory that changes.
 
+use std::collections::BTreeSet;
+
 use roundhouse_client::Update;
 use roundhouse_workload::Workload;
 use roundhouse_workload::reference::Graph;
@@ -34,7 +36,7 @@ fn a_full_cluster_that_gets_more_nodes_has_more_room_and_the_same_past() {
     let (mut cluster, mut model) = (Cluster::new(3, "--memory 40MiB"), Model::default());
     let gateway = cluster.gateway(0).clone();
     let refused = fill(&cluster, &mut model);
-    let (older, _) = model.check(&gateway);
+    let (older, older_pairs) = model.check(&gateway);
     model.save(&gateway, &Vec::from_iter(lone_edges(0).iter().take(50).map(|edge| Update::delete(edge.src, edge.dst))));
     let (last, _) = model.check(&gateway);
     let past = [format!("/pairs?batch={older}"), format!("/changes?from={older}&batch={last}")];
@@ -43,10 +45,13 @@ fn a_full_cluster_that_gets_more_nodes_has_more_room_and_the_same_past() {
     operate(&mut cluster, "add --count 6");
     eventually("the graph to spread", || (cell_count(&gateway, "compat") > 3).then_some(()));
     model.save(&gateway, &lone_edges(refused));
-    let (first, _) = model.check(&gateway);
+    let (first, first_pairs) = model.check(&gateway);
     assert_eq!(past.each_ref().map(|tail| sorted_lines(&gateway, tail)), before);
     let across = sorted_lines(&gateway, &format!("/changes?from={older}&batch={first}"));
-    assert_eq!((across.len(), across.iter().filter(|line| line.starts_with('-')).count()), (10_050, 50));
+    let [old, new] = [older_pairs, first_pairs].map(BTreeSet::from_iter);
+    let changes = old.difference(&new).map(|pair| ('-', pair)).chain(new.difference(&old).map(|pair| ('+', pair)));
+    let changes = BTreeSet::from_iter(changes.map(|(sign, (left, right))| format!("{sign},{left},{right}")));
+    assert!(across.iter().eq(&changes) && across.len() > 50);
 
     (refused + 1..2 * refused).for_each(|request| model.save(&gateway, &lone_edges(request)));
     cluster.check_memory();
@@ -123,4 +128,26 @@ fn memory_is_raised_and_lowered_on_a_restart_unless_the_graph_would_not_fit() {
     model.check(cluster.gateway(2));
     assert!(cluster.check_memory() <= 32 << 10);
     cluster.down();
+}
+
+#[test]
+fn a_node_that_returns_with_too_little_memory_hands_its_cells_to_a_larger_one() {
+    let (mut cluster, mut model) = (Cluster::new(4, ""), Model::default());
+    (0..50).for_each(|request| model.save(cluster.gateway(0), &lone_edges(request)));
+    model.check(cluster.gateway(0));
+    let path = cluster.dir.path().join("config.json");
+    let mut config: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    for (node, memory_mib) in [(2, 200), (3, 24)] {
+        config["nodes"][node]["memory_bytes"] = (memory_mib << 20).into();
+    }
+    cluster.down();
+    std::fs::write(path, config.to_string()).unwrap();
+    operate(&mut cluster, "up");
+    eventually("the log to take note", || {
+        let nodes = cluster.gateway(0).get("/v1/nodes").json()["nodes"].take();
+        (nodes[2]["memory_bytes_max"] == 200 << 20 && nodes[3]["memory_bytes_max"] == 24 << 20).then_some(())
+    });
+    model.save(cluster.gateway(0), &lone_edges(50));
+    model.check(cluster.gateway(1));
+    assert!(cluster.peak_kib(3) <= 24 << 10);
 }

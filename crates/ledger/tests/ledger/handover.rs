@@ -1,0 +1,105 @@
+//! Moving a graph to another layout.
+
+use roundhouse_ledger::{Answer, Command, Mark, Regrid, Standing, Task};
+use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
+use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_protocol::{Handover, LogIndex};
+use roundhouse_rounds::Need;
+
+use crate::bench::{Bench, delete, insert, report};
+
+const NEW: MeasureId = MeasureId(2);
+
+/// Three nodes, whose matching has published batch 1 with `cell_bytes`.
+fn bench(cell_bytes: u64, manual_batches: bool) -> Bench {
+    let mut bench = Bench::new(Cluster { manual_batches, ..Cluster::of_size(3) });
+    bench.save(insert(MATCHING, cell_bytes)).unwrap();
+    bench.run(false, [cell_bytes, 0]);
+    bench
+}
+
+/// Moves the matching to one cell on node 0, which needs `cell_bytes` for the first update and a MiB for each other.
+fn regrid(bench: &mut Bench, cell_bytes: u64) -> Answer {
+    let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
+    let tasks = [(0, Task::Run), (0, Task::Relay), (1, Task::Keep), (2, Task::Keep)];
+    let placement = tasks.map(|(node, task)| (NodeId(node), task, 0)).into();
+    let need = Need { cell_bytes, ..Need::default() };
+    let regrid = Regrid { from: MATCHING, layout, policy, placement, need, saved_updates: 1, update_bytes: MIB };
+    bench.commit(Command::Regrid(Box::new(regrid)))
+}
+
+fn handover(bench: &Bench) -> Option<Handover> {
+    bench.ledger.board().handover_to(NEW)
+}
+
+#[test]
+fn the_import_follows_the_last_old_result_and_is_never_published() {
+    let mut bench = bench(MIB, false);
+    let last = bench.save(delete(MATCHING)).unwrap().batch;
+    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
+    assert_eq!([delete(MATCHING), delete(NEW)].map(|request| bench.status(request)), [404, 200]);
+    let import = report(NEW, last, 2 * MIB);
+    assert_eq!(bench.ledger.standing(&import), Standing::Early);
+    bench.commit(Command::Publish(report(MATCHING, last, MIB)));
+    let published = bench.ledger.publishing(NEW, None);
+    assert_eq!((bench.ledger.newest(NEW), bench.ledger.standing(&import)), (last, Standing::Next));
+
+    bench.commit(Command::Stabilize(NEW, last));
+    assert!(bench.ledger.has(MATCHING), "the import's outcome has not been reported");
+    bench.commit(Command::Publish(import.clone()));
+    assert_eq!((bench.ledger.publishing(NEW, None), bench.ledger.standing(&import)), (published, Standing::Published));
+    bench.commit(Command::Stabilize(NEW, last));
+    assert_eq!((bench.ledger.has(MATCHING), handover(&bench), bench.ledger.heir(MATCHING)), (false, None, Some(NEW)));
+}
+
+#[test]
+fn without_room_for_both_the_new_cells_wait_for_a_stable_export() {
+    let mut bench = bench(20 * MIB, false);
+    assert_eq!(regrid(&mut bench, 40 * MIB), Answer::Declined);
+    assert_eq!(regrid(&mut bench, 20 * MIB), Answer::Noted);
+    let handover = handover(&bench).unwrap();
+    assert!(bench.ledger.board().holds_back(handover) && bench.ledger.fullness() < 1.0);
+    assert_eq!(bench.status(insert(NEW, 20 * MIB)), 429, "there may be room once the graph has moved");
+    bench.commit(Command::Stabilize(MATCHING, handover.saved_as.unwrap()));
+    assert!(!bench.ledger.board().holds_back(handover) && bench.ledger.fullness() < 1.0);
+}
+
+#[test]
+fn updates_that_overtake_the_entry_count_against_the_new_layout() {
+    let mut bench = bench(MIB, false);
+    (0..10).for_each(|_| drop(bench.save(insert(MATCHING, 1))));
+    assert_eq!(regrid(&mut bench, 25 * MIB), Answer::Declined);
+}
+
+#[test]
+fn an_open_manual_batch_goes_to_the_new_layout_and_stays_open() {
+    let mut bench = bench(MIB, true);
+    bench.save(delete(MATCHING)).unwrap();
+    let saved_at = LogIndex(bench.ledger.stamp().committed);
+    regrid(&mut bench, MIB);
+    let stretch = bench.ledger.stretch(NEW, bench.ledger.board().measures[&NEW].stable.closed_at).unwrap();
+    assert!(matches!(stretch.marks[..], [(_, Mark::Closed(job)), (at, _)] if (job.batch, at) == (Batch(1), saved_at)));
+    assert_eq!((stretch.formers, bench.ledger.open_batch()), (vec![(MATCHING, saved_at.0 + 1)], Batch(2)));
+}
+
+#[test]
+fn a_drop_in_the_middle_takes_both_layouts() {
+    let mut bench = bench(20 * MIB, false);
+    regrid(&mut bench, 20 * MIB);
+    assert_eq!(bench.commit(Command::Drop("compat".into())), Answer::Dropped(true));
+    assert_eq!((bench.ledger.find("compat"), bench.ledger.measures().count(), handover(&bench)), (None, 1, None));
+}
+
+#[test]
+fn a_forced_recovery_numbers_layouts_afresh_and_renames_what_is_unproved() {
+    let mut bench = bench(20 * MIB, false);
+    let last = bench.save(delete(MATCHING)).unwrap().batch;
+    regrid(&mut bench, 20 * MIB);
+    bench.commit(Command::Begin(1));
+    let board = bench.ledger.board();
+    let (old, new) = (&board.measures[&MATCHING], &board.measures[&NEW]);
+    assert_eq!((new.graph.since, new.pending), (last.in_generation(1), Some(last.in_generation(1))));
+    assert_eq!([old.pending, handover(&bench).unwrap().saved_as], [Some(bench.ledger.open_batch()); 2]);
+    assert!(board.next_measure.0 > 1_000_000);
+}
