@@ -82,7 +82,11 @@ async fn do_chores(log_node: Arc<LogNode>) {
         log_node.note_time();
         log_node.begin_generation().await;
         if let Ok(Some(command)) = log_node.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
-            carry_out(&log_node, command).await;
+            // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
+            let may_be_one_of_many = matches!(command, Command::Stabilize(..));
+            if carry_out(&log_node, command).await && may_be_one_of_many {
+                continue;
+            }
         }
         let is_new = log_node.lead(|_, tenure| tenure.age_ms() < FIRST_LOOKS_MS) == Ok(true);
         // A tenure begins with the first look at it, so that should come at once.
@@ -90,7 +94,8 @@ async fn do_chores(log_node: Arc<LogNode>) {
     }
 }
 
-async fn carry_out(log_node: &LogNode, command: Command) {
+/// Commits `command`, and says whether it could.
+async fn carry_out(log_node: &LogNode, command: Command) -> bool {
     let mut starters = BTreeSet::new();
     match &command {
         Command::Place(moves) => {
@@ -107,7 +112,7 @@ async fn carry_out(log_node: &LogNode, command: Command) {
         matches!(command, Command::Stabilize(measure, _) if !log_node.read(|it| it.is_graph(measure)));
     // If it fails it is decided afresh, by this leader or the next.
     if log_node.propose(command).await.is_err() {
-        return;
+        return false;
     }
     if frees_new_cells {
         growth::tell_all(log_node);
@@ -116,6 +121,7 @@ async fn carry_out(log_node: &LogNode, command: Command) {
         let news = log_node.read(|ledger| BoardNews::of(ledger.board(), ledger.board().members_version));
         news.iter().for_each(|news| log_node.host.tell(starters.iter().copied(), news));
     }
+    true
 }
 
 fn next_chore(ledger: &Ledger, tenure: &mut Tenure, limits: Limits, upkept_ms: &mut u64) -> Option<Command> {

@@ -116,3 +116,17 @@ fn a_gateway_that_missed_a_drop_and_a_creation_neither_shows_the_old_graph_nor_d
     sim.run_for(2 * SECOND);
     assert_eq!(ask(&mut sim, cut_off, Method::GET, "graphs/berlin/degree?min_batch=0", "").1["edges"], 0);
 }
+
+#[test]
+fn the_checkpoints_of_many_graphs_become_stable_together() {
+    let mut sim = Simulation::start(&Cluster { checkpoint_every_bytes: Some(1), ..Cluster::of_size(3) }, 1);
+    sim.await_health();
+    (0..80).for_each(|number| assert_eq!(create(&mut sim, &format!("g{number}"), "degree"), 201));
+    for number in 0..80 {
+        let url = format!("/v1/graphs/g{number}/updates");
+        drop(sim.machines.send_plain(NodeId(0), Method::POST, &url, "insert,1,2".into()));
+    }
+    sim.run_for(4 * SECOND);
+    let status = ask(&mut sim, 0, Method::GET, "status", "").1;
+    assert!(status["saved_updates"]["g79"] == 1 && status["log_bytes"].as_u64() < Some(80 * 256), "{status}");
+}
