@@ -23,7 +23,7 @@ impl Ledger {
     /// would have as many jobs as the busiest.
     pub(crate) fn bound(&self) -> Vec<MeasureId> {
         let urgent = Vec::from_iter(self.graphs().filter(|&measure| self.is_urgent(measure)));
-        urgent.into_iter().filter(|&measure| self.is_graph(measure)).collect()
+        if self.is_manual || urgent.len() == 1 { urgent } else { Vec::new() }
     }
 
     /// What keeps `measure` from taking another job, if anything does.
