@@ -13,7 +13,7 @@
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::Request;
 
-use crate::limits::{ALL_RESULTS_MAX, CHECKPOINT_EVERY_JOBS};
+use crate::limits::{ALL_RESULTS_MAX, CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
 use crate::results::READABLE_MS;
 use crate::track::Track;
 use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
@@ -29,6 +29,8 @@ const SPARING_PAUSE_MS: u64 = 500;
 const SLACK_PAUSE_MS_MAX: u64 = 1_200;
 /// The least time between two closes for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
+/// A checkpoint may be held up for as long as a node is down, and results must go on.
+const CHECKPOINT_WAIT_MS_MAX: u64 = 15_000;
 /// A measure counts as busy for this long after a close.
 const BUSY_FOR_MS: u64 = 3_000;
 
@@ -125,7 +127,10 @@ impl Pace {
             _ if is_filling(track) => Some(0),
             _ if track.policy.every_batch && has_work => Some(self.free_ms(track, pause_ms)),
             _ if !track.in_flight.is_empty() || !(has_work || is_behind) => None,
-            since_ms => Some(since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS.max(pause_ms))),
+            since_ms => {
+                let paced_ms = since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS.max(pause_ms));
+                Some(paced_ms.max(if ledger.pending(measure).is_some() { checkpoint_awaited_ms(track) } else { 0 }))
+            }
         }
     }
 }
@@ -142,6 +147,16 @@ fn free_ms(track: &Track, pause_ms: u64) -> u64 {
         }
         _ => u64::MAX,
     }
+}
+
+/// Until when the next job of `track` waits for the checkpoint of the last one.
+///
+/// A job gets no checkpoint while another is pending. Were long jobs run back to back, only every second one would have
+/// one, and a cell that is lost would have to do two again. Nodes that fail faster than that would hold up every round.
+fn checkpoint_awaited_ms(track: &Track) -> u64 {
+    let ran_ms = track.typical(|timing| timing.ran_ms);
+    let is_long = ran_ms >= checkpoint_every_work_ms(track.needs.settled_bytes(), track.policy);
+    if is_long { track.results.newest_ms() + ran_ms.min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
 }
 
 /// Whether the open batch is about to turn requests away. Only then is a job that has to queue the lesser evil.

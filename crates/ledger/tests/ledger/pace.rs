@@ -127,3 +127,29 @@ fn empty_batches_close_while_the_cells_have_work_left() {
         assert_eq!(Pace { pause_ms: Some(set_ms), ..Pace::default() }.turn(&bench.ledger, 0), Turn::WaitUntil(at_ms));
     }
 }
+
+#[test]
+fn a_long_job_waits_a_while_for_the_last_checkpoint_so_that_it_has_one_too() {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    let joins = |bench: &Bench| match Pace::default().turn(&bench.ledger, bench.now_ms) {
+        Turn::Close(closing) => closing.joining.contains(&BETWEENNESS),
+        _ => false,
+    };
+    for (job, is_stable) in [(0, true), (1, true), (2, true), (3, false)] {
+        bench.save(delete(BETWEENNESS)).unwrap();
+        let batch = bench.try_close(false).unwrap();
+        bench.commit(Command::Publish(report(MATCHING, batch, 0)));
+        bench.commit(Command::Stabilize(MATCHING, batch));
+        bench.pass_ms(12_000);
+        bench.commit(Command::Publish(report(BETWEENNESS, batch, 0)));
+        bench.save(delete(BETWEENNESS)).unwrap();
+        // Nothing says beforehand that the first job will be long.
+        assert_eq!(joins(&bench), job == 0);
+        if is_stable {
+            bench.commit(Command::Stabilize(BETWEENNESS, batch));
+        } else {
+            bench.pass_ms(12_000);
+        }
+        assert!(joins(&bench));
+    }
+}
