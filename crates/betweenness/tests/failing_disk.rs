@@ -1,0 +1,73 @@
+//! A disk may fail at any moment of a job. The runtime then drops the cell, but the step must end, and not in a panic.
+
+mod support;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use roundhouse_betweenness::Effort;
+use roundhouse_model::{Batch, CellId, Round, Update};
+use roundhouse_rounds::{Measure, MemoryScratch, Moment, Scratch, ScratchFailed, ScratchFile, Step};
+use roundhouse_workload::routes;
+
+use self::support::{HASTY, cramped, inserts};
+
+/// How many more reads and writes will succeed. It goes on counting below zero.
+#[derive(Clone)]
+struct Fuse(Arc<AtomicI64>);
+
+impl Fuse {
+    fn burn(&self) -> Result<(), ScratchFailed> {
+        if self.0.fetch_sub(1, Relaxed) > 0 { Ok(()) } else { Err(ScratchFailed) }
+    }
+}
+
+impl Scratch for Fuse {
+    fn create(&self, page_bytes: usize) -> Result<Box<dyn ScratchFile>, ScratchFailed> {
+        Ok(Box::new(Fused(self.clone(), MemoryScratch.create(page_bytes)?)))
+    }
+}
+
+struct Fused(Fuse, Box<dyn ScratchFile>);
+
+impl ScratchFile for Fused {
+    fn write(&mut self, page: usize, bytes: &[u8]) -> Result<(), ScratchFailed> {
+        self.0.burn().and_then(|()| self.1.write(page, bytes))
+    }
+
+    fn read(&mut self, page: usize, bytes: &mut [u8]) -> Result<(), ScratchFailed> {
+        self.0.burn().and_then(|()| self.1.read(page, bytes))
+    }
+}
+
+/// Runs a job on a lone cell until it ends or the disk fails, and returns what is left of the `transfers`.
+fn run(effort: Effort, updates: &[Update], transfers: i64) -> i64 {
+    let (mut cell, fuse) = (cramped(1, 1, 1).with_effort(effort).new_cell(CellId(0)), Fuse(Arc::new(transfers.into())));
+    cell.use_scratch(Arc::new(fuse.clone()));
+    cell.apply(updates);
+    let (mut at, mut inbox) = (Moment { batch: Batch(1), round: Round(0) }, Vec::new());
+    while let Step::Send(outbox) = cell.step(at, inbox, &mut Vec::new())
+        && fuse.0.load(Relaxed) >= 0
+    {
+        (at.round, inbox) = (at.round.next(), outbox);
+    }
+    fuse.0.load(Relaxed)
+}
+
+#[test]
+fn every_way_of_searching_stops_when_its_disk_fails() {
+    let plain = Effort { samples: 0, ..HASTY };
+    let cases = [
+        (Effort { samples: 1_024, ..HASTY }, routes::roads(20_000, 1)),
+        (plain, routes::small_world(12_000, 2, 100, 1)),
+        (Effort { pairs_max: 0, ..plain }, routes::grid(14_000, 1, 1)),
+    ];
+    for (effort, routes) in cases {
+        let updates = inserts(routes);
+        let all = i64::MAX - run(effort, &updates, i64::MAX);
+        assert!(all > 16, "{all} transfers");
+        for transfers in (0..16).map(|part| all * part / 16).chain([all - 1]) {
+            assert!(run(effort, &updates, transfers) < 0);
+        }
+    }
+}
