@@ -112,6 +112,14 @@ mod tests {
     }
 
     #[test]
+    fn a_node_has_its_deputies_in_two_zones_although_the_last_members_are_all_in_one() {
+        let zone = |node: NodeId| ["a", "b", "c"][node.index() / 200];
+        let mut squad = Squad::new(NodeId(0), &[]);
+        squad.set_members((0..600).map(NodeId).map(|node| (node, Some(zone(node)))).collect());
+        assert_eq!(Vec::from_iter(squad.deputies(Instant::now()).into_iter().map(zone)), ["c", "b"]);
+    }
+
+    #[test]
     fn a_node_whose_deputies_all_fail_goes_to_the_leader_itself() {
         let members: Vec<_> = (0..16).map(NodeId).collect();
         let (mut squad, now) = (Squad::new(NodeId(3), &members), Instant::now());

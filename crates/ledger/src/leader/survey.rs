@@ -19,6 +19,8 @@ const TWIN_PATIENCE_MS: u64 = 15_000;
 const WAITING_PATIENCE_MS: u64 = 700;
 /// The same when only readers can be waiting.
 const IDLE_PATIENCE_MS: u64 = 2_000;
+/// Added to those, as pulses take longer and come less evenly in a large cluster.
+const JITTER_MS_PER_MEMBER: u64 = 2;
 /// Added to each of those while many nodes are silent or ailing: they are starting, or the trouble is on the leader's side.
 const UPHEAVAL_PATIENCE_MS: u64 = 15_000;
 /// Stopped work waits no more than this for each member on that account. A small cluster has started by then, and needless
@@ -52,11 +54,9 @@ impl<'a> Survey<'a> {
             true => UPHEAVAL_PATIENCE_MS,
             false => 0,
         };
-        // Pulses take longer, and come less evenly, in a large cluster.
-        survey.slack_ms = 2 * member_count + patience_if_over(8);
+        survey.slack_ms = JITTER_MS_PER_MEMBER * member_count + patience_if_over(8);
         // While most are heard, the trouble is not on the leader's side: a rack or a zone is gone, and may stay away.
-        survey.rescue_slack_ms =
-            (2 * member_count + patience_if_over(2)).min(UPHEAVAL_PATIENCE_MS_PER_MEMBER * member_count);
+        survey.rescue_slack_ms = patience_if_over(2).min(UPHEAVAL_PATIENCE_MS_PER_MEMBER * member_count);
         let workers = seats.members.keys().copied().filter(|&node| seats.is_worker(node));
         let working = Spread::of(seats, workers.clone().filter(|&node| survey.is_trusted(node, Task::Keep)));
         survey.least = Spread::least(Spread::of(seats, workers), working, seats.replicas);
@@ -157,9 +157,12 @@ impl<'a> Survey<'a> {
     /// Whether no node seems to be doing `duty` at all.
     pub(super) fn is_orphan(&self, duty: Duty) -> bool {
         let is_idle = self.ledger.track(duty.measure).in_flight.is_empty();
+        // That one pulse is late is common. That those of all replicas are is not, so they get no such allowance.
+        let is_alone = self.ledger.seats.holders(duty).len() == 1;
+        let jitter_ms = if is_alone { JITTER_MS_PER_MEMBER * self.ledger.seats.members.len() as u64 } else { 0 };
         let patience_ms = match is_idle {
             true => IDLE_PATIENCE_MS + self.slack_ms,
-            false => WAITING_PATIENCE_MS + self.rescue_slack_ms,
+            false => WAITING_PATIENCE_MS + jitter_ms.max(self.rescue_slack_ms),
         };
         let is_gone = |&node: &NodeId| self.is_ailing(node) || self.roll.silence_ms(node, self.now_ms) >= patience_ms;
         self.ledger.seats.holders(duty).iter().all(is_gone)
