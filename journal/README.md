@@ -58,6 +58,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [twins](twins.md) | twins, or replay alone |
 | [twin-traffic](twin-traffic.md) | what twins send to whom |
 | [placement](placement.md) | add a copy on a guess, drop one only on proof |
+| [zones](zones.md) | machines that fail together: a whole zone, or a random tenth |
 | [lasting-faults](lasting-faults.md) | a node that stays down, a flood of closes, files removed in silence, and a leader that reaches no worker |
 | [cut-links](cut-links.md) | nodes that are alive and cannot work: go round a cut link, and bench a node that gains nothing |
 | [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |

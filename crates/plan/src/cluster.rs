@@ -34,7 +34,7 @@ pub struct Cluster {
     /// On how many nodes each cell of a matching runs, from 1 to 3. Unset, it is 2 from eight nodes up.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replicas: Option<usize>,
-    /// On how many nodes each checkpoint is, from 3 to 5. Unset, it is 3, or 4 if eight or more nodes run 3 replicas.
+    /// On how many nodes each checkpoint is, from 3 to 5. Unset, it is 3, or 4 with 3 replicas or 200 nodes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checkpoint_replicas: Option<usize>,
     /// Another way to ask for 2 `replicas`, or for 1.

@@ -69,7 +69,11 @@ impl Plan {
         let policies = shape::policies(cluster, configs.len(), worker_count);
         // Others can take over from all of a cell's replicas only if its checkpoint is somewhere else too.
         let is_large = configs.len() >= shape::TWINS_FROM;
-        let usual_replicas = if is_large { REPLICAS.max(policies[MATCHING.index()].copies + 1) } else { REPLICAS };
+        let runs_on_all = is_large && policies[MATCHING.index()].copies >= REPLICAS;
+        // And among hundreds of cells, three copies of some cell are lost together too often.
+        let is_vast = configs.len() >= shape::FIVE_VOTERS_FROM
+            && configs.iter().any(|node| !node.shares_computer_with(configs[0]));
+        let usual_replicas = REPLICAS + usize::from(runs_on_all || is_vast);
         let replicas = worker_count.min(cluster.checkpoint_replicas.unwrap_or(usual_replicas));
         let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(cluster, node, roles)).collect();
         Ok(Self { cluster: cluster.clone(), founders, policies, replicas })

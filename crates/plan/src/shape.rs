@@ -14,7 +14,8 @@ use crate::{Cluster, NodeConfig, Policy};
 pub(crate) const TWINS_FROM: usize = 8;
 const LOG_APART_FROM: usize = 16;
 const GATEWAYS_APART_FROM: usize = 48;
-const FIVE_VOTERS_FROM: usize = 200;
+/// From here several machines fail at once often enough for five voters, and a fourth copy of each checkpoint.
+pub(crate) const FIVE_VOTERS_FROM: usize = 200;
 /// The number of workers from which some are set aside for betweenness.
 const BETWEENNESS_APART_FROM: usize = 96;
 /// The most betweenness cells on workers that also match. It holds three million depots.

@@ -38,7 +38,10 @@ fn copies_are_on_different_machines_and_no_node_has_two_matching_cells() {
         for measure in board.measures.values() {
             for (runners, keepers) in measure.runners.iter().zip(&measure.keepers) {
                 assert!(runners.iter().all(|runner| keepers.contains(runner)));
-                assert_eq!(keepers.iter().map(|node| node.0 / per_machine).collect::<BTreeSet<_>>().len(), 3);
+                assert_eq!(
+                    keepers.iter().map(|node| node.0 / per_machine).collect::<BTreeSet<_>>().len(),
+                    if nodes < 200 { 3 } else { 4 }
+                );
             }
         }
         let runners = board.measures[&MATCHING].runners.concat();

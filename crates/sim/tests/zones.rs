@@ -96,6 +96,25 @@ fn each_zone_in_turn_loses_its_disks_before_and_after_workers_are_added() {
     }
 }
 
+#[test]
+fn a_graph_that_has_spread_onto_new_workers_still_survives_a_zone() {
+    let cluster = Cluster { replicas: Some(2), spread_from_bytes: Some(0), ..Cluster::of_size(6).in_zones(3) };
+    let mut sim = start(cluster, 1);
+    for _ in 0..12 {
+        sim.begin(Change::AddWorker);
+        work(&mut sim, &[], SECOND);
+    }
+    work(&mut sim, &[], 30 * SECOND);
+    assert_eq!(sim.await_health().warnings, [""; 0]);
+    let mut files = (0..18).flat_map(|node| sim.machines.world.disk(NodeId(node)).copy().0.into_keys());
+    assert!(!files.any(|name| name.starts_with(&format!("{MATCHING}-"))), "the matching still has its first grid");
+    let away = leaders_zone(&mut sim);
+    away.iter().for_each(|&node| sim.machines.world.cut_power(node));
+    away.iter().for_each(|&node| sim.machines.world.disk(node).wipe());
+    assert!(work(&mut sim, &away, 5 * SECOND) < 2 * SECOND);
+    sim.finish().unwrap();
+}
+
 /// Any tenth of the nodes that has all of one cell's replicas, and not all copies of any checkpoint.
 fn a_tenth(sim: &Simulation, seed: u64) -> Vec<NodeId> {
     let (board, mut rng) = (sim.machines.plan.first_board(2), fastrand::Rng::with_seed(seed));
