@@ -4,25 +4,22 @@
 
 use anyhow::Result;
 use roundhouse_model::Coin;
-use roundhouse_workload::{Edge, Workload, adversarial, parse_edges};
+use roundhouse_workload::{Edge, Workload, adversarial, parse_weighted_edges};
 
 /// The graph of this `name` with about so many `edges`, or else the one in the CSV file of that name.
 pub fn workload(name: &str, edges: usize, seed: u64) -> Result<Workload> {
+    if let Some(workload) = Workload::named(name, edges, seed) {
+        return Ok(workload);
+    }
     let (count, coin) = (edges as u64, Coin::new(seed).with(u64::MAX));
     let mut list = match name {
-        "dense" => return Ok(Workload::dense(edges, seed)),
-        "wide" => return Ok(Workload::wide(edges, seed)),
-        "nested" => return Ok(Workload::fixed(adversarial::nested(edges, seed), seed)),
-        "half" => return Ok(Workload::fixed(adversarial::half(edges, seed), seed)),
-        "paths" => return Ok(Workload::fixed(adversarial::paths(edges, seed), seed)),
-        "layers" => return Ok(Workload::fixed(adversarial::layers(edges, seed), seed)),
         "stars" => adversarial::stars(edges, seed),
         "scattered" => adversarial::scattered(edges, seed),
         "couples" => (0..count).map(|i| (i, i)).collect(),
         "squares" => (0..count).map(|i| (i / 2, i / 4 * 2 + i % 2)).collect(),
         "popular" => popular(count, coin),
         "coast" => coast(count, coin),
-        path => parse_edges(&std::fs::read_to_string(path)?)?,
+        path => return Ok(Workload::listed(parse_weighted_edges(&std::fs::read_to_string(path)?)?, seed)),
     };
     list.sort_unstable();
     list.dedup();

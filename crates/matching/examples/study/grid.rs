@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use roundhouse_matching::{Matching, Side};
+use roundhouse_matching::{Matching, Table};
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Step};
 use rustix::time::{ClockId, clock_gettime};
@@ -83,7 +83,7 @@ impl TimedGrid {
                     Step::Done(outcome) => {
                         let busy = [applying, stepping];
                         let changes = self.seats.iter_mut().flat_map(|seat| std::mem::take(&mut seat.changes));
-                        let changes = changes.filter(|change| change.key.table == Side::Left.table()).collect();
+                        let changes = changes.filter(|change| change.key.table == Table::PairsByLeft as u8).collect();
                         return Job { outcome, exchanges: round.0, sent_bytes, busy, slowest, changes };
                     }
                     Step::Send(messages) => {

@@ -7,28 +7,22 @@
 
 mod graphs;
 mod grid;
-mod uncompressed;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use grid::{Job, TimedGrid};
 use roundhouse_matching::{Matching, Summary};
-use roundhouse_model::{Coin, Grid, Op, Update};
-use roundhouse_rounds::Setup;
+use roundhouse_model::{Grid, Op, Update};
+use roundhouse_rounds::{Change, Setup};
 use roundhouse_workload::Workload;
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
 
-use uncompressed::Progress;
-
-/// A job that breaks less of the matching is no storm.
-const COMPARED_SHARE_MIN: f64 = 0.015;
-
 #[derive(Parser)]
 struct Flags {
-    /// dense, wide, nested, half, paths, layers, stars, scattered, couples, squares, popular, coast, or a CSV file of edges.
+    /// A family of the benchmark; stars, scattered, couples, squares, popular or coast; or a CSV file of edges.
     graph: String,
     #[arg(long, default_value_t = 5_000_000)]
     edges: usize,
@@ -62,9 +56,9 @@ struct Flags {
     /// In place of a stream, run great batches of up to this many updates, which take pairs away and bring them back.
     #[arg(long)]
     gauntlet: Option<usize>,
-    /// Also repair every storm by uncompressed propose and accept, and print how the two did.
-    #[arg(long)]
-    compare: bool,
+    /// How many times the load is compared with the optimum.
+    #[arg(long, default_value_t = 2)]
+    load_checks: usize,
     /// Print a line for every job.
     #[arg(long)]
     trace: bool,
@@ -96,32 +90,12 @@ impl Study {
         let Job { outcome, exchanges, sent_bytes, busy, slowest, changes } = self.grid.run(&updates);
         let summary = Summary::decode(&outcome.summary).context("no summary")?;
         self.graph.extend(updates.iter().copied());
-        if self.flags.compare {
-            self.compare(summary.size, exchanges);
-        }
-        let mut unforced = 0;
-        let mates = changes.iter().map(|change| (change.key.id, change.new.map(|_| change.key.second)));
-        let mut last: HashMap<u64, Option<u64>> = mates.collect();
-        last.retain(|&left, new| self.pairs.right_of(left) != *new);
-        let mut last: Vec<_> = last.into_iter().collect();
-        last.sort_unstable();
-        for &(left, _) in &last {
-            if let Some(right) = self.pairs.right_of(left) {
-                unforced += usize::from(self.graph.contains(left, right));
-                self.pairs.remove((left, right))?;
-                self.workload.unpaired(left, right);
-            }
-        }
-        for (left, right) in last.into_iter().filter_map(|(left, right)| Some((left, right?))) {
-            ensure!(self.graph.contains(left, right), "a pair is no edge");
-            self.pairs.add((left, right))?;
-            self.workload.paired(left, right);
-        }
+        let unforced = self.follow(&changes)?;
         ensure!((summary.matching_digest, summary.graph_digest) == (self.pairs.digest(), self.graph.digest()));
         let (busy_s, cell_bytes) = (busy.map(|time| time.as_secs_f64()), outcome.cell_bytes);
         if self.flags.trace {
-            let Summary { size, upper_bound, .. } = summary;
-            print!("  {size} of at most {upper_bound}, {exchanges} exchanges, {unforced} undone, {busy_s:.3?} s");
+            let Summary { weight, upper_bound, .. } = summary;
+            print!("  {weight} of at most {upper_bound}, {exchanges} exchanges, {unforced} undone, {busy_s:.3?} s");
             println!(", slowest cell {:?} ms", slowest.iter().map(Duration::as_millis).collect::<Vec<_>>());
         }
         self.rows.push(Row { summary, exchanges, updates: updates.len(), unforced, busy_s, sent_bytes, cell_bytes });
@@ -129,21 +103,54 @@ impl Study {
         Ok(())
     }
 
-    /// Sets a job's result beside propose and accept, which starts from the same graph and the same pairs.
-    fn compare(&self, size: u64, exchanges: u32) {
-        let spared: Vec<_> =
-            self.graph.edges().filter(|&(left, right)| self.pairs.right_of(left) == Some(right)).collect();
-        let broken = 1.0 - spared.len() as f64 / self.pairs.size().max(1) as f64;
-        if self.pairs.size() == 0 || broken < COMPARED_SHARE_MIN {
-            return;
+    /// Checks a job's net changes to the pairs, and passes them on. Returns how many pairs were undone unforced.
+    fn follow(&mut self, changes: &[Change]) -> Result<usize> {
+        let net: BTreeMap<_, _> = changes.iter().map(|it| ((it.key.id, it.key.second), it.new.is_some())).collect();
+        let mut unforced = 0;
+        for (&(left, right), _) in net.iter().filter(|&(_, &is_pair)| !is_pair) {
+            if self.pairs.right_of(left) == Some(right) {
+                unforced += usize::from(self.graph.contains(left, right));
+                self.pairs.remove((left, right))?;
+                self.workload.unpaired(left, right);
+            }
         }
-        let maximum = Indexed::new(self.graph.edges()).maximum() as f64;
-        print!("  {:3.0}% broken  compressed: {exchanges} exchanges, {:.3}", 100.0 * broken, size as f64 / maximum);
-        let progress = uncompressed::repair(self.graph.edges(), &spared, Coin::new(self.flags.seed));
-        for (goal, Progress { exchanges, size }) in ["to the bound", "to maximal"].into_iter().zip(progress) {
-            print!("  {goal}: {exchanges} exchanges, {:.3}", size as f64 / maximum);
+        for (&(left, right), _) in net.iter().filter(|&(_, &is_pair)| is_pair) {
+            if self.pairs.right_of(left) != Some(right) {
+                ensure!(self.graph.contains(left, right), "a pair is no edge");
+                self.pairs.add_within((left, right), self.graph.capacity(right))?;
+                self.workload.paired(left, right);
+            }
         }
-        println!();
+        Ok(unforced)
+    }
+
+    fn load(&mut self) -> Result<()> {
+        let Flags { edges, load_jobs, load_checks, .. } = self.flags;
+        while let updates = self.workload.load(edges / load_jobs)
+            && !updates.is_empty()
+        {
+            self.job(updates)?;
+            if self.rows.len() == load_jobs.div_ceil(load_checks) {
+                self.report("load")?;
+            }
+        }
+        self.report("load")
+    }
+
+    /// The weight of the best matching.
+    fn optimum(&self) -> u64 {
+        match self.workload.is_weighted() || self.graph.capacities().next().is_some() {
+            true => self.graph.problem().optimum().weight,
+            false => Indexed::new(self.graph.edges()).maximum() as u64,
+        }
+    }
+
+    /// How many loads have no pair although one of their carriers has room.
+    fn waiting_count(&self) -> usize {
+        let has_room = |right| self.pairs.uses(right) < self.graph.capacity(right);
+        let waiting =
+            self.graph.edges().filter(|&(left, right)| self.pairs.right_of(left).is_none() && has_room(right));
+        waiting.map(|(left, _)| left).collect::<BTreeSet<_>>().len()
     }
 
     fn rest(&mut self) -> Result<()> {
@@ -197,17 +204,20 @@ impl Study {
     fn report(&mut self, part: &str) -> Result<()> {
         let rows = std::mem::take(&mut self.rows);
         let Some(last) = rows.last() else { return Ok(()) };
-        let indexed = Indexed::new(self.graph.edges());
-        let maximum = indexed.maximum() as f64;
+        let maximum = self.optimum() as f64;
         ensure!(last.summary.upper_bound as f64 >= maximum, "the upper bound is wrong");
         ensure!(self.graph.edges().filter(|&(l, r)| self.pairs.right_of(l) == Some(r)).count() == self.pairs.size());
         let sum = |figure: fn(&Row) -> f64| rows.iter().map(figure).sum::<f64>();
         let mut exchanges: Vec<_> = rows.iter().map(|row| row.exchanges).collect();
         exchanges.sort_unstable();
-        print!("{part:6} {:3} jobs  quality {:.4}", rows.len(), last.summary.size as f64 / maximum);
+        print!("{part:6} {:3} jobs  quality {:.4}", rows.len(), last.summary.weight as f64 / maximum);
         // A stream hardly moves the maximum, so the last one serves for all its jobs.
-        let worst = rows.iter().map(|row| row.summary.size).min().unwrap_or(0) as f64 / maximum;
+        let worst = rows.iter().map(|row| row.summary.weight).min().unwrap_or(0) as f64 / maximum;
         print!("  worst {worst:.4}  bound {:.4}", last.summary.upper_bound as f64 / maximum);
+        if self.workload.is_weighted() {
+            print!("  greedy {:.4}", self.graph.problem().greedy().weight as f64 / maximum);
+        }
+        print!("  waiting {}", self.waiting_count());
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
         print!("  churn {:.3}%", 100.0 * sum(|row| row.unforced as f64) / sum(|row| row.summary.size as f64));
         print!("  {:.0} MB sent  cell {:.1} MB", sum(|row| row.sent_bytes as f64) / 1e6, last.cell_bytes as f64 / 1e6);
@@ -215,7 +225,7 @@ impl Study {
         if updates > 0.0 {
             println!("  us an update {:.2} + {:.2}", busy_s[0] * 1e6 / updates, busy_s[1] * 1e6 / updates);
         } else {
-            let jobs_to = |share: f64| rows.iter().position(|row| row.summary.size as f64 >= share * maximum);
+            let jobs_to = |share: f64| rows.iter().position(|row| row.summary.weight as f64 >= share * maximum);
             let [to_95, to_98] = [0.95, 0.98].map(|share| jobs_to(share).map_or("-".into(), |at| (at + 1).to_string()));
             println!("  {:.2} s  jobs to 0.95, 0.98: {to_95}, {to_98}", busy_s[1]);
         }
@@ -228,17 +238,12 @@ fn main() -> Result<()> {
     let (rows, columns) = flags.grid.split_once('x').context("a grid is written like 7x7")?;
     let grid = Grid::new(rows.parse()?, columns.parse()?);
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
-    let (grid, workload) =
-        (TimedGrid::new(Matching::new(setup)), graphs::workload(&flags.graph, flags.edges, flags.seed)?);
-    let (graph, pairs, rows, unfinished) = Default::default();
-    let mut study = Study { flags, workload, grid, graph, pairs, rows, unfinished };
+    let workload = graphs::workload(&flags.graph, flags.edges, flags.seed)?;
+    let grid = TimedGrid::new(Matching::new(setup).weighted(workload.is_weighted()));
+    let (graph, pairs) = (Graph::new(workload.is_weighted()), Pairs::default());
+    let mut study = Study { flags, workload, grid, graph, pairs, rows: Vec::new(), unfinished: false };
 
-    while let updates = study.workload.load(study.flags.edges / study.flags.load_jobs)
-        && !updates.is_empty()
-    {
-        study.job(updates)?;
-    }
-    study.report("load")?;
+    study.load()?;
     if !study.flags.cold {
         study.rest()?;
     }
