@@ -1,58 +1,33 @@
 //! Every figure about memory, in one place. The Room promise of [`Measure`](roundhouse_rounds::Measure) rests on it.
 //!
-//! A cell's room is a fixed part, a charge for each vertex record and each edge, and *working memory*: its inbox, its
-//! outbox and the scratch space of one step. Working memory is counted in *lines*. A line is what a cell may hear from
-//! its row, or from its column, in an ordinary exchange. These are the fullest steps:
-//!
-//! | step | inbox | scratch | outbox |
-//! |---|--:|--:|--:|
-//! | sample, after an exchange of news | 4 | 1.5 | 2.5 |
-//! | relay | 2 | 2 | 2.5 |
-//! | solve | 2 | 3.5 | 2.5 |
-//! | scatter | 2 | 0 | 6 |
-//!
-//! A storm's steps and its backlog of news instead size their work from what the inbox has left ([`spare_bytes`]).
+//! A cell's room is a fixed part, a charge for each record and each edge, and *working memory*: its inbox, its outbox and
+//! the scratch space of one step. Everything that a cell sends has a quota, which is a share of the working memory. What
+//! does not fit waits in a queue for a later step. `tests/room.rs` holds all this against the allocator.
 
 use roundhouse_rounds::{Ramp, Setup};
 
-use crate::layout::Layout;
-use crate::records::Paired;
+use crate::knob::knob;
 use crate::store::SLOTS_MAX;
-use crate::word::Word;
 
-/// Partly filled pages, the peers' tallies and the buffers of a checkpoint.
-const FIXED_BYTES: u64 = 160 << 10;
-/// A link of 4 bytes in a list or a leaf, and its share of their slack. A vertex's only link is in its record.
-const LINK_BYTES: u64 = 5;
-pub const EDGE_BYTES: u64 = 2 * LINK_BYTES;
-/// An id (8), a state (4), prices (2), a head (4), the index at its emptiest (6.1), twelve marks (1.5) and their pages.
-const RECORD_BYTES: u64 = 26;
-/// What a list needs beyond its links: 2 for the word that names its vertex, and 3 to make a link into a broken pair.
-const LIST_BYTES: u64 = 5;
-/// The most that a cell needs less for losing an edge: at both ends, a list of two links becomes a lone one.
-pub const FREED_BYTES_MAX: u64 = 2 * (2 * LINK_BYTES + LIST_BYTES);
-
-const WORKING_LINES: u64 = 8;
-/// The working memory of an empty graph. It is small, as a node may have to take on all the cells of a small grid.
-const WORKING_BYTES_FIRST: u64 = 768 << 10;
-/// Past this, larger messages only make a round slower. The largest is under three lines, and must fit a frame of 6
-/// MiB.
-const WORKING_BYTES_MAX: u64 = 16 << 20;
-/// What each edge of the whole graph adds to the working memory, until that is at its cap.
-const WORKING_BYTES_PER_EDGE: u64 = 320;
-/// With less, a solver could not hold one tree of the search.
-const LINE_BYTES_MIN: u64 = 4096;
-/// What a cell may always send to one peer. A solver's share of the news is 1.5 / 32 of this, and must hold a pair.
-const CHANNEL_BYTES_MIN: u64 = 512;
-
-/// The most that a light job may allow for the asks that it has not yet counted home by home.
-pub const UNCOUNTED_BYTES_MAX: u64 = 64 << 10;
+/// The working memory of an empty graph. It is small, as a node may have dozens of small graphs.
+const WORKING_BYTES_FIRST: u64 = 256 << 10;
+/// What each edge or capacity of the whole graph adds to the working memory, until that is at its cap.
+const WORKING_BYTES_PER_ITEM: u64 = 384;
+/// Past this, larger messages only make a round slower. The largest is a quarter of it, and must fit a frame of 6 MiB.
+const WORKING_BYTES_MAX: u64 = 20 << 20;
+/// What a claim takes in a cell's lists, and as a refusal.
+const CLAIM_BYTES: u64 = 96;
+/// What one that may be granted takes of the working memory, with the two pairs that it may undo.
+const VIABLE_CLAIM_BYTES: u64 = 384;
+/// A fleet's entry in a tree whose nodes may be half empty.
+const FLEET_BYTES: u64 = 64;
 
 /// What a cell stores.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Contents {
-    /// Records of vertices, vacant ones included.
-    pub records: u64,
+    /// Records of loads and of carriers, vacant ones included.
+    pub records: [u64; 2],
+    pub fleets: u64,
     /// Vertices with more than one link.
     pub lists: u64,
     /// Their links.
@@ -62,113 +37,120 @@ pub struct Contents {
 /// The charges that follow from a [`Setup`].
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
-    record_bytes: u64,
+    /// How many words of four bytes a link has.
+    link_words: u64,
+    record_bytes_min: u64,
     working_bytes_min: u64,
+    working_bytes_first: u64,
     working_bytes_max: u64,
     cell_count: u64,
+    /// The length of the grid's longer side.
+    line_len: usize,
+    pub claims_max: u64,
+}
+
+/// What a cell may send in one step.
+#[derive(Clone, Copy)]
+pub struct Quotas {
+    /// Joins or leaves to each home, and bytes of news. The three share one quota: half of one leaves half of another.
+    pub joins: usize,
+    pub news_bytes: usize,
+    /// The joins to each home that can be vouched for in the same pass.
+    pub vouched_joins: usize,
+    /// To each home.
+    pub quotes: usize,
+    pub invitations: usize,
+    pub sample_bytes: usize,
+    /// What all relays together may fill of one solver.
+    pub solver_bytes: usize,
 }
 
 impl Budget {
     /// The working memory suits a cell that may take `room_bytes`.
-    pub fn new(setup: Setup, room_bytes: u64) -> Self {
-        let line_bytes_min = LINE_BYTES_MIN.max(CHANNEL_BYTES_MIN * u64::from(setup.grid.rows.max(setup.grid.columns)));
-        let working_bytes_max = (room_bytes / 6).clamp(WORKING_LINES * line_bytes_min, WORKING_BYTES_MAX);
+    pub fn new(setup: Setup, room_bytes: u64, is_weighted: bool) -> Self {
+        let line_len = setup.grid.rows.max(setup.grid.columns);
+        // Every quota must have room for an item or two, beside the tallies of all peers.
+        let working_bytes_min = (32 << 10) + 512 * u64::from(line_len).pow(2);
+        let working_bytes_max = (room_bytes / knob!("SHARE", 6) as u64).clamp(working_bytes_min, WORKING_BYTES_MAX);
         Self {
+            link_words: 1 + u64::from(is_weighted),
             // A cell of gigabytes must be full before its slots run out.
-            record_bytes: RECORD_BYTES.max(setup.cell_bytes_max.div_ceil(SLOTS_MAX.into())),
-            working_bytes_min: working_bytes_max.min(WORKING_BYTES_FIRST.max(WORKING_LINES * line_bytes_min)),
+            record_bytes_min: setup.cell_bytes_max.div_ceil(SLOTS_MAX.into()),
+            working_bytes_min,
+            working_bytes_first: working_bytes_max.min(WORKING_BYTES_FIRST).max(working_bytes_min),
             working_bytes_max,
             cell_count: setup.grid.cell_count() as u64,
+            line_len: line_len.into(),
+            claims_max: (working_bytes_max / (4 * VIABLE_CLAIM_BYTES)).min(1024 * u64::from(line_len)),
         }
     }
 
-    /// The most that inserts add to a cell for one of their ends, beyond [`EDGE_BYTES`] each.
-    pub fn vertex_bytes(&self) -> u64 {
-        self.record_bytes + LIST_BYTES
-    }
-
-    /// What so many records of vertices take.
-    pub fn records_bytes(&self, records: u64) -> u64 {
-        records * self.record_bytes
-    }
-
-    /// What a cell needs for storing `contents`, and for `owed` records that are still to come.
-    pub fn stored_bytes(&self, Contents { records, lists, listed_links }: Contents, owed: u64) -> u64 {
-        FIXED_BYTES + self.records_bytes(records + owed) + lists * LIST_BYTES + listed_links * LINK_BYTES
-    }
-
-    /// The working memory of a job that starts from `edges` in all, and adds up to `inserted` to some one cell.
-    pub fn working_bytes(&self, edges: u64, inserted: u64) -> u64 {
-        let edges_max = edges + inserted * self.cell_count;
-        self.working_bytes_max.min(self.working_bytes_min + edges_max * WORKING_BYTES_PER_EDGE)
-    }
-
-    /// What further edges can add to the working memory of a graph that has `edges`.
+    /// A load's record and a carrier's.
     ///
-    /// The busiest cell has its share of them at least, and [`EDGE_BYTES`] are reserved for each of its own.
-    pub fn ramp(&self, edges: u64) -> Ramp {
+    /// Both have an id (8), a record (9), a head (4), the index at its emptiest (6.1), twelve marks (1.5) and their pages.
+    /// Weights add to the record and the head, and a load has a mate (5).
+    pub fn record_bytes(&self) -> [u64; 2] {
+        [26, 21].map(|bytes| (bytes + 8 * self.link_words).max(self.record_bytes_min))
+    }
+
+    /// Two links, and their share of the slack in lists and leaves.
+    pub fn edge_bytes(&self) -> u64 {
+        2 * 5 * self.link_words
+    }
+
+    /// The most that an edge adds in links: at both ends, a lone link becomes a list of two.
+    pub fn edge_bytes_max(&self) -> u64 {
+        self.links_bytes(2, 4)
+    }
+
+    pub fn fleet_bytes(&self) -> u64 {
+        self.record_bytes()[1] + FLEET_BYTES
+    }
+
+    /// What so many lists of links take. A vertex's only link is in its head.
+    pub fn links_bytes(&self, lists: u64, listed_links: u64) -> u64 {
+        (2 * lists + 5 * listed_links) * self.link_words
+    }
+
+    /// What a cell needs for `contents`, links aside.
+    pub fn vertices_bytes(&self, Contents { records, fleets, .. }: Contents) -> u64 {
+        // Partly filled pages, and the buffers of a checkpoint.
+        let fixed_bytes = (64 << 10) * self.link_words + self.claims_max * CLAIM_BYTES;
+        let [load_bytes, carrier_bytes] = self.record_bytes();
+        fixed_bytes + records[0] * load_bytes + records[1] * carrier_bytes + fleets * FLEET_BYTES
+    }
+
+    /// The working memory of a job that starts from so many `items` in all, and adds up to `inserted` to some one cell.
+    pub fn working_bytes(&self, items: u64, inserted: u64) -> u64 {
+        let items_max = items + inserted * self.cell_count;
+        self.working_bytes_max.min(self.working_bytes_first + items_max * WORKING_BYTES_PER_ITEM)
+    }
+
+    /// What further edges can add to the working memory of a graph that has so many `items`.
+    ///
+    /// The busiest cell has its share of them at least, and [`Budget::edge_bytes`] are reserved for each of its own.
+    pub fn ramp(&self, items: u64) -> Ramp {
         Ramp {
-            steepness: (WORKING_BYTES_PER_EDGE * self.cell_count).div_ceil(EDGE_BYTES),
-            bytes_max: self.working_bytes_max - self.working_bytes(edges, 0),
+            steepness: (WORKING_BYTES_PER_ITEM * self.cell_count).div_ceil(self.edge_bytes()),
+            bytes_max: self.working_bytes_max - self.working_bytes(items, 0),
             ceiling: None,
         }
     }
 
-    /// The size of a line, for the same arguments as [`Budget::working_bytes`].
-    pub fn line_bytes(&self, edges: u64, inserted: u64) -> usize {
-        (self.working_bytes(edges, inserted) / WORKING_LINES) as usize
-    }
-}
-
-/// The working memory that a step may plan to fill when it holds `held_bytes` already. The rest is for odds and ends.
-pub fn spare_bytes(line_bytes: usize, held_bytes: usize) -> usize {
-    (WORKING_LINES as usize * line_bytes * 15 / 16).saturating_sub(held_bytes)
-}
-
-/// The most news that fits in `spare_bytes`: it goes to both lines, and both again into the cell's message to itself.
-pub fn news_bytes_within(spare_bytes: usize) -> usize {
-    spare_bytes / 4
-}
-
-/// The most news that a cell hears from one line in one exchange. No solver runs then, so there is room for more.
-pub fn news_bytes(line_bytes: usize) -> usize {
-    line_bytes * 3 / 2
-}
-
-/// The news that each cell may send in a step that has little else, however much the last one brought.
-#[derive(Clone, Copy)]
-pub struct Quota {
-    bytes: usize,
-    /// The cell holds it once for each of its lines that has other cells.
-    copies: usize,
-}
-
-impl Quota {
-    /// The quota when all cells have news.
-    pub fn of_all(layout: &Layout, line_bytes: usize) -> Self {
-        Self::new(layout, layout.long_line_len() + layout.short_line_len() - 2, line_bytes)
-    }
-
-    /// The quota in a storm's turn, when one cell of each line has news, or all the cells of the only line.
-    pub fn of_turn(layout: &Layout, line_bytes: usize) -> Self {
-        Self::new(layout, if layout.short_line_len() > 1 { 2 } else { layout.long_line_len() - 1 }, line_bytes)
-    }
-
-    /// A cell holds a quota from each of so many other `senders` and its own, beside a line of news that is still waiting.
-    /// And the next step may be a sample, which has room for an inbox of four lines.
-    fn new(layout: &Layout, senders: usize, line_bytes: usize) -> Self {
-        let copies = layout.short_line_len().min(2);
-        let bytes = (spare_bytes(line_bytes, line_bytes) / (senders + copies)).min(4 * line_bytes / senders.max(1));
-        Self { bytes, copies }
-    }
-
-    /// What is left of it after an exchange of another kind, which may have left only `spare_bytes`.
-    pub fn within(self, spare_bytes: usize) -> Self {
-        Self { bytes: self.bytes.min(spare_bytes / self.copies), ..self }
-    }
-
-    /// How many pairs it can tell of.
-    pub fn pairs(self) -> usize {
-        self.bytes / Paired::BYTES
+    /// Divides `working_bytes`, after so many `claims` have had their part.
+    ///
+    /// A quota is a share of the whole for what a cell hears from one line, divided among that line's senders.
+    pub fn quotas(&self, working_bytes: u64, claims: u64) -> Quotas {
+        let bytes = working_bytes.saturating_sub(claims * VIABLE_CLAIM_BYTES).max(self.working_bytes_min) as usize;
+        let share = |percent: usize| bytes * percent / 100 / self.line_len;
+        Quotas {
+            joins: share(7) / 8,
+            news_bytes: bytes * 17 / 100 / (self.line_len + 1),
+            vouched_joins: share(5) / 12 / self.line_len,
+            quotes: share(knob!("QQ", 8) as usize) / 17,
+            invitations: share(2) / 9,
+            sample_bytes: share(22),
+            solver_bytes: bytes * 80 / 100,
+        }
     }
 }

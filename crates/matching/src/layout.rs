@@ -21,11 +21,6 @@ pub enum Side {
 impl Side {
     pub(crate) const BOTH: [Side; 2] = [Side::Left, Side::Right];
 
-    /// The table of a cell's view that maps this side's matched vertices to their mates.
-    pub fn table(self) -> u8 {
-        self as u8
-    }
-
     pub(crate) fn other(self) -> Side {
         match self {
             Side::Left => Side::Right,
@@ -77,7 +72,7 @@ impl Layout {
         Self { grid, coins: Side::BOTH.map(|side| Coin::new(seed).with(side as u64)) }
     }
 
-    /// The coin that places one side's vertices. The layout reads the upper half of a toss; hash tables get the lower.
+    /// The coin that places one side's vertices. The layout reads the upper half of a toss.
     pub fn coin(&self, side: Side) -> Coin {
         self.coins[side]
     }
@@ -85,21 +80,6 @@ impl Layout {
     /// How many cells a line of `side` has.
     pub fn line_len(&self, side: Side) -> usize {
         usize::from([self.grid.columns, self.grid.rows][side])
-    }
-
-    /// How many cells the grid's longer lines have, and so how many lines the other side has.
-    pub fn long_line_len(&self) -> usize {
-        self.grid.rows.max(self.grid.columns).into()
-    }
-
-    /// How many cells its shorter lines have.
-    pub fn short_line_len(&self) -> usize {
-        self.grid.rows.min(self.grid.columns).into()
-    }
-
-    /// The side that has the shorter lines, or the left if they are alike.
-    pub fn short_side(&self) -> Side {
-        if self.grid.rows < self.grid.columns { Side::Right } else { Side::Left }
     }
 
     /// Which line has the edges of `vertex`. That is also its position in every line of the other side.
@@ -123,6 +103,11 @@ impl Layout {
 
     pub fn home(&self, side: Side, vertex: u64) -> CellId {
         self.cell(side, self.line(side, vertex), self.home_position(side, vertex))
+    }
+
+    /// The cells of one line.
+    pub fn cells_of(&self, side: Side, line: Position) -> impl Iterator<Item = CellId> {
+        (0..self.line_len(side)).map(move |position| self.cell(side, line, position as Position))
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! A near-maximum bipartite matching, kept current in two to five exchanges a batch.
+//! A near-heaviest bipartite matching with capacities, repaired in five exchanges a batch.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -8,96 +8,99 @@
 //! use roundhouse_rounds::{Lockstep, Setup};
 //!
 //! let setup = Setup { seed: 7, grid: Grid::new(2, 2), cell_bytes_max: 44 << 20, epsilon_thousandths: 100 };
-//! let mut grid = Lockstep::new(Arc::new(Matching::new(setup)));
-//! grid.run(Batch(1), &[Update::insert(1, 10)]);
+//! let mut grid = Lockstep::new(Arc::new(Matching::new(setup).weighted(true)));
+//! grid.run(Batch(1), &[Update::weighted(1, 10, 900)]);
 //!
-//! // Load 2 can only go with carrier 10, so load 1 moves over to carrier 11.
-//! let job = grid.run(Batch(2), &[Update::insert(2, 10), Update::insert(1, 11)]);
+//! // Load 2 can only go with carrier 10, so load 1 moves over to carrier 11, although that pays less.
+//! let job = grid.run(Batch(2), &[Update::weighted(2, 10, 500), Update::weighted(1, 11, 700)]);
 //! let summary = Summary::decode(&job.outcome.summary).unwrap();
-//! assert_eq!((summary.size, summary.upper_bound, job.exchanges), (2, 2, 5));
-//! assert!(grid.entries(Table::PairsByLeft as u8).any(|pair| pair == (1, 11, 1)));
+//! assert_eq!((summary.size, summary.weight, job.exchanges), (2, 1200, 5));
+//! assert!(grid.entries(Table::PairsByLeft as u8).any(|pair| pair == (1, 11, 700)));
 //! ```
 //!
 //! # The method
 //!
-//! An edge lives in the cell where its left end's row meets its right end's column (`layout`). A cell knows its own
-//! edges, and whether their ends are matched (`store`). A job compresses rounds: instead of proposing and accepting
-//! over the network, it *gathers* small subgraphs at *solvers*, which run all the phases of Hopcroft and Karp in memory.
+//! Left vertices are *loads*, and right ones *carriers*. An edge lives in the cell where its load's row meets its carrier's
+//! column (`layout`), and a cell talks only to its row and its column. It knows its own edges, and has a copy of the state of
+//! their ends (`store`, `homes`). A graph without weights is the case in which all weights are 1.
 //!
-//! | exchange | what travels | module |
+//! It is a primal-dual method, in four parts.
+//!
+//! 1. **Prices.** Every vertex has a price, kept warm by half-steps of Sinkhorn's algorithm (`prices`). An edge is *tight* if
+//!    its weight is about the sum of its ends' prices. Good matchings use tight edges.
+//! 2. **A certificate.** From the prices the cells keep a feasible solution of the dual problem (`store::duals`), whose value
+//!    bounds every matching. A free vertex with a high price is a share of the gap between the weight and that bound.
+//! 3. **A sample.** Those vertices invite their tightest neighbours, and these their partners (`search`). The best few edges
+//!    of all of them are sampled (`sample`), and gathered at solvers that have no vertex in common (`relay`).
+//! 4. **Solvers.** Each finds the best matching of its share by min-cost flow (`solver`, `flow`). That compresses rounds: what
+//!    an auction would do in dozens of exchanges takes none.
+//!
+//! Every job has the same steps (`job`):
+//!
+//! | exchange | the pairs | what rides along |
 //! |---|---|---|
-//! | 1 | pairs that deletions broke, to their rows and columns; asks about new vertices, to their homes | `news`, `homes` |
-//! | 2 | a seeded sample of the edges that need work, to relays | `gather` |
-//! | 3 | the same edges, to solvers with disjoint vertices | `gather` |
-//! | 4 | whole augmenting paths, across to their vertices' lines | `solver` |
-//! | 5 | the same, along those lines | `news` |
+//! | 1 | those that updates broke, to their rows and columns (`news`) | new copies to homes; quotes for carriers; roots |
+//! | 2 | the sample, along the rows to relays | claims; carriers' prices; invitations |
+//! | 3 | the same, along one column to solvers | claims; quotes for loads; invitations |
+//! | 4 | the solvers' changes, across to their vertices' lines | loads' prices; invitations |
+//! | 5 | the same, along those lines | invitations |
 //!
-//! Totals ride on every message (`tally`), so the cells choose their course and end the job by themselves (`forecast`,
-//! `schedule`, `verdict`):
-//!
-//! - In a steady stream the first two exchanges are one, and the vertices that a job frees are gathered by the next.
-//! - While such a stream has left little missing, several small jobs share one gather. The others end after two.
-//! - With nothing to gather, a job ends after three.
-//! - When more is free than a gather can carry, each free vertex of one side takes its best edges to the line
-//!   where they are worth most, and each line solves for itself. That takes six (`storm`).
-//!   If one solver can hold the whole graph, it is shipped there instead, in six. If even the lines cannot hold all that
-//!   is free, the cells of a small grid take turns at matching their own edges, in nine at most.
-//! - If the bound is not proved at the end, exchanges 2 to 5 are repeated.
-//!
-//! The edges that need work are the *residual* ones, with both ends free, and those that the two searches have marked
-//! as likely to lie on an augmenting path (`search`). The searches use the room that the exchanges leave.
+//! Totals ride on every message (`tally`), so the cells decide alike with no coordinator. Exchanges 2 to 5 are a *pass*. It is
+//! repeated if it gained much, as after a storm of deletions, or if the bound is not yet proved. Exchange 1 is repeated until
+//! all is announced. A claim is an edge that the solver must take if it can (`claims`).
 //!
 //! # What holds
 //!
-//! - **Valid.** All cells of a line agree on each vertex, as they hear the same broadcasts. So they agree on its solver.
-//!   A solver changes only vertices that are surely free, or whose pair it was sent in this very pass.
-//! - **Within 2+ε.** No matching is larger than a vertex cover. Cells keep count of several covers, and a job ends only
-//!   when the smallest, or the last bound plus the inserts, is at most (2+ε) times the size. One cover is both ends of
-//!   every pair and an end of every residual edge, and a pass always shrinks that last part. So the job does end.
-//! - **Steady.** A pair is undone only by a deletion, or by an augmenting path that is flipped whole in one job.
-//! - **Bounded.** Every channel has a cap (`mail`), every queue is a bit per vertex, and `budget` adds it all up. What
-//!   does not fit waits for a later step or job, except broken pairs, which the job waits for.
-//! - **Repeatable.** Every choice is a hash of the seed, the batch and the item. Budgets count links, never time.
+//! - **Valid.** A load goes to one solver, with its pair. A carrier's spare places go to one. So solvers cannot collide.
+//! - **Within 2+ε.** A job ends only when the bound is at most (2+ε) times the weight. If the prices are too stale for that, it
+//!   takes the pairs' own weights as dual values, which greedy steps always bring within a factor of two (`audit`).
+//! - **Steady.** A solver's changes are dropped unless they raise its weight, or a claim or a lower capacity forces them.
+//! - **Bounded.** Everything that is sent has a quota (`budget`), and every queue is one bit a vertex.
+//! - **Repeatable.** Every choice is a hash of the seed, the batch and the item. Work is counted, and never timed.
 //!
 //! # The papers, and where we depart from them
 //!
 //! Round compression is from Czumaj, Łącki, Mądry, Mitrović, Onak and Sankowski (2018) and from Ghaffari, Gouleakis,
-//! Konrad, Mitrović and Rubinfeld (2018). They part the vertices at random, which keeps one edge in k for k solvers and
-//! so suits only dense graphs. We part only one side at random and let the other choose its solver, or else the
-//! partition follows the trees of a search. Repairing only what a batch broke is from Nowicki and Onak (2021).
-//! Walking along a fractional matching is from Goel, Kapralov and Khanna (2010), whose walks are random and ours greedy.
+//! Konrad, Mitrović and Rubinfeld (2018). They part all vertices at random, where we let a load choose its solver and keep a
+//! search tree together. Repairing only what a batch broke is from Nowicki and Onak (2021). The prices are those of
+//! proportional allocation, by Agrawal, Mirrokni and Zadimoghaddam (2018), with a temperature for each edge.
 //!
 //! Their bounds on rounds assume that updates do not depend on the matching, and our clients delete the very pairs that
 //! we publish. So we prove the bound at run time, and promise a number of rounds only by measurement.
 //!
 //! # Shortcuts
 //!
-//! - A graph of up to 16,384 edges is gathered whole, if it fits one solver, and so is solved exactly.
-//! - Planting and harvesting a forest each sweep a cell's share of the graph in one step. `search::pace` makes the
-//!   updates pay for that.
-//! - No path through more than 64 pairs is flipped.
+//! - A graph of a few thousand edges is sampled whole.
+//! - Only one column of cells solves in a pass, as a row or a column could not hear of many more changes anyway.
+//! - A solver cuts a search short when it has used its share of the work.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod audit;
 mod budget;
 mod cell;
-mod cover;
-mod forecast;
-mod gather;
+mod claims;
+mod flow;
+mod gauge;
 mod homes;
+mod job;
+mod knob;
 mod layout;
 mod mail;
 mod measure;
+mod messages;
+mod money;
 mod news;
-mod records;
-mod schedule;
+mod pace;
+mod prices;
+mod probe;
+mod relay;
+mod sample;
 mod search;
 mod solver;
 mod store;
-mod storm;
 mod summary;
 mod table;
 mod tally;
-mod verdict;
 mod weight;
 mod word;
 

@@ -4,50 +4,56 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Coin, Lane, Op, Update};
-use roundhouse_rounds::{Cell, Key, Measure, Need, Outcome, Setup};
-use rustc_hash::FxHashMap;
+use roundhouse_rounds::{Cell, EdgeSource, Key, Measure, Need, Outcome, Setup};
 
-use crate::budget::{Budget, Contents, EDGE_BYTES};
+use crate::budget::{Budget, Contents};
 use crate::cell::MatchingCell;
 use crate::layout::Layout;
-use crate::{Side, Summary, weight};
+use crate::store::Ids;
+use crate::{Side, Summary, Table, probe};
 
-/// Keys of the seed's coin. The layout has 0 and 1.
+/// The key of the jobs' coins. The layout has 0 and 1.
 const JOBS: u64 = 2;
-const PARTIES: u64 = 3;
 
-/// The measure of the `compat` graph.
+/// The matching of one graph.
 #[derive(Clone, Debug)]
 pub struct Matching {
     pub(crate) setup: Setup,
     pub(crate) layout: Layout,
     pub(crate) budget: Budget,
+    room_bytes: u64,
+    is_weighted: bool,
 }
 
 impl Matching {
-    /// The measure for one cluster.
+    /// The measure of a graph without weights.
     pub fn new(setup: Setup) -> Self {
-        Self { setup, layout: Layout::new(setup.seed, setup.grid), budget: Budget::new(setup, setup.cell_bytes_max) }
+        Self::build(setup, setup.cell_bytes_max, false)
+    }
+
+    fn build(setup: Setup, room_bytes: u64, is_weighted: bool) -> Self {
+        let (layout, budget) = (Layout::new(setup.seed, setup.grid), Budget::new(setup, room_bytes, is_weighted));
+        Self { setup, layout, budget, room_bytes, is_weighted }
     }
 
     /// The same with the working memory of a cell that may take only `room_bytes`, which leaves more for edges.
     #[must_use]
     pub fn working_within(self, room_bytes: u64) -> Self {
-        Self { budget: Budget::new(self.setup, room_bytes), ..self }
+        Self::build(self.setup, room_bytes, self.is_weighted)
     }
 
-    /// The same for a graph whose edges have weights, or have none. This method counts pairs either way.
+    /// The same for a graph whose edges have weights, or have none.
     #[must_use]
-    pub fn weighted(self, _is_weighted: bool) -> Self {
-        self
+    pub fn weighted(self, is_weighted: bool) -> Self {
+        Self::build(self.setup, self.room_bytes, is_weighted)
     }
 
     /// The most claims that the log may let into one job.
     pub fn claims_per_job_max(&self) -> u32 {
-        4096
+        self.budget.claims_max as u32
     }
 
-    /// The cell whose view has the mate of `vertex`, in the table [`Side::table`].
+    /// The cell whose view has the entries of `vertex`.
     pub fn home(&self, side: Side, vertex: u64) -> CellId {
         self.layout.home(side, vertex)
     }
@@ -57,9 +63,10 @@ impl Matching {
         Coin::new(self.setup.seed).with(JOBS).with(batch.0)
     }
 
-    /// The shared randomness of one party, which lasts for several jobs.
-    pub(crate) fn party_coin(&self, number: u64) -> Coin {
-        Coin::new(self.setup.seed).with(PARTIES).with(number)
+    /// The audience that is the row and the column of `cell`.
+    fn cross_lane(&self, cell: CellId) -> Lane {
+        let grid = self.setup.grid;
+        Lane(grid.cell_count() as u16 + grid.rows + grid.columns + cell.0)
     }
 
     fn row_lane(&self, cell: CellId) -> Lane {
@@ -78,7 +85,8 @@ impl Measure for Matching {
 
     fn lane(&self, update: &Update) -> Lane {
         match update.op {
-            Op::Insert | Op::Delete | Op::Claim | Op::Release | Op::Pair | Op::ClaimedPair => {
+            Op::Claim => self.cross_lane(self.layout.cell_of(update.src, update.dst)),
+            Op::Insert | Op::Delete | Op::Release | Op::Pair | Op::ClaimedPair => {
                 Lane(self.layout.cell_of(update.src, update.dst).0)
             }
             Op::DeleteLeft | Op::DeleteVertex => self.row_lane(self.home(Side::Left, update.src)),
@@ -87,42 +95,54 @@ impl Measure for Matching {
     }
 
     fn lanes_of(&self, cell: CellId) -> Vec<Lane> {
-        vec![Lane(cell.0), self.row_lane(cell), self.column_lane(cell)]
+        let crosses = self.peers(cell).into_iter().map(|peer| self.cross_lane(peer));
+        [Lane(cell.0), self.row_lane(cell), self.column_lane(cell)].into_iter().chain(crosses).collect()
     }
 
     fn home_of(&self, key: Key) -> CellId {
-        self.home(if key.table == Side::Right.table() { Side::Right } else { Side::Left }, key.id)
+        self.home(if key.table == Table::PairsByRight as u8 { Side::Right } else { Side::Left }, key.id)
+    }
+
+    fn edge_source(&self) -> Option<EdgeSource> {
+        Some(EdgeSource::Cell)
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
-        let layout = &self.layout;
-        let mut inserted = vec![0; layout.grid.cell_count()];
+        let (layout, record_bytes) = (&self.layout, self.budget.record_bytes());
         // For each vertex, the positions in its line that have been charged for a record of it.
-        let mut charged: [FxHashMap<u64, u32>; 2] = Default::default();
-        for update in request.iter().filter(|update| update.op == Op::Insert) {
-            let ids = [update.src, update.dst];
-            let lines = Side::BOTH.map(|side| layout.line(side, ids[side]));
-            inserted[layout.cell(Side::Left, lines[0], lines[1]).index()] += 1;
+        let (mut ids, mut charged): ([Ids; 2], [Vec<u32>; 2]) = Default::default();
+        for update in request {
+            if update.op == Op::Capacity && update.weight != 1 {
+                let column = layout.cells_of(Side::Right, layout.line(Side::Right, update.src));
+                column.for_each(|cell| cell_bytes[cell.index()] += self.budget.fleet_bytes());
+            }
+            if !matches!(update.op, Op::Insert | Op::Pair | Op::ClaimedPair) {
+                continue;
+            }
+            let ends = [update.src, update.dst];
+            let lines = Side::BOTH.map(|side| layout.line(side, ends[side]));
+            cell_bytes[layout.cell(Side::Left, lines[0], lines[1]).index()] += self.budget.edge_bytes();
             for side in Side::BOTH {
-                // The key is the seeded hash, which is a bijection, so that no choice of ids makes the map slow.
-                let charged = charged[side].entry(layout.coin(side).toss(ids[side])).or_default();
-                for position in [lines[side.other()], layout.home_position(side, ids[side])] {
-                    if *charged & (1 << position) == 0 {
-                        *charged |= 1 << position;
-                        cell_bytes[layout.cell(side, lines[side], position).index()] += self.budget.vertex_bytes();
+                let slot = ids[side].find(ends[side]).unwrap_or_else(|| ids[side].push(ends[side])) as usize;
+                charged[side].resize(ids[side].slots() as usize, 0);
+                for position in [lines[side.other()], layout.home_position(side, ends[side])] {
+                    if charged[side][slot] & (1 << position) == 0 {
+                        charged[side][slot] |= 1 << position;
+                        // A vertex's second link moves its first from its head into a list.
+                        let bytes = record_bytes[side] + self.budget.links_bytes(1, 0);
+                        cell_bytes[layout.cell(side, lines[side], position).index()] += bytes;
                     }
                 }
             }
         }
-        cell_bytes.iter_mut().zip(inserted).for_each(|(bytes, edges)| *bytes += edges * EDGE_BYTES);
     }
 
     fn weighed(&self, weights: &[Bytes]) -> Option<Need> {
-        weight::need(self, weights)
+        probe::need(self, weights)
     }
 
     fn empty(&self) -> Outcome {
-        let cell_bytes = self.budget.stored_bytes(Contents::default(), 0) + self.budget.working_bytes(0, 0);
+        let cell_bytes = self.budget.vertices_bytes(Contents::default()) + self.budget.working_bytes(0, 0);
         Outcome {
             summary: Summary::default().encode(),
             cell_bytes,
@@ -133,10 +153,16 @@ impl Measure for Matching {
     }
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
-        Box::new(MatchingCell::new(self.clone(), cell))
+        match self.is_weighted {
+            true => Box::new(MatchingCell::<u32>::new(self.clone(), cell)),
+            false => Box::new(MatchingCell::<()>::new(self.clone(), cell)),
+        }
     }
 
     fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
-        Ok(Box::new(MatchingCell::load(self.clone(), cell, saved)?))
+        Ok(match self.is_weighted {
+            true => Box::new(MatchingCell::<u32>::load(self.clone(), cell, saved)?),
+            false => Box::new(MatchingCell::<()>::load(self.clone(), cell, saved)?),
+        })
     }
 }

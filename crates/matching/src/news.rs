@@ -1,162 +1,192 @@
-//! How the matching changes: by broadcast, along the row of a pair's left end and the column of its right end.
+//! Announcing that pairs have ended or begun, and learning of it.
 //!
-//! Nothing else changes a vertex's status. A broken pair that is not announced yet is harmless: its ends look matched,
-//! and no solver can get the pair, so no solver touches them. A job does not end until all are announced.
+//! A pair changes only by an announcement to its load's row and its carrier's column. Every copy of the two records, the
+//! flag on the edge, and the views that readers see all follow from that, so they cannot disagree.
 
 use roundhouse_rounds::{Change, Key, View};
 
-use crate::layout::{Position, Side};
+use crate::Table;
+use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
-use crate::records::{Paired, ToPair, ToUnpair, Unpaired};
-use crate::store::{Price, Slot, Status, Store, Vertices};
+use crate::messages::{ClaimedPair, Pair, claimed_pairs, pairs};
+use crate::store::{Flag, Slot, Store, Usage};
+use crate::summary::digest_term;
+use crate::weight::Weight;
 use crate::word::Word;
 
-/// Announces the changes to a cell's own pairs in a step that has little but news, and makes them in that cell at once.
-///
-/// A cell that heard its own news like the others' would hold it three times over. On a small grid that is most of its
-/// working memory. Being a step ahead is safe only where it sends nothing else that depends on who is free.
-pub struct Herald<'a> {
-    outbox: &'a mut Outbox,
-    view: &'a mut dyn View,
-    /// How many more changes it may announce.
-    room: usize,
+/// A pair, claimed or not, that has ended or begun.
+#[derive(Clone, Copy)]
+pub struct News {
+    pub ids: [u64; 2],
+    pub weight: u32,
+    pub cost: u8,
+    pub owner: Option<u64>,
+    pub has_begun: bool,
 }
 
-impl<'a> Herald<'a> {
-    /// A herald with `room` for so many changes. Nothing may have been broadcast yet.
-    pub fn new(room: usize, outbox: &'a mut Outbox, view: &'a mut dyn View) -> Self {
-        outbox.reserve_for_others(room * Paired::BYTES);
-        Self { outbox, view, room }
-    }
+/// The kinds of news, as whether they begin a pair and whether it is claimed. Ends come first, to make room.
+const KINDS: [(bool, bool); 4] = [(false, false), (false, true), (true, false), (true, true)];
 
-    pub fn has_room(&self) -> bool {
-        self.room > 0
-    }
-
-    /// Pairs two free vertices, or frees the ends of a broken pair.
-    pub fn tell(&mut self, store: &mut Store, slots: [Slot; 2], paired: bool) {
-        self.room -= 1;
-        let ids = store.ids(slots);
-        for side in Side::BOTH {
-            let (vertex, mate, owner) = (ids[side], ids[side.other()], paired.then_some(store.here[side]));
-            match paired {
-                true => self.outbox.tell_others(side, Paired { vertex, mate }),
-                false => self.outbox.tell_others(side, Unpaired { vertex, mate }),
-            }
-            learn(
-                &mut store.sides[side],
-                slots[side],
-                Key { table: side.table(), id: vertex, second: mate },
-                owner,
-                self.view,
-            );
+impl News {
+    /// Sends it to one cell of a line, or to all.
+    pub fn post<W: Weight>(self, side: Side, to: Option<u8>, outbox: &mut Outbox) {
+        let Self { ids: [left, right], weight, cost, has_begun, .. } = self;
+        match self.owner {
+            None => outbox.post(side, to, pairs(has_begun), Pair { left, right, weight: W::new(weight), cost }),
+            Some(owner) => outbox.post(side, to, claimed_pairs(has_begun), ClaimedPair { left, right, weight, owner }),
         }
-        assert!(!paired || store.set_paired(slots, true), "{ids:?} were paired, and are no edge");
     }
 
-    /// Spends the room that is left on broken pairs.
-    pub fn tell_broken(mut self, store: &mut Store) {
-        while self.has_room()
-            && let Some(slots) = store.pop_broken()
+    fn bytes<W: Weight>(self) -> usize {
+        if self.owner.is_some() { ClaimedPair::BYTES } else { Pair::<W>::BYTES }
+    }
+
+    /// All the news from one line, ends first.
+    pub fn read<W: Weight>(side: Side, inbox: &Inbox) -> impl Iterator<Item = Self> {
+        [false, true].into_iter().flat_map(move |has_begun| {
+            let plain =
+                inbox.read(side, pairs::<W>(has_begun)).map(|it| ([it.left, it.right], it.weight.get(), it.cost, None));
+            let claimed = inbox.read(side, claimed_pairs(has_begun));
+            let claimed = claimed.map(|it| ([it.left, it.right], it.weight, 0, Some(it.owner)));
+            plain.chain(claimed).map(move |(ids, weight, cost, owner)| Self { ids, weight, cost, owner, has_begun })
+        })
+    }
+}
+
+/// Announces what updates did to this cell's pairs, in up to `most_bytes`. Returns how many those are.
+pub fn announce<W: Weight>(store: &mut Store<W>, most_bytes: usize, outbox: &mut Outbox) -> usize {
+    let (mut count, mut bytes) = (0, 0);
+    for load in store.sides[Side::Left].queues.changed.iter() {
+        let more_bytes = changes(store, load).map(News::bytes::<W>).sum::<usize>();
+        if bytes + more_bytes > most_bytes {
+            break;
+        }
+        (count, bytes) = (count + 1, bytes + more_bytes);
+    }
+    for kind in KINDS {
+        let loads = store.sides[Side::Left].queues.changed.iter().take(count);
+        for news in loads.flat_map(|load| changes(store, load)).filter(|it| (it.has_begun, it.owner.is_some()) == kind)
         {
-            self.tell(store, slots, false);
+            Side::BOTH.into_iter().for_each(|side| news.post::<W>(side, None, outbox));
         }
     }
-}
-
-/// Announces as many broken pairs as the channels have room for.
-pub fn announce_broken(store: &mut Store, outbox: &mut Outbox) {
-    let [in_row, in_column] = Side::BOTH.map(|side| outbox.broadcast_room::<Unpaired>(side));
-    announce_broken_within(store, in_row.min(in_column) * Unpaired::BYTES, outbox);
-}
-
-/// Announces broken pairs in up to `bytes` of each line, whatever the channels' caps.
-pub fn announce_broken_within(store: &mut Store, bytes: usize, outbox: &mut Outbox) {
-    let count = (bytes / Unpaired::BYTES).min(store.broken_count() as usize);
-    if count == 0 {
-        return;
-    }
-    Side::BOTH.into_iter().for_each(|side| outbox.reserve_broadcast(side, count * Unpaired::BYTES));
+    let mut from = 0;
     for _ in 0..count {
-        let slots = store.pop_broken().expect("they were counted");
-        let ids = store.ids(slots);
-        for side in Side::BOTH {
-            outbox.broadcast(side, Unpaired { vertex: ids[side], mate: ids[side.other()] });
+        let queues = &mut store.sides[Side::Left].queues;
+        from = queues.changed.first_from(from).expect("it was counted");
+        [&mut queues.changed, &mut queues.released].into_iter().for_each(|queue| queue.clear(from));
+        store.set_paired([from, store.mate(from).expect("its pair is here")], false);
+        // An imported claim that ended before it was announced is in no news.
+        let record = store.sides[Side::Left].record(from);
+        if record.is(Flag::Booked) && !record.is(Flag::Full) {
+            store.unbook(from);
         }
     }
+    bytes
 }
 
-/// Broadcasts what the solvers sent for this cell's lines. They kept within the room for it.
-pub fn scatter(inbox: &Inbox, outbox: &mut Outbox) {
-    for side in Side::BOTH {
-        for ToUnpair { vertex, mate } in inbox.records(side.other()) {
-            outbox.broadcast(side, Unpaired { vertex, mate });
-        }
-        for ToPair { vertex, mate } in inbox.records(side.other()) {
-            outbox.broadcast(side, Paired { vertex, mate });
-        }
-    }
+/// The end of a load's pair as it was announced, if it was, and its beginning as it is now, if its edge is there.
+fn changes<W: Weight>(store: &Store<W>, load: Slot) -> impl Iterator<Item = News> {
+    let (loads, slots) = (&store.sides[Side::Left], [load, store.mate(load).expect("its pair is here")]);
+    let (record, owner, ids) = (loads.record(load), store.owner(load), store.ids(slots));
+    let old =
+        record.is(Flag::Full).then_some(News { ids, weight: record.weight.get(), cost: 0, owner, has_begun: false });
+    let owner = owner.filter(|_| !loads.queues.released.has(load));
+    let new = loads.adjacency.link(load, slots[1]).map(|it| News {
+        ids,
+        weight: it.weight(),
+        cost: record.pair_cost,
+        owner,
+        has_begun: true,
+    });
+    old.into_iter().chain(new)
 }
 
-/// Takes in one exchange's news.
-pub fn hear(store: &mut Store, inbox: &Inbox, view: &mut dyn View) {
+/// Learns the news of both lines.
+pub fn hear<W: Weight>(store: &mut Store<W>, inbox: &Inbox, view: &mut dyn View) {
     for side in Side::BOTH {
-        let (layout, here) = (store.layout, store.here);
-        store.sides[side].for_each_sure(
-            news(inbox, side),
-            |&(vertex, ..)| vertex,
-            |vertices, slot, (vertex, mate, paired)| {
-                let owner = paired.then(|| layout.line(side.other(), mate));
-                learn(vertices, slot, Key { table: side.table(), id: vertex, second: mate }, owner, view);
+        store.for_each(
+            side,
+            News::read::<W>(side, inbox),
+            |news| news.ids[side],
+            |store, slot, news| {
+                if store.layout.home_position(side, news.ids[side]) == store.here[side] {
+                    show(side, news, view);
+                }
+                if let Some(slot) = slot {
+                    learn(store, side, slot, news);
+                }
+                if side == Side::Left && store.layout.line(Side::Right, news.ids[1]) == store.here[side] {
+                    hold(store, news);
+                }
             },
         );
-        if side == Side::Left {
-            let owned = news(inbox, side).filter(|&(_, right, _)| layout.line(Side::Right, right) == here[side]);
-            owned.for_each(|(left, right, paired)| flag_edge(store, [left, right], paired));
+    }
+}
+
+/// Writes news into the view of one end's home.
+fn show(side: Side, News { ids, weight, owner, has_begun, .. }: News, view: &mut dyn View) {
+    let entries = match side {
+        Side::Left => [(Table::PairsByLeft, Some(weight.into())), (Table::Claims, owner)],
+        Side::Right => [(Table::PairsByRight, Some(0)), (Table::Claims, None)],
+    };
+    for (table, value) in entries.into_iter().filter(|(_, value)| value.is_some()) {
+        let (old, new) = if has_begun { (None, value) } else { (value, None) };
+        view.record(Change { key: Key { table: table as u8, id: ids[side], second: ids[side.other()] }, old, new });
+    }
+}
+
+/// Changes this cell's copy of one end.
+#[inline]
+fn learn<W: Weight>(store: &mut Store<W>, side: Side, slot: Slot, news: News) {
+    let is_claimed = news.owner.is_some();
+    if side == Side::Left {
+        if is_claimed && !news.has_begun {
+            store.unbook(slot);
+        }
+        store.sides[side].edit(slot, |record| {
+            record.set(Flag::Full, news.has_begun);
+            record.set(Flag::Booked, news.has_begun && is_claimed);
+            record.weight = W::new(news.weight);
+        });
+    } else if store.sides[side].record(slot).is(Flag::Sure) {
+        let (old, sign) = (store.sides[side].usage(slot), if news.has_begun { 1 } else { -1 });
+        let weight =
+            old.weight.wrapping_add_signed(if is_claimed { 0 } else { i64::from(sign) * i64::from(news.weight) });
+        let claims = old.claims.wrapping_add_signed(sign * i32::from(is_claimed));
+        store.sides[side].set_usage(slot, Usage { pairs: old.pairs.wrapping_add_signed(sign), claims, weight, ..old });
+    }
+    let vertices = &mut store.sides[side];
+    vertices.set_pair_cost(slot, news.cost);
+    if news.has_begun && vertices.usage(slot).spare() == 0 {
+        vertices.queues.dirty.clear(slot);
+        vertices.queues.roots.clear(slot);
+    } else {
+        vertices.queues.dirty.set(slot);
+        vertices.queues.roots.set(slot);
+    }
+    if is_claimed && side == Side::Right {
+        vertices.queues.stale.set(slot);
+    }
+}
+
+/// Changes the pair itself, whose edge is in this cell or was.
+fn hold<W: Weight>(store: &mut Store<W>, News { ids, weight, owner, has_begun, .. }: News) {
+    store.sums.pairs.note(weight, digest_term(ids[0], ids[1]), has_begun);
+    if owner.is_some() {
+        store.sums.claims.note(weight, 0, has_begun);
+    }
+    if let Some(slots) = store.find(ids) {
+        store.set_paired(slots, has_begun);
+        if let Some(owner) = owner.filter(|_| has_begun) {
+            store.set_owner(slots[Side::Left], owner);
         }
     }
 }
 
-/// Notes that the vertex in `slot` has been paired with `mate` in the cell at `owner`, or else that it has lost that mate.
-#[inline]
-fn learn(vertices: &mut Vertices, slot: Slot, key: Key, owner: Option<Position>, view: &mut dyn View) {
-    let state = vertices.table.state(slot);
-    assert_ne!(state.is_matched(), owner.is_some(), "the news about {key:?} contradicts what is known");
-    match owner {
-        Some(owner) => pair(vertices, slot, owner),
-        None => free(vertices, slot),
+/// Broadcasts, along each line, the news that solvers have sent here.
+pub fn spread<W: Weight>(inbox: &Inbox, outbox: &mut Outbox) {
+    for side in Side::BOTH {
+        News::read::<W>(side.other(), inbox).for_each(|news| news.post::<W>(side, None, outbox));
     }
-    if state.is_home() {
-        let value = u64::from(key.table == Side::Left.table());
-        view.record(Change { key, old: owner.is_none().then_some(value), new: owner.map(|_| value) });
-    }
-}
-
-/// One line's news as (vertex, mate, whether they are now a pair).
-fn news(inbox: &Inbox, side: Side) -> impl Iterator<Item = (u64, u64, bool)> {
-    let unpaired = inbox.records(side).map(|Unpaired { vertex, mate }| (vertex, mate, false));
-    unpaired.chain(inbox.records(side).map(|Paired { vertex, mate }| (vertex, mate, true)))
-}
-
-fn pair(vertices: &mut Vertices, slot: Slot, owner: Position) {
-    vertices.table.set_state(slot, vertices.table.state(slot).matched_at(owner));
-    vertices.queues.dirty.clear(slot);
-    vertices.queues.free.clear(slot);
-    vertices.table.set_mate_price(slot, Price::default());
-}
-
-fn free(vertices: &mut Vertices, slot: Slot) {
-    vertices.table.set_state(slot, vertices.table.state(slot).with_status(Status::Free));
-    if vertices.adjacency.is_bare(slot) {
-        vertices.queues.idle.set(slot);
-    } else {
-        vertices.queues.dirty.set(slot);
-        vertices.queues.note_free(slot);
-    }
-}
-
-fn flag_edge(store: &mut Store, ids: [u64; 2], paired: bool) {
-    let slots = Side::BOTH.map(|side| store.sides[side].table.find(ids[side]));
-    let is_edge = slots[0].zip(slots[1]).is_some_and(|slots| store.set_paired(slots.into(), paired));
-    assert!(is_edge || !paired, "a solver paired {ids:?}, which is no edge");
 }

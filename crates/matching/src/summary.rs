@@ -4,7 +4,9 @@ use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use roundhouse_model::mix;
 
-/// What `GET /v1/graphs/compat/matching` says of one batch.
+use crate::weight::Weight;
+
+/// What `GET /v1/graphs/{graph}/matching` says of one batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Summary {
@@ -14,11 +16,11 @@ pub struct Summary {
     pub weight: u64,
     /// How many of them are claimed.
     pub claimed: u64,
-    /// No matching of the graph is larger. It is the size of a vertex cover, and at most (2+ε) × `size`.
+    /// No matching that keeps the claimed pairs weighs more. It is at most (2+ε) × `weight`.
     pub upper_bound: u64,
     /// How many edges the graph has.
     pub edges: u64,
-    /// The contract's digest of the edges.
+    /// The contract's digest of the edges and capacities.
     pub graph_digest: u64,
     /// The contract's digest of the pairs.
     pub matching_digest: u64,
@@ -36,8 +38,18 @@ impl Summary {
     }
 }
 
-/// What one edge or pair adds to a digest.
+/// What one pair, or one edge without a weight, adds to a digest.
 #[inline]
 pub fn digest_term(left: u64, right: u64) -> u64 {
     mix(mix(left).wrapping_add(right))
+}
+
+#[inline]
+pub(crate) fn edge_term<W: Weight>([left, right]: [u64; 2], weight: u32) -> u64 {
+    let term = digest_term(left, right);
+    if W::IS_STORED { mix(term.wrapping_add(weight.into())) } else { term }
+}
+
+pub(crate) fn capacity_term(right: u64, capacity: u32) -> u64 {
+    digest_term(!right, capacity.into())
 }

@@ -1,139 +1,80 @@
-//! The totals that ride on every message, so that all cells take the same decisions without a coordinator.
+//! Totals over the whole grid, which ride on every message.
 //!
-//! A cell broadcasts its own tally along its row, and in the next exchange its row's sum along its column. So at every
-//! step all cells know the grid's totals of two steps before.
+//! Each cell tells its row its figures, and in the next exchange tells its column the row's sum. So all cells have the
+//! same totals two steps later, and decide alike with no coordinator.
+
+use bytemuck::{Pod, Zeroable};
 
 use crate::layout::Side;
-use crate::mail::{Inbox, Outbox, Record};
-use crate::word::packed;
+use crate::mail::{Inbox, Outbox};
+use crate::messages::{ROW_TALLY, TALLY};
+use crate::store::Sums;
 
-macro_rules! tally {
-    ($($(#[$doc:meta])* $field:ident by $merge:ident,)*) => {
-        packed! {
-            /// Figures about one cell, one row or the whole grid, at one step.
-            Tally { $($(#[$doc])* $field: u64),* }
-        }
-
-        impl Tally {
-            fn merge(self, other: Self) -> Self {
-                Self { $($field: self.$field.$merge(other.$field)),* }
-            }
-        }
-    };
+/// The figures of one cell, or of several together.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Tally {
+    /// The dual values, each times its vertex's room, and the weight of the claimed pairs. Together they are the bound.
+    pub bound_parts: u128,
+    pub sums: Sums,
+    /// The same bound by the pairs' own weights, in the step that audits.
+    pub audited_bound: u64,
+    /// Announcements that did not fit.
+    pub backlog: u64,
+    /// Cells that need their joins answered before a sample can be used.
+    pub unready: u64,
+    /// Pairs that carriers have too many. A solver counts those that it ends as negative.
+    pub excess: u64,
+    /// About how many edges the next sample would like to have.
+    pub demand: u64,
+    /// Vertices that may have an edge with room at both ends.
+    pub dirty: u64,
+    /// Pairs that solvers have undone.
+    pub undone: u64,
+    /// Updates in this job, and the claims and the pairs from another grid among them.
+    pub updates: u64,
+    pub imported: u64,
+    pub claims: u64,
+    pub records: u64,
+    /// The rest are the most of any one cell.
+    pub inserted: u64,
+    pub stored_bytes: u64,
+    pub peak_stored_bytes: u64,
 }
 
-tally! {
-    edges by wrapping_add,
-    graph_digest by wrapping_add,
-    /// The pairs that there will be once this step's solvers have been heard.
-    pairs by wrapping_add,
-    matching_digest by wrapping_add,
-
-    /// A vertex cover: both ends of every pair, and the dirty vertices.
-    cover_by_pairs by wrapping_add,
-    /// A vertex cover: all left vertices.
-    cover_by_lefts by wrapping_add,
-    /// A vertex cover: all right vertices.
-    cover_by_rights by wrapping_add,
-    /// A vertex cover: König's, from what the search has reached.
-    cover_by_forest by wrapping_add,
-    /// A vertex cover: König's again, as far as the prices show it.
-    cover_by_prices by wrapping_add,
-    /// Four vertex covers that are [one-sided](crate::cover::OneSided), or 0 until a storm or a second pass counts them.
-    cover_by_paired_lefts by wrapping_add,
-    cover_by_paired_rights by wrapping_add,
-    cover_by_cheap_lefts by wrapping_add,
-    cover_by_cheap_rights by wrapping_add,
-    /// The most edges of which one solver has just found a maximum matching.
-    solved_edges by max,
-
-    /// Edges that this job added.
-    inserted by wrapping_add,
-    /// The most that it added to one cell.
-    inserted_max by max,
-    /// Pairs whose edges this job deleted.
-    broken by wrapping_add,
-    /// Rows that have guessed a storm from them. A row adds this to its sum.
-    stormy_rows by wrapping_add,
-    /// The most that one cell has still to announce.
-    unannounced by max,
-    /// New vertices whose homes are still to be asked about them.
-    unasked by wrapping_add,
-    /// In a job's first step, the most that one cell has to ask of one home. Later the homes count the room for that.
-    asks_max by max,
-    /// Vertices that may have residual edges.
-    dirty by wrapping_add,
-    /// Edges that this step sent towards solvers.
-    sampled by wrapping_add,
-    /// The most tables that it sent them to.
-    tables by max,
-    /// A storm's choosers that its hosts had no room for.
-    turned_away by wrapping_add,
-    /// The most exchanges that a cell may need to announce what the hosts have just granted.
-    announcements by max,
-    /// Asks and farewells that are waiting or on their way, and tables that want compacting.
-    chores by wrapping_add,
-    /// The most that a cell needs for its records and edges.
-    stored_bytes by max,
-    /// The most that the job's inserts are sure to have reserved in one cell.
-    reserved_bytes by max,
-    /// The most that one has needed for them in this job.
-    peak_bytes by max,
-
-    /// Vertices that the search has yet to deal with.
-    frontier by wrapping_add,
-    /// Pairs that the present search has reached.
-    reached by wrapping_add,
-    /// Free vertices that it has reached: the far ends of augmenting paths.
-    hits by wrapping_add,
-    /// The work that it has taken, in links looked at.
-    forest_work by wrapping_add,
-    /// Augmenting paths through at least one pair that this job has flipped.
-    flipped by wrapping_add,
-    /// The pairs that they undid.
-    undone by wrapping_add,
-}
+/// How many words at the end are maxima. All others but the first two are wrapping sums.
+const MAXIMA: usize = 3;
 
 impl Tally {
-    /// The size of the smallest vertex cover that the grid has counted.
-    pub fn smallest_cover(&self) -> u64 {
-        let kept = [
-            self.cover_by_pairs,
-            self.cover_by_lefts,
-            self.cover_by_rights,
-            self.cover_by_forest,
-            self.cover_by_prices,
-        ];
-        let one_sided = [
-            self.cover_by_paired_lefts,
-            self.cover_by_paired_rights,
-            self.cover_by_cheap_lefts,
-            self.cover_by_cheap_rights,
-        ];
-        kept.into_iter().chain(one_sided.into_iter().filter(|&size| size > 0)).fold(u64::MAX, u64::min)
+    pub fn plus(mut self, other: Self) -> Self {
+        self.bound_parts += other.bound_parts;
+        let words: &mut [u64] = bytemuck::cast_slice_mut(std::slice::from_mut(&mut self));
+        let (others, first_maximum): (&[u64], _) =
+            (bytemuck::cast_slice(std::slice::from_ref(&other)), words.len() - MAXIMA);
+        for (at, (word, &other)) in words.iter_mut().zip(others).enumerate().skip(2) {
+            *word = if at < first_maximum { word.wrapping_add(other) } else { other.max(*word) };
+        }
+        self
     }
 }
 
-impl Record for Tally {
-    const KIND: u8 = 0;
-}
-
-/// The sums that one exchange brings.
+/// What the tallies in one inbox add up to.
 pub struct Heard {
-    /// This row, one step ago.
-    pub row: Tally,
-    /// The grid, two steps ago.
+    /// The figures of the cell's row and of its column, one step ago.
+    pub lines: [Tally; 2],
+    /// Those of the whole grid, two steps ago.
     pub grid: Tally,
 }
 
 impl Heard {
-    pub fn of(inbox: &Inbox) -> Self {
-        let [row, grid] = Side::BOTH.map(|side| inbox.records(side).fold(Tally::default(), Tally::merge));
-        Self { row, grid }
+    pub fn from(inbox: &Inbox) -> Self {
+        let sum = |side, topic| inbox.read(side, topic).fold(Tally::default(), Tally::plus);
+        Self { lines: Side::BOTH.map(|side| sum(side, TALLY)), grid: sum(Side::Right, ROW_TALLY) }
     }
 
-    pub fn pass_on(&self, own: Tally, outbox: &mut Outbox) {
-        outbox.broadcast(Side::Left, own);
-        outbox.broadcast(Side::Right, self.row);
+    /// Sends a cell's `own` figures, and passes its row's on.
+    pub fn answer(&self, own: Tally, outbox: &mut Outbox) {
+        Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, TALLY, own));
+        outbox.broadcast(Side::Right, ROW_TALLY, self.lines[Side::Left]);
     }
 }

@@ -9,11 +9,11 @@ impl<T: bytemuck::Pod> Word for T {}
 
 /// Declares a struct that is its fields, one after another with no padding.
 macro_rules! packed {
-    ($(#[$doc:meta])* $name:ident { $($(#[$field_doc:meta])* $field:ident: $word:ty),* $(,)? }) => {
+    ($(#[$doc:meta])* $name:ident $(<$generic:ident>)? { $($(#[$field_doc:meta])* $field:ident: $word:ty),* $(,)? }) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
+        #[derive(Clone, Copy, Debug, Default, bytemuck::Pod, bytemuck::Zeroable)]
         #[repr(C, packed)]
-        pub struct $name {
+        pub struct $name $(<$generic>)? {
             $($(#[$field_doc])* pub $field: $word),*
         }
     };

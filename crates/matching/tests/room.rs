@@ -46,14 +46,17 @@ struct Weighed {
     outcome: Outcome,
     /// What a weighing found just before the last job.
     weighed_bytes: u64,
-    /// How many the last job took.
-    exchanges: Round,
 }
 
 impl Weighed {
     fn new(rows: u16, columns: u16, cell_bytes_max: u64) -> Self {
+        Self::with_weights(rows, columns, cell_bytes_max, false)
+    }
+
+    fn with_weights(rows: u16, columns: u16, cell_bytes_max: u64, is_weighted: bool) -> Self {
         let grid = Grid::new(rows, columns);
-        let measure = Matching::new(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 });
+        let measure =
+            Matching::new(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 }).weighted(is_weighted);
         let cell = |id| {
             let (mut cell, mut account) =
                 (None, Account { room_bytes: measure.empty().cell_bytes, ..Account::default() });
@@ -66,7 +69,6 @@ impl Weighed {
             measure,
             batch: Batch(0),
             weighed_bytes: 0,
-            exchanges: Round(0),
         }
     }
 
@@ -91,7 +93,6 @@ impl Weighed {
         while let Some(next) = self.step(Moment { batch: self.batch, round }, &inboxes) {
             (inboxes, round) = (next, round.next());
         }
-        self.exchanges = round;
         let peak_bytes = self.cells.iter().map(|(_, account)| account.peak_bytes as u64).max().unwrap();
         assert!(peak_bytes <= self.outcome.peak_bytes, "a cell took {peak_bytes} bytes in {:?}", self.outcome);
         assert!(peak_bytes.max(self.outcome.cell_bytes) <= self.weighed_bytes, "the weighing found too little");
@@ -201,17 +202,29 @@ fn nor_do_ids_that_were_aimed_at_one_row_or_one_cell() {
 }
 
 #[test]
-fn nor_do_light_jobs_which_end_before_homes_have_counted_their_asks() {
-    let (mut grid, edge) = (Weighed::new(3, 3, 6 << 20), |i: u64| (mix(i) % 20_000, mix(!i) % 20_000));
-    grid.run(&each(Update::insert, (0..120_000).map(edge)));
-    grid.rest();
-    let is_light = |&job: &u64| {
-        let edges = |job: u64| (0..1050).map(move |i| edge(120_000 + 1050 * job + i));
-        let newcomers = (0..20).map(|i| ((1 << 32) + 20 * job + i, i));
-        grid.run(&[each(Update::delete, edges(job)), each(Update::insert, edges(job + 1).chain(newcomers))].concat());
-        grid.exchanges == Round(2)
-    };
-    assert!((0..12).filter(is_light).count() >= 4);
+fn nor_do_weights_capacities_and_as_many_claims_as_a_job_may_have() {
+    for (rows, columns, cell_bytes_max) in [(1, 1, 6 << 20), (1, 3, 1 << 20), (3, 3, 3 << 20)] {
+        for (shape, edge_count) in SHAPES.into_iter().zip([40_000, 300].into_iter().cycle()) {
+            let mut grid = Weighed::with_weights(rows, columns, cell_bytes_max, true);
+            let weighted = |salt| {
+                (0..edge_count).map(shape).map(move |(l, r)| Update::weighted(l, r, 1 + mix(l ^ r ^ salt) as u32 / 2))
+            };
+            let capacities =
+                |capacity| Vec::from_iter((0..edge_count / 2).map(|right| Update::capacity(right, capacity)));
+            grid.run(&Vec::from_iter(weighted(0)));
+            grid.run(&capacities(3));
+            grid.reload();
+            for job in 0..6 {
+                let claims =
+                    (0..grid.measure.claims_per_job_max()).map(|i| shape(mix(u64::from(i) + (job << 32)) % edge_count));
+                let claims = claims.map(|(left, right)| Update::claim(left, right + job % 2 * (left % 2), job));
+                grid.run(&Vec::from_iter(claims.chain(weighted(job).take(job as usize % 3 * 20_000))));
+                grid.reload();
+            }
+            [0, 1].into_iter().for_each(|capacity| _ = grid.run(&capacities(capacity)));
+            grid.run(&each(Update::delete, (0..edge_count).map(shape)));
+        }
+    }
 }
 
 #[test]
@@ -234,7 +247,7 @@ fn memory_stays_flat_when_ids_never_repeat() {
 }
 
 #[test]
-fn storms_in_a_flowing_stream_stay_within_their_room() {
+fn storms_in_a_stream_stay_within_their_room() {
     for (rows, columns) in [(1, 3), (2, 2), (2, 3), (5, 5)] {
         let mut grid = Weighed::new(rows, columns, 3 << 20);
         let edge = |i: u64| (mix(i) % 40_000, mix(!i) % 40_000);
@@ -248,9 +261,9 @@ fn storms_in_a_flowing_stream_stay_within_their_room() {
     }
 }
 
-/// Every pair is deleted twice over, so the news and the turns take all their quotas.
+/// Every pair is deleted twice over, so the news and the samples take all their quotas.
 #[test]
-fn nor_do_storms_that_are_too_much_for_the_hosts() {
+fn nor_do_storms_that_are_too_much_for_one_pass() {
     for (rows, columns) in [(1, 3), (2, 2), (2, 3)] {
         let (mut grid, count) = (Weighed::new(rows, columns, 3 << 20), 25_000 * u64::from(rows * columns));
         let pairs = |shift| (0..count).map(move |i| (i, (i + shift) % count));

@@ -50,9 +50,9 @@ struct Flags {
     /// The last of every so many jobs of the stream has a storm [default: 1 with --storm, else none].
     #[arg(long)]
     storm_every: Option<usize>,
-    /// Start the stream as soon as the graph is loaded, with no rest.
-    #[arg(long)]
-    cold: bool,
+    /// The most jobs of a rest. Fifty are five seconds on a fast network.
+    #[arg(long, default_value_t = 50)]
+    rest_jobs: usize,
     /// In place of a stream, run great batches of up to this many updates, which take pairs away and bring them back.
     #[arg(long)]
     gauntlet: Option<usize>,
@@ -154,7 +154,7 @@ impl Study {
     }
 
     fn rest(&mut self) -> Result<()> {
-        while self.unfinished {
+        while self.unfinished && self.rows.len() < self.flags.rest_jobs {
             self.job(Vec::new())?;
         }
         self.report("rest")
@@ -244,9 +244,7 @@ fn main() -> Result<()> {
     let mut study = Study { flags, workload, grid, graph, pairs, rows: Vec::new(), unfinished: false };
 
     study.load()?;
-    if !study.flags.cold {
-        study.rest()?;
-    }
+    study.rest()?;
     match study.flags.gauntlet {
         Some(updates_max) => study.gauntlet(updates_max),
         None => study.stream().and_then(|()| study.rest()),

@@ -2,192 +2,207 @@
 //!
 //! Nearly all of an update's time would be three cache misses in a row at each end: the index, the record, and the
 //! links. So updates go in bunches, and each of the three is fetched for the whole bunch before any is waited for.
+//!
+//! An update that touches a pair only queues it as changed. The pair stays as it was announced until the job begins.
 
 use roundhouse_model::{Op, Update};
+use roundhouse_rounds::EdgeChange;
 
-use super::{BUNCH, Flag, Link, Slot, State, Store, Vertices};
+use super::{BUNCH, Flag, Link, Slot, Store, Sums, Usage};
 use crate::layout::Side;
+use crate::summary::{capacity_term, edge_term};
+use crate::weight::Weight;
 
-impl Store {
-    /// Applies updates in order, and returns how many edges they added.
-    pub fn apply(&mut self, updates: &[Update]) -> u64 {
-        let mut inserted = 0;
+/// No client can set this capacity. It means 1, for a carrier that is about to be given more claimed pairs than that.
+pub const COUNTED_CAPACITY: u32 = u32::MAX;
+
+impl<W: Weight> Store<W> {
+    /// Applies updates in order, claims aside, and reports each edge that changes.
+    pub fn apply(&mut self, updates: &[Update], report: &mut impl FnMut(EdgeChange)) {
         for bunch in updates.chunks(BUNCH) {
             let [lefts, rights] = self.warm(bunch);
             for (update, guesses) in bunch.iter().zip(lefts.into_iter().zip(rights)) {
-                inserted += u64::from(self.apply_one(update, guesses.into()));
+                self.apply_one(update, guesses.into(), report);
             }
         }
-        inserted
     }
 
     /// Starts fetching all that a bunch will touch, and returns the likely slots of its ends on each side.
     fn warm(&self, bunch: &[Update]) -> [[Option<Slot>; BUNCH]; 2] {
-        let [left, right] = &self.sides;
-        let hashes = Side::BOTH.map(|side| self.sides[side].table.hash_bunch(bunch, |update| ends(update)[side]));
-        let guesses = [left.guess_bunch(&hashes[0][..bunch.len()]), right.guess_bunch(&hashes[1][..bunch.len()])];
+        let guesses = Side::BOTH.map(|side| {
+            let vertices = &self.sides[side];
+            vertices.ids.guess_bunch(bunch.iter().map(|update| ends(update)[side]), |slot| vertices.prefetch(slot))
+        });
         for (at, update) in bunch.iter().enumerate() {
             let slots = [guesses[0][at], guesses[1][at]];
-            if update.op == Op::Insert {
-                self.warm_insert(slots);
-                continue;
-            }
+            // An insert searches only the shorter list, and adds to the end of the other.
+            let searched = slots[0].zip(slots[1]).map(|slots| self.shorter(slots.into()));
             for side in Side::BOTH {
-                if let Some(slot) = slots[side] {
-                    self.sides[side].adjacency.prefetch_links(slot, slots[side.other()].unwrap_or(Slot::MAX));
+                let Some(slot) = slots[side] else { continue };
+                let (adjacency, other) = (&self.sides[side].adjacency, slots[side.other()].unwrap_or(Slot::MAX));
+                if update.op == Op::Insert && searched != Some(side) {
+                    adjacency.prefetch_end(slot, other);
+                } else {
+                    adjacency.prefetch_links(slot, other);
                 }
             }
         }
         guesses
     }
 
-    /// An insert searches only the shorter list, and adds to the end of the other.
     #[inline]
-    fn warm_insert(&self, slots: [Option<Slot>; 2]) {
-        let searched = slots[0].zip(slots[1]).map(|slots| self.shorter(slots.into()));
-        for side in Side::BOTH {
-            let Some(slot) = slots[side] else { continue };
-            let (Vertices { table, adjacency, .. }, other) = (&self.sides[side], slots[side.other()]);
-            table.prefetch_state(slot);
-            if side == Side::Left && table.census().surplus > 0 {
-                table.prefetch_prices(slot);
-            }
-            if searched == Some(side) {
-                adjacency.prefetch_links(slot, other.unwrap_or(Slot::MAX));
-            } else {
-                adjacency.prefetch_end(slot, other.unwrap_or(Slot::MAX));
-            }
-        }
-    }
-
-    #[inline]
-    fn apply_one(&mut self, update: &Update, guesses: [Option<Slot>; 2]) -> bool {
+    fn apply_one(&mut self, update: &Update, guesses: [Option<Slot>; 2], report: &mut impl FnMut(EdgeChange)) {
         let ids = ends(update);
-        let find = |side: Side| self.sides[side].table.find_guessed(ids[side], guesses[side]);
-        match update.op {
-            Op::Insert => return self.insert(ids, [find(Side::Left), find(Side::Right)]),
-            Op::Delete => {
-                if let (Some(left), Some(right)) = (find(Side::Left), find(Side::Right)) {
-                    self.delete(ids, [left, right]);
-                }
+        let found = Side::BOTH.map(|side| self.sides[side].ids.find_guessed(ids[side], guesses[side]));
+        match (update.op, found) {
+            (Op::Insert, _) => self.insert(ids, found, W::new(update.weight), report),
+            (Op::Delete, [Some(load), Some(carrier)]) => self.delete([load, carrier], ids, report),
+            (Op::DeleteLeft, [Some(slot), _]) => self.delete_all(Side::Left, slot, report),
+            (Op::DeleteRight, [_, Some(slot)]) => self.delete_all(Side::Right, slot, report),
+            (Op::Capacity, [_, slot]) => self.set_capacity(update.src, slot, update.weight),
+            (Op::Release, [Some(load), Some(carrier)])
+                if self.mate(load) == Some(carrier) && self.owner(load) == Some(update.owner) =>
+            {
+                self.sides[Side::Left].queues.end_claim(load);
             }
-            Op::DeleteLeft | Op::DeleteRight => {
-                let side = if update.op == Op::DeleteLeft { Side::Left } else { Side::Right };
-                if let Some(slot) = find(side) {
-                    self.delete_all(side, slot);
-                }
-            }
-            // The gateway refuses these on this graph.
+            (Op::Pair | Op::ClaimedPair, _) => self.import(update, found),
             _ => {}
         }
-        false
     }
 
     #[inline]
-    fn insert(&mut self, ids: [u64; 2], found: [Option<Slot>; 2]) -> bool {
-        if let [Some(left), Some(right)] = found
-            && self.has_edge([left, right])
-        {
-            return false;
+    fn insert(&mut self, ids: [u64; 2], found: [Option<Slot>; 2], weight: W, report: &mut impl FnMut(EdgeChange)) {
+        let old = found[0].zip(found[1]).and_then(|slots| self.link(slots.into()));
+        if old.is_some_and(|link| link.weight() == weight.get()) {
+            return;
         }
-        let mut slot_of = |side: Side| found[side].unwrap_or_else(|| self.admit(side, ids[side]));
-        let slots = [slot_of(Side::Left), slot_of(Side::Right)];
-        self.move_ghost_aside(slots[Side::Left]);
-        for side in Side::BOTH {
-            self.sides[side].adjacency.add(slots[side], slots[side.other()]);
+        let slots = self.admit_both(ids, found);
+        if let Some(link) = old {
+            self.sums.edges.note(link.weight(), edge_term::<W>(ids, link.weight()), false);
+            self.edit_links(slots, |link| link.weight = weight);
+            if link.is_paired() {
+                self.sides[Side::Left].queues.changed.set(slots[Side::Left]);
+            }
+        } else {
+            Side::BOTH
+                .into_iter()
+                .for_each(|side| self.sides[side].adjacency.add(slots[side], slots[side.other()], weight));
+            // The edge of a pair may come back within the job, and that of an imported pair may come after it.
+            if self.sides[0].queues.changed.has(slots[0]) && self.mate(slots[0]) == Some(slots[1]) {
+                self.edit_links(slots, |link| link.set_paired(true));
+            }
         }
-        self.edges.note(ids, true);
-        self.note_new_edge(slots, found);
-        true
+        self.sums.edges.note(weight.get(), edge_term::<W>(ids, weight.get()), true);
+        report(EdgeChange { src: ids[0], dst: ids[1], old: old.map_or(0, Link::weight), new: weight.get() });
+        self.queue_work(slots, weight.get());
     }
 
-    /// Queues the work that a new edge makes. `found` has those of its ends that had a record before.
+    /// Has one end answer for a new edge: the load, unless only the carrier is new, as it then has many such edges.
     #[inline]
-    fn note_new_edge(&mut self, slots: [Slot; 2], found: [Option<Slot>; 2]) {
-        let states = self.states(slots);
-        let is_settled = |side: Side| states[side].is_matched() || self.sides[side].queues.dirty.has(slots[side]);
-        if !Side::BOTH.into_iter().any(is_settled) {
-            // The older end is the likelier hub, and one mark on a hub covers all its edges.
-            let side =
-                if found[Side::Left].is_none() && found[Side::Right].is_some() { Side::Right } else { Side::Left };
+    fn queue_work(&mut self, slots: [Slot; 2], weight: u32) {
+        let [load, carrier] = self.records(slots);
+        let is_new_carrier = load.is_priced() && !carrier.is_priced() && !carrier.is(Flag::Fleet);
+        let side = if is_new_carrier { Side::Right } else { Side::Left };
+        if self.cover(slots, weight, side) {
+            self.sides[side].queues.stale.set(slots[side]);
+            self.sides[side].queues.roots.set(slots[side]);
+        }
+        if !load.is(Flag::Full) && !carrier.is(Flag::Full) {
             self.sides[side].queues.dirty.set(slots[side]);
         }
-        let is_out = |side: Side| self.sides[side].table.prices(slots[side]).own.is_out_of_cover(side);
-        // Many graphs have no surplus, and are spared the look at a price.
-        if self.sides[Side::Left].table.census().surplus > 0 && Side::BOTH.into_iter().all(is_out) {
-            self.sides[Side::Left].queues.exposed.set(slots[Side::Left]);
-        }
-        if states[self.source].colour().is_some() && !states[self.source.other()].is_spoken_for() {
-            self.sides[self.source].queues.frontier.set(slots[self.source]);
-        }
     }
 
     #[inline]
-    fn has_edge(&self, slots: [Slot; 2]) -> bool {
-        let side = self.shorter(slots);
-        self.sides[side].adjacency.has(slots[side], slots[side.other()])
+    fn admit_both(&mut self, ids: [u64; 2], found: [Option<Slot>; 2]) -> [Slot; 2] {
+        Side::BOTH.map(|side| found[side].unwrap_or_else(|| self.admit_unpriced(side, ids[side])))
     }
 
-    /// The end that has fewer links.
-    #[inline]
-    fn shorter(&self, slots: [Slot; 2]) -> Side {
-        let degree = |side: Side| self.sides[side].adjacency.degree(slots[side], usize::MAX);
-        if degree(Side::Left) <= degree(Side::Right) { Side::Left } else { Side::Right }
-    }
-
-    fn admit(&mut self, side: Side, id: u64) -> Slot {
-        if self.layout.home_position(side, id) == self.here[side] {
-            let slot = self.sides[side].add(id, State::new_at_home());
-            self.sides[side].queues.note_free(slot);
-            return slot;
-        }
-        let slot = self.sides[side].add(id, State::default());
-        self.sides[side].queues.unasked.set(slot);
+    fn admit_unpriced(&mut self, side: Side, id: u64) -> Slot {
+        let slot = self.admit(side, id);
+        self.sides[side].queues.stale.set(slot);
         slot
     }
 
-    #[inline]
-    fn delete(&mut self, ids: [u64; 2], slots: [Slot; 2]) {
-        let [left, right] = &mut self.sides;
-        let Some(link) = left.unlink(slots[0], slots[1]) else { return };
-        right.unlink(slots[1], slots[0]).expect("an edge has a link at both ends");
-        self.edges.note(ids, false);
-        if link.is(Flag::Paired) {
-            self.break_pair(slots);
-        }
-    }
-
-    fn delete_all(&mut self, side: Side, slot: Slot) {
+    fn delete_all(&mut self, side: Side, slot: Slot, report: &mut impl FnMut(EdgeChange)) {
         let (near, far) = side.split(&mut self.sides);
-        let (id, mut links, mut mate) = (near.table.id(slot), near.adjacency.links(slot), None);
+        let mut links = near.adjacency.links(slot);
         loop {
             let (mut bunch, mut len) = ([Link::default(); BUNCH], 0);
             for (kept, link) in bunch.iter_mut().zip(&mut links) {
-                far.prefetch_for_links(link.neighbour());
+                far.ids.prefetch(link.neighbour());
+                far.adjacency.prefetch_head(link.neighbour());
                 (*kept, len) = (link, len + 1);
             }
             bunch[..len].iter().for_each(|link| far.adjacency.prefetch_links(link.neighbour(), slot));
-            for link in &bunch[..len] {
+            for &link in &bunch[..len] {
                 far.unlink(link.neighbour(), slot).expect("an edge has a link at both ends");
-                self.edges.note(side.arrange(id, far.table.id(link.neighbour())), false);
-                mate = mate.or(link.is(Flag::Paired).then_some(link.neighbour()));
+                let ids = side.arrange(near.ids.id(slot), far.ids.id(link.neighbour()));
+                note_deleted(&mut self.sums, ids, link, report);
+                match side {
+                    _ if !link.is_paired() => {}
+                    Side::Left => near.queues.end_claim(slot),
+                    Side::Right => far.queues.end_claim(link.neighbour()),
+                }
             }
             if len < BUNCH {
                 break;
             }
         }
-        if !near.adjacency.is_bare(slot) {
-            near.adjacency.clear(slot);
-            near.queues.idle.set(slot);
-        }
-        if let Some(mate) = mate {
-            self.break_pair(side.arrange(slot, mate));
+        near.adjacency.clear(slot);
+        near.queues.idle.set(slot);
+    }
+
+    #[inline]
+    fn delete(&mut self, [load, carrier]: [Slot; 2], ids: [u64; 2], report: &mut impl FnMut(EdgeChange)) {
+        let [loads, carriers] = &mut self.sides;
+        let Some(link) = loads.unlink(load, carrier) else { return };
+        carriers.unlink(carrier, load).expect("an edge has a link at both ends");
+        note_deleted(&mut self.sums, ids, link, report);
+        if link.is_paired() {
+            loads.queues.end_claim(load);
         }
     }
+
+    /// Every cell of the column is told, and keeps a record of a fleet whether or not it has edges there.
+    fn set_capacity(&mut self, id: u64, found: Option<Slot>, capacity: u32) {
+        if capacity == 1 && !found.is_some_and(|slot| self.sides[Side::Right].record(slot).is(Flag::Fleet)) {
+            return;
+        }
+        let slot = found.unwrap_or_else(|| self.admit(Side::Right, id));
+        let carriers = &mut self.sides[Side::Right];
+        let (old, capacity) = (carriers.usage(slot), if capacity == COUNTED_CAPACITY { 1 } else { capacity });
+        carriers.make_fleet(slot);
+        carriers.set_usage(slot, Usage { capacity, ..old });
+        for queue in [&mut carriers.queues.dirty, &mut carriers.queues.stale, &mut carriers.queues.roots] {
+            queue.set(slot);
+        }
+        for (capacity, is_present) in [(old.capacity, false), (capacity, true)] {
+            if capacity != 1 && carriers.record(slot).is(Flag::Home) {
+                self.sums.capacities.note(0, capacity_term(id, capacity), is_present);
+            }
+        }
+    }
+
+    /// Takes over a pair of another grid. Its edge may come later in the job.
+    fn import(&mut self, update: &Update, found: [Option<Slot>; 2]) {
+        let slots = self.admit_both([update.src, update.dst], found);
+        Side::BOTH.into_iter().for_each(|side| self.sides[side].queues.idle.set(slots[side]));
+        self.set_paired(slots, true);
+        self.sides[Side::Left].queues.changed.set(slots[Side::Left]);
+        if update.op == Op::ClaimedPair {
+            self.set_owner(slots[Side::Left], update.owner);
+        }
+    }
+}
+
+#[inline]
+fn note_deleted<W: Weight>(sums: &mut Sums, ids: [u64; 2], link: Link<W>, report: &mut impl FnMut(EdgeChange)) {
+    sums.edges.note(link.weight(), edge_term::<W>(ids, link.weight()), false);
+    report(EdgeChange { src: ids[0], dst: ids[1], old: link.weight(), new: 0 });
 }
 
 /// The ids that an update names on each side. On a side where it names none, the id is of no account.
 #[inline]
 fn ends(update: &Update) -> [u64; 2] {
-    if update.op == Op::DeleteRight { [0, update.src] } else { [update.src, update.dst] }
+    if matches!(update.op, Op::DeleteRight | Op::Capacity) { [0, update.src] } else { [update.src, update.dst] }
 }

@@ -6,7 +6,7 @@ use std::io;
 
 use roundhouse_rounds::{Loader, Saver};
 
-use super::{Slot, refill};
+use super::Slot;
 
 #[derive(Default)]
 pub struct Marks {
@@ -74,8 +74,15 @@ impl Marks {
     }
 
     pub fn clear_all(&mut self) {
-        self.words.fill(0);
-        self.count = 0;
+        if std::mem::take(&mut self.count) > 0 {
+            self.words.fill(0);
+        }
+    }
+
+    /// Takes the mark off the next marked slot.
+    #[inline]
+    pub fn pop(&mut self) -> Option<Slot> {
+        self.next(&mut self.lap()).inspect(|&slot| self.clear(slot))
     }
 
     pub fn lap(&self) -> Lap {
@@ -92,17 +99,6 @@ impl Marks {
         let slot = found.filter(|&slot| !lap.wrapped || slot < lap.start)?;
         self.cursor = slot + 1;
         Some(slot)
-    }
-
-    /// Fills the empty `bunch` with the next marked slots of `lap`, and says whether there were any.
-    #[inline]
-    pub fn next_bunch(&mut self, lap: &mut Lap, bunch: &mut Vec<Slot>) -> bool {
-        refill(bunch, &mut std::iter::from_fn(|| self.next(lap)))
-    }
-
-    /// Has the next lap begin at `slot`, where work on a bunch had to stop.
-    pub fn resume_at(&mut self, slot: Slot) {
-        self.cursor = slot;
     }
 
     /// Every marked slot, in order.
@@ -127,7 +123,7 @@ impl Marks {
     }
 
     #[inline]
-    fn first_from(&self, from: Slot) -> Option<Slot> {
+    pub fn first_from(&self, from: Slot) -> Option<Slot> {
         if self.count == 0 {
             return None;
         }

@@ -1,183 +1,261 @@
 //! One cell's share of the graph and of the matching.
 //!
-//! A pair has no table of its own. It is a flag on its edge, in the cell that holds that edge: the pair's *owner*.
-//!
-//! Each side has a `table` of records, which gives every vertex a *slot*. The `adjacency` and the `queues` go by slot.
+//! Each side gives its vertices *slots*, by which their `record`s, links (`adjacency`) and `queues` go. A pair has no
+//! table of its own. It is a flag on its edge, in the cell that holds that edge.
 
 mod adjacency;
 mod apply;
-mod broken;
+mod duals;
+mod ids;
 mod index;
 mod marks;
 mod paged;
-mod price;
 mod queues;
-mod state;
-mod table;
+mod record;
 mod vertices;
 
 use std::io;
 
-use roundhouse_model::CellId;
-use roundhouse_rounds::{Loader, Saver};
+use roundhouse_model::{CellId, Update};
+use roundhouse_rounds::{Loader, Saver, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use adjacency::{Adjacency, Flag, Link};
-use broken::Broken;
-pub use index::Index;
+pub use adjacency::{Adjacency, Link};
+pub use apply::COUNTED_CAPACITY;
+pub use ids::Ids;
 use paged::Paged;
-pub use price::{Price, Prices};
-pub(crate) use state::State;
-pub use state::{COLOURS, Colour, Status, Tag};
-pub use table::Table;
+use record::Mate;
+pub use record::{Flag, GROUPS, Record, Usage};
 pub use vertices::Vertices;
 
 use crate::budget::Contents;
 use crate::layout::{Layout, Position, Side};
-use crate::summary::digest_term;
+use crate::weight::Weight;
 
 /// A vertex's number within one side of one cell.
 pub type Slot = u32;
 /// A slot has 24 bits in a link and in the index.
 pub const SLOTS_MAX: Slot = (1 << 24) - 1;
 /// How many lookups are begun together: enough that the first has arrived by the time the last is begun.
-pub const BUNCH: usize = 32;
+const BUNCH: usize = 32;
 
-/// Moves the next [`BUNCH`] of `items` into the empty `bunch`, and says whether there were any.
-#[inline]
-pub fn refill<T>(bunch: &mut Vec<T>, items: &mut impl Iterator<Item = T>) -> bool {
-    bunch.reserve_exact(BUNCH);
-    bunch.extend(items.take(BUNCH));
-    !bunch.is_empty()
-}
-
-/// A number of edges or pairs, and their digest.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Digested {
+/// A number of edges, capacities or pairs, with their weight and their digest. All wrap, so it also holds a difference.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub struct Sum {
     pub count: u64,
+    pub weight: u64,
     pub digest: u64,
 }
 
-impl Digested {
-    /// Counts one more or one fewer. Both figures wrap, so this also serves for a difference.
+impl Sum {
+    /// Counts one more or one fewer.
     #[inline]
-    pub fn note(&mut self, [left, right]: [u64; 2], present: bool) {
-        let sign = if present { 1 } else { u64::MAX };
-        self.count = self.count.wrapping_add(sign);
-        self.digest = self.digest.wrapping_add(digest_term(left, right).wrapping_mul(sign));
+    pub fn note(&mut self, weight: u32, digest_term: u64, is_present: bool) {
+        let sign = if is_present { 1 } else { u64::MAX };
+        let (weight, digest) = (sign.wrapping_mul(weight.into()), sign.wrapping_mul(digest_term));
+        *self = self.plus(Self { count: sign, weight, digest });
+    }
+
+    #[inline]
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            count: self.count.wrapping_add(other.count),
+            weight: self.weight.wrapping_add(other.weight),
+            digest: self.digest.wrapping_add(other.digest),
+        }
     }
 }
 
-pub struct Store {
+/// What a cell adds to the summary.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub struct Sums {
+    pub edges: Sum,
+    /// Those other than 1, of the carriers whose home this is.
+    pub capacities: Sum,
+    pub pairs: Sum,
+    /// The pairs that are claimed.
+    pub claims: Sum,
+}
+
+pub struct Store<W> {
     pub layout: Layout,
     /// This cell's positions in its row and its column.
     pub here: [Position; 2],
-    pub sides: [Vertices; 2],
-    pub edges: Digested,
-    pub pairs: Digested,
-    /// The side that the search's trees are rooted in.
-    pub source: Side,
-    broken: Paged<Broken>,
+    pub sides: [Vertices<W>; 2],
+    pub sums: Sums,
+    mates: Paged<Mate>,
 }
 
-impl Store {
+impl<W: Weight> Store<W> {
     pub fn new(layout: Layout, cell: CellId) -> Self {
         let sides = Side::BOTH.map(|side| Vertices::new(layout.coin(side)));
-        let (edges, pairs, source, broken) = Default::default();
-        Self { layout, here: layout.positions(cell), sides, edges, pairs, source, broken }
+        Self { layout, here: layout.positions(cell), sides, sums: Sums::default(), mates: Paged::default() }
     }
 
     #[inline]
     pub fn ids(&self, slots: [Slot; 2]) -> [u64; 2] {
-        [self.sides[0].table.id(slots[0]), self.sides[1].table.id(slots[1])]
+        [self.sides[0].ids.id(slots[0]), self.sides[1].ids.id(slots[1])]
     }
 
     #[inline]
-    pub fn states(&self, slots: [Slot; 2]) -> [State; 2] {
-        [self.sides[0].table.state(slots[0]), self.sides[1].table.state(slots[1])]
+    pub fn records(&self, slots: [Slot; 2]) -> [Record<W>; 2] {
+        [self.sides[0].record(slots[0]), self.sides[1].record(slots[1])]
     }
 
-    /// The mate of a vertex, if this cell owns its pair.
-    pub fn mate(&self, side: Side, slot: Slot) -> Option<Slot> {
-        self.sides[side].adjacency.links(slot).find(|link| link.is(Flag::Paired)).map(|link| link.neighbour())
+    /// The slots of two vertices, if the cell has both.
+    pub fn find(&self, [left, right]: [u64; 2]) -> Option<[Slot; 2]> {
+        Some([self.sides[0].ids.find(left)?, self.sides[1].ids.find(right)?])
     }
 
-    /// Makes an edge a pair or an ordinary edge, and says whether there is such an edge.
-    pub fn set_paired(&mut self, slots: [Slot; 2], paired: bool) -> bool {
+    /// Visits `items` in order, each with the slot of its vertex. `visit` may add records, but must remove none.
+    #[inline]
+    pub fn for_each<T>(
+        &mut self,
+        side: Side,
+        items: impl Iterator<Item = T>,
+        id: impl Fn(&T) -> u64,
+        visit: impl FnMut(&mut Self, Option<Slot>, T),
+    ) {
+        vertices::for_each_found(self, |store| &store.sides[side], items, id, visit);
+    }
+
+    /// An edge, as the end with fewer links has it.
+    #[inline]
+    pub fn link(&self, slots: [Slot; 2]) -> Option<Link<W>> {
+        let side = self.shorter(slots);
+        self.sides[side].adjacency.link(slots[side], slots[side.other()])
+    }
+
+    #[inline]
+    fn shorter(&self, slots: [Slot; 2]) -> Side {
+        let degree = |side: Side| self.sides[side].adjacency.degree(slots[side]);
+        if degree(Side::Left) <= degree(Side::Right) { Side::Left } else { Side::Right }
+    }
+
+    /// Changes both links of an edge, if there is one.
+    fn edit_links(&mut self, slots: [Slot; 2], change: impl Fn(&mut Link<W>)) {
         for side in Side::BOTH {
-            let Some(link) = self.sides[side].adjacency.link_mut(slots[side], slots[side.other()]) else {
-                return false;
-            };
-            if link.is(Flag::Paired) == paired {
-                return true;
-            }
-            link.set(Flag::Paired, paired);
-            if paired {
-                self.sides[side].queues.repriced.set(slots[side]);
-            }
-        }
-        self.pairs.note(self.ids(slots), paired);
-        true
-    }
-
-    /// Takes the dirty mark off every vertex that has no residual edge to answer for.
-    pub fn clean(&mut self) {
-        for side in Side::BOTH {
-            let (near, far) = side.split(&mut self.sides);
-            let is_answered = |other| far.table.state(other).is_matched() || far.queues.dirty.has(other);
-            let mut lap = near.queues.dirty.lap();
-            while let Some(slot) = near.queues.dirty.next(&mut lap) {
-                if near.adjacency.links(slot).all(|link| is_answered(link.neighbour())) {
-                    near.queues.dirty.clear(slot);
-                }
-            }
+            self.sides[side].adjacency.link_mut(slots[side], slots[side.other()]).map(&change);
         }
     }
 
-    /// How many vertex records there is memory for.
-    pub fn slots(&self) -> u64 {
-        self.sides.iter().map(|side| u64::from(side.table.slots())).sum()
+    /// The carrier of a load, if this cell holds their pair. It stays until the pair's end has been announced.
+    #[inline]
+    pub fn mate(&self, load: Slot) -> Option<Slot> {
+        self.mates[load].slot()
     }
 
-    /// How many of them are in use.
-    pub fn records(&self) -> u64 {
-        self.slots() - self.sides.iter().map(Vertices::vacancies).sum::<u64>()
+    /// Who has claimed a load whose pair this cell holds.
+    pub fn owner(&self, load: Slot) -> Option<u64> {
+        let record = self.sides[Side::Left].record(load);
+        record.is(Flag::Booked).then(|| self.mates[load].owner(record))
+    }
+
+    /// Makes an edge of this cell a pair, or an ordinary edge again.
+    pub fn set_paired(&mut self, slots: [Slot; 2], is_paired: bool) {
+        self.mates[slots[0]] = if is_paired { Mate::at(slots[1]) } else { Mate::default() };
+        self.edit_links(slots, |link| link.set_paired(is_paired));
+    }
+
+    /// Notes the owner of a load whose pair this cell holds.
+    pub fn set_owner(&mut self, load: Slot, owner: u64) {
+        self.sides[Side::Left].edit(load, |record| {
+            record.set(Flag::Booked, true);
+            self.mates[load].set_owner(record, owner);
+        });
+    }
+
+    /// Makes a record for a vertex that has none.
+    pub fn admit(&mut self, side: Side, id: u64) -> Slot {
+        let is_home = self.layout.home_position(side, id) == self.here[side];
+        let slot = self.sides[side].add(id, is_home);
+        if side == Side::Left && slot == self.mates.len() {
+            self.mates.push(Mate::default());
+        }
+        if !is_home {
+            self.sides[side].queues.unasked.set(slot);
+        }
+        slot
+    }
+
+    /// Drops the record of a vertex that has no edges here, and is no fleet.
+    pub fn forget(&mut self, side: Side, slot: Slot) {
+        self.sides[side].remove(slot);
+        if side == Side::Left {
+            self.mates[slot] = Mate::default();
+        }
     }
 
     /// What the cell is charged for.
     pub fn contents(&self) -> Contents {
-        let sum = |count: fn(&Adjacency) -> u64| self.sides.iter().map(|side| count(&side.adjacency)).sum::<u64>();
-        let listed_links = 2 * self.edges.count - sum(Adjacency::lone_count);
-        Contents { records: self.slots(), lists: sum(Adjacency::list_count), listed_links }
+        let sum = |count: fn(&Adjacency<W>) -> u64| self.sides.iter().map(|side| count(&side.adjacency)).sum::<u64>();
+        Contents {
+            records: self.sides.each_ref().map(|side| side.ids.slots().into()),
+            fleets: self.sides[Side::Right].fleets().len() as u64,
+            lists: sum(Adjacency::list_count),
+            listed_links: 2 * self.sums.edges.count - sum(Adjacency::lone_count),
+        }
     }
 
-    /// Whether enough slots are vacant to pay for [`Store::compact`], which visits every edge.
-    pub fn is_sparse(&self) -> bool {
-        self.slots() - self.records() > self.slots() / 16 + 32
+    /// Closes the gaps that vertices have left, if there are enough to pay for visiting every edge. Slots then change.
+    pub fn compact_if_sparse(&mut self) {
+        let slots: u64 = self.contents().records.iter().sum();
+        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() <= slots / 16 + 32 {
+            return;
+        }
+        let [loads, carriers] = self.sides.each_mut().map(Vertices::take_gaps);
+        self.sides[Side::Left].compact(&loads, &carriers);
+        self.sides[Side::Right].compact(&carriers, &loads);
+        self.mates.retain(|slot, _| !loads.has(slot));
+        for mate in self.mates.pages_mut().flatten() {
+            if let Some(slot) = mate.slot() {
+                mate.slot_plus_one = Mate::at(carriers.lower(slot)).slot_plus_one;
+            }
+        }
     }
 
-    /// Closes the gaps between two jobs, when no pair is broken.
-    pub fn compact(&mut self) {
-        assert_eq!(self.broken_count(), 0, "a broken pair names slots");
-        Vertices::compact(&mut self.sides);
+    /// The updates that would make this cell's share of the graph again.
+    pub fn graph_updates(&self) -> impl Iterator<Item = Update> {
+        let loads = &self.sides[Side::Left];
+        let insert = |load, link: Link<W>| {
+            let [left, right] = self.ids([load, link.neighbour()]);
+            Update::weighted(left, right, link.weight())
+        };
+        let inserts =
+            loads.occupied().flat_map(move |load| loads.adjacency.links(load).map(move |it| insert(load, it)));
+        inserts.chain(self.capacities().filter(|update| update.weight != 1))
     }
 
-    /// The ids of the ends of every edge.
-    pub fn all_edges(&self) -> impl Iterator<Item = [u64; 2]> {
-        let left = &self.sides[Side::Left];
-        let edges_of = move |slot| left.adjacency.links(slot).map(move |link| self.ids([slot, link.neighbour()]));
-        (0..left.table.slots()).flat_map(edges_of)
+    /// The same for its share of the matching.
+    pub fn pair_updates(&self) -> impl Iterator<Item = Update> {
+        let pairs = self.sides[Side::Left].occupied().filter_map(|load| {
+            let [left, right] = self.ids([load, self.mate(load)?]);
+            Some(self.owner(load).map_or(Update::pair(left, right), |owner| Update::claimed_pair(left, right, owner)))
+        });
+        let overbooked = self.capacities().filter(|update| update.weight == 1);
+        overbooked.map(|update| Update::capacity(update.src, COUNTED_CAPACITY)).chain(pairs)
     }
 
-    /// Writes the store between two jobs, when no pair is broken.
+    /// The capacities of the fleets whose home this is.
+    fn capacities(&self) -> impl Iterator<Item = Update> {
+        let carriers = &self.sides[Side::Right];
+        let at_home = carriers.fleets().iter().filter(|&(&slot, _)| carriers.record(slot).is(Flag::Home));
+        at_home.map(|(&slot, usage)| Update::capacity(carriers.ids.id(slot), usage.capacity))
+    }
+
+    /// Writes the store between two jobs.
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.small(&(self.edges, self.pairs, self.source))?;
+        saver.record(self.sums)?;
+        self.mates.save(saver)?;
         self.sides.iter().try_for_each(|side| side.save(saver))
     }
 
     /// Reads what [`Store::save`] wrote into this store, which must be new.
     pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
-        (self.edges, self.pairs, self.source) = loader.small()?;
-        self.sides.iter_mut().try_for_each(|side| side.load(loader))
+        (self.sums, self.mates) = (loader.record()?, Paged::load(loader)?);
+        self.sides.iter_mut().try_for_each(|side| side.load(loader))?;
+        ensure(self.mates.len() == self.sides[Side::Left].ids.slots(), "its sizes differ")
     }
 }

@@ -9,11 +9,6 @@ use roundhouse_rounds::{Loader, Saver};
 use crate::word::Word;
 
 const PAGE_LEN: usize = 512;
-const CACHE_LINE_BYTES: usize = 64;
-/// So much can be fetched in order in the time that one cache miss takes.
-const WARM_BYTES_PER_LOOK: u64 = 256;
-/// More would not stay in the cache.
-const WARM_BYTES_MAX: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct Paged<T> {
@@ -41,24 +36,9 @@ impl<T: Word + Default> Paged<T> {
         prefetch_index(&self.pages[at as usize / PAGE_LEN][..], at as usize % PAGE_LEN);
     }
 
-    /// Fetches all values into the cache, if so many `looks` at random ones would otherwise wait for longer.
-    pub fn warm(&self, looks: u64) {
-        let bytes = u64::from(self.len) * size_of::<T>() as u64;
-        if bytes <= WARM_BYTES_MAX.min(looks * WARM_BYTES_PER_LOOK) {
-            let places = || (0..PAGE_LEN).step_by(CACHE_LINE_BYTES / size_of::<T>());
-            self.pages.iter().for_each(|page| places().for_each(|at| prefetch_index(&page[..], at)));
-        }
-    }
-
     /// Every value, in stretches.
     pub fn pages_mut(&mut self) -> impl Iterator<Item = &mut [T]> {
         self.pages.iter_mut().zip(page_lens(self.len)).map(|(page, len)| &mut page[..len])
-    }
-
-    pub fn pop(&mut self) -> Option<T> {
-        let last = self[self.len.checked_sub(1)?];
-        self.truncate(self.len - 1);
-        Some(last)
     }
 
     fn truncate(&mut self, len: u32) {

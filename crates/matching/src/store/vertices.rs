@@ -1,57 +1,176 @@
-//! The vertices of one side that a cell has a record of: the ends of its edges, and those whose home it is.
+//! The vertices of one side that a cell has a record of: the ends of its edges, those whose home it is, and fleets.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use roundhouse_model::Coin;
 use roundhouse_rounds::{Loader, Saver, ensure};
 use smallvec::SmallVec;
 
-use super::marks::Marks;
+use super::marks::{Gaps, Marks};
+use super::paged::Paged;
 use super::queues::Queues;
-use super::{Adjacency, BUNCH, Link, Price, SLOTS_MAX, Slot, State, Table};
-use crate::layout::Side;
+use super::{Adjacency, BUNCH, Flag, GROUPS, Ids, Link, Record, SLOTS_MAX, Slot, Usage};
+use crate::weight::Weight;
 
 /// The marks grow by this many slots at a time.
 const MARKS_STEP: usize = 2048;
-/// Degrees are told apart up to here.
-const DEGREE_MAX: usize = 256;
 
-pub struct Vertices {
-    pub table: Table,
-    pub adjacency: Adjacency,
+pub struct Vertices<W> {
+    pub ids: Ids,
+    pub adjacency: Adjacency<W>,
     pub queues: Queues,
+    coin: Coin,
+    records: Paged<Record<W>>,
+    fleets: BTreeMap<Slot, Usage>,
     vacant: Marks,
+    /// What these records add to the bound.
+    bound_parts: u128,
+    /// How many pairs too many those vertices have whose home this is.
+    excess: u64,
+    /// How many fleets have a capacity of 1.
+    fleets_of_one: u64,
 }
 
-impl Vertices {
+impl<W: Weight> Vertices<W> {
     pub fn new(coin: Coin) -> Self {
-        let (adjacency, queues, vacant) = Default::default();
-        Self { table: Table::new(coin), adjacency, queues, vacant }
+        let (ids, adjacency, queues, records, fleets, vacant) = Default::default();
+        Self { ids, adjacency, queues, coin, records, fleets, vacant, bound_parts: 0, excess: 0, fleets_of_one: 0 }
     }
 
-    /// Starts fetching the id, the state and the degree of `slot`.
+    /// Every slot that is in use.
+    pub fn occupied(&self) -> impl Iterator<Item = Slot> {
+        (0..self.ids.slots()).filter(|&slot| !self.is_vacant(slot))
+    }
+
+    #[inline]
+    pub fn is_vacant(&self, slot: Slot) -> bool {
+        self.vacant.has(slot)
+    }
+
+    pub fn vacancies(&self) -> u64 {
+        self.vacant.count()
+    }
+
+    pub fn bound_parts(&self) -> u128 {
+        self.bound_parts
+    }
+
+    pub fn excess(&self) -> u64 {
+        self.excess
+    }
+
+    #[inline]
+    pub fn record(&self, slot: Slot) -> Record<W> {
+        self.records[slot]
+    }
+
+    /// Changes a record.
+    #[inline]
+    pub fn edit(&mut self, slot: Slot, change: impl FnOnce(&mut Record<W>)) {
+        self.count(slot, -1);
+        change(&mut self.records[slot]);
+        self.count(slot, 1);
+    }
+
+    #[inline]
+    pub fn set_group(&mut self, slot: Slot, group: u8) {
+        self.records[slot].set_group(group);
+    }
+
+    #[inline]
+    pub fn set_pair_cost(&mut self, slot: Slot, cost: u8) {
+        self.records[slot].pair_cost = cost;
+    }
+
+    /// The group that a vertex is in unless it has been invited to another.
+    #[inline]
+    pub fn own_group(&self, id: u64) -> u8 {
+        self.coin.toss(id) as u8 % GROUPS
+    }
+
+    #[inline]
+    pub fn usage(&self, slot: Slot) -> Usage {
+        let record = self.records[slot];
+        if record.is(Flag::Fleet) {
+            return self.fleets[&slot];
+        }
+        let [pairs, claims] = [Flag::Full, Flag::Booked].map(|flag| u32::from(record.is(flag)));
+        Usage { capacity: 1, pairs, claims, weight: u64::from(pairs.saturating_sub(claims) * record.weight.get()) }
+    }
+
+    /// Sets the usage of a vertex, which must be a fleet if that takes more than its record holds.
+    #[inline]
+    pub fn set_usage(&mut self, slot: Slot, usage: Usage) {
+        self.count(slot, -1);
+        let record = &mut self.records[slot];
+        record.set(Flag::Full, usage.spare() <= 0);
+        record.set(Flag::Booked, usage.room() == 0);
+        if record.is(Flag::Fleet) {
+            self.fleets.insert(slot, usage);
+        } else {
+            record.weight = W::new(usage.weight as u32);
+        }
+        self.count(slot, 1);
+    }
+
+    /// Has a carrier's usage kept apart, so that it can be set to anything.
+    pub fn make_fleet(&mut self, slot: Slot) {
+        let usage = self.usage(slot);
+        self.count(slot, -1);
+        self.records[slot].set(Flag::Fleet, true);
+        self.fleets.insert(slot, usage);
+        self.count(slot, 1);
+    }
+
+    /// Makes ordinary carriers of the fleets whose usage fits a record again.
+    pub fn dissolve_fleets(&mut self) {
+        let mut from = 0;
+        while self.fleets_of_one > 0
+            && let Some((&slot, &usage)) = self.fleets.range(from..).find(|(_, it)| it.is_ordinary())
+        {
+            self.edit(slot, |record| record.set(Flag::Fleet, false));
+            self.fleets.remove(&slot);
+            self.set_usage(slot, usage);
+            self.queues.idle.set(slot);
+            from = slot;
+        }
+    }
+
+    pub fn fleets(&self) -> &BTreeMap<Slot, Usage> {
+        &self.fleets
+    }
+
+    #[inline]
+    fn count(&mut self, slot: Slot, times: i64) {
+        let record = self.records[slot];
+        let mut room = u32::from(!record.is(Flag::Booked));
+        if record.is(Flag::Fleet) {
+            let usage = self.fleets[&slot];
+            let excess = if record.is(Flag::Home) { (-usage.spare()).max(0) } else { 0 };
+            (room, self.excess) = (usage.room(), self.excess.wrapping_add_signed(times * excess));
+            self.fleets_of_one = self.fleets_of_one.wrapping_add_signed(times * i64::from(usage.capacity == 1));
+        }
+        let parts = i128::from(times * i64::from(room)) * i128::from(record.bound_parts());
+        self.bound_parts = self.bound_parts.wrapping_add_signed(parts);
+    }
+
+    /// Starts fetching the record and the degree of `slot`.
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
-        self.table.prefetch(slot);
+        self.records.prefetch(slot);
         self.adjacency.prefetch_head(slot);
     }
 
-    /// The same without the state, which a deletion does not need.
+    /// Starts fetching the records of a vertex's neighbours, which are these vertices.
     #[inline]
-    pub(super) fn prefetch_for_links(&self, slot: Slot) {
-        self.table.prefetch_id(slot);
-        self.adjacency.prefetch_head(slot);
-    }
-
-    /// The likely slots for the hashes of [`Table::hash_bunch`]. It starts fetching their ids and degrees.
-    #[inline]
-    pub(super) fn guess_bunch(&self, hashes: &[u32]) -> [Option<Slot>; BUNCH] {
-        self.table.guess_bunch(hashes, |slot| self.prefetch_for_links(slot))
+    pub fn prefetch_records(&self, links: impl Iterator<Item = Link<W>>) {
+        links.take(2 * BUNCH).for_each(|link| self.records.prefetch(link.neighbour()));
     }
 
     /// Removes a link. If it was the last, the record may no longer be needed.
     #[inline]
-    pub(super) fn unlink(&mut self, slot: Slot, neighbour: Slot) -> Option<Link> {
+    pub(super) fn unlink(&mut self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
         let link = self.adjacency.remove(slot, neighbour)?;
         if self.adjacency.is_bare(slot) {
             self.queues.idle.set(slot);
@@ -59,126 +178,107 @@ impl Vertices {
         Some(link)
     }
 
-    /// Visits, in order, the items whose vertices this cell has and is sure of. `visit` must keep all records.
-    ///
-    /// Broadcasts go through here. A cell that is not sure of a vertex will get its state from the home.
-    #[inline]
-    pub fn for_each_sure<T>(
-        &mut self,
-        items: impl Iterator<Item = T>,
-        id: impl Fn(&T) -> u64,
-        mut visit: impl FnMut(&mut Self, Slot, T),
-    ) {
-        self.for_each(items, id, |vertices, slot, item| {
-            if let Some(slot) = slot.filter(|&slot| vertices.table.state(slot).is_sure()) {
-                visit(vertices, slot, item);
-            }
-        });
-    }
-
-    /// Visits items in order, each with the slot of its vertex. `visit` must keep all records.
-    ///
-    /// The slots are looked up a bunch ahead, so a record that `visit` has only just added may be missed.
-    #[inline]
-    pub fn for_each<T>(
-        &mut self,
-        items: impl Iterator<Item = T>,
-        id: impl Fn(&T) -> u64,
-        mut visit: impl FnMut(&mut Self, Option<Slot>, T),
-    ) {
-        let mut bunch = SmallVec::new();
-        let mut visit_bunch = |bunch: &mut SmallVec<[T; BUNCH]>| {
-            let slots = self.table.find_bunch(bunch, &id);
-            bunch.drain(..).zip(&slots).for_each(|(item, &slot)| visit(self, slot, item));
-        };
-        // The items come through nested adapters, which run far faster in `for_each` than by `next`.
-        items.for_each(|item| {
-            bunch.push(item);
-            if bunch.len() == BUNCH {
-                visit_bunch(&mut bunch);
-            }
-        });
-        visit_bunch(&mut bunch);
-    }
-
-    /// How many options a vertex has, by its price or else by its degree in this cell. See [`Price::plenty`].
-    #[inline]
-    pub fn plenty(&self, slot: Slot) -> u8 {
-        let price = self.table.prices(slot).own;
-        if price.is_known() { price } else { Price::of_degree(self.adjacency.degree(slot, DEGREE_MAX)) }.plenty()
-    }
-
-    /// Sets the price of a vertex of this `side`. All the cells of its line must, at the same step.
-    #[inline]
-    pub fn set_price(&mut self, side: Side, slot: Slot, price: Price) {
-        if price.is_out_of_cover(side) && !self.table.prices(slot).own.is_out_of_cover(side) {
-            self.queues.exposed.set(slot);
-        }
-        self.table.set_price(slot, price);
-    }
-
     /// Makes a record for an id that has none.
-    pub fn add(&mut self, id: u64, state: State) -> Slot {
-        let slot = self.vacant.next(&mut self.vacant.lap()).unwrap_or_else(|| self.add_slot());
-        self.vacant.clear(slot);
-        self.table.occupy(slot, id, state);
+    pub fn add(&mut self, id: u64, is_home: bool) -> Slot {
+        let slot = self.vacant.pop().inspect(|&slot| self.ids.occupy(slot, id)).unwrap_or_else(|| self.add_slot(id));
+        let group = self.own_group(id);
+        let record = &mut self.records[slot];
+        record.set(Flag::Home, is_home);
+        record.set(Flag::Sure, is_home);
+        record.set_group(group);
         slot
     }
 
-    /// Drops the record of a vertex with no edges here.
-    pub fn remove(&mut self, slot: Slot) {
-        self.table.vacate(slot);
-        self.queues.forget(slot);
+    /// Drops the record of a vertex that has no edges here, and is no fleet.
+    pub(super) fn remove(&mut self, slot: Slot) {
+        self.edit(slot, |record| *record = Record::default());
+        self.ids.vacate(slot);
+        self.queues.all_mut().for_each(|queue| queue.clear(slot));
         self.vacant.set(slot);
     }
 
-    pub fn vacancies(&self) -> u64 {
-        self.vacant.count()
+    /// Takes the vacant slots, to close them.
+    pub(super) fn take_gaps(&mut self) -> Gaps {
+        std::mem::take(&mut self.vacant).into_gaps()
     }
 
-    /// Renumbers both sides so that no slot is vacant, and gives the memory back.
-    pub fn compact(sides: &mut [Vertices; 2]) {
-        let vacant = sides.each_mut().map(|side| std::mem::take(&mut side.vacant));
-        let gaps = vacant.map(Marks::into_gaps);
-        for (at, side) in sides.iter_mut().enumerate() {
-            let (own, other) = (&gaps[at], &gaps[1 - at]);
-            side.table.close(own);
-            side.adjacency.renumber(|slot| own.has(slot), |slot| own.lower(slot), |slot| other.lower(slot));
-            side.queues.all().into_iter().for_each(|queue| queue.renumber(|slot| own.lower(slot)));
-            side.fit_marks();
+    /// Closes this side's `own` gaps, and follows the `other` side's.
+    pub(super) fn compact(&mut self, own: &Gaps, other: &Gaps) {
+        self.ids.compact(|slot| own.has(slot));
+        self.records.retain(|slot, _| !own.has(slot));
+        self.adjacency.renumber(|slot| own.has(slot), |slot| own.lower(slot), |slot| other.lower(slot));
+        self.queues.all_mut().for_each(|queue| queue.renumber(|slot| own.lower(slot)));
+        for (slot, usage) in std::mem::take(&mut self.fleets) {
+            self.fleets.insert(own.lower(slot), usage);
         }
+        self.fit_marks();
     }
 
-    fn add_slot(&mut self) -> Slot {
-        let slot = self.adjacency.slots();
+    fn add_slot(&mut self, id: u64) -> Slot {
+        let slot = self.ids.push(id);
+        self.records.push(Record::default());
         self.adjacency.add_slot();
         if (slot as usize).is_multiple_of(MARKS_STEP) {
             self.fit_marks();
         }
-        self.vacant.set(slot);
-        self.table.add_slot(&self.vacant);
         slot
     }
 
-    /// Gives all marks room for the slots that the adjacency has.
     fn fit_marks(&mut self) {
-        let slots = (self.adjacency.slots() as usize).next_multiple_of(MARKS_STEP);
-        self.queues.all().into_iter().chain([&mut self.vacant]).for_each(|marks| marks.resize(slots));
+        let slots = (self.ids.slots() as usize).next_multiple_of(MARKS_STEP);
+        self.queues.all_mut().chain([&mut self.vacant]).for_each(|marks| marks.resize(slots));
     }
 
-    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+    pub(super) fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        self.ids.save(saver)?;
+        self.records.save(saver)?;
         self.adjacency.save(saver)?;
-        self.queues.save(saver)?;
-        self.vacant.save(saver)?;
-        self.table.save(saver)
+        self.queues.all().chain([&self.vacant]).try_for_each(|marks| marks.save(saver))?;
+        saver.small(&(self.bound_parts, self.fleets_of_one, self.fleets.len()))?;
+        self.fleets.iter().try_for_each(|(&slot, &usage)| saver.record(slot).and_then(|()| saver.record(usage)))
     }
 
     /// Reads what [`Vertices::save`] wrote into these, which must be new.
-    pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
-        self.adjacency = Adjacency::load(loader)?;
-        ensure(self.adjacency.slots() <= SLOTS_MAX, "it has too many vertices")?;
+    pub(super) fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
+        (self.ids, self.records, self.adjacency) = (Ids::load(loader)?, Paged::load(loader)?, Adjacency::load(loader)?);
+        let slots = self.ids.slots();
+        ensure(slots <= SLOTS_MAX && [self.records.len(), self.adjacency.slots()] == [slots; 2], "its sizes differ")?;
         self.fit_marks();
-        self.queues.all().into_iter().chain([&mut self.vacant]).try_for_each(|marks| marks.load(loader))?;
-        self.table.load(loader, self.adjacency.slots(), &self.vacant)
+        self.queues.all_mut().chain([&mut self.vacant]).try_for_each(|marks| marks.load(loader))?;
+        self.ids.restore_index(|slot| self.vacant.has(slot));
+        let fleet_count: usize;
+        (self.bound_parts, self.fleets_of_one, fleet_count) = loader.small()?;
+        for _ in 0..fleet_count {
+            self.fleets.insert(loader.record()?, loader.record()?);
+        }
+        Ok(())
     }
+}
+
+/// Visits `items` in order, each with the slot of its vertex among those that `vertices` picks from `state`.
+///
+/// Lookups are made a bunch ahead. `visit` may add records, but must remove none.
+#[inline]
+pub fn for_each_found<S, W: Weight, T>(
+    state: &mut S,
+    vertices: impl Fn(&S) -> &Vertices<W>,
+    items: impl Iterator<Item = T>,
+    id: impl Fn(&T) -> u64,
+    mut visit: impl FnMut(&mut S, Option<Slot>, T),
+) {
+    let mut bunch = SmallVec::new();
+    let mut visit_bunch = |bunch: &mut SmallVec<[T; BUNCH]>| {
+        let guesses = vertices(state).ids.guess_bunch(bunch.iter().map(&id), |slot| vertices(state).prefetch(slot));
+        for (item, guess) in bunch.drain(..).zip(guesses) {
+            visit(state, vertices(state).ids.find_guessed(id(&item), guess), item);
+        }
+    };
+    // The items come through nested adapters, which run far faster in `for_each` than by `next`.
+    items.for_each(|item| {
+        bunch.push(item);
+        if bunch.len() == BUNCH {
+            visit_bunch(&mut bunch);
+        }
+    });
+    visit_bunch(&mut bunch);
 }

@@ -1,15 +1,15 @@
 //! A grid whose every result is compared with the plain sequential model.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use roundhouse_matching::{Matching, Side, Summary};
-use roundhouse_model::{Batch, Grid, Update};
-use roundhouse_rounds::{JobReport, Lockstep, Setup};
-use roundhouse_workload::reference::{Graph, Indexed, digest};
+use roundhouse_matching::{Matching, Summary, Table};
+use roundhouse_model::{Batch, Coin, Grid, Op, Update};
+use roundhouse_rounds::{JobReport, Lockstep, Moment, Setup};
+use roundhouse_workload::reference::{Graph, digest};
 use roundhouse_workload::{Edge, Workload};
 
-/// Room that makes every cap as small as it can be, so that a few thousand edges overflow them all.
+/// Room that makes every quota as small as it can be, so that a few thousand edges overflow them all.
 pub const TINY: u64 = 1;
 pub const ROOMY: u64 = 44 << 20;
 
@@ -23,53 +23,119 @@ pub fn inserts(edges: impl IntoIterator<Item = Edge>) -> Vec<Update> {
 
 pub struct Checked {
     pub grid: Lockstep,
+    pub measure: Matching,
     pub pairs: BTreeSet<Edge>,
-    pub maximum: u64,
+    /// The owner of each claimed pair.
+    pub claims: BTreeMap<Edge, u64>,
+    /// The weight of the best matching that keeps the claims.
+    pub optimum: u64,
     pub summary: Summary,
+    pub graph: Graph,
+    pub unfinished: bool,
     setup: Setup,
-    graph: Graph,
+    is_weighted: bool,
     batch: Batch,
-    unfinished: bool,
 }
 
 impl Checked {
     pub fn new(setup: Setup) -> Self {
-        let (pairs, maximum, summary, graph, batch, unfinished) = Default::default();
-        let grid = Lockstep::new(Arc::new(Matching::new(setup)));
-        Self { grid, pairs, maximum, summary, setup, graph, batch, unfinished }
+        Self::with_weights(setup, false)
+    }
+
+    pub fn with_weights(setup: Setup, is_weighted: bool) -> Self {
+        let (pairs, claims, optimum, summary, batch, unfinished) = Default::default();
+        let (measure, graph) = (Matching::new(setup).weighted(is_weighted), Graph::new(is_weighted));
+        let grid = Lockstep::new(Arc::new(measure.clone()));
+        Self { grid, measure, pairs, claims, optimum, summary, graph, unfinished, setup, is_weighted, batch }
     }
 
     /// Runs one job, and checks all that is promised of its result.
     pub fn run(&mut self, updates: &[Update]) -> JobReport {
         self.batch = self.batch.next();
-        let report = self.grid.run(self.batch, updates);
+        let ends = |_, at: Moment, _: &[_]| assert!(at.round.0 < 1000, "{:?}: a job does not end", self.setup);
+        let (report, before) = (self.grid.run_watched(self.batch, updates, ends), (self.summary, self.claims.clone()));
+        updates.iter().for_each(|&update| self.apply(update));
+        self.check_claims(updates);
         if !updates.is_empty() {
-            self.graph.extend(updates.iter().copied());
-            self.maximum = Indexed::new(self.graph.edges()).maximum() as u64;
+            self.optimum = self.graph.problem().keeping(self.claims.keys().copied()).optimum().weight;
         }
-        let at = (self.setup, self.batch);
-        let pairs: BTreeSet<Edge> =
-            self.grid.entries(Side::Left.table()).map(|(left, right, _)| (left, right)).collect();
-        let mirrored: BTreeSet<Edge> =
-            self.grid.entries(Side::Right.table()).map(|(right, left, _)| (left, right)).collect();
-        let (lefts, rights): (BTreeSet<u64>, BTreeSet<u64>) = pairs.iter().copied().unzip();
-        assert_eq!((lefts.len(), rights.len()), (pairs.len(), pairs.len()), "{at:?}");
-        assert_eq!(pairs, mirrored, "{at:?}");
-        assert!(pairs.iter().all(|&(left, right)| self.graph.contains(left, right)), "{at:?}");
-        self.check_only_paths_were_flipped(&pairs);
-
-        let summary = Summary::decode(&report.outcome.summary).unwrap();
-        let (size, upper_bound, edges) = (pairs.len() as u64, summary.upper_bound, self.graph.edge_count() as u64);
-        let (graph_digest, matching_digest) = (self.graph.digest(), digest(pairs.iter().copied()));
-        assert_eq!(
-            summary,
-            Summary { size, weight: size, claimed: 0, upper_bound, edges, graph_digest, matching_digest },
-            "{at:?}"
-        );
-        assert!(self.maximum <= upper_bound, "{at:?}: {summary:?} but the maximum is {}", self.maximum);
-        assert!(upper_bound * 1000 <= size * u64::from(2000 + self.setup.epsilon_thousandths), "{at:?}: {summary:?}");
+        let (at, summary) = ((self.setup, self.batch), Summary::decode(&report.outcome.summary).unwrap());
+        let pairs = self.check_pairs();
+        let expected = Summary {
+            size: pairs.len() as u64,
+            weight: pairs.iter().map(|&(left, right)| u64::from(self.graph.weight(left, right).unwrap())).sum(),
+            claimed: self.claims.len() as u64,
+            upper_bound: summary.upper_bound,
+            edges: self.graph.edge_count() as u64,
+            graph_digest: self.graph.digest(),
+            matching_digest: digest(pairs.iter().copied()),
+        };
+        assert_eq!(summary, expected, "{at:?}");
+        assert!(self.optimum <= summary.upper_bound, "{at:?}: {summary:?} but the optimum is {}", self.optimum);
+        let times_thousandths = u64::from(2000 + self.setup.epsilon_thousandths);
+        assert!(summary.upper_bound * 1000 <= summary.weight * times_thousandths, "{at:?}: {summary:?}");
+        if updates.iter().all(|update| update.op == Op::Claim) && self.claims == before.1 {
+            assert!(pairs == self.pairs || summary.weight > before.0.weight, "{at:?}: pairs changed for no gain");
+        }
         (self.pairs, self.summary, self.unfinished) = (pairs, summary, report.outcome.unfinished);
         report
+    }
+
+    fn apply(&mut self, update: Update) {
+        let (pair, claims) = ((update.src, update.dst), &mut self.claims);
+        match update.op {
+            Op::Release if claims.get(&pair) == Some(&update.owner) => _ = claims.remove(&pair),
+            Op::ClaimedPair => _ = claims.insert(pair, update.owner),
+            // That is how a capacity of 1 is exported for a carrier with more claims.
+            Op::Capacity if update.weight > Update::CAPACITY_MAX => {}
+            _ => self.graph.apply_watching(update, |edge| _ = claims.remove(&edge)),
+        }
+    }
+
+    /// Returns the pairs, having checked that they are a matching and that both tables agree.
+    fn check_pairs(&self) -> BTreeSet<Edge> {
+        let at = (self.setup, self.batch);
+        let by_left = Vec::from_iter(self.grid.entries(Table::PairsByLeft as u8));
+        for &(left, right, weight) in &by_left {
+            assert_eq!(self.graph.weight(left, right).map(u64::from), Some(weight), "{at:?}");
+        }
+        let pairs = BTreeSet::from_iter(by_left.iter().map(|&(left, right, _)| (left, right)));
+        let mirrored = self.grid.entries(Table::PairsByRight as u8).map(|(right, left, _)| (left, right));
+        assert_eq!(pairs, mirrored.collect(), "{at:?}");
+        assert_eq!(BTreeSet::from_iter(pairs.iter().map(|pair| pair.0)).len(), by_left.len(), "{at:?}");
+        assert!(self.claims.keys().all(|pair| pairs.contains(pair)), "{at:?}");
+        let claimed = count_rights(self.claims.keys());
+        for (right, count) in count_rights(&pairs) {
+            assert!(count <= self.graph.capacity(right).max(claimed.get(&right).copied().unwrap_or(0)), "{at:?}");
+        }
+        pairs
+    }
+
+    /// Follows the contract's rules for each claim in turn, and then expects the grid to have just those claims.
+    fn check_claims(&mut self, updates: &[Update]) {
+        let table = |table: Table| self.grid.entries(table as u8).map(|(left, right, value)| ((left, right), value));
+        let [held, refusals] = [Table::Claims, Table::Refusals].map(|it| BTreeMap::from_iter(table(it)));
+        let is_taken = |claims: &BTreeMap<Edge, u64>, left| claims.range((left, 0)..=(left, u64::MAX)).count() > 0;
+        let (before, after) = (self.claims.clone(), count_rights(held.keys()));
+        let (mut granted, mut named) = (count_rights(before.keys()), BTreeSet::new());
+        let at_first = granted.clone();
+        let is_full =
+            |counts: &BTreeMap<u64, u32>, right| counts.get(&right).unwrap_or(&0) >= &self.graph.capacity(right);
+        let claims = Vec::from_iter(updates.iter().filter(|update| update.op == Op::Claim));
+        for &&Update { src: left, dst: right, owner, .. } in &claims {
+            let is_edge = self.graph.contains(left, right);
+            let is_viable = is_edge && !is_taken(&before, left) && !is_full(&at_first, right);
+            let is_first = is_viable && named.insert(left);
+            if is_first && !is_full(&granted, right) {
+                self.claims.insert((left, right), owner);
+                *granted.entry(right).or_default() += 1;
+            } else if !is_taken(&held, left) {
+                let is_true = [!is_edge, false, is_full(&after, right), is_viable && !is_first];
+                assert!(is_true[refusals[&(left, right)] as usize], "{:?}: {left}, {right}", (self.setup, self.batch));
+            }
+        }
+        assert_eq!(held, self.claims, "{:?}", (self.setup, self.batch));
+        assert!(refusals.len() <= claims.len(), "refusals stay for one result only");
     }
 
     /// Runs one job, and tells `workload` which pairs came and went.
@@ -88,17 +154,61 @@ impl Checked {
             assert!(self.batch.0 < first + 2000, "{:?} does not come to rest", self.setup);
             self.run(&[]);
         }
+        assert_eq!(self.waiting_count(), 0, "{:?} rests with work to do", self.setup);
+    }
+
+    /// How many edges have room at both ends.
+    pub fn waiting_count(&self) -> usize {
+        let (lefts, uses) = (BTreeSet::from_iter(self.pairs.iter().map(|pair| pair.0)), count_rights(&self.pairs));
+        let has_room = |right| uses.get(&right).copied().unwrap_or(0) < self.graph.capacity(right);
+        self.graph.edges().filter(|&(left, right)| !lefts.contains(&left) && has_room(right)).count()
     }
 
     pub fn quality(&self) -> f64 {
-        if self.maximum == 0 { 1.0 } else { self.summary.size as f64 / self.maximum as f64 }
+        if self.optimum == 0 { 1.0 } else { self.summary.weight as f64 / self.optimum as f64 }
     }
 
-    /// An augmenting path leaves no vertex free, so only the deletion of its pair's edge may.
-    fn check_only_paths_were_flipped(&self, pairs: &BTreeSet<Edge>) {
-        let (lefts, rights): (BTreeSet<u64>, BTreeSet<u64>) = pairs.iter().copied().unzip();
-        let spared = self.pairs.iter().filter(|&&(left, right)| self.graph.contains(left, right));
-        assert!(spared.clone().all(|(left, right)| lefts.contains(left) && rights.contains(right)));
-        assert!(spared.clone().count() < pairs.len() || spared.eq(pairs), "pairs were undone for no gain");
+    /// Up to `count` updates of every kind, among few enough vertices that they often undo each other.
+    ///
+    /// Capacities and claims come only if it `is_market`.
+    pub fn chaos(&self, coin: Coin, vertices: u64, count: u64, is_market: bool) -> Vec<Update> {
+        let (count, deletes_in_100) = (coin.below(0, count) >> (2 * coin.below(1, 4)), coin.below(2, 90));
+        let mut edges = Vec::from_iter(self.graph.edges());
+        edges.sort_unstable();
+        let lists = [Vec::from_iter(self.pairs.iter().copied()), Vec::from_iter(self.claims.keys().copied()), edges];
+        let mut claims_left = self.measure.claims_per_job_max();
+        let update = |coin: Coin| {
+            let skewed = |item| coin.below(item, 1 + coin.below(item + 1, vertices));
+            let (left, right, owner) = (skewed(0), skewed(2), u64::MAX - coin.below(7, 2));
+            let weight = if self.is_weighted { (coin.toss(8) as u32 >> coin.below(9, 32)).max(1) } else { 1 };
+            let [pair, claimed, edge] = lists
+                .each_ref()
+                .map(|list| list.get(coin.below(4, list.len() as u64) as usize).copied().unwrap_or_default());
+            match (coin.below(5, 100) < deletes_in_100, coin.below(6, if is_market { 12 } else { 8 })) {
+                (false, 0) => Update::weighted(pair.0, pair.1, weight),
+                (false, 1) => Update::weighted(left, 0, weight),
+                (_, 8) => {
+                    Update::capacity(right, [0, 1, 1, 2, 3, 50, Update::CAPACITY_MAX][coin.below(10, 7) as usize])
+                }
+                (false, kind @ 9..) if claims_left > 0 => {
+                    claims_left -= 1;
+                    let (left, right) = [pair, edge, (left, right)][kind as usize - 9];
+                    Update::claim(left, right, owner)
+                }
+                (false, _) => Update::weighted(left, right, weight),
+                (true, 0) => Update::on_vertex(Op::DeleteLeft, left),
+                (true, 1) => Update::on_vertex(Op::DeleteRight, right),
+                (true, 2 | 3) => Update::delete(left, right),
+                (true, 9..) => Update::release(claimed.0, claimed.1, owner),
+                (true, _) => Update::delete(pair.0, pair.1),
+            }
+        };
+        (0..count).map(|at| coin.with(at)).map(update).collect()
     }
+}
+
+fn count_rights<'a>(pairs: impl IntoIterator<Item = &'a Edge>) -> BTreeMap<u64, u32> {
+    let mut counts = BTreeMap::new();
+    pairs.into_iter().for_each(|&(_, right)| *counts.entry(right).or_default() += 1);
+    counts
 }

@@ -8,6 +8,7 @@ use roundhouse_rounds::{Loader, Saver, ensure};
 
 use super::Link;
 use crate::store::Slot;
+use crate::weight::Weight;
 
 const LEAF_LEN_MAX: usize = 400;
 /// The shortest leaf, unless it is the only one.
@@ -15,14 +16,14 @@ const LEAF_LEN_MIN: usize = 160;
 /// A leaf grows by this many links, and shrinks when twice as many are spare.
 const LEAF_STEP: usize = 8;
 
-pub(super) struct Leaf {
+pub(super) struct Leaf<W> {
     /// No link here has a lower neighbour, and none in an earlier leaf has as high a one.
     floor: Slot,
-    pub links: Vec<Link>,
+    pub links: Vec<Link<W>>,
 }
 
-impl Leaf {
-    fn of(links: Vec<Link>) -> Self {
+impl<W: Weight> Leaf<W> {
+    fn of(links: Vec<Link<W>>) -> Self {
         Self { floor: links[0].neighbour(), links }
     }
 
@@ -32,15 +33,15 @@ impl Leaf {
     }
 }
 
-pub(super) struct Hub {
+pub(super) struct Hub<W> {
     pub slot: Slot,
     len: u32,
-    leaves: Vec<Leaf>,
+    leaves: Vec<Leaf<W>>,
 }
 
-impl Hub {
+impl<W: Weight> Hub<W> {
     /// A hub of one leaf.
-    pub fn new(slot: Slot, links: &[Link]) -> Self {
+    pub fn new(slot: Slot, links: &[Link<W>]) -> Self {
         let mut links = links.to_vec();
         links.sort_unstable_by_key(|link| link.bits);
         Self { slot, len: links.len() as u32, leaves: vec![Leaf::of(links)] }
@@ -50,28 +51,29 @@ impl Hub {
         self.len as usize
     }
 
-    pub fn leaves(&self) -> &[Leaf] {
+    pub fn leaves(&self) -> &[Leaf<W>] {
         &self.leaves
     }
 
     /// The links among which the one to `neighbour` is, or would be.
     #[inline]
-    pub fn leaf_links(&self, neighbour: Slot) -> &[Link] {
+    pub fn leaf_links(&self, neighbour: Slot) -> &[Link<W>] {
         &self.leaves[self.leaf_for(neighbour)].links
     }
 
-    pub fn has(&self, neighbour: Slot) -> bool {
-        self.leaves[self.leaf_for(neighbour)].find(neighbour).is_ok()
+    pub fn link(&self, neighbour: Slot) -> Option<Link<W>> {
+        let leaf = &self.leaves[self.leaf_for(neighbour)];
+        leaf.find(neighbour).ok().map(|at| leaf.links[at])
     }
 
-    pub fn link_mut(&mut self, neighbour: Slot) -> Option<&mut Link> {
+    pub fn link_mut(&mut self, neighbour: Slot) -> Option<&mut Link<W>> {
         let leaf_at = self.leaf_for(neighbour);
         let leaf = &mut self.leaves[leaf_at];
         leaf.find(neighbour).ok().map(|at| &mut leaf.links[at])
     }
 
     /// Adds a link that is not there yet.
-    pub fn add(&mut self, link: Link) {
+    pub fn add(&mut self, link: Link<W>) {
         let leaf_at = self.leaf_for(link.neighbour());
         let leaf = &mut self.leaves[leaf_at];
         let at = leaf.find(link.neighbour()).expect_err("the link is new");
@@ -83,7 +85,7 @@ impl Hub {
         self.split_if_long(leaf_at);
     }
 
-    pub fn remove(&mut self, neighbour: Slot) -> Option<Link> {
+    pub fn remove(&mut self, neighbour: Slot) -> Option<Link<W>> {
         let leaf_at = self.leaf_for(neighbour);
         let leaf = &mut self.leaves[leaf_at];
         let link = leaf.links.remove(leaf.find(neighbour).ok()?);
@@ -93,7 +95,7 @@ impl Hub {
     }
 
     /// Every link, in stretches. If their neighbours change, call [`Hub::renumbered`].
-    pub fn leaves_mut(&mut self) -> impl Iterator<Item = &mut [Link]> {
+    pub fn leaves_mut(&mut self) -> impl Iterator<Item = &mut [Link<W>]> {
         self.leaves.iter_mut().map(|leaf| leaf.links.as_mut_slice())
     }
 

@@ -1,79 +1,69 @@
 //! One end's entry for an edge.
 
 use crate::store::Slot;
+use crate::weight::Weight;
 use crate::word::packed;
 
 packed! {
-    /// Six set bits, the neighbour's slot (24), and two flags.
+    /// Seven set bits, the neighbour's slot (24), whether the edge is a pair (1), and the weight if there is one.
     ///
-    /// Heads and slabs hold other words among their links. None of those begins with five set bits, but a *ghost* does:
-    /// it is what is left of a link, in the head of a vertex that has no more.
-    Link { bits: u32 }
+    /// Heads and slabs hold other words among their links. None of those begins with seven set bits.
+    Link<W> { bits: u32, weight: W }
 }
 
-/// What may be noted on a [`Link`].
-#[derive(Clone, Copy)]
-pub enum Flag {
-    /// The edge is a pair of the matching.
-    Paired = 1,
-    /// The search reached the neighbour over this edge.
-    Branch = 2,
-}
+const MARK: u32 = 0x7f << 25;
+const PAIRED: u32 = 1;
 
-impl Link {
-    const MARK: u32 = 0x3f << 26;
-    const GHOST_MARK: u32 = 0x3e << 26;
-    const FLAGS: u32 = 3;
-
+impl<W: Weight> Link<W> {
     #[inline]
-    pub(super) fn to(neighbour: Slot) -> Self {
-        Self { bits: Self::MARK | (neighbour << 2) }
+    pub(super) fn to(neighbour: Slot, weight: W) -> Self {
+        Self { bits: MARK | (neighbour << 1), weight }
+    }
+
+    /// A word that is no link.
+    #[inline]
+    pub(super) fn word(bits: u32) -> Self {
+        Self { bits, weight: W::default() }
     }
 
     #[inline]
     pub fn neighbour(self) -> Slot {
-        (self.bits & !Self::MARK) >> 2
+        (self.bits & !MARK) >> 1
     }
 
     #[inline]
-    pub fn is(self, flag: Flag) -> bool {
-        self.bits & flag as u32 != 0
+    pub fn weight(self) -> u32 {
+        self.weight.get()
     }
 
     #[inline]
-    pub fn set(&mut self, flag: Flag, on: bool) {
-        self.bits = if on { self.bits | flag as u32 } else { self.bits & !(flag as u32) };
+    pub fn is_paired(self) -> bool {
+        self.bits & PAIRED != 0
     }
 
-    pub(super) fn ghost_of(neighbour: Slot) -> Self {
-        Self { bits: Self::GHOST_MARK | (neighbour << 2) }
+    #[inline]
+    pub fn set_paired(&mut self, is_paired: bool) {
+        self.bits = (self.bits & !PAIRED) | u32::from(is_paired);
     }
 
-    /// Whether this word is a link at all.
     #[inline]
     pub(super) fn is_link(self) -> bool {
-        self.bits >= Self::MARK
-    }
-
-    /// Whether it is a link or a ghost.
-    #[inline]
-    pub(super) fn names_neighbour(self) -> bool {
-        self.bits >= Self::GHOST_MARK
+        self.bits >= MARK
     }
 
     /// The same with another neighbour.
     pub(super) fn moved_to(self, neighbour: Slot) -> Self {
-        Self { bits: (self.bits & (Self::MARK | Self::FLAGS)) | (neighbour << 2) }
+        Self { bits: (self.bits & (MARK | PAIRED)) | (neighbour << 1), ..self }
     }
 }
 
 /// Where the link to `neighbour` is among `links`, which are in no order.
 #[inline]
-pub(super) fn position(links: &[Link], neighbour: Slot) -> Option<usize> {
-    let wanted = Link::to(neighbour).bits | Link::FLAGS;
-    let is_wanted = |link: &Link| link.bits | Link::FLAGS == wanted;
+pub(super) fn position<W: Weight>(links: &[Link<W>], neighbour: Slot) -> Option<usize> {
+    let wanted = MARK | (neighbour << 1) | PAIRED;
+    let is_wanted = |link: &Link<W>| link.bits | PAIRED == wanted;
     // With no early exit inside a group, the compiler compares all of it at once.
-    let lacks_it = |group: &&[Link; 8]| !group.iter().fold(false, |found, link| found | is_wanted(link));
+    let lacks_it = |group: &&[Link<W>; 8]| !group.iter().fold(false, |found, link| found | is_wanted(link));
     let passed = 8 * links.as_chunks().0.iter().take_while(lacks_it).count();
     links[passed..].iter().position(is_wanted).map(|at| passed + at)
 }

@@ -1,11 +1,11 @@
 //! The neighbours of one side's vertices.
 //!
 //! A cell has gone cold since its last job, so what counts is how many cache misses lie between a slot and its links.
-//! Each slot has a *head* of four bytes, which gives its degree and says where they are:
+//! Each slot has a *head* as large as a link, which gives its degree and says where they are:
 //!
 //! | degree | the head | misses |
 //! |---|---|--:|
-//! | 0 | is zero, or a ghost | 1 |
+//! | 0 | is zero | 1 |
 //! | 1, as most are in a sparse graph | is the link itself | 1 |
 //! | up to 232 | names a list, in no order, in the `slab` for lists of about that length | 2 |
 //! | more | names a `hub` | 4 |
@@ -19,18 +19,19 @@ mod tests;
 use std::{io, slice};
 
 use hub::{Hub, Leaf};
+pub use link::Link;
 use link::position;
-pub use link::{Flag, Link};
 use prefetch_index::prefetch_index;
 use roundhouse_rounds::{Loader, Saver};
 use slab::{LIST_LEN_MAX, ROOMS, Slab, slab_for};
 
 use super::Slot;
 use super::paged::Paged;
+use crate::weight::Weight;
 
 /// A smaller hub becomes a list again. The gap up to the longest list keeps a vertex from changing at every update.
 const HUB_LEN_MIN: usize = 192;
-const LINKS_PER_CACHE_LINE: usize = 16;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// What a head says. Its top byte is a list's length, and the rest is a list's or a hub's number.
 #[derive(Clone, Copy)]
@@ -46,33 +47,32 @@ impl Place {
     const NUMBER: u32 = (1 << 24) - 1;
 
     #[inline]
-    fn of(head: Link) -> Self {
+    fn of<W: Weight>(head: Link<W>) -> Self {
         match ((head.bits >> 24) as usize, head.bits & Self::NUMBER) {
             (0, _) => Self::Bare,
             (len @ ..=LIST_LEN_MAX, at) => Self::List { len, at },
             (Self::HUB_LEN, at) => Self::Hub { at: at as usize },
-            _ if head.is_link() => Self::Lone,
-            _ => Self::Bare,
+            _ => Self::Lone,
         }
     }
 
     #[inline]
-    fn head(len: usize, at: u32) -> Link {
-        Link { bits: ((len as u32) << 24) | at }
+    fn head<W: Weight>(len: usize, at: u32) -> Link<W> {
+        Link::word(((len as u32) << 24) | at)
     }
 }
 
 /// The links of one slot.
-pub struct Links<'a> {
-    run: slice::Iter<'a, Link>,
-    leaves: slice::Iter<'a, Leaf>,
+pub struct Links<'a, W> {
+    run: slice::Iter<'a, Link<W>>,
+    leaves: slice::Iter<'a, Leaf<W>>,
 }
 
-impl Iterator for Links<'_> {
-    type Item = Link;
+impl<W: Weight> Iterator for Links<'_, W> {
+    type Item = Link<W>;
 
     #[inline]
-    fn next(&mut self) -> Option<Link> {
+    fn next(&mut self) -> Option<Link<W>> {
         loop {
             if let Some(&link) = self.run.next() {
                 return Some(link);
@@ -80,25 +80,31 @@ impl Iterator for Links<'_> {
             self.run = self.leaves.next()?.links.iter();
         }
     }
+
+    #[inline]
+    fn fold<B, F: FnMut(B, Link<W>) -> B>(self, start: B, mut step: F) -> B {
+        let folded = self.run.copied().fold(start, &mut step);
+        self.leaves.fold(folded, |folded, leaf| leaf.links.iter().copied().fold(folded, &mut step))
+    }
 }
 
-pub struct Adjacency {
-    heads: Paged<Link>,
-    slabs: [Slab; ROOMS.len()],
-    hubs: Vec<Hub>,
+pub struct Adjacency<W> {
+    heads: Paged<Link<W>>,
+    slabs: [Slab<W>; ROOMS.len()],
+    hubs: Vec<Hub<W>>,
     lone_count: u64,
     /// A vertex's links on their way from one place to another.
-    lifted: Vec<Link>,
+    lifted: Vec<Link<W>>,
 }
 
-impl Default for Adjacency {
+impl<W: Weight> Default for Adjacency<W> {
     fn default() -> Self {
         let lifted = Vec::with_capacity(LIST_LEN_MAX + 1);
         Self { heads: Paged::default(), slabs: ROOMS.map(Slab::new), hubs: Vec::new(), lone_count: 0, lifted }
     }
 }
 
-impl Adjacency {
+impl<W: Weight> Adjacency<W> {
     /// How many slots there are.
     pub fn slots(&self) -> Slot {
         self.heads.len()
@@ -121,9 +127,9 @@ impl Adjacency {
 
     /// The links of `slot`. Their order follows from the updates so far, and is the same in every copy of the cell.
     #[inline]
-    pub fn links(&self, slot: Slot) -> Links<'_> {
+    pub fn links(&self, slot: Slot) -> Links<'_, W> {
         let head = &self.heads[slot];
-        let (run, leaves): (&[Link], &[Leaf]) = match Place::of(*head) {
+        let (run, leaves): (&[Link<W>], &[Leaf<W>]) = match Place::of(*head) {
             Place::Bare => (&[], &[]),
             Place::Lone => (slice::from_ref(head), &[]),
             Place::List { len, at } => (self.slabs[slab_for(len)].links(at, len), &[]),
@@ -132,15 +138,23 @@ impl Adjacency {
         Links { run: run.iter(), leaves: leaves.iter() }
     }
 
-    /// How many links `slot` has, or `most` if that is fewer.
+    /// The same, but of a hub only one leaf's, which `luck` chooses.
     #[inline]
-    pub fn degree(&self, slot: Slot, most: usize) -> usize {
-        most.min(match self.place(slot) {
+    pub fn some_links(&self, slot: Slot, luck: u64) -> Links<'_, W> {
+        let Links { run, leaves } = self.links(slot);
+        let at = luck as usize % leaves.len().max(1);
+        Links { run: leaves.as_slice().get(at).map_or(run, |leaf| leaf.links.iter()), leaves: [].iter() }
+    }
+
+    /// How many links `slot` has.
+    #[inline]
+    pub fn degree(&self, slot: Slot) -> usize {
+        match self.place(slot) {
             Place::Bare => 0,
             Place::Lone => 1,
             Place::List { len, .. } => len,
             Place::Hub { at } => self.hubs[at].len(),
-        })
+        }
     }
 
     #[inline]
@@ -149,14 +163,15 @@ impl Adjacency {
     }
 
     #[inline]
-    pub fn has(&self, slot: Slot, neighbour: Slot) -> bool {
+    pub fn link(&self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
+        let links = self.links(slot).run.as_slice();
         match self.place(slot) {
-            Place::Hub { at } => self.hubs[at].has(neighbour),
-            _ => position(self.links(slot).run.as_slice(), neighbour).is_some(),
+            Place::Hub { at } => self.hubs[at].link(neighbour),
+            _ => position(links, neighbour).map(|at| links[at]),
         }
     }
 
-    pub fn link_mut(&mut self, slot: Slot, neighbour: Slot) -> Option<&mut Link> {
+    pub fn link_mut(&mut self, slot: Slot, neighbour: Slot) -> Option<&mut Link<W>> {
         let links = match self.place(slot) {
             Place::Bare => return None,
             Place::Lone => slice::from_mut(&mut self.heads[slot]),
@@ -166,10 +181,10 @@ impl Adjacency {
         position(links, neighbour).map(|at| &mut links[at])
     }
 
-    /// Adds a link that is not there yet, in place of any ghost.
+    /// Adds a link that is not there yet.
     #[inline]
-    pub fn add(&mut self, slot: Slot, neighbour: Slot) {
-        let link = Link::to(neighbour);
+    pub fn add(&mut self, slot: Slot, neighbour: Slot, weight: W) {
+        let link = Link::to(neighbour, weight);
         match self.place(slot) {
             Place::Bare => self.set_lone(slot, link),
             Place::List { len, at } if len < ROOMS[slab_for(len)] => {
@@ -182,7 +197,7 @@ impl Adjacency {
     }
 
     #[inline]
-    pub fn remove(&mut self, slot: Slot, neighbour: Slot) -> Option<Link> {
+    pub fn remove(&mut self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
         match self.place(slot) {
             Place::Bare => None,
             Place::Lone => {
@@ -232,7 +247,7 @@ impl Adjacency {
     }
 
     /// Changes the links of `slot`, which must be few, and moves them to the place that then suits them.
-    fn rehouse(&mut self, slot: Slot, change: impl FnOnce(&mut Vec<Link>)) {
+    fn rehouse(&mut self, slot: Slot, change: impl FnOnce(&mut Vec<Link<W>>)) {
         let mut links = std::mem::take(&mut self.lifted);
         let Links { run, leaves } = self.links(slot);
         links.extend(run);
@@ -252,29 +267,9 @@ impl Adjacency {
     }
 
     #[inline]
-    fn set_lone(&mut self, slot: Slot, link: Link) {
+    fn set_lone(&mut self, slot: Slot, link: Link<W>) {
         self.heads[slot] = link;
         self.lone_count += 1;
-    }
-
-    /// Has a slot with no links remember a former neighbour, which takes no room.
-    pub fn leave_ghost(&mut self, slot: Slot, neighbour: Slot) {
-        assert!(self.is_bare(slot));
-        self.heads[slot] = Link::ghost_of(neighbour);
-    }
-
-    /// The neighbour that [`Adjacency::leave_ghost`] left, if any. The slot forgets it.
-    #[inline]
-    pub fn take_ghost(&mut self, slot: Slot) -> Option<Slot> {
-        let head = &mut self.heads[slot];
-        (head.names_neighbour() && !head.is_link()).then(|| std::mem::take(head).neighbour())
-    }
-
-    pub fn clear_everywhere(&mut self, flag: Flag) {
-        self.change_every_link(|mut link| {
-            link.set(flag, false);
-            link
-        });
     }
 
     /// Drops the slots that `is_vacant` names, which have no links, and gives all others lower numbers in the same order.
@@ -290,10 +285,10 @@ impl Adjacency {
         self.hubs.iter_mut().for_each(|hub| hub.renumbered(lower_slot(hub.slot)));
     }
 
-    fn change_every_link(&mut self, change: impl Fn(Link) -> Link) {
+    fn change_every_link(&mut self, change: impl Fn(Link<W>) -> Link<W>) {
         let lists = self.slabs.iter_mut().flat_map(Slab::pages_mut);
         for words in self.heads.pages_mut().chain(lists).chain(self.hubs.iter_mut().flat_map(Hub::leaves_mut)) {
-            words.iter_mut().for_each(|word| *word = if word.names_neighbour() { change(*word) } else { *word });
+            words.iter_mut().for_each(|word| *word = if word.is_link() { change(*word) } else { *word });
         }
     }
 
@@ -311,7 +306,7 @@ impl Adjacency {
             Place::List { len, at } => self.slabs[slab_for(len)].links(at, len),
             Place::Hub { at } => self.hubs[at].leaf_links(neighbour),
         };
-        (0..links.len()).step_by(LINKS_PER_CACHE_LINE).for_each(|at| prefetch_index(links, at));
+        (0..links.len()).step_by(CACHE_LINE_BYTES / size_of::<Link<W>>()).for_each(|at| prefetch_index(links, at));
         prefetch_index(links, links.len());
     }
 
@@ -324,13 +319,6 @@ impl Adjacency {
             }
             _ => self.prefetch_links(slot, neighbour),
         }
-    }
-
-    /// Starts fetching the links of a bunch of slots that are about to be walked.
-    #[inline]
-    pub fn warm(&self, bunch: &[Slot]) {
-        bunch.iter().for_each(|&slot| self.prefetch_head(slot));
-        bunch.iter().for_each(|&slot| self.prefetch_links(slot, 0));
     }
 
     #[inline]

@@ -8,10 +8,11 @@ use roundhouse_rounds::{Loader, Saver, ensure};
 
 use super::Link;
 use crate::store::{SLOTS_MAX, Slot};
+use crate::weight::Weight;
 
 /// How many links the lists of each slab have room for.
 ///
-/// Each is as large as it may be if a list of `n` links, with the word that names its vertex, is to take `5n + 2` bytes.
+/// Each is as large as it may be if a list of `n` links, with the word that names its vertex, is to take `(5n + 2) / 4` words.
 pub(super) const ROOMS: [usize; 20] = [2, 3, 4, 5, 7, 9, 12, 15, 19, 24, 30, 38, 48, 60, 75, 94, 118, 148, 185, 232];
 pub(super) const LIST_LEN_MAX: usize = ROOMS[ROOMS.len() - 1];
 
@@ -33,15 +34,15 @@ pub(super) fn slab_for(len: usize) -> usize {
     SLABS[len].into()
 }
 
-pub(super) struct Slab {
+pub(super) struct Slab<W> {
     /// Each list is its vertex's slot, its links, and then zeros.
-    pages: Vec<Vec<Link>>,
+    pages: Vec<Vec<Link<W>>>,
     list_words: usize,
     lists_per_page_log: u32,
     count: u32,
 }
 
-impl Slab {
+impl<W: Weight> Slab<W> {
     pub fn new(room: usize) -> Self {
         let list_words = 1 + room;
         Self { pages: Vec::new(), list_words, lists_per_page_log: (PAGE_WORDS_MAX / list_words).ilog2(), count: 0 }
@@ -53,19 +54,19 @@ impl Slab {
 
     /// The first `len` links of list number `at`.
     #[inline]
-    pub fn links(&self, at: u32, len: usize) -> &[Link] {
+    pub fn links(&self, at: u32, len: usize) -> &[Link<W>] {
         let (page, start) = self.locate(at);
         &self.pages[page][start + 1..start + 1 + len]
     }
 
     #[inline]
-    pub fn links_mut(&mut self, at: u32, len: usize) -> &mut [Link] {
+    pub fn links_mut(&mut self, at: u32, len: usize) -> &mut [Link<W>] {
         let (page, start) = self.locate(at);
         &mut self.pages[page][start + 1..start + 1 + len]
     }
 
     /// Adds the list of `slot`, and returns its number.
-    pub fn add(&mut self, slot: Slot, links: &[Link]) -> u32 {
+    pub fn add(&mut self, slot: Slot, links: &[Link<W>]) -> u32 {
         let (page, start) = self.locate(self.count);
         if start == 0 {
             self.pages.push(Vec::new());
@@ -74,7 +75,7 @@ impl Slab {
         if page.capacity() < start + self.list_words {
             page.reserve_exact(step.min(page_words - start));
         }
-        page.push(Link { bits: slot });
+        page.push(Link::word(slot));
         page.extend_from_slice(links);
         page.resize(start + self.list_words, Link::default());
         self.count += 1;
@@ -103,7 +104,7 @@ impl Slab {
     }
 
     /// Every word, in stretches.
-    pub fn pages_mut(&mut self) -> impl Iterator<Item = &mut [Link]> {
+    pub fn pages_mut(&mut self) -> impl Iterator<Item = &mut [Link<W>]> {
         self.pages.iter_mut().map(Vec::as_mut_slice)
     }
 

@@ -14,11 +14,11 @@ fn links_are_what_a_set_would_hold_at_every_degree() {
         for coin in (0..60_000).map(|at| coin.with(round).with(at)) {
             let slot = 2 * coin.below(0, 1 << coin.below(1, 12)) as Slot;
             let neighbour = 2 * coin.below(2, 2 + 4000 / u64::from(slot + 2)) as Slot;
-            assert_eq!(adjacency.has(slot, neighbour), model.contains(&(slot, neighbour)));
+            assert_eq!(adjacency.link(slot, neighbour).is_some(), model.contains(&(slot, neighbour)));
             if coin.below(3, 10) >= inserts_in_10 {
                 assert_eq!(adjacency.remove(slot, neighbour).is_some(), model.remove(&(slot, neighbour)));
             } else if model.insert((slot, neighbour)) {
-                adjacency.add(slot, neighbour);
+                adjacency.add(slot, neighbour, 7);
             }
         }
         adjacency.clear(2 * round as Slot);
@@ -35,26 +35,20 @@ fn links_are_what_a_set_would_hold_at_every_degree() {
 }
 
 #[test]
-fn a_ghost_is_no_link_but_is_renumbered_like_one() {
-    let mut adjacency = Adjacency::default();
-    (0..2).for_each(|_| adjacency.add_slot());
-    adjacency.leave_ghost(1, 8);
-    assert!(adjacency.is_bare(1) && !adjacency.has(1, 8) && adjacency.remove(1, 8).is_none());
-    adjacency.renumber(|slot| slot == 0, |slot| slot - 1, |neighbour| neighbour / 2);
-    assert_eq!([adjacency.take_ghost(0), adjacency.take_ghost(0)], [Some(4), None]);
-}
-
-#[test]
 fn no_list_takes_more_than_it_is_charged() {
     assert!((2..=LIST_LEN_MAX).all(|len| (len + 1..=(5 * len + 2) / 4).contains(&(1 + ROOMS[slab_for(len)]))));
 }
 
-fn check(adjacency: &Adjacency, expected: &BTreeSet<(Slot, Slot)>) {
+fn check(adjacency: &Adjacency<u32>, expected: &BTreeSet<(Slot, Slot)>) {
     let slots = 0..adjacency.slots();
     let mut found: Vec<_> =
         slots.clone().flat_map(|slot| adjacency.links(slot).map(move |link| (slot, link.neighbour()))).collect();
     found.sort_unstable();
     assert!(found.iter().eq(expected));
-    assert!(slots.into_iter().all(|slot| adjacency.degree(slot, 300) == adjacency.links(slot).take(300).count()));
+    assert!(
+        slots
+            .into_iter()
+            .all(|slot| adjacency.degree(slot) == adjacency.links(slot).filter(|link| link.weight() == 7).count())
+    );
     assert!(adjacency.hubs.iter().all(Hub::has_full_leaves));
 }

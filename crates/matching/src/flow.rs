@@ -1,0 +1,187 @@
+//! The heaviest matching with capacities in a graph that fits in memory, by successive shortest paths.
+//!
+//! This is the Hungarian method. Loads are added one at a time. Each runs Dijkstra's search over the carriers, at costs that
+//! their potentials keep positive, to the cheapest way of making room: a spare place, or a load that goes without.
+//!
+//! Work is bounded. A search that has used its share stops at the best way that it has found, so the result is always a
+//! matching, and is the heaviest unless that happened.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use crate::knob::knob;
+use crate::word::packed;
+
+pub const NONE: u32 = u32::MAX;
+
+packed! {
+    /// An edge of a load. Its value is its weight times its factor.
+    Offer { carrier: u32, weight: u32, factor: u16, cost: u8 }
+}
+
+impl Offer {
+    #[inline]
+    fn value(self) -> i64 {
+        i64::from(self.weight) * i64::from(self.factor)
+    }
+}
+
+pub struct Problem {
+    /// Where each load's offers begin, and then where the last one's end.
+    pub starts: Vec<u32>,
+    pub offers: Vec<Offer>,
+}
+
+#[derive(Clone, Copy)]
+struct Carrier {
+    potential: i64,
+    distance: i64,
+    /// The load and the offer by which the search came.
+    via: [u32; 2],
+    first_load: u32,
+    spare: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Load {
+    offer: u32,
+    /// Its neighbours in its carrier's list.
+    previous: u32,
+    next: u32,
+}
+
+/// How a search ends.
+#[derive(Clone, Copy)]
+enum End {
+    Dropped { load: u32 },
+    Spare { carrier: u32 },
+}
+
+struct Flow<'a> {
+    problem: &'a Problem,
+    carriers: Vec<Carrier>,
+    loads: Vec<Load>,
+    seen: Vec<u32>,
+    queue: BinaryHeap<Reverse<(i64, u32)>>,
+}
+
+impl Problem {
+    pub fn offers_of(&self, load: u32) -> std::ops::Range<u32> {
+        self.starts[load as usize]..self.starts[load as usize + 1]
+    }
+
+    /// The offer that each load takes, or [`NONE`]. Loads are added in `order`, and those that are not in it take none.
+    pub fn solve(&self, capacities: impl Iterator<Item = u32>, order: impl Iterator<Item = u32>) -> Vec<u32> {
+        let carrier = |spare| Carrier { potential: 0, distance: i64::MAX, via: [NONE; 2], first_load: NONE, spare };
+        let loads = vec![Load { offer: NONE, previous: NONE, next: NONE }; self.starts.len() - 1];
+        let (carriers, (seen, queue)) = (capacities.map(carrier).collect(), Default::default());
+        let mut flow = Flow { problem: self, carriers, loads, seen, queue };
+        let mut work_left = self.offers.len() * knob!("WORK", 16) as usize + (1 << 18);
+        for load in order {
+            // Most searches are short, so one may take a good part of what all the rest have.
+            let work = flow.add(load, (work_left / 64).clamp(64, 4096));
+            work_left = work_left.saturating_sub(work);
+        }
+        drop(flow.carriers);
+        flow.loads.iter().map(|load| load.offer).collect()
+    }
+}
+
+impl Flow<'_> {
+    /// Adds a load, looking at about `work_max` offers at most. Returns how many it did.
+    fn add(&mut self, start: u32, work_max: usize) -> usize {
+        let mut best = (0, End::Dropped { load: start });
+        let (mut work, mut reach) = (self.relax(start, 0, &mut best), None);
+        while let Some(Reverse((distance, carrier))) = self.queue.pop()
+            && distance < best.0
+        {
+            if work >= work_max {
+                reach = Some(distance);
+                break;
+            }
+            let Carrier { potential, distance: least, first_load: mut load, .. } = self.carriers[carrier as usize];
+            while load != NONE && distance == least && work < work_max {
+                let Load { offer, next, .. } = self.loads[load as usize];
+                work += self.relax_after(
+                    load,
+                    distance,
+                    self.problem.offers[offer as usize].value() - potential,
+                    &mut best,
+                );
+                load = next;
+            }
+        }
+        self.augment(best.1);
+        let reach = reach.unwrap_or(best.0);
+        for carrier in self.seen.drain(..) {
+            let carrier = &mut self.carriers[carrier as usize];
+            carrier.potential += if carrier.spare == 0 { (reach - carrier.distance).max(0) } else { 0 };
+            carrier.distance = i64::MAX;
+        }
+        self.queue.clear();
+        work
+    }
+
+    #[inline]
+    fn relax(&mut self, load: u32, base: i64, best: &mut (i64, End)) -> usize {
+        self.relax_after(load, i64::MIN, base.wrapping_sub(i64::MIN), best)
+    }
+
+    /// Looks at the offers of a load that the search has come to at `distance`, and that would give up `profit`.
+    #[inline]
+    fn relax_after(&mut self, load: u32, distance: i64, profit: i64, best: &mut (i64, End)) -> usize {
+        let base = distance.wrapping_add(profit);
+        if base < best.0 {
+            *best = (base, End::Dropped { load });
+        }
+        let offers = self.problem.offers_of(load);
+        for at in offers.clone() {
+            let offer = self.problem.offers[at as usize];
+            let carrier = &mut self.carriers[offer.carrier as usize];
+            // After a search that was cut short, a cost may be negative. Counting it as zero keeps paths free of cycles.
+            let through = (base - offer.value() + carrier.potential).max(distance);
+            if through < best.0 && through < carrier.distance {
+                if carrier.distance == i64::MAX {
+                    self.seen.push(offer.carrier);
+                }
+                (carrier.distance, carrier.via) = (through, [load, at]);
+                if carrier.spare > 0 {
+                    *best = (through, End::Spare { carrier: offer.carrier });
+                } else {
+                    self.queue.push(Reverse((through, offer.carrier)));
+                }
+            }
+        }
+        offers.len()
+    }
+
+    fn augment(&mut self, end: End) {
+        let mut vacated = match end {
+            End::Dropped { load } => self.unassign(load),
+            End::Spare { carrier } => Some(carrier),
+        };
+        while let Some(at) = vacated {
+            let [load, offer] = self.carriers[at as usize].via;
+            vacated = self.unassign(load);
+            let carrier = &mut self.carriers[at as usize];
+            let next = std::mem::replace(&mut carrier.first_load, load);
+            carrier.spare -= 1;
+            self.loads[load as usize] = Load { offer, previous: NONE, next };
+            self.loads.get_mut(next as usize).into_iter().for_each(|next| next.previous = load);
+        }
+    }
+
+    /// Takes a load off its carrier, which it returns.
+    fn unassign(&mut self, load: u32) -> Option<u32> {
+        let Load { offer, previous, next } = self.loads[load as usize];
+        let at = self.problem.offers.get(offer as usize)?.carrier;
+        self.loads[load as usize].offer = NONE;
+        self.carriers[at as usize].spare += 1;
+        self.loads.get_mut(next as usize).into_iter().for_each(|next| next.previous = previous);
+        match self.loads.get_mut(previous as usize) {
+            Some(previous) => previous.next = next,
+            None => self.carriers[at as usize].first_load = next,
+        }
+        Some(at)
+    }
+}

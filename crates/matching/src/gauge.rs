@@ -1,0 +1,120 @@
+//! How promising an edge is, and lists of the most promising.
+
+use std::collections::BinaryHeap;
+
+use roundhouse_model::Coin;
+
+use crate::money::log2;
+use crate::prices::temperature;
+use crate::store::{Slot, Store};
+use crate::weight::Weight;
+
+/// A cost is the negative logarithm of the fraction of a pair that an edge carries, in so many steps for each halving.
+pub const STEPS: i32 = 4;
+/// The cost of an edge that carries a whole pair. Lower ones are for edges that are worth more than their ends' prices.
+pub const TIGHT: i32 = 32;
+
+/// Judges edges by the prices, or in an audit by the weights of the pairs.
+#[derive(Clone, Copy)]
+pub struct Gauge {
+    pub is_audit: bool,
+    pub coin: Coin,
+}
+
+impl Gauge {
+    /// The cost of an edge that is no pair. In an audit, only edges that would gain by themselves have one.
+    ///
+    /// It has Gumbel noise, so the `k` cheapest edges are a sample of `k` in proportion to their fractions.
+    #[inline]
+    pub fn cost<W: Weight>(self, store: &Store<W>, slots: [Slot; 2], weight: u32) -> Option<u8> {
+        let halvings = if self.is_audit {
+            32.0 - log2(crate::audit::gain(store, slots, weight)? as f32)
+        } else {
+            slack(store, slots, weight)
+        };
+        let luck = self.coin.toss(pack(0, slots));
+        Some((TIGHT + (halvings * STEPS as f32) as i32 + noise(luck)).clamp(0, 255) as u8)
+    }
+}
+
+/// The cost of an edge, with no noise.
+#[inline]
+pub fn plain_cost<W: Weight>(store: &Store<W>, slots: [Slot; 2], weight: u32) -> u8 {
+    (TIGHT + (slack(store, slots, weight) * STEPS as f32) as i32).clamp(0, 255) as u8
+}
+
+/// By how many halvings the fraction of an edge is below a whole pair.
+#[inline]
+pub fn slack<W: Weight>(store: &Store<W>, slots: [Slot; 2], weight: u32) -> f32 {
+    let [load, carrier] = store.records(slots).map(|record| record.price().amount());
+    (((load + carrier) / weight as f32 - 1.0) / temperature::<W>()).clamp(-1000.0, 1000.0)
+}
+
+/// The logarithm of an exponentially distributed number, in steps.
+#[inline]
+pub fn noise(luck: u64) -> i32 {
+    const QUANTILES: [i8; 32] = [
+        -24, -18, -15, -12, -11, -10, -9, -8, -7, -6, -5, -5, -4, -3, -3, -2, -2, -1, -1, 0, 0, 1, 1, 2, 2, 3, 3, 4, 5,
+        5, 6, 8,
+    ];
+    QUANTILES[luck as usize % QUANTILES.len()].into()
+}
+
+/// An edge and its rank in one number, which orders by the rank.
+#[inline]
+pub fn pack(rank: u16, [load, carrier]: [Slot; 2]) -> u64 {
+    (u64::from(rank) << 48) | (u64::from(load) << 24) | u64::from(carrier)
+}
+
+#[inline]
+pub fn unpack(packed: u64) -> [Slot; 2] {
+    [packed >> 24, packed].map(|bits| bits as Slot & ((1 << 24) - 1))
+}
+
+/// The least few of the items that it is offered.
+pub struct Shortlist<T> {
+    items: BinaryHeap<T>,
+    most: usize,
+}
+
+impl<T: Ord + Copy> Shortlist<T> {
+    pub fn new(most: usize) -> Self {
+        Self { items: BinaryHeap::new(), most }
+    }
+
+    pub fn most(&self) -> usize {
+        self.most
+    }
+
+    /// Sets how many it keeps. It must be empty.
+    #[inline]
+    pub fn keep(&mut self, most: usize) {
+        self.most = most;
+    }
+
+    #[inline]
+    pub fn offer(&mut self, item: T) {
+        if self.items.len() < self.most {
+            if self.items.len() == self.items.capacity() {
+                self.items.reserve_exact((self.items.len() / 2 + 8).min(self.most - self.items.len()));
+            }
+            self.items.push(item);
+        } else if let Some(mut worst) = self.items.peek_mut()
+            && item < *worst
+        {
+            *worst = item;
+        }
+    }
+
+    /// Empties it, in an order that must not reach a result.
+    #[inline]
+    pub fn drain(&mut self) -> impl Iterator<Item = T> {
+        self.items.drain()
+    }
+
+    pub fn into_sorted(self) -> Vec<T> {
+        let mut items = self.items.into_vec();
+        items.sort_unstable();
+        items
+    }
+}

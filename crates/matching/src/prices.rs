@@ -1,0 +1,243 @@
+//! Prices, kept warm from job to job by half-steps of Sinkhorn's algorithm.
+//!
+//! Imagine that an edge of weight `w` carries the fraction `2^((w − price of its load − price of its carrier) / (T·w))` of
+//! a pair. A half-step sets a vertex's price so that its edges carry just its capacity, or to zero if they cannot. The
+//! prices converge to the duals of the matching problem with an entropy term, whose weight is the temperature `T`. Unlike
+//! exact duals they change smoothly with the graph, and they tell a vertex with few options from one with many even if all
+//! weights are equal. `T` is a share of each edge's own weight, so weights of any magnitude can be mixed.
+//!
+//! A half-step takes two exchanges. Each cell *quotes* what a vertex's edges there are worth, and the home answers with
+//! the new price. A job refreshes the vertices whose edges have changed much, and a slice of all others.
+
+use std::ops::Range;
+
+use roundhouse_model::Coin;
+
+use crate::gauge::plain_cost;
+use crate::homes::Pending;
+use crate::knob::knob;
+use crate::layout::{Position, Side};
+use crate::mail::{Inbox, Outbox};
+use crate::messages::{PRICES, Prices, QUOTES, Quote};
+use crate::money::{Money, exp2, log2};
+use crate::store::{Flag, Slot, Store};
+use crate::weight::Weight;
+
+/// The share of an edge's weight by which prices must rise to halve its fraction.
+#[inline]
+pub fn temperature<W: Weight>() -> f32 {
+    if W::IS_STORED { knob!("TW", 0.015) } else { knob!("TU", 0.04) }
+}
+
+/// What the edges of one vertex in this cell are worth, at their other ends' prices.
+fn quote<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> Quote {
+    let (near, far) = (&store.sides[side], &store.sides[side.other()]);
+    let offers = || {
+        near.adjacency.links(slot).filter_map(|link| {
+            let (other, weight) = (far.record(link.neighbour()), link.weight() as f32);
+            (!other.is(Flag::Booked)).then(|| (weight - other.price().amount(), weight))
+        })
+    };
+    far.prefetch_records(near.adjacency.links(slot));
+    let mut from = offers().fold(f32::MIN, |best, (offer, _)| if offer > best { offer } else { best });
+    if near.record(slot).is(Flag::Fleet) && near.record(slot).is_priced() {
+        // Its price is far below its best offer, and the sum is exact only where it is taken.
+        from = from.min(near.record(slot).price().amount());
+    }
+    let steepness = 1.0 / temperature::<W>();
+    let (sum, weighted_sum) = offers().fold((0.0, 0.0), |(sum, weighted_sum), (offer, weight)| {
+        let fraction = exp2((offer - from) * steepness / weight);
+        (sum + fraction, weighted_sum + fraction * weight)
+    });
+    let needed = if side == Side::Left { store.dual_needed(slot) } else { Money::ZERO };
+    if sum == 0.0 {
+        return Quote { id: near.ids.id(slot), needed, ..Quote::default() };
+    }
+    let halving = Money::near(temperature::<W>() * weighted_sum / sum, 128);
+    let pairs =
+        near.adjacency.links(slot).filter(|link| link.is_paired() && !far.record(link.neighbour()).is(Flag::Booked));
+    let pair_cost = pairs.map(|link| plain_cost(store, side.arrange(slot, link.neighbour()), link.weight())).max();
+    Quote {
+        id: near.ids.id(slot),
+        price: from + halving.amount() * log2(sum),
+        halving,
+        needed,
+        pair_cost: pair_cost.unwrap_or(0),
+    }
+}
+
+/// Gives each vertex that has no price yet one by its edges in this cell, so that it can be sampled at once.
+pub fn guess<W: Weight>(store: &mut Store<W>) {
+    for side in Side::BOTH {
+        let mut lap = store.sides[side].queues.stale.lap();
+        while let Some(slot) = store.sides[side].queues.stale.next(&mut lap) {
+            let record = store.sides[side].record(slot);
+            if !record.is_priced() && !record.is(Flag::Booked) {
+                let Quote { price, halving, .. } = quote(store, side, slot);
+                // With several edges here, it probably has as many in each other cell of its line.
+                let cells = if store.sides[side].adjacency.degree(slot) > 1 { store.layout.line_len(side) } else { 1 };
+                let share = cells as f32 / store.sides[side].usage(slot).room() as f32;
+                let price = Money::near(price + halving.amount() * log2(share), 128);
+                store.sides[side].edit(slot, |record| record.price = price);
+            }
+        }
+    }
+}
+
+/// Sends each home up to `most` quotes: for the vertices whose hashes are in `slice`, and then for the stale ones.
+pub fn send_quotes<W: Weight>(
+    store: &mut Store<W>,
+    side: Side,
+    slice: Range<u32>,
+    most: usize,
+    pending: &mut Pending,
+    outbox: &mut Outbox,
+) {
+    let mut counts = vec![0; store.layout.line_len(side)];
+    let mut send = |store: &mut Store<W>, slot| {
+        let vertices = &mut store.sides[side];
+        let id = vertices.ids.id(slot);
+        let home = store.layout.home_position(side, id);
+        let count = &mut counts[usize::from(home)];
+        if *count == most || vertices.queues.unasked.has(slot) {
+            return;
+        }
+        vertices.queues.stale.clear(slot);
+        if side == Side::Left && vertices.record(slot).is(Flag::Booked) {
+            return;
+        }
+        *count += 1;
+        let quote = quote(store, side, slot);
+        if side == Side::Left {
+            // The home will cover that much before it adds up its share of the bound.
+            store.sides[side].edit(slot, |record| {
+                record.local_dual = quote.needed;
+                record.dual = if record.is(Flag::Home) { record.dual } else { quote.needed };
+            });
+        }
+        pending.push(home, slot);
+        outbox.send(side, home, QUOTES, quote);
+    };
+    let coin = store.layout.coin(side);
+    for slot in 0..if slice.is_empty() { 0 } else { store.sides[side].ids.slots() } {
+        let place = (coin.toss(store.sides[side].ids.id(slot)) >> 8) as u16;
+        if u32::from(place.wrapping_sub(slice.start as u16)) < slice.end - slice.start
+            && !store.sides[side].is_vacant(slot)
+        {
+            send(store, slot);
+        }
+    }
+    let mut lap = store.sides[side].queues.stale.lap();
+    while let Some(slot) = store.sides[side].queues.stale.next(&mut lap) {
+        send(store, slot);
+    }
+}
+
+/// Sets the prices of the vertices that this home has had quotes for, and answers.
+pub fn hear_quotes<W: Weight>(store: &mut Store<W>, side: Side, coin: Coin, inbox: &Inbox, outbox: &mut Outbox) {
+    let mut quotes = Vec::with_capacity(inbox.read(side, QUOTES).count());
+    store.for_each(
+        side,
+        inbox.with_senders(side, QUOTES),
+        |(_, quote)| quote.id,
+        |_, slot, (sender, quote)| {
+            quotes.push(Quoted {
+                slot: slot.expect("a home knows the vertex of every copy"),
+                sender,
+                price: quote.price,
+                halving: quote.halving,
+                needed: quote.needed,
+                pair_cost: quote.pair_cost,
+            });
+        },
+    );
+    let mut order =
+        Vec::from_iter((0..).zip(&quotes).map(|(at, quoted): (u64, _)| (u64::from(quoted.slot) << 32) | at));
+    order.sort_unstable();
+    for of_vertex in order.chunk_by(|a, b| a >> 32 == b >> 32) {
+        let slot = (of_vertex[0] >> 32) as Slot;
+        let quotes = of_vertex.iter().map(|&key| quotes[key as u32 as usize]);
+        reprice(store, side, slot, quotes, coin.toss(slot.into()) as u8);
+    }
+    for Quoted { slot, sender, .. } in quotes {
+        let record = store.sides[side].record(slot);
+        outbox.send(
+            side,
+            sender,
+            PRICES,
+            Prices { price: record.price, dual: record.dual, pair_cost: record.pair_cost },
+        );
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Quoted {
+    slot: Slot,
+    sender: Position,
+    price: f32,
+    halving: Money,
+    needed: Money,
+    pair_cost: u8,
+}
+
+fn reprice<W: Weight>(
+    store: &mut Store<W>,
+    side: Side,
+    slot: Slot,
+    quotes: impl Iterator<Item = Quoted> + Clone,
+    luck: u8,
+) {
+    let (here, vertices) = (store.here[side], &mut store.sides[side]);
+    let (record, room) = (vertices.record(slot), vertices.usage(slot).room());
+    let is_own_missing = !vertices.adjacency.is_bare(slot) && !quotes.clone().any(|it| it.sender == here);
+    let others = quotes.clone().filter(|it| it.sender != here).count();
+    let missing = usize::from(record.copies()) - others + usize::from(is_own_missing);
+
+    let offers = || quotes.clone().filter(|it| it.halving > Money::ZERO).map(|it| (it.price, it.halving.amount()));
+    let (best, best_halving) =
+        offers().fold((f32::MIN, 0.0), |best, offer| if offer.0 > best.0 { offer } else { best });
+    let old = record.price().amount();
+    let mut aim = 0.0;
+    if best_halving > 0.0 {
+        let from = if room > 1 && record.is_priced() { best.min(old) } else { best };
+        let fractions = || offers().map(|(price, halving)| (exp2((price - from) / halving), halving));
+        let mut sum: f32 = fractions().map(|(fraction, _)| fraction).sum();
+        let halving = fractions().map(|(fraction, halving)| fraction * halving).sum::<f32>() / sum;
+        if missing > 0 {
+            // The cells that did not quote are taken to carry their even share at the old price.
+            let share = missing as f32 / (missing + quotes.clone().count()) as f32;
+            sum += share
+                * if record.is_priced() { room as f32 * exp2((old - from) / halving) } else { sum / (1.0 - share) };
+        }
+        // A carrier with no room adds nothing to the bound, so it takes all the weight of its edges upon itself.
+        aim = from + halving * if room == 0 { 1.0 / temperature::<W>() } else { log2(sum / room as f32) };
+        if missing == 0 && (aim - old).abs() < knob!("NEAR", 2) * halving {
+            aim += (aim - old) * knob!("OVER", 0.5);
+        }
+    } else if missing > 0 {
+        aim = old;
+    }
+    let price = Money::near(aim, luck);
+    let pair_cost = quotes.clone().map(|it| it.pair_cost).max().filter(|&cost| cost > 0 || missing == 0);
+    let dual = if side == Side::Left { quotes.map(|it| it.needed).max().unwrap_or_default() } else { price };
+    vertices.edit(slot, |record| {
+        (record.price, record.pair_cost) = (price.max(Money::LEAST), pair_cost.unwrap_or(record.pair_cost));
+        // A cell that has not quoted still relies on the old value.
+        record.dual = if missing == 0 { dual } else { dual.max(record.dual) };
+    });
+}
+
+/// Takes the homes' answers.
+pub fn hear_prices<W: Weight>(store: &mut Store<W>, side: Side, pending: &mut Pending, inbox: &Inbox) {
+    for (home, Prices { price, dual, pair_cost }) in inbox.with_senders(side, PRICES) {
+        let slot = pending.pop(home);
+        let relied_on = store.sides[side].record(slot).local_dual();
+        store.sides[side].edit(slot, |record| {
+            (record.price, record.dual, record.pair_cost) = (price, dual, pair_cost);
+            record.local_dual = if side == Side::Left { dual.max(relied_on) } else { dual };
+        });
+        if side == Side::Right && dual < relied_on {
+            store.cover_edges_of(side, slot);
+        }
+    }
+}

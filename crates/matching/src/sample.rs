@@ -1,0 +1,232 @@
+//! Each cell's part of the sample: the best few edges of each vertex that has work to do.
+//!
+//! Those are the *dirty* vertices, which may have a neighbour with room, and those that the search has reached. An edge is
+//! worth sending only if its other end has room or has been reached too, since a solver can move nobody else.
+
+use crate::gauge::{Gauge, STEPS, Shortlist, pack, plain_cost, unpack};
+use crate::knob::knob;
+use crate::layout::{Position, Side};
+use crate::mail::Outbox;
+use crate::messages::{Edge, FREE_LOADS, OPEN_CARRIERS, OpenCarrier, UNKNOWN_SPARE, edges, short_spare};
+use crate::money::log2;
+use crate::store::{Flag, GROUPS, Link, Slot, Store};
+use crate::weight::Weight;
+
+/// Where one pass gathers its sample. Each row's edges meet at a *relay*, and the relays are also the solvers.
+#[derive(Clone, Copy)]
+pub struct Solvers {
+    /// The column that the relays are in.
+    pub column: Position,
+    /// How many of them get carriers of this cell's column. All cells of the column agree on it.
+    pub count: u8,
+}
+
+impl Solvers {
+    /// The number of the solver that has the carriers of `group`.
+    #[inline]
+    fn of(self, group: u8) -> u8 {
+        (u16::from(group) * u16::from(self.count) / u16::from(GROUPS)) as u8
+    }
+}
+
+/// What an edge is sent for. When not all fit, the first kinds go first.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    /// It is a pair of a carrier that has too many.
+    Eviction,
+    /// Both its ends have room.
+    Match,
+    /// It is the pair of a load that the search has reached.
+    Pair,
+    /// It may be on an alternating path.
+    Path,
+}
+
+/// The ranks of one purpose.
+const RANKS: u16 = 1024;
+
+pub struct Sampler {
+    pub gauge: Gauge,
+    pub solvers: Solvers,
+    /// How many edges the cell may send.
+    pub most: usize,
+    /// Whether the whole graph fits one solver, and so is sent.
+    pub is_whole: bool,
+}
+
+impl Sampler {
+    /// Sends the sample to the relay. The carriers in `claimed` may have to give up so many pairs to claims.
+    pub fn send<W: Weight>(
+        &self,
+        store: &mut Store<W>,
+        claimed: impl Iterator<Item = (Slot, usize)>,
+        outbox: &mut Outbox,
+    ) {
+        let mut sample = Shortlist::new(self.most);
+        if self.is_whole {
+            self.offer_all(store, &mut sample);
+        }
+        claimed.for_each(|(carrier, claims)| offer_evictions(store, carrier, claims, &mut sample));
+        let mut best = [Shortlist::new(0), Shortlist::new(0)];
+        for side in Side::BOTH {
+            for slot in store.sides[side].queues.active.iter().filter(|&slot| !store.sides[side].queues.dirty.has(slot))
+            {
+                self.offer_best(store, side, slot, &mut best, &mut sample);
+            }
+            // What is left of a long queue takes its turn in the next pass.
+            let mut lap = store.sides[side].queues.dirty.lap();
+            for _ in 0..knob!("DIRTY", 16) as usize * self.most {
+                let Some(slot) = store.sides[side].queues.dirty.next(&mut lap) else { break };
+                let has_excess = side == Side::Right && store.sides[side].usage(slot).spare() < 0;
+                if has_excess {
+                    offer_evictions(store, slot, 0, &mut sample);
+                } else if !self.offer_best(store, side, slot, &mut best, &mut sample) {
+                    store.sides[side].queues.dirty.clear(slot);
+                }
+            }
+        }
+        for packed in sample.into_sorted() {
+            let is_eviction = (packed >> 48) as u16 / RANKS == Purpose::Eviction as u16;
+            outbox.send(Side::Left, self.solvers.column, edges(), self.edge(store, unpack(packed), is_eviction));
+        }
+    }
+
+    fn offer_all<W: Weight>(&self, store: &Store<W>, sample: &mut Shortlist<u64>) {
+        let loads = &store.sides[Side::Left];
+        for load in loads.occupied().filter(|&load| !loads.record(load).is(Flag::Booked)) {
+            for link in loads.adjacency.links(load) {
+                let purpose = if link.is_paired() { Purpose::Pair } else { Purpose::Path };
+                sample.offer(pack(purpose as u16 * RANKS + RANKS - 1, [load, link.neighbour()]));
+            }
+        }
+    }
+
+    /// Offers a vertex's best edges to ends with room, and to ends that the search has reached.
+    ///
+    /// Returns whether it has any edge with room at both ends.
+    #[inline]
+    fn offer_best<W: Weight>(
+        &self,
+        store: &Store<W>,
+        side: Side,
+        slot: Slot,
+        best: &mut [Shortlist<u64>; 2],
+        sample: &mut Shortlist<u64>,
+    ) -> bool {
+        let (near, far) = (&store.sides[side], &store.sides[side.other()]);
+        let (record, is_dirty) = (near.record(slot), near.queues.dirty.has(slot));
+        let has_room = !record.is(Flag::Full);
+        if record.is(Flag::Booked) || !(has_room || near.queues.active.has(slot)) {
+            return false;
+        }
+        if let Some(carrier) = (side == Side::Left && !has_room).then(|| store.mate(slot)).flatten() {
+            sample.offer(pack(Purpose::Pair as u16 * RANKS, [slot, carrier]));
+        }
+        let places = if record.is(Flag::Fleet) { near.usage(slot).spare().max(1) as usize } else { 1 };
+        let picks = (knob!("PICKS", 8) as usize + 2 * (places - 1)).div_ceil(store.layout.line_len(side));
+        let picks = if has_room { picks } else { (knob!("PICKS2", 6) as usize).div_ceil(store.layout.line_len(side)) };
+        best.iter_mut().for_each(|list| list.keep(picks.min(self.most)));
+        // A hub's edges are all looked at only when that is needed to find a neighbour with room.
+        let luck = self.gauge.coin.toss(slot.into());
+        let is_thorough = is_dirty || self.gauge.is_audit;
+        let links = || if is_thorough { near.adjacency.links(slot) } else { near.adjacency.some_links(slot, luck) };
+        let mut has_match = false;
+        far.prefetch_records(links());
+        links().for_each(|link| {
+            let (other, other_record) = (link.neighbour(), far.record(link.neighbour()));
+            let (is_open, is_reached) =
+                (!other_record.is(Flag::Full), far.queues.invited.has(other) || far.queues.active.has(other));
+            has_match |= has_room && is_open;
+            let is_wanted = match side {
+                Side::Left => is_open || (is_reached && !other_record.is(Flag::Booked)),
+                // Other loads speak for themselves.
+                Side::Right => is_open && !far.queues.dirty.has(other) && !far.queues.active.has(other),
+            };
+            if is_wanted && !link.is_paired() {
+                let purpose = if has_room && is_open { Purpose::Match } else { Purpose::Path };
+                let packed = self.rank(store, side.arrange(slot, other), link, purpose);
+                packed.into_iter().for_each(|packed| best[usize::from(is_open)].offer(packed));
+            }
+        });
+        best.iter_mut().flat_map(Shortlist::drain).for_each(|packed| sample.offer(packed));
+        has_match
+    }
+
+    /// Ranks an edge by the weight that it carries in the fractional matching.
+    #[inline]
+    fn rank<W: Weight>(&self, store: &Store<W>, slots: [Slot; 2], link: Link<W>, purpose: Purpose) -> Option<u64> {
+        let lightness = if W::IS_STORED { (33.0 - log2(link.weight() as f32)) * STEPS as f32 } else { 0.0 };
+        let rank = self.rank_at_load(store, slots, link.weight())?;
+        Some(pack(purpose as u16 * RANKS + u16::from(rank) + lightness as u16, slots))
+    }
+
+    #[inline]
+    fn rank_at_load<W: Weight>(&self, store: &Store<W>, slots: [Slot; 2], weight: u32) -> Option<u8> {
+        let [load, carrier] = store.records(slots);
+        // A load goes to one solver only. So that the cells of its row send edges for the same one, they favour its own.
+        let is_apart = self.solvers.of(load.group()) != self.solvers.of(carrier.group());
+        // Part of a path is no path, so the edges of a tree and its ways out go before those between trees.
+        let is_across = carrier.is(Flag::Full) && load.group() != carrier.group();
+        let detour = u8::from(is_apart) * knob!("DETOUR", 4) as u8 + u8::from(is_across) * knob!("ACROSS", 8) as u8;
+        Some(self.gauge.cost(store, slots, weight)?.saturating_add(detour * STEPS as u8))
+    }
+
+    /// An edge of this cell, as it travels.
+    pub fn edge<W: Weight>(&self, store: &Store<W>, slots: [Slot; 2], is_pinned: bool) -> Edge<W> {
+        let ([load, carrier], [left, right]) = (store.records(slots), store.ids(slots));
+        let (link, carriers) = (store.link(slots).expect("it is an edge"), &store.sides[Side::Right]);
+        let flags = [
+            (Edge::<W>::PAIRED, link.is_paired()),
+            (Edge::<W>::FREE, load.is(Flag::Sure) && !load.is(Flag::Full)),
+            (
+                Edge::<W>::PINNED,
+                link.is_paired()
+                    && (is_pinned || carriers.queues.invited.has(slots[1]) || carriers.queues.active.has(slots[1])),
+            ),
+        ];
+        Edge {
+            left,
+            right,
+            weight: link.weight,
+            spare: if carrier.is(Flag::Sure) { short_spare(carriers.usage(slots[1])) } else { UNKNOWN_SPARE },
+            cost: plain_cost(store, slots, link.weight()),
+            rank: self.rank_at_load(store, slots, link.weight()).unwrap_or(u8::MAX),
+            bits: flags
+                .into_iter()
+                .fold(self.solvers.of(carrier.group()), |bits, (flag, on)| bits | (flag * u8::from(on))),
+        }
+    }
+
+    /// Tells the relay which of the vertices that have `joined` at this home have room.
+    ///
+    /// Their new copies have sent edges without knowing. Waiting for the answers would cost every job an exchange.
+    pub fn vouch<W: Weight>(&self, store: &Store<W>, side: Side, joined: &[(Position, Slot)], outbox: &mut Outbox) {
+        let vertices = &store.sides[side];
+        let mut slots = Vec::from_iter(joined.iter().map(|&(_, slot)| slot));
+        slots.sort_unstable();
+        slots.dedup();
+        for slot in slots.into_iter().filter(|&slot| !vertices.record(slot).is(Flag::Full)) {
+            let (id, solver) = (vertices.ids.id(slot), self.solvers.of(vertices.record(slot).group()));
+            if side == Side::Left {
+                outbox.send(side, self.solvers.column, FREE_LOADS, id);
+            } else {
+                let open = OpenCarrier { id, spare: short_spare(vertices.usage(slot)), solver };
+                outbox.send(Side::Left, self.solvers.column, OPEN_CARRIERS, open);
+            }
+        }
+    }
+}
+
+/// Offers the lightest unclaimed pairs of a carrier: as many as must go if it gets `claims` more.
+fn offer_evictions<W: Weight>(store: &Store<W>, carrier: Slot, claims: usize, sample: &mut Shortlist<u64>) {
+    let [loads, carriers] = &store.sides;
+    let count = (claims as i64 - carriers.usage(carrier).spare()).clamp(0, sample.most() as i64);
+    if count == 0 {
+        return;
+    }
+    let mut lightest = Shortlist::new(count as usize);
+    let pairs = carriers.adjacency.links(carrier).filter(|link| link.is_paired());
+    let unclaimed = pairs.filter(|link| !loads.record(link.neighbour()).is(Flag::Booked));
+    unclaimed.for_each(|link| lightest.offer((link.weight(), link.neighbour())));
+    lightest.drain().for_each(|(_, load)| sample.offer(pack(Purpose::Eviction as u16 * RANKS, [load, carrier])));
+}

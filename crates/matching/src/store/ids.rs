@@ -1,0 +1,136 @@
+//! The map between vertices' ids and their slots.
+//!
+//! A lookup is two cache misses in a row: the index, and then the id that confirms it. So lookups are made in *bunches*,
+//! where each of the two is fetched for all before any is waited for.
+
+use std::hash::BuildHasher;
+use std::io;
+
+use roundhouse_model::Coin;
+use roundhouse_rounds::{Loader, Saver};
+
+use super::index::Index;
+use super::paged::Paged;
+use super::{BUNCH, SLOTS_MAX, Slot};
+
+pub struct Ids {
+    /// Secret even from those who know the cluster's seed, so that nobody can choose ids that crowd one bucket. It only
+    /// decides where in the index a slot is listed, which no result or checkpoint depends on.
+    secret: Coin,
+    ids: Paged<u64>,
+    index: Index,
+}
+
+impl Default for Ids {
+    #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "see `secret`")]
+    fn default() -> Self {
+        let secret = Coin::new(std::hash::RandomState::new().hash_one(0));
+        Self { secret, ids: Paged::default(), index: Index::default() }
+    }
+}
+
+impl Ids {
+    /// How many slots there are, vacant ones included.
+    pub fn slots(&self) -> Slot {
+        self.ids.len()
+    }
+
+    #[inline]
+    pub fn id(&self, slot: Slot) -> u64 {
+        self.ids[slot]
+    }
+
+    #[inline]
+    pub fn find(&self, id: u64) -> Option<Slot> {
+        self.index.find(self.hash(id), |slot| self.ids[slot] == id)
+    }
+
+    /// The same, and quicker if `guess` is right. A guess must not be vacant.
+    #[inline]
+    pub(super) fn find_guessed(&self, id: u64, guess: Option<Slot>) -> Option<Slot> {
+        guess.filter(|&slot| self.ids[slot] == id).or_else(|| self.find(id))
+    }
+
+    /// The likely slots of up to [`BUNCH`] ids, from the index alone. Where it gives none, there is none.
+    #[inline]
+    pub(super) fn guess_bunch(&self, ids: impl Iterator<Item = u64>, prefetch: impl Fn(Slot)) -> [Option<Slot>; BUNCH] {
+        let (mut hashes, mut guesses, mut len) = ([0; BUNCH], [None; BUNCH], 0);
+        for (hash, id) in hashes.iter_mut().zip(ids) {
+            (*hash, len) = (self.hash(id), len + 1);
+            self.index.prefetch(*hash);
+        }
+        for (guess, &hash) in guesses.iter_mut().zip(&hashes[..len]) {
+            *guess = self.index.find(hash, |_| true).inspect(|&slot| self.ids.prefetch(slot));
+            guess.iter().for_each(|&slot| prefetch(slot));
+        }
+        guesses
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self, slot: Slot) {
+        self.ids.prefetch(slot);
+    }
+
+    /// Gives an id that has none a new slot. No other slot may be vacant.
+    #[inline]
+    pub fn push(&mut self, id: u64) -> Slot {
+        let slot = self.slots();
+        assert!(slot < SLOTS_MAX, "room is reserved so that slots cannot run out");
+        self.ids.push(id);
+        if self.index.is_crowded_by(self.slots() as usize) {
+            self.rebuild_index(|_| false);
+        } else {
+            self.index.insert(self.hash(id), slot);
+        }
+        slot
+    }
+
+    /// Puts an id that has no slot in a vacant one.
+    #[inline]
+    pub(super) fn occupy(&mut self, slot: Slot, id: u64) {
+        self.ids[slot] = id;
+        self.index.insert(self.hash(id), slot);
+    }
+
+    #[inline]
+    pub(super) fn vacate(&mut self, slot: Slot) {
+        let id = std::mem::take(&mut self.ids[slot]);
+        self.index.remove(self.hash(id), slot);
+    }
+
+    /// Drops the vacant slots, and moves the others down.
+    pub(super) fn compact(&mut self, is_vacant: impl Fn(Slot) -> bool) {
+        self.ids.retain(|slot, _| !is_vacant(slot));
+        self.rebuild_index(|_| false);
+    }
+
+    fn rebuild_index(&mut self, is_vacant: impl Fn(Slot) -> bool) {
+        // The old one goes first: there is no room for both.
+        self.index = Index::default();
+        self.index = Index::with_room(self.slots() as usize);
+        for slot in 0..self.slots() {
+            self.index.prefetch(self.hash(self.ids[(slot + BUNCH as Slot).min(self.slots() - 1)]));
+            if !is_vacant(slot) {
+                self.index.insert(self.hash(self.ids[slot]), slot);
+            }
+        }
+    }
+
+    #[inline]
+    fn hash(&self, id: u64) -> u32 {
+        self.secret.toss(id) as u32
+    }
+
+    pub(super) fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        self.ids.save(saver)
+    }
+
+    /// Reads what [`Ids::save`] wrote. Nothing can be found until [`Ids::restore_index`].
+    pub(super) fn load(loader: &mut Loader) -> io::Result<Self> {
+        Ok(Self { ids: Paged::load(loader)?, ..Self::default() })
+    }
+
+    pub(super) fn restore_index(&mut self, is_vacant: impl Fn(Slot) -> bool) {
+        self.rebuild_index(is_vacant);
+    }
+}

@@ -1,0 +1,147 @@
+//! What the contract promises, on any updates. `Checked` consults the plain sequential model after every batch.
+
+#[allow(dead_code, reason = "the other tests use the rest")]
+mod common;
+
+use std::time::Instant;
+
+use common::{Checked, ROOMY, TINY, inserts, setup};
+use roundhouse_matching::{Matching, Table};
+use roundhouse_model::{CellId, Coin, Op, Update};
+use roundhouse_rounds::{Measure, Setup};
+use roundhouse_workload::adversarial;
+
+const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (6, 6)];
+
+fn any_updates(is_weighted: bool, is_market: bool) {
+    let seeds = std::env::var("MATCHING_SEEDS").map_or(72, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let room = [TINY, 600 << 10, TINY, ROOMY][seed as usize / SHAPES.len() % 4];
+        let epsilon_thousandths = if seed % 5 == 0 { 0 } else { 100 };
+        let setup = Setup { epsilon_thousandths, ..setup(seed, SHAPES[seed as usize % 6], room) };
+        let (mut grid, coin) = (Checked::with_weights(setup, is_weighted), Coin::new(seed));
+        let vertices = [12, 300, 3000][coin.below(0, 3) as usize];
+        for batch in 0..40 {
+            grid.run(&grid.chaos(coin.with(batch), vertices, 2 * vertices, is_market));
+        }
+        grid.rest();
+        assert!(is_market || grid.quality() >= 0.95, "seed {seed}: {}", grid.quality());
+    }
+}
+
+#[test]
+fn p4_holds_after_every_batch_of_any_updates() {
+    any_updates(false, false);
+}
+
+#[test]
+fn p4_holds_with_weights() {
+    any_updates(true, false);
+}
+
+#[test]
+fn p4_and_p9_hold_with_capacities_and_claims() {
+    any_updates(false, true);
+}
+
+#[test]
+fn p4_and_p9_hold_with_weights_capacities_and_claims() {
+    any_updates(true, true);
+}
+
+#[test]
+fn p6_a_reloaded_cell_behaves_as_the_saved_one_would() {
+    for (seed, shape) in (0..12).zip(SHAPES.into_iter().cycle()) {
+        let setup = setup(seed, shape, 300 << 10);
+        let [mut calm, mut crashing] = [setup; 2].map(|setup| Checked::with_weights(setup, seed >= 6));
+        for batch in 0..40 {
+            let updates = calm.chaos(Coin::new(seed).with(batch), 2000, 5000, true);
+            assert_eq!(calm.run(&updates), crashing.run(&updates));
+            assert_eq!(calm.pairs, crashing.pairs);
+            setup.grid.cells().for_each(|cell| drop(crashing.grid.reload(cell)));
+        }
+        setup.grid.cells().for_each(|cell| assert_eq!(calm.grid.reload(cell), crashing.grid.reload(cell)));
+    }
+}
+
+#[test]
+fn another_grid_takes_over_every_pair_and_claim_in_any_order() {
+    for (seed, shape) in (0..24).zip(SHAPES.into_iter().cycle()) {
+        let (coin, is_weighted) = (Coin::new(seed), seed % 4 < 2);
+        let mut old = Checked::with_weights(setup(seed, (2, 2), ROOMY), is_weighted);
+        (0..12).for_each(|batch| drop(old.run(&old.chaos(coin.with(batch), 300, 3000, true))));
+        // Carriers are left with more claims than they have room for.
+        old.run(&Vec::from_iter((0..20).map(|right| Update::capacity(right, 1))));
+        let mut contents = old.grid.contents();
+        contents.sort_by_key(|it| coin.with(it.op as u64).with(it.src).toss(it.dst));
+        let mut new = Checked::with_weights(setup(seed + 1, shape, [TINY, ROOMY][seed as usize / 12]), is_weighted);
+        new.run(&contents);
+        assert_eq!((&new.pairs, &new.claims), (&old.pairs, &old.claims), "seed {seed}");
+        (0..5).for_each(|batch| drop(new.run(&new.chaos(coin.with(100 + batch), 300, 1000, true))));
+    }
+}
+
+#[test]
+fn a_damaged_checkpoint_is_an_error() {
+    let setup = setup(1, (1, 2), TINY);
+    let mut grid = Checked::new(setup);
+    grid.run(&[inserts(adversarial::nested(600, 1)), vec![Update::capacity(1, 2), Update::claim(9, 99, 1)]].concat());
+    let (saved, measure) = (grid.grid.reload(CellId(0)), Matching::new(setup));
+    for at in 0..saved.len() {
+        let mut damaged = saved.clone();
+        damaged[at] ^= 1 << (at % 8);
+        assert!(measure.load_cell(CellId(0), &mut damaged.as_slice()).is_err(), "byte {at}");
+        assert!(measure.load_cell(CellId(0), &mut &saved[..at]).is_err(), "{at} bytes");
+    }
+}
+
+#[test]
+fn every_entry_is_in_the_view_of_its_vertexs_home() {
+    let setup = setup(3, (3, 5), ROOMY);
+    let mut grid = Checked::new(setup);
+    grid.run(&inserts((0..500).map(|i| (i, u64::MAX - i))));
+    grid.run(&Vec::from_iter((0..100).map(|i| Update::claim(i, u64::MAX - i % 50, 7))));
+    assert_eq!(
+        (grid.summary.size, grid.summary.claimed, grid.grid.entries(Table::Refusals as u8).count()),
+        (500, 50, 50)
+    );
+    for cell in setup.grid.cells() {
+        assert!(grid.grid.view(cell).keys().all(|&key| grid.measure.home_of(key) == cell));
+    }
+}
+
+#[test]
+fn a_claim_displaces_both_pairs_in_its_way_in_an_ordinary_job() {
+    let mut grid = Checked::new(setup(3, (3, 3), ROOMY));
+    grid.run(&inserts((0..10_000).flat_map(|i| [(i, i), (i, i + 1)]).filter(|&edge| edge != (9999, 10_000))));
+    grid.rest();
+    let &(left, right) = grid.pairs.iter().nth(5000).unwrap();
+    let other = if left == right { right + 1 } else { left };
+    assert_eq!(grid.run(&[Update::claim(left, other, 7), Update::on_vertex(Op::DeleteLeft, 3)]).exchanges, 5);
+    assert_eq!(grid.claims[&(left, other)], 7);
+}
+
+/// These ids share a cell and 32 bits of the seeded hash. In a table that used it, each would be compared with all others.
+#[test]
+fn ids_that_were_chosen_with_the_seed_cost_no_more_than_any_others() {
+    let unshift = |x: u64, by: u32| (1..=64 / by).fold(x, |all, times| all ^ x.checked_shr(by * times).unwrap_or(0));
+    let unmix = |x: u64| {
+        let x = unshift(unshift(x, 31).wrapping_mul(0x3196_42b2_d24d_8ec3), 27).wrapping_mul(0x96de_1b17_3f11_9089);
+        unshift(x, 30).wrapping_sub(0x9e37_79b9_7f4a_7c15)
+    };
+    let (coin, measure) = (Coin::new(1).with(0), Matching::new(setup(1, (1, 3), ROOMY)));
+    let chosen = |i: u64| unmix((i << 32) | 0x1234_5678) ^ unmix(coin.toss(0));
+    assert_eq!(coin.toss(chosen(5)), (5 << 32) | 0x1234_5678);
+    let least_time = |id: &dyn Fn(u64) -> u64| {
+        let updates = inserts((0..30_000).map(|i| (id(i), 7)));
+        let time = |_| {
+            let began = Instant::now();
+            measure.reserve(&updates, &mut [0; 3]);
+            measure.new_cell(CellId(0)).apply(&updates);
+            began.elapsed()
+        };
+        (0..5).map(time).min().unwrap()
+    };
+    // The defect made it over a thousand times as slow, so this holds on any machine, however busy.
+    assert!(least_time(&chosen) < 50 * least_time(&|i| i));
+}
