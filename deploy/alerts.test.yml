@@ -10,6 +10,8 @@ tests:
       - {series: 'roundhouse_healthy{job="roundhouse", instance="a"}', values: "1 0 0 1x60"}
       - {series: 'roundhouse_waiting_seconds{job="roundhouse", instance="a", graph="compat"}', values: "0 _ 3 0.2x60"}
       - {series: 'roundhouse_waiting_seconds{job="roundhouse", instance="a", graph="routes"}', values: "20x60"}
+      - {series: 'roundhouse_graph_info{job="roundhouse", instance="a", graph="compat", measure="matching"}', values: "1x60"}
+      - {series: 'roundhouse_graph_info{job="roundhouse", instance="a", graph="routes", measure="betweenness"}', values: "1x60"}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[15m])', eval_time: 14m, exp_samples: []}
 
@@ -21,6 +23,8 @@ tests:
       - {series: 'roundhouse_healthy{job="roundhouse", instance="a"}', values: "0x60"}
       - {series: 'roundhouse_waiting_seconds{job="roundhouse", instance="a", graph="compat"}', values: "0+15x60"}
       - {series: 'roundhouse_waiting_seconds{job="roundhouse", instance="a", graph="routes"}', values: "0+15x60"}
+      - {series: 'roundhouse_graph_info{job="roundhouse", instance="a", graph="compat", measure="matching"}', values: "1x60"}
+      - {series: 'roundhouse_graph_info{job="roundhouse", instance="a", graph="routes", measure="betweenness"}', values: "1x60"}
       - {series: 'roundhouse_fullness_ratio{job="roundhouse", instance="a"}', values: "0.95x60"}
     promql_expr_test:
       - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
@@ -31,6 +35,14 @@ tests:
           - {labels: '{alertname="RoundhouseReplicasMissing"}', value: 1}
           - {labels: '{alertname="RoundhouseGatewayDown"}', value: 1}
           - {labels: '{alertname="RoundhouseNearlyFull"}', value: 1}
+
+  - name: only a graph that a client has created falls behind
+    interval: 15s
+    input_series:
+      - {series: 'roundhouse_waiting_seconds{job="roundhouse", instance="a", graph="berlin"}', values: "5x60"}
+      - {series: 'roundhouse_graph_info{job="roundhouse", instance="a", graph="berlin", measure="matching"}', values: "1x60"}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="RoundhouseMatchingStale"}', value: 1}]}
 
   - name: the quorum is lost, and with it all figures from the leader
     interval: 15s

@@ -3,13 +3,13 @@ groups:
   - name: roundhouse
     rules:
       - alert: RoundhouseMatchingStale
-        expr: max by (job) (roundhouse_waiting_seconds{graph="compat"}) > 2
+        expr: max by (job, graph) (roundhouse_waiting_seconds) > 2 and on (job, graph) roundhouse_graph_info{measure="matching"}
         for: 30s
         labels: {severity: page}
         annotations:
           summary: Saved updates are waiting over 2 s for a matching. /v1/status lists the problems.
       - alert: RoundhouseBetweennessStale
-        expr: max by (job) (roundhouse_waiting_seconds{graph="routes"}) > 60
+        expr: max by (job, graph) (roundhouse_waiting_seconds) > 60 and on (job, graph) roundhouse_graph_info{measure!="matching"}
         for: 2m
         labels: {severity: ticket}
         annotations:

@@ -92,8 +92,8 @@ impl Page {
         self.0.register(name, help, ConstGauge::new(value));
     }
 
-    fn gauges(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels<1>, f64)>) {
-        let family = Family::<Labels<1>, Gauge<f64, AtomicU64>>::default();
+    fn gauges<const N: usize>(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels<N>, f64)>) {
+        let family = Family::<Labels<N>, Gauge<f64, AtomicU64>>::default();
         values.for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value));
         self.0.register(name, help, family);
     }
@@ -106,6 +106,9 @@ impl Page {
 
     fn results(&mut self, gateway: &Gateway) {
         let graphs = gateway.graphs.at_hand();
+        let names = graphs.iter().map(|graph| (graph.entry.name.clone(), graph.entry.definition.measure.clone()));
+        let kinds = names.map(|(graph, measure)| ([("graph", graph), ("measure", measure)], 1.0));
+        self.gauges("graph_info", "Each graph's measure, as a label", kinds);
         let newest = || graphs.iter().filter_map(|graph| Some((label(&graph.entry.name), graph.results.at_hand()?)));
         let batches = newest().map(|(graph, result)| (graph, result.batch.0 as f64));
         self.gauges("published_batch", "The newest result that this gateway has heard of", batches);

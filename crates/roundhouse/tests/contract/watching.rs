@@ -96,6 +96,7 @@ fn the_metrics_have_every_figure_that_an_alert_uses() {
         r#"roundhouse_http_requests_total{route="/v1/graphs/{graph}/updates",status="200"} 1"#,
         r#"roundhouse_saved_updates_total{graph="compat"} 2"#,
         r#"roundhouse_waiting_seconds{graph="compat"} 0"#,
+        r#"roundhouse_graph_info{graph="routes",measure="betweenness"} 1"#,
         "roundhouse_matching_pairs{graph=\"compat\"} 1",
     ] {
         assert!(answer.text().lines().any(|found| found.trim_end_matches(".0") == line), "{line} in {}", answer.body);
