@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_client::{At, Claim, Client, Graph, Producer, Row};
+use roundhouse_client::{At, Claim, Client, Error, Graph, Producer, Row};
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId, Update};
 use roundhouse_protocol::{Holding, MeasureBoard, Scan, ScanPage};
 use roundhouse_rounds::{ClaimsTable, Key};
@@ -100,8 +100,14 @@ impl Reclaim {
             anyhow::Ok(at)
         };
         set_capacities(producer, &|right| counts[&right], at).await?;
-        for piece in self.claims.chunks(Claim::IMPORTED_MAX) {
-            at = At::showing(producer.import_claims(graph, piece).await?);
+        let (mut unsent, mut count_max) = (&self.claims[..], Claim::IMPORTED_MAX);
+        while !unsent.is_empty() {
+            let (piece, rest) = unsent.split_at(count_max.min(unsent.len()));
+            match producer.import_claims(graph, piece).await {
+                // Cells with very little memory take fewer.
+                Err(Error::Refused { status: 413, .. }) if piece.len() > 1 => count_max = piece.len() / 2,
+                sent => (unsent, at) = (rest, At::showing(sent?)),
+            }
             close().await?;
         }
         // Claims are judged after the other updates of their batch, so the capacities must wait for a later one.

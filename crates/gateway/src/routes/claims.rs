@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use roundhouse_matching::{Side, Table};
@@ -161,7 +162,12 @@ async fn save(
     claims: &[Update],
 ) -> Result<roundhouse_protocol::Receipt, Error> {
     let layout = graph.newest();
-    let request = layout.packer.pack_claims(claims, layout.matching()?.claims_per_job_max(), sender);
+    let claims_per_job_max = layout.matching()?.claims_per_job_max();
+    if claims.len() > claims_per_job_max as usize {
+        let message = format!("this graph's cells have the memory to judge only {claims_per_job_max} claims at once");
+        return Err(Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
+    }
+    let request = layout.packer.pack_claims(claims, claims_per_job_max, sender);
     match gateway.writer.submit(request).await {
         Ok(receipt) => Ok(receipt),
         Err(refusal) => Err(explain(gateway, graph, refusal).await),
