@@ -29,6 +29,9 @@ pub struct Choice {
     #[arg(long, value_name = "COLUMN", requires = "src", group = "beside_src")]
     #[arg(conflicts_with_all = ["op", "weight", "delete"])]
     capacity: Option<String>,
+    /// The column of owners, in a file whose rows are claims. `matching --claims` then says which were granted.
+    #[arg(long, value_name = "COLUMN", requires = "dst", conflicts_with_all = ["op", "weight", "delete"])]
+    owner: Option<String>,
     /// The column of weights. [default: one named weight, if any]
     #[arg(long, value_name = "COLUMN")]
     weight: Option<String>,
@@ -82,6 +85,11 @@ impl Choice {
         };
         ensure!(!self.delete || op.is_none(), "its rows name their own ops, so --delete does not apply");
         ensure!(src != dst, "--src and --dst are the same column");
+        if let owner @ Some(_) = chosen(&self.owner)? {
+            ensure!(definition.is_matching(), "only a matching has claims");
+            let [op, weight, capacity] = [None; 3];
+            return Ok(Layout { shape, usual_op: Op::Claim, op, src, dst: Some(dst), weight, capacity, owner });
+        }
         let op = chosen(&self.op)?.or(op);
         Ok(Layout {
             shape,
@@ -188,6 +196,11 @@ impl Layout {
                 src,
                 Fields { dst, weight, capacity: number("capacity", Some(column))?, owner: None },
             ),
+            (Op::Claim, _, owner) => Ok(Update::claim(
+                src,
+                dst.context("dst is missing")?,
+                number("owner", owner)?.context("owner is missing")?,
+            )),
             (Op::Release, _, Some(column)) => self.shape.update_of(
                 op,
                 src,

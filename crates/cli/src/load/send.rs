@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar};
-use roundhouse_client::{Body, Client, Error, Graph, Producer, Update};
+use roundhouse_client::{Body, Claim, Client, Error, Graph, Op, Producer, Receipt, Update};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
@@ -64,7 +64,10 @@ impl Sender {
         while self.stop.unless(rows.recv_many(&mut taken, Body::UPDATES_MAX)).await? > 0 {
             let mut request = Vec::with_capacity(taken.len());
             let reading = taken.drain(..).try_for_each(|row| row.map(|row| request.push(row)));
-            self.send(&request).await?;
+            let has_claims = request.iter().flatten().next().is_some_and(|update| update.op == Op::Claim);
+            for piece in request.chunks(if has_claims { Claim::IMPORTED_MAX } else { Body::UPDATES_MAX }) {
+                self.send(piece).await?;
+            }
             reading?;
         }
         Ok(())
@@ -78,7 +81,7 @@ impl Sender {
             return Ok(());
         }
         let (outcome, signalled) = {
-            let mut request = pin!(self.producer.send(self.graph, &updates));
+            let mut request = pin!(post(&mut self.producer, self.graph, &updates));
             match self.stop.unless(&mut request).await {
                 Ok(outcome) => (Some(outcome), Ok(())),
                 Err(signal) => (timeout(GRACE, request).await.ok(), Err(signal)),
@@ -105,4 +108,13 @@ impl Sender {
         outcome.transpose()?;
         signalled
     }
+}
+
+/// Sends one request. A file's rows are all claims, or none is.
+async fn post(producer: &mut Producer, graph: Graph, updates: &[Update]) -> Result<Receipt, Error> {
+    if updates[0].op != Op::Claim {
+        return producer.send(graph, updates).await;
+    }
+    let claims = updates.iter().map(|update| Claim { left: update.src, right: update.dst, owner: update.owner });
+    producer.import_claims(graph, &Vec::from_iter(claims)).await
 }

@@ -58,12 +58,17 @@ fn columns_are_found_where_there_is_one_reading() {
 }
 
 #[test]
-fn capacities_and_releases_come_from_lines_or_from_columns() {
+fn capacities_claims_and_releases_come_from_lines_or_from_columns() {
     check(&[
         ("", "capacity,40,3\nrelease,12,40,7\n", "capacity,40,3 release,12,40,7"),
         ("", "carrier,capacity\n40,3\n41,0\n", "capacity,40,3 capacity,41,0"),
         ("", "capacity,carrier\n3,40\n", "capacity,40,3"),
         ("--src id --capacity trucks", "name,id,trucks\nAcme,40,3\n", "capacity,40,3"),
+        (
+            "--src 1 --dst 2 --owner owner",
+            "left,right,owner\n12,40,7\n13,40,\n",
+            "claim,12,40,7 ! line 3: owner is missing",
+        ),
         ("", "src,dst,capacity\n12,40,3\n", "insert,12,40"),
         ("", "op,src,dst,owner,capacity\ncapacity,40,,,3\nrelease,12,40,7,\n", "capacity,40,3 release,12,40,7"),
         ("", "carrier,capacity\n40,1000001\n", "! line 2: a capacity is from 0 to 1000000"),
