@@ -7,7 +7,7 @@ use indicatif::{HumanCount, ProgressBar};
 use roundhouse_client::{Batch, ClusterFile};
 use roundhouse_workload::{Workload, routes};
 
-use crate::args::parse_count;
+use crate::args::{ClaimArgs, parse_count};
 use crate::drive::{Background, Load, Pace, Session};
 use crate::local::Started;
 use crate::record::Record;
@@ -21,6 +21,8 @@ const WINDOW: Duration = Duration::from_secs(5);
 const PRODUCERS: usize = 8;
 /// Updates a second to the road network.
 const ROUTES_RATE: usize = 50;
+/// Claims a second.
+const CLAIMS_RATE: usize = 50;
 const DEPOTS_SHOWN: usize = 2;
 const SEED: u64 = 1;
 
@@ -61,19 +63,25 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     println!("Loading a freight exchange with {} edges between loads and carriers.", HumanCount(edges as u64));
     let (load, workloads) = Load::generate(move || Ok(vec![Workload::dense(edges, SEED)])).await?;
     background.during(session.load(load, PRODUCERS)).await?;
-    let markets = session.follow(workloads, false, &mut background).await?;
+    let markets = session.follow(workloads, true, &mut background).await?;
     session.record.lock().sent.clear();
     println!("Loading a road network with {} depots.", HumanCount(depots as u64));
     let routes = Routes::load(routes::ROADS, depots, SEED, &session, &mut background).await?;
 
     let url = format!("http://{}/v1/graphs/compat/matching", session.gateways[0]);
-    println!("Loads are being posted and booked, at {} updates a second.", HumanCount(rate as u64));
+    println!(
+        "Loads come and go at {} updates a second, and dispatchers claim {CLAIMS_RATE} pairs a second.",
+        HumanCount(rate as u64)
+    );
     println!("Open http://{}/ in a browser, or try:\n", session.gateways[0]);
     println!("    curl {url}\n    curl {url}/left/{}", markets.loads.pick());
     println!("    curl 'http://{}/v1/graphs/routes/betweenness?k=5'\n", session.gateways[0]);
     println!("The nodes are listed in {}/cluster.json. Press Ctrl-C to stop.\n", cluster.dir().display());
     background.spawn(display(session.clone(), routes.clients.clone()));
     background.spawn(routes.stream(ROUTES_RATE, Pace::steady(ROUTES_RATE, duration)));
+    let dispatchers = markets.dispatchers.expect("they were asked for");
+    let claims = ClaimArgs { claims: Some(CLAIMS_RATE), claimed_share: 0.0 };
+    background.spawn(async move { dispatchers.book(&claims, Pace::steady(CLAIMS_RATE, duration)).await });
     background.during(session.stream(markets.generators, Pace::steady(rate, duration), PRODUCERS)).await?;
     ensure!(!session.record.lock().gave_up, "the cluster did not keep up: try a lower --rate");
     Ok(())
@@ -95,7 +103,9 @@ async fn display(session: Session, routes_clients: RoutesClients) -> Result<()> 
         let freshness = freshness.map_or("-".into(), |spread| format!("{:.0} ms", spread.p99));
         let result = newest.matching;
         let (batch, pairs, edges) = (result.batch, HumanCount(result.size), HumanCount(result.edges));
-        let line = format!("batch {batch} | {pairs} pairs | {edges} edges | freshness p99 {freshness}");
+        let booked = HumanCount(result.claimed);
+        let line =
+            format!("batch {batch} | {pairs} pairs, {booked} booked | {edges} edges | freshness p99 {freshness}");
         let line = format!("{line}\n{}", top_depots(&routes_clients));
         if spinner.is_hidden() {
             println!("{line}");
@@ -120,6 +130,7 @@ fn top_depots(routes_clients: &RoutesClients) -> String {
 fn forget_the_past(record: &mut Record, newest: Batch) {
     let is_recent = |at: Instant| at.elapsed() < WINDOW;
     record.steps.clear();
+    record.bookings.clear();
     record.sent.retain(|sent| is_recent(sent.saved) || sent.receipt.batch > newest);
     let needed = record.sent.iter().map(|sent| sent.receipt.batch).min().unwrap_or(newest).min(newest);
     record.seen.retain(|seen| is_recent(seen.at) || seen.matching.batch >= needed);

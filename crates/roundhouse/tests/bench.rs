@@ -129,6 +129,7 @@ fn the_demo_shows_live_results_and_a_curl_line_that_works_and_cleans_up_on_ctrl_
         lines.by_ref().filter(is_live).map(|line| line.split(' ').nth(1).unwrap().parse::<u64>().unwrap());
     let first = batches.next().unwrap();
     assert!(batches.any(|batch| batch > first));
+    assert!(lines.any(|line| line.contains(" booked |") && !line.contains(" 0 booked")));
     assert!(lines.any(|line| line.contains("busiest depots") && line.ends_with("%)")));
     kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
 

@@ -50,6 +50,10 @@ impl Desk {
                 }
             }
         }
+        // Pairs may come faster than they are claimed, and for a whole day.
+        if self.offers.len() > 2 * self.published.len() {
+            self.offers.drain(..self.offers.len() - self.published.len());
+        }
     }
 
     /// A claim on the newest pair that nobody has, with an owner of its own, and whether that is just published.
