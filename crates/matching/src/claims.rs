@@ -18,6 +18,8 @@ use crate::Table;
 use crate::layout::{Layout, Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{CLAIMS, Claim, ClaimedPair, REFUSALS, Refusal, contested, short_spare};
+#[cfg(feature = "planted-bugs")]
+use crate::planted::{Bug, is_planted};
 use crate::relay::collect;
 use crate::sample::Sampler;
 use crate::store::{Flag, Slot, Store};
@@ -47,10 +49,16 @@ pub struct Claims {
     own: Vec<Claim>,
     /// The refusals that this home has heard. They are in its view from the end of their job to the start of the next.
     refusals: Vec<Refusal>,
+    #[cfg(feature = "planted-bugs")]
+    has_just_loaded: bool,
 }
 
 impl Claims {
     pub fn note(&mut self, layout: &Layout, here: [Position; 2], update: &Update) {
+        #[cfg(feature = "planted-bugs")]
+        if self.has_just_loaded && is_planted(Bug::ClaimLostOnReplay) {
+            return;
+        }
         let ids = [update.src, update.dst];
         let is_in_line = Side::BOTH.map(|side| layout.line(side, ids[side]) == here[side.other()]);
         if is_in_line == [true; 2] {
@@ -139,6 +147,10 @@ impl Claims {
 
     /// Puts this job's refusals in the view.
     pub fn show_refusals(&mut self, view: &mut dyn View) {
+        #[cfg(feature = "planted-bugs")]
+        {
+            self.has_just_loaded = false;
+        }
         self.refusals.sort_unstable_by_key(|it| (it.left, it.right, it.reason));
         self.refusals.dedup_by_key(|it| (it.left, it.right));
         self.refusals
@@ -158,7 +170,12 @@ impl Claims {
     }
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
-        Ok(Self { refusals: loader.list()?, ..Self::default() })
+        Ok(Self {
+            refusals: loader.list()?,
+            #[cfg(feature = "planted-bugs")]
+            has_just_loaded: true,
+            ..Self::default()
+        })
     }
 }
 
@@ -191,9 +208,12 @@ pub fn first_of_each_load(layout: &Layout, inbox: &Inbox, outbox: &mut Outbox) -
 /// The solver's part: keeps, in order of loads, the claims that their carriers have room for, and refuses the others.
 pub fn grant(claims: &mut Vec<Claim>, layout: &Layout, outbox: &mut Outbox) {
     claims.sort_unstable_by_key(|claim| (claim.pair.right, claim.ranks[1]));
-    let (mut carrier, mut count) = (None, 0);
+    let (mut carrier, mut count) = (Default::default(), 0);
     claims.retain(|&Claim { pair, room, .. }| {
-        (carrier, count) = (Some(pair.right), if carrier == Some(pair.right) { count + 1 } else { 1 });
+        let counted = Some(pair.right);
+        #[cfg(feature = "planted-bugs")]
+        let counted = (counted, is_planted(Bug::DoubleGrant).then(|| layout.line(Side::Left, pair.left)));
+        (carrier, count) = (counted, if carrier == counted { count + 1 } else { 1 });
         if count > room {
             outbox.send(Side::Right, layout.line(Side::Left, pair.left), REFUSALS, Reason::RightFull.to(pair));
         }

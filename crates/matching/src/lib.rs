@@ -91,6 +91,8 @@ mod messages;
 mod money;
 mod news;
 mod pace;
+#[cfg(feature = "planted-bugs")]
+pub mod planted;
 mod prices;
 mod probe;
 mod relay;

@@ -37,7 +37,7 @@ struct Flags {
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs"])]
     dispatchers: bool,
     /// Adds many workers and then drains them, and aims faults at the graphs that move.
-    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers"])]
+    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones"])]
     growth: bool,
     /// Has the clients create graphs of every measure, use them and drop them.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth"])]
@@ -48,6 +48,7 @@ fn main() -> ExitCode {
     let Flags { seed, count, threads, verbose, many_routes, long_jobs, zones, dispatchers, growth, tenants } =
         Flags::parse();
     let scenario = match (many_routes, long_jobs) {
+        _ if growth && dispatchers => Scenario::with_dispatchers_and_growth,
         _ if growth => Scenario::with_growth,
         _ if tenants => Scenario::with_tenants,
         _ if zones => Scenario::with_zones,

@@ -60,12 +60,21 @@ impl Scenario {
 
     /// One in which dispatchers race for few trucks. Carriers have capacities, and in half of the seeds edges have weights.
     pub fn with_dispatchers(seed: u64) -> Self {
-        let (mut roomy, rng) = (Self::roomy(seed), &mut Rng::with_seed(mix(!seed)));
-        roomy.dispatcher_count = pick(rng, &[2, 5, 12]);
+        Self::roomy(seed).dispatching().resized()
+    }
+
+    /// The same while the graph moves to other grids.
+    pub fn with_dispatchers_and_growth(seed: u64) -> Self {
+        Self::growing(seed, Self::dispatching)
+    }
+
+    fn dispatching(mut self) -> Self {
+        let rng = &mut Rng::with_seed(mix(!self.seed));
+        self.dispatcher_count = pick(rng, &[2, 5, 12]);
         let (vertices, weight_max) = (pick(rng, &[4, 8, 20, 100]), pick(rng, &[1, 1, 1, 3, 1000, u32::MAX]));
-        roomy.load = Load { vertices, weight_max, has_fleets: true, rare_updates_max: 60, ..roomy.load };
-        roomy.cluster.is_compat_weighted = weight_max > 1;
-        roomy.resized()
+        self.load = Load { vertices, weight_max, has_fleets: true, rare_updates_max: 60, ..self.load };
+        self.cluster.is_compat_weighted = weight_max > 1;
+        self
     }
 
     /// One in which several clients create graphs of every measure, use them and drop them.
@@ -93,8 +102,12 @@ impl Scenario {
 
     /// One whose cluster gains many workers and then loses them, so that its graphs move. A third have no room to spare.
     pub fn with_growth(seed: u64) -> Self {
+        Self::growing(seed, |roomy| roomy)
+    }
+
+    fn growing(seed: u64, vary: fn(Self) -> Self) -> Self {
         let rng = &mut Rng::with_seed(mix(seed ^ 1 << 63));
-        let mut roomy = if rng.u8(..4) == 0 { Self::with_zones(seed) } else { Self::roomy(seed) };
+        let mut roomy = vary(if rng.u8(..4) == 0 { Self::with_zones(seed) } else { Self::roomy(seed) });
         if roomy.cluster.zones().is_empty() {
             roomy.cluster.nodes = Cluster::of_size(pick(rng, &[3, 3, 4, 6])).nodes;
         }

@@ -2,6 +2,7 @@
 #![cfg(feature = "planted-bugs")]
 
 use roundhouse_consensus::planted::{Bug, plant};
+use roundhouse_matching::planted as matching;
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_sim::{Scenario, Simulation, sweep};
 
@@ -41,4 +42,33 @@ fn another_seed_on_replay_is_caught() {
         sim.machines.replay_plan = Plan::new(&Cluster { seed: cluster.seed.map(|seed| seed ^ 1), ..cluster }).ok();
     };
     assert_caught(|| {}, tamper, &["Labelled", "Repeatable"]);
+}
+
+/// Runs seeds with dispatchers, until one fails for a reason that `is_noticed` accepts.
+fn assert_caught_among_dispatchers(switch_on: fn(), is_noticed: fn(&str) -> bool) {
+    let run = |seed| {
+        switch_on();
+        Scenario::with_dispatchers(seed).run()
+    };
+    let mut failures = (0..500).filter_map(|seed| sweep([seed].into_iter(), 1, run).remove(0).err());
+
+    assert!(failures.any(|failure| is_noticed(&failure.why)), "no seed notices the bug");
+}
+
+#[test]
+fn a_double_grant_across_two_cells_is_caught() {
+    let is_noticed = |why: &str| why.starts_with("Exclusive") && why.contains("is granted despite RightFull");
+    assert_caught_among_dispatchers(|| matching::plant(Some(matching::Bug::DoubleGrant)), is_noticed);
+}
+
+#[test]
+fn a_claim_lost_on_replay_is_caught() {
+    let is_noticed = |why: &str| why.starts_with("Exclusive");
+    assert_caught_among_dispatchers(|| matching::plant(Some(matching::Bug::ClaimLostOnReplay)), is_noticed);
+}
+
+#[test]
+fn a_retry_judged_twice_is_caught() {
+    let is_noticed = |why: &str| why.contains("got another") && why.contains("Judged");
+    assert_caught_among_dispatchers(|| roundhouse_sequencer::planted::retry_applied_twice(true), is_noticed);
 }

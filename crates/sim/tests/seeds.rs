@@ -38,6 +38,11 @@ fn and_while_graphs_are_created_and_dropped() {
 }
 
 #[test]
+fn and_while_dispatchers_race_for_few_trucks() {
+    assert_pass_as(Scenario::with_dispatchers, 0..20);
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let traces = |thread_count| {
         let outcomes = sweep(100..110, thread_count, |seed| Scenario::new(seed).run());
