@@ -55,7 +55,10 @@ fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
     let mixed = |request| [vec![delete], lone_edges(request), lone_edges(request + 1_000)].concat();
     let refused =
         (refused..refused + 1_000).find(|&request| model.offer(&gateway, &mixed(request)).status == 507).unwrap();
-    model.check(&gateway);
+    let (_, pairs) = model.check(&gateway);
+    let claim = serde_json::json!({"left": pairs[0].0, "right": pairs[0].1, "owner": 7}).to_string();
+    assert_eq!(gateway.post(&format!("{MATCHING}/claims"), "application/json", claim).json()["granted"], true);
+    model.save(&gateway, &[Update::release(pairs[0].0, pairs[0].1, 7), Update::capacity(pairs[0].1, 1)]);
     cluster.kill(0..3);
     cluster.up();
 

@@ -1,6 +1,7 @@
 //! The contract, line by line, against clusters of real processes. Faults under load are in `promises.rs`.
 
 mod bounds;
+mod claims;
 mod client;
 mod cluster;
 mod edges;

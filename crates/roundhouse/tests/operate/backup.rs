@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use roundhouse_backup::Archive;
-use roundhouse_client::{At, Batch, Client, Error, Graph, Op, Update};
+use roundhouse_client::{At, Batch, Claim, Client, Definition, Error, Graph, Op, Update};
 use roundhouse_model::mix;
 use serde_json::Value;
 
@@ -163,4 +163,39 @@ async fn a_full_cluster_restores_into_its_equal_and_an_emptied_one_keeps_nothing
     let archive = Archive::at(&format!("{place}/emptied")).unwrap();
     assert!(archive.part(Graph::Compat, 1).await.is_err());
     assert_eq!(archive.part(Graph::Compat, 0).await.unwrap().as_ref().lines().count() as u64, edges);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn claims_come_back_even_where_a_lowered_capacity_has_no_room_for_them() {
+    let (source, folder) = (Dir::new(), tempfile::tempdir().unwrap());
+    let (graph, place) = ("bids".parse().unwrap(), folder.path().display());
+    let writer = client(&source.up("--nodes 5")).on(graph);
+    writer.create_graph(graph, &Definition::matching(true)).await.unwrap();
+    let mut producer = writer.producer();
+    let bids = (0..3_000).map(|load| Update::weighted(load, load % 10, 1 + mix(load) as u32 % 900));
+    let fleets = (0..10).map(|carrier| Update::capacity(carrier, 100));
+    producer.send(graph, &Vec::from_iter(bids.chain(fleets))).await.unwrap();
+    let wanted = Vec::from_iter((0..1_200).map(|left| Claim { left, right: left % 10, owner: mix(left) }));
+    for piece in wanted.chunks(Claim::IMPORTED_MAX) {
+        writer.matching(At::showing(producer.import_claims(graph, piece).await.unwrap())).await.unwrap();
+    }
+    let lowered = [Update::capacity(0, 0), Update::capacity(1, 1), Update::capacity(2, 40), wanted[3].release()];
+    let at = At::showing(producer.send(graph, &lowered).await.unwrap());
+    let contents = async |client: &Client, at| {
+        let (batch, mut claims) = client.all_claims(at).await.unwrap();
+        claims.sort_unstable();
+        (claims, client.matching(At::Exactly(batch)).await.unwrap().graph_digest)
+    };
+    let expected = contents(&writer, at).await;
+    assert_eq!(expected.0.len(), 999);
+    assert!(succeeded(source.run(&format!("backup {place}"))).contains("999 claims"));
+
+    for flags in ["--nodes 3", "--nodes 1 --manual-batches"] {
+        let target = Dir::new();
+        let restored = client(&target.up(flags)).on(graph);
+        for again in ["", " --again"] {
+            succeeded(target.run(&format!("restore {place}{again}")));
+            assert_eq!(contents(&restored, At::Latest).await, expected);
+        }
+    }
 }

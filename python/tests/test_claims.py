@@ -1,0 +1,108 @@
+"""Weights, capacities and claims against a real cluster, from Python and from the commands."""
+
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import networkx as nx
+import pandas as pd
+import polars as pl
+import pytest
+from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
+
+from roundhouse import Client
+
+TOP = 2**64 - 1
+
+
+def test_of_many_who_want_two_trucks_exactly_two_get_them(cluster: Cluster, client: Client) -> None:
+    client.set_capacities("compat", {40: 2})
+    client.insert("compat", [(load, 40) for load in range(12)])
+
+    def book(load: int) -> str | None:
+        with cluster.client() as own:
+            return own.claim(load, 40, TOP - load).reason
+
+    with ThreadPoolExecutor(12) as pool:
+        reasons = list(pool.map(book, range(12)))
+    winners = [load for load, reason in enumerate(reasons) if reason is None]
+    assert len(winners) == 2 and reasons.count("right_full") == 10
+    assert sorted(client.claims()) == [(load, 40, TOP - load) for load in winners]
+    assert client.partner("right", 40).lefts == winners
+    assert client.partner("left", winners[0]).owner == TOP - winners[0]
+
+
+def test_a_subscriber_hears_of_a_claim_that_begins_and_ends(client: Client) -> None:
+    client.insert("compat", [(12, 40), (13, 41)])
+    assert client.claim(13, 41, 8)
+    feed = client.subscribe(claims=True)
+    assert list(next(feed).claims_begun) == [(13, 41, 8)]
+    with pytest.raises(KeyError), client.booking(12, 40, 7):
+        assert any(list(changes.claims_begun) == [(12, 40, 7)] for changes in feed)
+        raise KeyError
+    assert any(list(changes.claims_ended) == [(12, 40, 7)] for changes in feed)
+
+
+def test_weights_and_capacities_come_from_networkx_and_from_tables(client: Client) -> None:
+    client.create_graph("bids", weighted=True)
+    bids: nx.Graph[int] = nx.Graph()
+    bids.add_nodes_from([1, 2, 3], bipartite=0)
+    bids.add_node(40, bipartite=1, capacity=2)
+    bids.add_weighted_edges_from([(1, 40, 10), (40, 2, 300), (3, 40, 200)])
+    client.insert("bids", bids)
+    receipt = client.set_capacities("bids", bids)
+    assert client.matching(graph="bids", after=receipt).weight == 500
+    assert client.partner("left", 2, graph="bids").weight == 300
+
+    for capacities, size in [
+        (pd.Series({40: 3}), 3),
+        (pl.DataFrame({"capacity": [0], "carrier": [40]}), 0),
+        ([(40, 1)], 1),
+    ]:
+        receipt = client.set_capacities("bids", capacities)  # type: ignore[arg-type]
+        assert client.matching(graph="bids", after=receipt).size == size
+
+
+def test_a_request_of_the_most_rows_and_columns_fits(client: Client) -> None:
+    count = 20_000
+    absent = pl.Series([None] * count, dtype=pl.UInt64)
+    columns = dict.fromkeys(["dst", "weight", "capacity", "owner"], absent)
+    client.apply("compat", pl.DataFrame({"op": ["delete_right"] * count, "src": range(count), **columns}))
+    assert client.next_seq == 2
+
+
+def test_the_commands_load_prices_and_fleets_and_book_a_pair(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    client.create_graph("bids", weighted=True)
+    graph = ["--graph", "bids"]
+    pl.DataFrame({"src": [1, 2, 3], "dst": [40] * 3, "weight": [10, 300, 200]}).write_parquet(tmp_path / "bids")
+    pl.DataFrame({"carrier": [40], "name": ["Acme"], "trucks": [2]}).write_parquet(tmp_path / "fleets")
+    cluster.run("load", tmp_path / "bids", *graph)
+    cluster.run("load", tmp_path / "fleets", *graph, "--src", "carrier", "--capacity", "trucks", "--wait")
+    assert b"They weigh 500" in cluster.run("matching", *graph).stdout
+
+    assert cluster.json("claim", 1, 40, "--owner", 7, *graph)["granted"]
+    assert b"another claim" in cluster.run("claim", 1, 40, "--owner", 8, *graph, fails=True).stderr
+    assert cluster.run("matching", "--claims", *graph).stdout == b"left,right,owner\n1,40,7\n"
+    assert b"at weight 10. Owner 7" in cluster.run("matching", "--left", 1, *graph).stdout
+    assert b"lefts 1, 2" in cluster.run("matching", "--right", 40, *graph).stdout
+    cluster.run("release", 1, 40, "--owner", 7, *graph)
+    assert cluster.json("matching", *graph)["claimed"] == 0
+
+    rows = b"".join(b"%d,40,9\n" % load for load in range(600))
+    cluster.run("load", "-", "--src", 1, "--dst", 2, "--owner", 3, "--wait", *graph, stdin=rows)
+    assert sorted(client.claims(graph="bids")) == [(1, 40, 9), (2, 40, 9)]
+
+
+def test_the_dispatch_service_delivers_every_load_once_although_a_node_dies(start: Start) -> None:
+    cluster = start(3)
+    words = [sys.executable, str(ROOT / "examples/dispatch.py"), str(cluster.folder)]
+    with cluster.client() as client, subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as service:
+        try:
+            eventually("a claim", lambda: "dispatch" in client.graphs() and client.matching(graph="dispatch").claimed)
+            cluster.signal(signal.SIGKILL, 1)
+            said, _ = service.communicate(timeout=PATIENCE_S)
+        finally:
+            service.kill()
+    assert service.returncode == 0 and said.startswith("Delivered 40 loads")
