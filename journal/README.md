@@ -34,6 +34,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [matching-churn](matching-churn.md) | a party in every job, and the dearest paths first: fewer pairs undone, and a quicker cold start |
 | [matching-bound](matching-bound.md) | a cover from the prices, which stays tight under a stream |
 | [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
+| [claims-at-the-gateway](claims-at-the-gateway.md) | where a claim's answer comes from, what waiting costs, and claims in backups |
 | [betweenness-method](betweenness-method.md) | a ladder of searches, under one promise of room |
 | [betweenness-small](betweenness-small.md) | small graphs in one exchange, or three |
 | [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract |
