@@ -1,5 +1,7 @@
 // The console. It polls the public routes of the gateway that served it, and keeps a minute of figures.
 
+import { showOptions } from "/options.js";
+
 const POLL_MS = 500;
 const TIMEOUT_MS = 2500;
 const SAMPLES_MAX = 120;
@@ -31,7 +33,7 @@ function element(tag, className, ...children) {
 async function get(path) {
   try {
     const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
-    return JSON.parse((await response.text()).replace(/"(left|right|vertex)":(\d+)/g, '"$1":"$2"'));
+    return JSON.parse((await response.text()).replace(/"(left|right|vertex|owner)":(\d+)/g, '"$1":"$2"'));
   } catch {
     return { error: { code: "unreachable", message: "this gateway does not answer" } };
   }
@@ -88,7 +90,7 @@ function showHealth(status) {
   }
 }
 
-function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, upper_bound: bound, edges }) {
+function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, weight, claimed, upper_bound: bound, edges }) {
   show("#freshness", Number.isFinite(freshnessMs) ? `${count(freshnessMs)} ms` : "unknown");
   $("#freshness").classList.toggle("late", !(freshnessMs <= DEADLINE_MS.matching));
   show("#rate", Number.isFinite(rate) ? count(rate) : "–", saved === undefined ? undefined : `${count(saved)} saved in all`);
@@ -96,13 +98,14 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, upp
     for (const card of ["#rounds", "#size"]) show(card, "–", `There is no matching ${SHOWN.matching}: choose a graph below.`);
   } else if (!error) {
     show("#rounds", rounds, `${SHOWN.matching} · batch ${count(batch)} · ${count(edges)} edges`);
-    const share = bound === 0 ? 100 : Math.floor((1000 * size) / bound) / 10;
-    show("#size", count(size), `${share}% of the proved bound, ${count(bound)}`);
+    const share = bound === 0 ? 100 : Math.floor((1000 * weight) / bound) / 10;
+    const notes = [weight !== size && `weight ${count(weight)}`, `${share}% of the proved bound, ${count(bound)}`];
+    show("#size", count(size), [...notes, claimed > 0 && `${count(claimed)} booked`].filter(Boolean).join(" · "));
   }
   chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.matching);
   chart("#rate", (sample) => sample.rate);
   chart("#rounds", (sample) => sample.rounds);
-  chart("#size", (sample) => sample.size, (sample) => sample.upper_bound);
+  chart("#size", (sample) => sample.weight, (sample) => sample.upper_bound);
 }
 
 function showNodes({ error, nodes, grids, memory_bytes_max: capBytes }) {
@@ -172,11 +175,13 @@ function showDepots({ error, batch, vertices, error_bound: bound, rough, top }) 
 
 /** Answers for the vertex in the address, if any. It is kept there, so that a look-up can be sent as a link. */
 async function lookUp() {
-  const [wanted] = location.hash.match(LOOK_UP) ?? [];
+  const [wanted, side] = location.hash.match(LOOK_UP) ?? [];
   if (!wanted) return;
-  const { error, batch, left, right } = await get(`${MATCHING}/${wanted.slice(1)}?min_batch=0`);
+  const { error, batch, left, right, known, options } = await get(`${MATCHING}/${wanted.slice(1)}?min_batch=0&explain=true`);
   if (wanted !== location.hash) return;
-  const answer = left === null ? `Carrier ${right} is free`
+  showOptions(encodeURIComponent(SHOWN.matching), side, options);
+  const answer = !known ? `${side === "left" ? `Load ${left}` : `Carrier ${right}`} has no edges`
+    : left === null ? `Carrier ${right} is free`
     : right === null ? `Load ${left} has no carrier`
     : `Load ${left} goes with carrier ${right}`;
   $("#lookup output").textContent = error ? error.message : `${answer} at batch ${count(batch)}.`;

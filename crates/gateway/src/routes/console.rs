@@ -4,10 +4,11 @@ use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 
-const FILES: [(&str, &str, &str); 3] = [
+const FILES: [(&str, &str, &str); 4] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
     ("/console.js", "text/javascript; charset=utf-8", include_str!("../../console/console.js")),
+    ("/options.js", "text/javascript; charset=utf-8", include_str!("../../console/options.js")),
 ];
 
 /// The console's files. The browser is told to fetch nothing from anywhere else.

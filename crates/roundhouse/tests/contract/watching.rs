@@ -159,7 +159,14 @@ fn the_console_shows_a_lost_node_and_a_stale_result_in_a_real_browser() {
     };
     let pair = "Load 18446744073709551615 goes with carrier 40";
     await_page(
-        &[">healthy<", "100% of the proved bound, 1", "3 of 3 are heard from", pair, "<td class=\"\">betweenness<"],
+        &[
+            ">healthy<",
+            "100% of the proved bound, 1",
+            "3 of 3 are heard from",
+            pair,
+            ">Book<",
+            "<td class=\"\">betweenness<",
+        ],
         "stale",
     );
     cluster.kill(2..3);

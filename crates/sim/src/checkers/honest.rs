@@ -13,7 +13,8 @@ pub(super) fn check(record: &Record) -> Verdict {
         let (statuses, needs_quorum): (&[u16], bool) = match exchange.ask {
             Ask::Write(request) => (&[409, 429, 503, 507], attempted.insert(request)),
             Ask::CloseBatch => (&[429, 503], true),
-            Ask::Read(_, when) | Ask::Top(when) | Ask::Edges(.., when) => (&[404, 410, 503], when == When::Newest),
+            Ask::Read(_, when) | Ask::Top(when) => (&[404, 410, 503], when == When::Newest),
+            Ask::Edges(.., when) => (&[503], when == When::Newest),
             Ask::Status => (&[], false),
         };
         match &exchange.answer {
