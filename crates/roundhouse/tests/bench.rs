@@ -167,3 +167,19 @@ fn small_graphs_beside_the_main_one_are_checked_and_reported() {
     assert!(report["neighbours"]["results_checked"].as_u64().unwrap() >= 3);
     assert!(report["neighbours"]["worst_p99_ms"].as_f64().unwrap() > 0.0);
 }
+
+#[test]
+fn a_weighted_run_with_claims_and_reads_of_edges_is_checked_and_ends_in_a_short_summary() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "weighted-giant --edges 20k --nodes 3 --rate 1k --duration 3s --settle 1s --storm-every 1s \
+                 --claims 50 --claimed-share 0.5 --edge-reads 20 --readers 5 --followers 1";
+    let output = roundhouse(&format!("bench {flags}"), folder.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let text = String::from_utf8(output.stdout).unwrap();
+    let (_, summary) = text.split_once("\n\n").unwrap();
+    assert!(summary.len() < 1_500, "{summary}");
+    for part in ["; greedy 0.", "(of 150)", "edge reads  p50", "pair wait   freed"] {
+        assert!(summary.contains(part), "`{part}` is not in\n{summary}");
+    }
+    assert!(!summary.contains(" 0% of the pairs held"), "{summary}");
+}
