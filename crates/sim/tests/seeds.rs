@@ -1,6 +1,6 @@
 //! A few seeds, for every run of the tests. CI runs a thousand, with the crate's own program.
 
-use roundhouse_sim::{Scenario, sweep};
+use roundhouse_sim::{Report, Scenario, sweep};
 
 fn assert_pass(seeds: impl Iterator<Item = u64> + Send) {
     assert_pass_as(Scenario::new, seeds);
@@ -40,6 +40,14 @@ fn and_while_graphs_are_created_and_dropped() {
 #[test]
 fn and_while_dispatchers_race_for_few_trucks() {
     assert_pass_as(Scenario::with_dispatchers, 0..20);
+}
+
+#[test]
+fn and_while_the_cluster_grows_and_shrinks() {
+    let outcomes = sweep(0..12, 4, |seed| Scenario::with_growth(seed).run());
+    let sum = |[all, by_disk]: [u64; 2], report: Report| [all + report.handovers[0], by_disk + report.handovers[1]];
+    let [all, by_disk] = outcomes.into_iter().map(Result::unwrap).fold([0; 2], sum);
+    assert!(by_disk > 0 && all > by_disk, "{by_disk} of {all} graphs moved by way of the disk");
 }
 
 #[test]

@@ -151,3 +151,34 @@ fn a_node_that_returns_with_too_little_memory_hands_its_cells_to_a_larger_one() 
     model.check(cluster.gateway(1));
     assert!(cluster.peak_kib(3) <= 24 << 10);
 }
+
+#[test]
+fn spreading_changes_no_pair_and_ends_no_claim() {
+    let (mut cluster, mut model) = (Cluster::new(3, "--memory 32MiB --manual-batches"), Model::default());
+    let gateway = cluster.gateway(0).clone();
+    model.save(&gateway, &Workload::wide(250_000, 1).load(usize::MAX));
+    model.close(&gateway);
+    model.check(&gateway);
+    let (left, right) = model.graph.edges().next().unwrap();
+    let claim = format!(r#"{{"left": {left}, "right": {right}, "owner": 7}}"#);
+    let granted = std::thread::scope(|scope| {
+        let claiming = scope.spawn(|| gateway.post("/v1/graphs/compat/matching/claims", "application/json", &claim));
+        eventually("the claim's answer", || (gateway.close_batch() > 0 && claiming.is_finished()).then_some(()));
+        claiming.join().unwrap().json()
+    });
+    assert_eq!(granted["granted"], true);
+    // Until a batch brings no more gain, the pairs would change on the old grid too.
+    let mut before = gateway.await_batch(gateway.close_batch()).json();
+    eventually("the matching to settle", || {
+        let next = gateway.await_batch(gateway.close_batch()).json();
+        (std::mem::replace(&mut before, next)["weight"] == before["weight"]).then_some(())
+    });
+
+    operate(&mut cluster, "add --count 6");
+    eventually("the graph to spread", || (cell_count(&gateway, "compat") > 3).then_some(()));
+    let after = gateway.await_batch(gateway.close_batch());
+    let has_gained = after.number("weight") > before["weight"].as_u64().unwrap();
+    assert!(has_gained || after.json()["matching_digest"] == before["matching_digest"], "{after:?} after {before}");
+    assert_eq!(sorted_lines(&gateway, "/claims"), [format!("{left},{right},7")]);
+    cluster.down();
+}
