@@ -89,15 +89,15 @@ impl Ledger {
         self.tracks.insert(to, track);
         self.seats.add_graph(to, MeasureBoard { pending: has_import.then_some(since), ..part }, duties);
         self.precedence.take_if(|first| first.measure == from);
-        if !has_import {
-            self.remove_track(from);
-            return true;
-        }
         // The old layout has no job of the open batch, so no checkpoint has that name.
-        let saved_as = (!fits_beside).then_some(self.open_batch);
+        let saved_as = (!fits_beside || !has_import).then_some(self.open_batch);
         let old_part = self.seats.edit(from);
         old_part.pending = saved_as.or(old_part.pending);
         self.seats.edit_handovers().push(Handover { from, to, saved_as, is_imported: false });
+        // With nothing to export, the handover ends here: a node stops the old cells and then starts the new ones.
+        if !has_import {
+            self.remove_track(from);
+        }
         true
     }
 

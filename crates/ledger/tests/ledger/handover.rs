@@ -103,3 +103,11 @@ fn a_forced_recovery_numbers_layouts_afresh_and_renames_what_is_unproved() {
     assert_eq!([old.pending, handover(&bench).unwrap().saved_as], [Some(bench.ledger.open_batch()); 2]);
     assert!(board.next_measure.0 > 1_000_000);
 }
+
+#[test]
+fn a_graph_that_has_had_no_job_is_simply_replaced_and_counted_once() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(3) });
+    bench.save(insert(MATCHING, 20 * MIB)).unwrap();
+    assert_eq!(regrid(&mut bench, 20 * MIB), Answer::Noted);
+    assert!(!bench.ledger.has(MATCHING) && handover(&bench).is_none() && bench.ledger.fullness() < 1.0);
+}
