@@ -40,7 +40,7 @@ struct Flags {
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones"])]
     growth: bool,
     /// Has the clients create graphs of every measure, use them and drop them.
-    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth"])]
+    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers"])]
     tenants: bool,
 }
 
@@ -49,6 +49,7 @@ fn main() -> ExitCode {
         Flags::parse();
     let scenario = match (many_routes, long_jobs) {
         _ if growth && dispatchers => Scenario::with_dispatchers_and_growth,
+        _ if growth && tenants => Scenario::with_tenants_and_growth,
         _ if growth => Scenario::with_growth,
         _ if tenants => Scenario::with_tenants,
         _ if zones => Scenario::with_zones,

@@ -105,6 +105,12 @@ impl Scenario {
         Self::growing(seed, |roomy| roomy)
     }
 
+    /// The same while graphs are created and dropped, and those move too.
+    pub fn with_tenants_and_growth(seed: u64) -> Self {
+        // No seed that is a multiple of three, as a cramped cluster has no room for further graphs.
+        Self::growing(3 * seed + 1, |roomy| Self { tenant_count: 3, ..roomy })
+    }
+
     fn growing(seed: u64, vary: fn(Self) -> Self) -> Self {
         let rng = &mut Rng::with_seed(mix(seed ^ 1 << 63));
         let mut roomy = vary(if rng.u8(..4) == 0 { Self::with_zones(seed) } else { Self::roomy(seed) });
