@@ -38,6 +38,9 @@ struct Arguments {
     /// How many samples to try first, in place of the usual number.
     #[arg(long)]
     samples: Option<u64>,
+    /// Search from sources even where pairs are cheap.
+    #[arg(long, conflicts_with = "samples")]
+    no_pairs: bool,
     /// The cells, as ROWSxCOLUMNS.
     #[arg(long, default_value = "1x3")]
     grid: String,
@@ -172,6 +175,9 @@ fn main() -> Result<()> {
         let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
         if let Some(samples) = arguments.samples {
             measure = measure.with_effort(Effort { samples, ..Effort::USUAL });
+        }
+        if arguments.no_pairs {
+            measure = measure.with_effort(Effort { pairs_max: 0, ..Effort::USUAL });
         }
         if arguments.own_nodes {
             measure = measure.on_own_nodes();

@@ -18,6 +18,8 @@ pub struct Effort {
     pub samples: u64,
     /// How far they are raised if the core is small.
     pub samples_max: u64,
+    /// A contraction is given up if the scores around rank 1,000 are off by more than so many percent of themselves.
+    pub relative_error_percent_max: u16,
     /// How many vertices and edges one cell's searches may visit in a job. Sources are left out to keep to it.
     pub visits_per_cell: u64,
     /// The most pairs that are drawn in a small world.
@@ -32,14 +34,22 @@ impl Effort {
     pub const USUAL: Self = Self {
         samples: 4_096,
         samples_max: 32_768,
+        relative_error_percent_max: 15,
         visits_per_cell: 100_000_000,
         pairs_max: 1_000_000,
         small_edges_max: 2_048,
     };
 
-    /// As many samples as there is room for, up to `samples`, however long they take.
+    /// As many samples as there is room for, up to `samples`, however long they take and however few that is.
     pub fn of_samples(samples: u64) -> Self {
-        Self { samples, samples_max: samples, visits_per_cell: 1 << 40, pairs_max: 64 * samples, ..Self::USUAL }
+        Self {
+            samples,
+            samples_max: samples,
+            relative_error_percent_max: u16::MAX,
+            visits_per_cell: 1 << 40,
+            pairs_max: 64 * samples,
+            ..Self::USUAL
+        }
     }
 
     /// How many visits each of `cells` may spend on a graph of `edges` that is searched as it is.

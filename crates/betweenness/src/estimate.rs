@@ -19,11 +19,20 @@ pub(crate) struct Estimate {
     pub error_bound: f64,
     /// It may be left at zero then too.
     pub best_score: f64,
+    /// About how far off the scores of the last usual ranks are, as a share of themselves. Only a contraction tells.
+    pub relative_error: f32,
 }
 
 impl Estimate {
     pub fn exact(ranking: Vec<Ranked>, vertices: u64) -> Self {
-        Self { ranking, method: Method::Exact, samples: vertices, error_bound: 0.0, best_score: 0.0 }
+        Self {
+            ranking,
+            method: Method::Exact,
+            samples: vertices,
+            error_bound: 0.0,
+            best_score: 0.0,
+            relative_error: 0.0,
+        }
     }
 }
 

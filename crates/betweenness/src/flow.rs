@@ -50,3 +50,35 @@ impl Peaks {
         mean + Self::DEVIATIONS * variance.sqrt()
     }
 }
+
+/// For the scores from 1 down, in steps of a half: how many vertices have such a score, and the sum of the squares of
+/// their relative errors. The bound is set by the best vertices, and this shows how well the last ranks are known.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Errors([[f32; 2]; 24]);
+
+impl Errors {
+    /// The ranks that a client gets unless it asks for more.
+    const USUAL_RANKS: f32 = 1_000.0;
+
+    pub fn note(&mut self, score: f64, flow: &Flow) {
+        if score > 0.0 {
+            let [count, squares] = &mut self.0[(((1.0 / score) as u64).max(1).ilog2() as usize).min(23)];
+            *count += 1.0;
+            *squares +=
+                flow.noise.map(|noise| noise / flow.pairs as f32).iter().map(|it| it * it).sum::<f32>() / LANES as f32;
+        }
+    }
+
+    /// The usual relative error of the scores around the last of the usual ranks, over the vertices of all `cells`.
+    pub fn at_last_rank(cells: impl Iterator<Item = Self> + Clone) -> f32 {
+        let (mut better, mut error) = (0.0, 0.0);
+        for step in 0..24 {
+            let [count, squares] = [0, 1].map(|figure| cells.clone().map(|cell| cell.0[step][figure]).sum::<f32>());
+            if count > 0.0 && better < Self::USUAL_RANKS {
+                (better, error) = (better + count, (squares / count).sqrt());
+            }
+        }
+        error
+    }
+}

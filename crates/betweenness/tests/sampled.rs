@@ -4,7 +4,7 @@ mod support;
 
 use roundhouse_betweenness::{Effort, Method};
 use roundhouse_workload::reference::{Network, recall};
-use roundhouse_workload::routes::{self, Traffic};
+use roundhouse_workload::routes::{self, Tiers, Traffic};
 
 use self::support::{HASTY, Rig, assert_covered, cramped, inserts, measure, true_scores};
 
@@ -101,4 +101,19 @@ fn roads_are_contracted_with_all_their_samples_in_the_least_room() {
         let scores = roomy.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
         assert!(recall(tight.top.iter().map(|ranked| ranked.vertex), &scores, 1_000) >= 0.9, "{vertices} vertices");
     }
+}
+
+/// Few of its customers have two depots, so it has a small core. But a hub's score then rests on a handful of samples.
+#[test]
+fn a_tiered_network_that_contracts_well_is_still_searched_as_it_is() {
+    let tiers = Tiers { upward: [1.05, 1.3, 1.6, 6.0], sideways: [0.0; 4], ..Tiers::USUAL };
+    let (updates, mut network) = (inserts(routes::tiered(60_000, tiers, 1)), Network::default());
+    network.extend(updates.iter().copied());
+    let (truth, usual) = (network.estimate_by_pairs(400_000, 1), Effort { pairs_max: 200_000, ..Effort::USUAL });
+    let [contracted, chosen] = [Effort { relative_error_percent_max: u16::MAX, ..usual }, usual].map(|effort| {
+        let result = Rig::new(measure(1, 3, 1).with_effort(effort)).run(&updates);
+        (result.summary.method(), recall(result.top.iter().map(|ranked| ranked.vertex), &truth, 1_000))
+    });
+    assert!(contracted.0 == Method::Contraction && contracted.1 < 0.85, "{contracted:?}");
+    assert!(chosen.0 == Method::Pairs && chosen.1 > 0.92, "{chosen:?}");
 }

@@ -17,7 +17,7 @@ use crate::allowance::Allowance;
 use crate::census::{Censuses, Part};
 use crate::count::Count;
 use crate::estimate::Estimate;
-use crate::flow::{Flow, Peaks};
+use crate::flow::{Errors, Flow, Peaks};
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::paged::Result;
@@ -39,6 +39,7 @@ pub(crate) struct Windows {
 #[repr(C)]
 struct Findings {
     peaks: Peaks,
+    errors: Errors,
     best_score: f64,
 }
 
@@ -100,9 +101,11 @@ impl Gathering {
         link.set_window(windows.flows_bytes);
         let own_flows = self.return_flows(link, flows, numbers).await;
 
-        let (mut best, mut peaks) = (Best::new(self.vertices), Peaks::default());
+        let (mut best, mut peaks, mut errors) = (Best::new(self.vertices), Peaks::default(), Errors::default());
         let mut credit = |vertex: u64, flow: &Flow| {
-            best.offer(vertex, flow.pairs / pair_count(self.vertices));
+            let score = flow.pairs / pair_count(self.vertices);
+            best.offer(vertex, score);
+            errors.note(score, flow);
             peaks.note(flow.noise);
         };
         let (vertex_flows, edge_flows) = own_flows.split_at(listed.len());
@@ -110,12 +113,20 @@ impl Gathering {
         regions.expand(edge_flows, &mut credit)?;
         drop(own_flows);
         link.set_window(windows.best_bytes);
-        link.post(Findings { peaks, best_score: best.score_max() });
+        link.post(Findings { peaks, errors, best_score: best.score_max() });
         let ranking = best.merge(link).await;
         let findings: Vec<Findings> = link.notices();
         let error_bound = spread.error_bound(self.vertices, Peaks::ceiling(findings.iter().map(|cell| cell.peaks)));
         let best_score = findings.iter().map(|cell| cell.best_score).fold(0.0, f64::max);
-        Ok(Estimate { ranking, method: Method::Contraction, samples: spread.sources, error_bound, best_score })
+        let relative_error = Errors::at_last_rank(findings.iter().map(|cell| cell.errors));
+        Ok(Estimate {
+            ranking,
+            method: Method::Contraction,
+            samples: spread.sources,
+            error_bound,
+            best_score,
+            relative_error,
+        })
     }
 
     /// Returns the graph, and the number in it of each listed vertex, cell after cell.

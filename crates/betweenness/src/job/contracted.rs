@@ -104,9 +104,18 @@ impl Job<'_> {
             }
             let estimate = self.search_core(&censuses, &listed).await;
             let cut = &mut self.share.regions.as_mut()?.cut;
-            if estimate.is_some() {
+            if let Some(estimate) = estimate {
+                // In a network of several tiers, a hub's score comes from the few samples below it. Such a graph may
+                // contract well and still be ranked badly, and hundreds of times more pairs can be had without.
+                if estimate
+                    .as_ref()
+                    .is_ok_and(|it| 100.0 * it.relative_error > effort.relative_error_percent_max.into())
+                {
+                    self.summary.core_edges = 0;
+                    return None;
+                }
                 (cut.core_edges, cut.mass_max) = (self.summary.core_edges, censuses.max(|cell| cell.mass_max) as u64);
-                return estimate;
+                return Some(estimate);
             }
             if std::mem::replace(&mut cut.spills, 1) == 1 {
                 // Fewer samples would not mend regions that have failed.

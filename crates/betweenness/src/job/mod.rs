@@ -69,7 +69,7 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scr
     let allowance = openings.lasting();
     let mut job = Job { share, link, scratch, batch: batch.0, total, allowance, summary };
 
-    let Estimate { ranking, method, samples, error_bound, best_score } = job.estimate(&openings, roads).await?;
+    let Estimate { ranking, method, samples, error_bound, best_score, .. } = job.estimate(&openings, roads).await?;
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
     let (vertices, method, is_rough) =
         (job.share.shape.vertices, method as u32, (error_bound > best_score / 2.0).into());

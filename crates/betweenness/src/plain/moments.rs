@@ -133,7 +133,7 @@ pub(super) async fn conclude(
         _ => Method::Sources,
     };
     let error_bound = error_bound(drawn, plain.vertices, variance_max, variance_sum);
-    Ok(Estimate { ranking, method, samples, error_bound, best_score })
+    Ok(Estimate { ranking, method, samples, error_bound, best_score, relative_error: 0.0 })
 }
 
 /// A union bound over normal tails. Those fall so fast with the variance that all vertices together are no more likely
