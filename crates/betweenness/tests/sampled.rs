@@ -93,7 +93,7 @@ fn only_the_touched_regions_are_done_again() {
 #[test]
 fn roads_are_contracted_with_all_their_samples_in_the_least_room() {
     let effort = Effort { samples: 1_024, samples_max: 1_024, ..Effort::USUAL };
-    for (vertices, rows, columns) in [(30_000, 1, 1), (60_000, 1, 3), (100_000, 2, 3)] {
+    for (vertices, rows, columns) in [(60_000, 1, 1), (60_000, 1, 3), (100_000, 2, 3)] {
         let updates = inserts(routes::roads(vertices, 6));
         let [tight, roomy] = [cramped(rows, columns, 6), measure(rows, columns, 6)]
             .map(|it| Rig::new(it.with_effort(effort)).run(&updates));

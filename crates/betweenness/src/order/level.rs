@@ -162,7 +162,9 @@ impl Level {
             (self.arcs.capacity() * size_of::<Arc>(), self.crossings_max() * size_of::<Note>());
         // The stages of [`Level::cluster`] come one after another, and each frees what the last one took.
         let stages_bytes = [
-            ids.len() * SPREADING_NODE_BYTES + arc_bytes.max(crossing_bytes * 3 / 2) + crossing_bytes / 2,
+            ids.len() * SPREADING_NODE_BYTES + arc_bytes,
+            ids.len() * size_of::<u64>() + arc_bytes + crossing_bytes / 2,
+            ids.len() * NODE_BYTES + crossing_bytes + self.crossings_max() * size_of::<Arc>(),
             ids.len() * CLUSTERING_NODE_BYTES + crossing_bytes,
             ids.len() * CUTTING_NODE_BYTES,
         ];
