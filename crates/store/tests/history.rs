@@ -135,3 +135,16 @@ fn a_history_stays_the_same_size_when_ids_never_repeat() {
     }
     assert_eq!(sizes[20], sizes[399]);
 }
+
+#[test]
+fn a_pair_that_has_come_and_gone_names_its_ends_once() {
+    let disk = SimDisk::new(0).mount();
+    let mut history = History::new(disk.clone());
+    let empty_bytes = saved(&disk, &history, 2).1.len();
+    for (batch, old, new) in [(1, None, Some(1)), (2, Some(1), None)] {
+        history.begin(Batch(batch));
+        (0..1_000).for_each(|at| history.record(Change { key: Key { table: 0, id: !at, second: !at }, old, new }));
+        history.commit().unwrap();
+    }
+    assert!(saved(&disk, &history, 2).1.len() - empty_bytes < 1_000 * (16 + 2 * 7));
+}

@@ -23,7 +23,9 @@ impl<F: FnMut(&[u8], Key) -> io::Result<()>> Packer<F> {
 
     #[inline]
     pub(super) fn push(&mut self, version: &Version) -> io::Result<()> {
-        self.len += version.pack(self.bytes[self.len..].first_chunk_mut().expect("a full block is emitted"));
+        // Any block may be the first that is read.
+        let before = (self.len > 0).then_some(self.last_key);
+        self.len += version.pack(before, self.bytes[self.len..].first_chunk_mut().expect("a full block is emitted"));
         self.last_key = version.change.key;
         if self.len + version::BYTES_MAX > BYTES_MAX { self.flush() } else { Ok(()) }
     }

@@ -23,7 +23,7 @@ pub(crate) struct PackedVersions(Vec<u8>);
 impl PackedVersions {
     pub(crate) fn push(&mut self, version: &Version) {
         let mut bytes = [0; version::BYTES_MAX];
-        let len = version.pack(&mut bytes);
+        let len = version.pack(None, &mut bytes);
         self.0.extend_from_slice(&bytes[..len]);
     }
 
