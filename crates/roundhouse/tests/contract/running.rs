@@ -187,7 +187,7 @@ fn p6_two_clusters_agree_however_their_batches_are_sent() {
     }
 }
 
-/// Most jobs of a steady stream leave their repairs to a later one. The simulation's graphs are too small for that.
+/// Prices and searches carry over from job to job, and decide which pairs are found. The simulation's graphs are too small for that.
 #[test]
 fn p6_crashes_change_no_result_of_a_steady_stream() {
     let each = |update: fn(u64, u64) -> Update, edges: Range<u64>| {
@@ -219,7 +219,10 @@ fn p6_crashes_change_no_result_of_a_steady_stream() {
     };
     for node_count in [3, 9] {
         let calm = run(node_count, false);
-        assert!(calm[24..].iter().filter(|result| result["rounds"] == 3).count() >= 8, "too few jobs were light");
+        let is_open = |pair: &&[serde_json::Value]| {
+            pair[1]["matching_digest"] != pair[0]["matching_digest"] && pair[1]["size"] != pair[1]["upper_bound"]
+        };
+        assert!(calm[24..].windows(2).filter(is_open).count() >= 8, "too few jobs had anything to search for");
         assert!(calm == run(node_count, true), "the crashes changed a result");
     }
 }
