@@ -93,13 +93,14 @@ def main() -> None:
     parser.add_argument("source", choices=["kafka", "postgres"])
     parser.add_argument("--millions", type=int, default=6, help="of updates; a multiple of 3")
     parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--memory", default="512MiB", help="of each node")
     parser.add_argument("--format", choices=["json", "csv", "debezium"], default="json")
     parser.add_argument("--partitions", type=int, default=4)
     parser.add_argument("--rows-per-transaction", type=int, default=100, help="a divisor of a million")
     flags = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         cluster, third = Cluster(Path(folder)), flags.millions // 3 * 10**6
-        cluster.run("up", "--nodes", flags.nodes, "--memory", "512MiB")
+        cluster.run("up", "--nodes", flags.nodes, "--memory", flags.memory)
         try:
             if flags.source == "kafka":
                 from_kafka(cluster, third, flags.format, flags.partitions)

@@ -15,7 +15,7 @@ class Front:
     """With a `folder` of certificates, it serves only TLS, and only to `feed` with that `password`."""
 
     def __init__(self, port: int, broker_port: int, folder: Path | None = None, password: str = "") -> None:
-        self._listener, self._broker_port = socket.create_server(("127.0.0.1", port)), broker_port
+        self._listener, self.broker_port = socket.create_server(("127.0.0.1", port)), broker_port
         self._login, self._tls = f"\0feed\0{password}".encode(), None
         self._open: set[socket.socket] = set()
         if folder:
@@ -41,7 +41,7 @@ class Front:
                 threading.Thread(target=self._serve, args=[self._listener.accept()[0]], daemon=True).start()
 
     def _serve(self, client: socket.socket) -> None:
-        with suppress(OSError, EOFError), socket.create_connection(("127.0.0.1", self._broker_port)) as broker:
+        with suppress(OSError, EOFError), socket.create_connection(("127.0.0.1", self.broker_port)) as broker:
             client = self._tls.wrap_socket(client, server_side=True) if self._tls else client
             self._open.add(client)
             is_admitted = self._tls is None

@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -143,6 +144,15 @@ def test_each_format(cluster: Cluster, client: Client, kafka: Kafka, connect: Co
     assert connector.is_running
 
 
+def test_weights_and_capacities(cluster: Cluster, client: Client, kafka: Kafka, connect: Connect) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    kafka.create("offers")
+    kafka.write("offers", [(None, "insert,1,9,250\ninsert,2,9,50\ncapacity,9,2\nrelease,1,9,7")])
+    connect(cluster, "from-kafka", *on(kafka, "offers"), "--format", "csv", "--graph", "berlin")
+    wanted = digest([(1, 9, 250), (2, 9, 50), (TOP_ID - 9, 2)])
+    eventually("the digest", lambda: client.matching(graph="berlin").graph_digest == wanted)
+
+
 def test_a_bad_record_stops_it_or_is_set_aside(
     cluster: Cluster, client: Client, kafka: Kafka, connect: Connect, tmp_path: Path
 ) -> None:
@@ -159,18 +169,47 @@ def test_a_bad_record_stops_it_or_is_set_aside(
     assert (cluster.saved_updates(), connector.metric("rejects_total")) == (2, len(bad))
 
 
+def test_each_graph_goes_on_from_its_own_offsets(
+    cluster: Cluster, kafka: Kafka, connect: Connect, tmp_path: Path
+) -> None:
+    """The records are one batch, whose end the broker understates."""
+    kafka.create("offers")
+    kafka.write("offers", [(None, json.dumps({"in": graph, "src": 1, "dst": 2})) for graph in 5 * ["compat", "routes"]])
+    words = ("from-kafka", *on(kafka, "offers"), "--graph-field", "in", "--graph")
+    first = connect(cluster, *words, "compat", "--rejects", tmp_path / "rejects")
+    eventually("one graph's records", lambda: cluster.saved_updates() == 5)
+    first.kill()
+    second = connect(cluster, *words, "compat,routes")
+    eventually("the other's", lambda: cluster.status()["saved_updates"]["routes"] == 5 or not second.is_running)
+    assert cluster.status()["saved_updates"] == {"compat": 5, "routes": 5}
+
+
 def test_it_stops_at_a_topic_that_was_made_anew(cluster: Cluster, kafka: Kafka, connect: Connect) -> None:
     kafka.create("offers")
     kafka.write("offers", [(None, '{"src": 1, "dst": 2}')] * 3)
     first = connect(cluster, "from-kafka", *on(kafka, "offers"))
     eventually("the records", lambda: cluster.saved_updates() == 3)
     first.kill()
-    other = Kafka()
-    try:
+    with closing(Kafka()) as other:
         other.create("offers")
         assert "made anew" in connect(cluster, "from-kafka", *on(other, "offers")).failure()
-    finally:
-        other.close()
+
+
+def test_it_notices_new_partitions(
+    cluster: Cluster, kafka: Kafka, front: Front, front_port: int, connect: Connect
+) -> None:
+    """Another broker takes the first one's place, with a wider topic of the same name."""
+    with closing(Kafka(advertised_port=front_port)) as wider:
+        front.broker_port = wider.port
+        wider.create("offers", 4)
+        wider.write("offers", [(str(number), json.dumps({"src": number, "dst": 1})) for number in range(40)])
+        front.broker_port = kafka.port
+        kafka.create("offers", 1)
+        connector = connect(cluster, "from-kafka", *on(kafka, "offers"))
+        eventually("an idle connector", lambda: connector.metric("progress_timestamp_seconds"))
+        front.broker_port = wider.port
+        front.cut()
+        eventually("every partition's records", lambda: cluster.saved_updates() == 40)
 
 
 def test_it_lags_and_then_stops_if_records_are_discarded_unread(cluster: Cluster, connect: Connect) -> None:

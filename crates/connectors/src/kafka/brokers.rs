@@ -1,16 +1,18 @@
 //! Connecting to Kafka, through librdkafka.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use anyhow::{Context, Result, anyhow, bail};
 use rdkafka::client::ClientContext;
 use rdkafka::config::{ClientConfig, FromClientConfigAndContext, RDKafkaLogLevel};
 use rdkafka::consumer::{BaseConsumer, Consumer as _, ConsumerContext};
-use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
 use rdkafka::{Offset, TopicPartitionList};
 
@@ -65,6 +67,25 @@ impl BrokerFlags {
         self.client(USUAL_FOR_READING, &[FIXED_FOR_READING, fixed].concat())
     }
 
+    /// Hands `take` the records from each partition's offset in `starts` up to its end. Returns the consumer that read them.
+    pub fn read_to_end(
+        &self,
+        starts: Vec<Offset>,
+        mut take: impl FnMut(&BorrowedMessage) -> Result<()>,
+    ) -> Result<Consumer> {
+        let mut unfinished: BTreeSet<i32> = (0..starts.len() as i32).collect();
+        let consumer = self.consumer(&[("enable.partition.eof", "true")])?;
+        consumer.assign(&partitions_at(&self.topic, starts)?)?;
+        while !unfinished.is_empty() {
+            match consumer.poll(3 * TIMEOUT).with_context(|| format!("cannot read {} to its end", self.topic))? {
+                Ok(record) => take(&record)?,
+                Err(KafkaError::PartitionEOF(partition)) => drop(unfinished.remove(&partition)),
+                Err(error) => bail!("cannot read {} to its end: {error}", self.topic),
+            }
+        }
+        Ok(consumer)
+    }
+
     /// A client of any kind. The user's settings override the `usual` ones, and not the `fixed` ones.
     pub fn client<C>(&self, usual: &[(&str, &str)], fixed: &[(&str, &str)]) -> Result<C>
     where
@@ -103,10 +124,21 @@ impl BrokerFlags {
     }
 }
 
+/// Asks again if the question's connection was lost. The library itself closes the first one, once it has learned of the brokers.
+pub fn insist<T>(ask: impl Fn() -> KafkaResult<T>) -> KafkaResult<T> {
+    let started = Instant::now();
+    loop {
+        match ask() {
+            Err(_) if started.elapsed() < TIMEOUT / 5 => std::thread::sleep(TIMEOUT / 100),
+            answer => return answer,
+        }
+    }
+}
+
 /// How many partitions `topic` has, if it exists.
 pub fn partition_count(consumer: &Consumer, topic: &str) -> Result<Option<usize>> {
-    let metadata =
-        consumer.fetch_metadata(Some(topic), TIMEOUT).map_err(|error| anyhow!("no broker answers: {error}"))?;
+    let metadata = insist(|| consumer.fetch_metadata(Some(topic), TIMEOUT))
+        .map_err(|error| anyhow!("no broker answers: {error}"))?;
     let found = metadata.topics().first().context("the broker knows nothing of the topic")?;
     match found.error().map(RDKafkaErrorCode::from) {
         None => Ok(Some(found.partitions().len()).filter(|&count| count > 0)),

@@ -6,12 +6,11 @@
 //! Each result is one transaction, which ends with a summary in every partition. The transactional id is the same for all
 //! connectors of a topic, so a new one has the broker refuse all that an older one still sends.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::time::{Duration, Instant};
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, anyhow, bail};
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
-use rdkafka::consumer::Consumer as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
@@ -21,7 +20,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
-use super::brokers::{BrokerFlags, Listener, TIMEOUT, first_contact, partitions_at};
+use super::brokers::{BrokerFlags, Listener, TIMEOUT, first_contact};
 use crate::Context;
 use crate::outward::{ResultFlags, Sink};
 use crate::sessions::fatal;
@@ -30,8 +29,6 @@ use crate::sessions::fatal;
 const USUAL_FOR_WRITING: &[(&str, &str)] = &[("transaction.timeout.ms", "300000"), ("compression.type", "lz4")];
 /// As Java's clients do it, so that their topics with the same keys are partitioned alike.
 const PARTITIONER: (&str, &str) = ("partitioner", "murmur2_random");
-/// A topic that gives nothing for this long while it is being read back is taken to be out of reach.
-const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 /// The flags of `roundhouse connect to-kafka`.
 #[derive(clap::Args)]
@@ -127,31 +124,17 @@ impl TopicSink {
         struct Value {
             right: u64,
         }
-        let consumer = self.brokers.consumer(&[("enable.partition.eof", "true")])?;
-        consumer.assign(&partitions_at(&self.brokers.topic, vec![Offset::Beginning; self.partition_count])?)?;
-        let mut unfinished: BTreeSet<i32> = (0..self.partition_count as i32).collect();
-        let (mut partners, mut heard) = (HashMap::new(), Instant::now());
-        while !unfinished.is_empty() {
-            match consumer.poll(TIMEOUT / 10) {
-                Some(Ok(record)) => {
-                    heard = Instant::now();
-                    let Some(left) = record.key().and_then(|key| str::from_utf8(key).ok()?.parse().ok()) else {
-                        continue;
-                    };
-                    match record.payload().map(serde_json::from_slice).transpose() {
-                        Ok(Some(Value { right })) => partners.insert(left, right),
-                        Ok(None) => partners.remove(&left),
-                        Err(_) => {
-                            fatal!("{} has records that are not pairs. Choose a topic of its own", record.topic())
-                        }
-                    };
-                }
-                Some(Err(KafkaError::PartitionEOF(partition))) => drop(unfinished.remove(&partition)),
-                Some(Err(error)) => return Err(error.into()),
-                None if heard.elapsed() > SILENCE_MAX => bail!("cannot read {} back", self.brokers.topic),
-                None => {}
+        let mut partners = HashMap::new();
+        self.brokers.read_to_end(vec![Offset::Beginning; self.partition_count], |record| {
+            if let Some(left) = record.key().and_then(|key| str::from_utf8(key).ok()?.parse().ok()) {
+                match record.payload().map(serde_json::from_slice).transpose() {
+                    Ok(Some(Value { right })) => partners.insert(left, right),
+                    Ok(None) => partners.remove(&left),
+                    Err(_) => fatal!("{} has records that are not pairs. Choose a topic of its own", record.topic()),
+                };
             }
-        }
+            Ok(())
+        })?;
         Ok(partners.into_iter().collect())
     }
 

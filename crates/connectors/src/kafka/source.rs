@@ -21,7 +21,7 @@ use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 
-use super::brokers::{BrokerFlags, Consumer, TIMEOUT, first_contact, partition_count, partitions_at};
+use super::brokers::{BrokerFlags, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at};
 use crate::graphs::Graph;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
 use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
@@ -154,10 +154,7 @@ impl Reader {
         let (consumer, topic) = (Arc::new(self.brokers.consumer(&[])?), self.brokers.topic.clone());
         let count = first_contact(&consumer, &topic)?.with_context(|| format!("there is no topic {topic}"))?;
         let ends = watermarks(&consumer, &topic, count)?;
-        if saved
-            .iter()
-            .any(|saved| (0..saved.offsets.len()).any(|at| ends.get(at).is_none_or(|end| saved.offsets[at] > end.1)))
-        {
+        if self.is_shorter_than(saved, &ends)? {
             fatal!("{topic} has fewer records than have been read, so it was made anew. Choose another --source");
         }
         let least = |partition| saved.iter().map(|saved| saved.offset(partition)).min().unwrap_or(0);
@@ -189,6 +186,23 @@ impl Reader {
             outcome?;
         }
         Ok(())
+    }
+
+    /// Whether the topic ends before one of the `saved` offsets.
+    ///
+    /// A broker may understate a partition's end when it is asked for it, so only reading up to that end proves it.
+    fn is_shorter_than(&self, saved: &[Position], watermarks: &[(i64, i64)]) -> Result<bool> {
+        let reaches = |ends: &[i64]| {
+            saved.iter().all(|saved| {
+                saved.offsets.len() <= ends.len() && ends.iter().zip(&saved.offsets).all(|(end, offset)| end >= offset)
+            })
+        };
+        let mut ends: Vec<i64> = watermarks.iter().map(|&(_, high)| high).collect();
+        if !reaches(&ends) {
+            let consumer = self.brokers.read_to_end(ends.iter().copied().map(Offset::Offset).collect(), |_| Ok(()))?;
+            pass_markers(&consumer, &mut ends);
+        }
+        Ok(!reaches(&ends))
     }
 
     /// Adds a record to `chunk`, which is sent first if the record does not fit.
@@ -261,7 +275,9 @@ fn watermarks(consumer: &Consumer, topic: &str, partition_count: usize) -> Resul
     if partition_count > PARTITIONS_MAX {
         fatal!("{topic} has {partition_count} partitions, and a connector can keep the offsets of {PARTITIONS_MAX}");
     }
-    (0..partition_count as i32).map(|partition| Ok(consumer.fetch_watermarks(topic, partition, TIMEOUT)?)).collect()
+    (0..partition_count as i32)
+        .map(|partition| Ok(insist(|| consumer.fetch_watermarks(topic, partition, TIMEOUT))?))
+        .collect()
 }
 
 /// How many records come after those whose offsets add up to `carried`.
