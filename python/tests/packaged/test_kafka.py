@@ -64,11 +64,8 @@ def test_every_record_is_applied_once_whatever_fails(
     graphs: dict[str, dict[tuple[int, int], int | None]] = {"compat": {}, "berlin": {}}
     client.create_graph("berlin", "betweenness")
     kafka.create("offers", 3)
-    counts: Counter[str] = Counter()
 
     def record(graph: str, edge: tuple[int, int], weight: int | None) -> tuple[str, str]:
-        counts[graph] += 1
-        graphs[graph][edge] = weight
         fields = {"market": graph, "op": "insert" if weight else "delete", "src": edge[0], "dst": edge[1]}
         return str(edge), json.dumps(fields | {"weight": weight})
 
@@ -84,6 +81,14 @@ def test_every_record_is_applied_once_whatever_fails(
         write,
     )
 
+    # What counts is the topic, which has a batch twice if the writer's connection was cut before its answer came.
+    counts: Counter[str] = Counter()
+    for partition in range(3):
+        for written in kafka.read("offers", partition):
+            fields = json.loads(written.value() or "")
+            counts[fields["market"]] += 1
+            graphs[fields["market"]][fields["src"], fields["dst"]] = fields["weight"]
+    assert counts.total() >= 2_000
     eventually("every record", lambda: Counter(cluster.status()["saved_updates"]) >= counts)
     compat = digest(edge for edge, weight in graphs["compat"].items() if weight)
     berlin = digest((*edge, weight) for edge, weight in graphs["berlin"].items() if weight)
@@ -182,6 +187,18 @@ def test_each_graph_goes_on_from_its_own_offsets(
     second = connect(cluster, *words, "compat,routes")
     eventually("the other's", lambda: cluster.status()["saved_updates"]["routes"] == 5 or not second.is_running)
     assert cluster.status()["saved_updates"] == {"compat": 5, "routes": 5}
+
+
+def test_of_connectors_that_start_together_one_goes_on(cluster: Cluster, kafka: Kafka, connect: Connect) -> None:
+    names = [f"market-{number}" for number in range(12)]
+    for name in names:
+        cluster.client().create_graph(name)
+    kafka.create("offers")
+    words = ("from-kafka", *on(kafka, "offers"), "--graph-field", "in", "--graph", ",".join(names))
+    connectors = [connect(cluster, *words) for _ in range(6)]
+    eventually("the others' end", lambda: sum(each.is_running for each in connectors) <= 1)
+    kafka.write("offers", [(None, json.dumps({"in": name, "src": 1, "dst": 2})) for name in names])
+    eventually("the records", lambda: sum(cluster.status()["saved_updates"].values()) == len(names))
 
 
 def test_it_stops_at_a_topic_that_was_made_anew(cluster: Cluster, kafka: Kafka, connect: Connect) -> None:

@@ -4,7 +4,7 @@
 //! connectors from applying a record twice. To keep them from taking turns for ever, a new one first writes the saved
 //! position back under a name of its own. The old one's next request is then refused, and it ends.
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result};
 use roundhouse_client::{Body, Error, Update};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -38,23 +38,28 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
         Ok(Self::read(context, graph, source).await?.map(|(_, position)| position))
     }
 
-    /// Takes the source over from any other connector. A source that the cluster does not know begins at `first`.
-    pub async fn take_over(context: &Context, graph: &Graph, source: &str, first: Option<P>) -> Result<Self> {
-        let run = fastrand::u32(..);
-        loop {
-            let (version, position) =
-                (Self::read(context, graph, source).await?.or(first.clone().map(|first| (0, first))))
-                    .with_context(|| format!("the source {source} has just been deleted"))?;
-            let text = serde_json::to_string(&Saved { run, position: &position })?;
-            match context.client.advance_source(graph.id, source, version, &text, Body::new(&[])).await {
-                Ok(receipt) => {
-                    tracing::info!("feeding {} from the source {source}, at {text}", graph.name());
-                    let (context, graph, source) = (context.clone(), graph.clone(), source.into());
-                    return Ok(Self { context, graph, source, run, version: receipt.position, position });
-                }
-                Err(Error::Refused { status: 409, .. }) => {}
-                Err(error) => bail!("cannot save the position of the source {source}: {error}"),
+    /// Takes the source of each graph over from any other connector. One that the cluster does not know begins at `first`.
+    pub async fn take_over(context: &Context, graphs: &[Graph], source: &str, first: Option<P>) -> Result<Vec<Self>> {
+        // All are read before any is written, and a conflict starts it all again. Otherwise two connectors that start
+        // together could each win a graph, and so end each other.
+        'again: loop {
+            let (run, mut feeds) = (fastrand::u32(..), Vec::new());
+            for graph in graphs {
+                let found = Self::read(context, graph, source).await?.or(first.clone().map(|first| (0, first)));
+                let (version, position) =
+                    found.with_context(|| format!("the source {source} has just been deleted"))?;
+                let (context, graph, source) = (context.clone(), graph.clone(), source.into());
+                feeds.push(Self { context, graph, source, run, version, position });
             }
+            for feed in &mut feeds {
+                let text = serde_json::to_string(&Saved { run, position: &feed.position })?;
+                let sent = feed.send(&text, Body::new(&[])).await;
+                if !sent.with_context(|| format!("cannot save the position of the source {source}"))? {
+                    continue 'again;
+                }
+                tracing::info!("feeding {} from the source {source}, at {text}", feed.graph.name());
+            }
+            return Ok(feeds);
         }
     }
 

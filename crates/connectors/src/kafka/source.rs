@@ -90,12 +90,11 @@ impl FromKafka {
         let mut reader = Reader { brokers: self.brokers, decoder, rejects, metrics: context.metrics.clone() };
 
         let first = block_in_place(|| reader.beginning())?;
-        let mut feeds = Vec::new();
         for graph in &graphs {
             let other = Feed::<Position>::peek(&context, graph, &source).await?.filter(|saved| saved.topic != topic);
             ensure!(other.is_none(), "the source {source} has the offsets of another topic; choose another --source");
-            feeds.push(Feed::take_over(&context, graph, &source, Some(first.clone())).await?);
         }
+        let mut feeds = Feed::take_over(&context, &graphs, &source, Some(first)).await?;
         let mut retries = Retries::new(&context.metrics);
         loop {
             let saved: Vec<Position> = feeds.iter().map(|feed| feed.position().clone()).collect();

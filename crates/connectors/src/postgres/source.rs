@@ -81,7 +81,7 @@ impl FromPostgres {
         );
         let first = reader.prepare(&sql, saved).await?;
         drop(sql);
-        let mut feed = Feed::take_over(&context, &graph, &reader.slot, first).await?;
+        let mut feed = Feed::take_over(&context, &[graph], &reader.slot, first).await?.remove(0);
         let mut retries = Retries::new(&context.metrics);
         loop {
             let outcome = session(&mut reader, &mut feed).await;
