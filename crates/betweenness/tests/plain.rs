@@ -10,7 +10,7 @@ use roundhouse_workload::routes::{self, Route, Tiers};
 use self::support::{Rig, assert_covered, cramped, inserts, measure, tail, true_scores};
 
 /// So few samples are not worth a contraction, however well the graph would take it.
-const USUAL: Effort = Effort { samples: 0, visits_per_cell: 500_000, ..Effort::USUAL };
+const USUAL: Effort = Effort { samples: 0, visits_per_cell: 750_000, ..Effort::USUAL };
 const SOURCES: Effort = Effort { pairs_max: 0, ..USUAL };
 
 fn with(effort: Effort) -> impl Fn(u64) -> Betweenness {
