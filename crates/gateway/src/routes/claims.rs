@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
-use super::extract::{GraphName, OfMatching, Params};
+use super::extract::{GraphName, OfMatching, Params, Segment};
 use super::partners::first_entries;
 use super::updates::{Declared, Receipt, Sender, explain};
 use super::{Shared, labelled};
@@ -29,7 +29,7 @@ use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
 use crate::later::{Later, MayAnswerLater};
 use crate::read::{Patience, Wanted};
-use crate::write::{Number, decimal};
+use crate::write::{Number, claim_lines, decimal};
 use crate::{Format, Gateway, Limits};
 
 /// The contract's time for an outcome.
@@ -91,7 +91,7 @@ enum Reason {
     RightFull,
     /// Earlier claims of the same batch were in the way. Try again.
     Contended,
-    /// This is a repeat whose first answer has expired.
+    /// This is a repeat whose first answer has expired, or whose graph has been dropped.
     NotHeld,
 }
 
@@ -114,7 +114,8 @@ const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::
 )]
 pub(super) async fn claim(
     State(gateway): Shared,
-    OfMatching(graph): OfMatching,
+    graph: Result<OfMatching, Error>,
+    Segment(name): Segment,
     Params(sender): Params<Sender>,
     format: Declared,
     may_answer_later: Option<Extension<MayAnswerLater>>,
@@ -123,6 +124,16 @@ pub(super) async fn claim(
     let (sender, deadline) = (sender.checked()?, Instant::now() + OUTCOME_TIMEOUT);
     format.must_be(Format::Json, "application/json")?;
     let claim = parse_claim(&to_bytes(body, CLAIM_BYTES_MAX).await.map_err(|_| Error::larger_than(CLAIM_BYTES_MAX))?)?;
+    let graph = match graph {
+        Ok(OfMatching(graph)) => graph,
+        Err(absence) => {
+            let batch = recall(&gateway, &name, sender, &[claim], absence).await?.batch;
+            return Ok(labelled(
+                batch,
+                Json(Outcome { batch: batch.0, granted: false, reason: Some(Reason::NotHeld) }),
+            ));
+        }
+    };
     let receipt = save(&gateway, &graph, sender, &[claim]).await?;
 
     let is_published = graph.results.at_hand().is_some_and(|newest| newest.batch >= receipt.batch);
@@ -138,6 +149,9 @@ pub(super) async fn claim(
         };
         let late = |_| Err(Error::unavailable("the claim is saved, and its outcome is not published yet: repeat it"));
         let outcome = timeout_at(deadline, outcome).await.unwrap_or_else(late);
+        // A 404 would say that `seq` is unused.
+        let dropped = || Error::unavailable("the claim is saved, but its graph has been dropped: repeat it");
+        let outcome = outcome.map_err(|error| if error.status() == StatusCode::NOT_FOUND { dropped() } else { error });
         drop(place);
         let place_in_log = [("roundhouse-receipt", format!("{},{}", receipt.batch, receipt.position))];
         outcome.map(|outcome| labelled(Batch(outcome.batch), (place_in_log, Json(outcome)))).into_response()
@@ -172,6 +186,19 @@ async fn save(
         Ok(receipt) => Ok(receipt),
         Err(refusal) => Err(explain(gateway, graph, refusal).await),
     }
+}
+
+/// The receipt, if `claims` repeat a request to a graph that has been dropped since. Otherwise that graph's `absence`.
+async fn recall(
+    gateway: &Gateway,
+    name: &str,
+    sender: Option<(String, u64)>,
+    claims: &[Update],
+    absence: Error,
+) -> Result<roundhouse_protocol::Receipt, Error> {
+    let Some(sender) = sender.filter(|_| absence.status() == StatusCode::NOT_FOUND) else { return Err(absence) };
+    let recalled = gateway.writer.recall(name, sender, claim_lines(claims).into()).await;
+    recalled.map_err(|error| if error.status() == StatusCode::NOT_FOUND { absence } else { error })
 }
 
 /// What the result that judged `claim` says of it, or else, if that has expired, what the newest says.
@@ -216,17 +243,22 @@ async fn outcome(
 )]
 pub(super) async fn import(
     State(gateway): Shared,
-    OfMatching(graph): OfMatching,
+    graph: Result<OfMatching, Error>,
+    Segment(name): Segment,
     Params(sender): Params<Sender>,
     format: Declared,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let (graph, sender) = (&*graph, sender.checked()?);
+    let sender = sender.checked()?;
     format.must_be(Format::Csv, "text/csv")?;
     let body = to_bytes(body, IMPORT_BYTES_MAX).await.map_err(|_| Error::larger_than(IMPORT_BYTES_MAX))?;
     let claims = parse_lines(&body)?;
     drop(body);
-    Ok(Json(save(&gateway, graph, sender, &claims).await?.into()))
+    let receipt = match graph {
+        Ok(OfMatching(graph)) => save(&gateway, &graph, sender, &claims).await?,
+        Err(absence) => recall(&gateway, &name, sender, &claims, absence).await?,
+    };
+    Ok(Json(receipt.into()))
 }
 
 fn parse_lines(body: &[u8]) -> Result<Vec<Update>, Error> {

@@ -24,7 +24,7 @@ use crate::error::Error;
 use crate::graphs::Graphs;
 
 pub(crate) use json::Number;
-pub(crate) use pack::Packer;
+pub(crate) use pack::{Packer, claim_lines};
 pub(crate) use parse::{BAD_NUMBER, Fault, decimal};
 pub use parse::{Format, op_named, parse_updates};
 pub use shape::{Fields, Shape};

@@ -19,6 +19,11 @@ pub(super) fn fingerprint(name: &str, body: &[u8]) -> u128 {
     xxh3_128_with_seed(body, xxh3_64(name.as_bytes()))
 }
 
+/// What stands for a body of `claims` in a fingerprint. No write has such lines, so neither is taken for the other's repeat.
+pub(crate) fn claim_lines(claims: &[Update]) -> String {
+    claims.iter().map(|claim| format!("{claim}\n")).collect()
+}
+
 /// Packs one graph's updates.
 #[derive(Clone)]
 pub(crate) struct Packer {
@@ -60,10 +65,8 @@ impl Packer {
 
     /// The request that makes `claims`, of which a job takes `claims_per_job_max`.
     pub fn pack_claims(&self, claims: &[Update], claims_per_job_max: u32, sender: Option<(String, u64)>) -> Request {
-        // No body of updates has such lines, so a claim is never taken for the repeat of a write.
-        let lines = String::from_iter(claims.iter().map(|claim| format!("{claim}\n")));
-        let producer =
-            sender.map(|(name, seq)| Producer { name, seq, fingerprint: self.fingerprint(lines.as_bytes()) });
+        let fingerprint = self.fingerprint(claim_lines(claims).as_bytes());
+        let producer = sender.map(|(name, seq)| Producer { name, seq, fingerprint });
         let Ok(request) = self.pack_each(producer, |sink| {
             claims.iter().copied().for_each(sink);
             Ok::<_, Infallible>(())

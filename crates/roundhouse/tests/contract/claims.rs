@@ -10,6 +10,7 @@ use roundhouse_workload::reference::Graph;
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
+use crate::graphs::{BETWEENNESS, create};
 use crate::http::{Answer, Gateway, MATCHING, eventually};
 use crate::model::lines;
 
@@ -156,6 +157,24 @@ fn claims_are_judged_in_order_after_the_other_updates_of_their_batch() {
     let verdicts = Vec::from_iter(answers.iter().map(verdict));
     assert_eq!([0, 1, 3, 4].map(|place| &*verdicts[place]), ["no_edge", "granted", "left_taken", "granted"]);
     assert!(["right_full", "contended"].contains(&&*verdicts[2]));
+}
+
+#[test]
+fn a_producer_learns_that_its_claim_used_up_seq_though_the_graph_is_dropped() {
+    let cluster = Cluster::new(1, "--manual-batches");
+    let gateway = cluster.gateway(0);
+    let attempt = |seq: u64| claim_as(gateway, &format!("?producer=p&seq={seq}"), [1, 40, 7]);
+    let answer = thread::scope(|scope| {
+        let waiting = scope.spawn(|| attempt(1));
+        eventually("the claim to be saved", || (saved_count(gateway) == 1).then_some(()));
+        gateway.delete("/v1/graphs/compat").text();
+        waiting.join().unwrap()
+    });
+    assert!([200, 503].contains(&answer.status), "a refusal says that seq is unused: {answer:?}");
+    assert_eq!((verdict(&attempt(1)), attempt(2).status), ("not_held".into(), 404));
+    create(gateway, "compat", BETWEENNESS);
+    assert_eq!((verdict(&attempt(1)), attempt(2).status), ("not_held".into(), 404));
+    gateway.csv("?producer=p&seq=2", "insert,1,2").text();
 }
 
 #[test]
