@@ -114,6 +114,8 @@ impl CheckpointFiles {
     pub(super) fn recheck(&self, which: Holding) {
         if self.is_held(which)
             && let Err(error) = self.verify(which)
+            // Unless it has been discarded meanwhile.
+            && self.is_held(which)
         {
             tracing::error!(%error, ?which, "a checkpoint is damaged, and will be fetched again");
             self.entries.lock().remove(&which);
@@ -121,6 +123,7 @@ impl CheckpointFiles {
     }
 
     pub(super) fn discard(&self, which: Holding) {
+        self.entries.lock().insert(which, Entry::Claimed);
         // A file that stays is found at the next start, and discarded again.
         let _ = self.disk.remove(&checkpoint::name(which));
         self.entries.lock().remove(&which);
