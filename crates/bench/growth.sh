@@ -4,7 +4,7 @@
 #   growth.sh room FROM TO               the edges that fit FROM nodes, the same cluster grown to TO, and a new one of TO
 #   growth.sh gap FROM TO EDGES RATE     the benchmark's report for a stream during which FROM nodes become TO
 #
-# ROUNDHOUSE names the program, and TMPDIR where the clusters go.
+# ROUNDHOUSE names the program, TMPDIR where the clusters go, and MEMORY another cap than 64MiB.
 set -euo pipefail
 program=${ROUNDHOUSE:-target/release/roundhouse}
 dir=$(mktemp -d)
@@ -12,7 +12,7 @@ trap '"$program" down --dir "$dir" >/dev/null; rm -rf "$dir"' EXIT
 
 start() {
     [ ! -e "$dir/config.json" ] || { "$program" down --dir "$dir" >/dev/null; rm -rf "${dir:?}"/*; }
-    "$program" up --nodes "$1" --dir "$dir" --memory 64MiB --seed 1 >/dev/null
+    "$program" up --nodes "$1" --dir "$dir" --memory "${MEMORY:-64MiB}" --seed 1 >/dev/null
 }
 get() { curl -s "http://$(jq -r 'first(.nodes[].http // empty)' "$dir/cluster.json")/v1/$1"; }
 grid() { get nodes | jq -r '.grids.compat | "\(length) x \(.[0] | length)"'; }

@@ -30,23 +30,23 @@ impl Piece {
     pub const BYTES_MAX: u64 = 120 << 10;
 }
 
-/// Asks a node for the next part of what an old cell leaves to a new one. It waits a little if it is about to have that.
+/// Asks a node for a part of what an old cell leaves to a new one. It waits a little if it is about to have that.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FetchExport {
     /// The old cell's export.
     pub export: Holding,
     /// The new cell.
     pub to: CellId,
-    /// 0 at first, and then the last [`ExportPart::next`]. It means the same in every copy of the export.
-    pub start: u64,
+    /// One of the [`ExportPart::starts`], or `None` to ask for those.
+    pub start: Option<u64>,
 }
 call!(55, FetchExport => Option<ExportPart>);
 
-/// Up to about twice [`Piece::BYTES_MAX`] of an export.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Up to about twice [`Piece::BYTES_MAX`] of an export, or the list of such parts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExportPart {
     /// Updates, and the past of a view, in the export's own encoding.
     pub slices: Vec<Bytes>,
-    /// Where the next part starts, unless this is the last.
-    pub next: Option<u64>,
+    /// Where each of the new cell's parts starts, in order. That is the same in every copy of the export.
+    pub starts: Vec<u64>,
 }

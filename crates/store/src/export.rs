@@ -25,8 +25,6 @@ use crate::{History, damaged};
 const STRIPE_BYTES: usize = 112 << 10;
 /// Nothing longer is read, so that a damaged length cannot take a node past its cap.
 const READ_BYTES_MAX: u32 = 1 << 20;
-/// A part also ends after this many stripes, so that a cell with little in them does not hold up other readers.
-const STRIPES_PER_PART_MAX: usize = 1024;
 const PREFIX_BYTES: u64 = 8;
 const UPDATES_PER_APPLY: usize = 4096;
 
@@ -39,6 +37,14 @@ struct Slice {
 /// The length of some bytes, and their CRC-32.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Extent(u32, u32);
+
+/// A stripe, as one new cell sees it.
+struct Stripe {
+    /// Where that cell's slice is.
+    offset: u64,
+    own: Extent,
+    end: u64,
+}
 
 struct Splitter {
     out: BufWriter<Summing<FileWriter>>,
@@ -75,31 +81,24 @@ pub fn write(
     splitter.out.into_inner()?.seal()
 }
 
-/// The next slices for the cell `to`: from the stripe at the offset `start`, or from the first if that is 0.
-pub fn read_part(file: &dyn File, which: Holding, to: CellId, start: u64) -> io::Result<ExportPart> {
-    let mut at = start.max(label(which).len() as u64);
-    let (mut slices, mut part_bytes) = (Vec::new(), 0);
-    for _ in 0..STRIPES_PER_PART_MAX {
-        let mut prefix = [[0; 4]; 2];
-        file.read_at(at, prefix.as_flattened_mut())?;
-        let extent = Extent(u32::from_le_bytes(prefix[0]), u32::from_le_bytes(prefix[1]));
-        let head: Vec<Extent> = decode(&extent.read(file, at + PREFIX_BYTES)?)?;
-        if head.is_empty() {
-            return Ok(ExportPart { slices, next: None });
+/// The part for the cell `to` that begins at `start`, or without one the list of its parts.
+pub fn read_part(file: &dyn File, which: Holding, to: CellId, start: Option<u64>) -> io::Result<ExportPart> {
+    let (mut at, mut part, mut part_bytes) = (start.unwrap_or(label(which).len() as u64), ExportPart::default(), 0);
+    while let Some(Stripe { offset, own, end }) = Stripe::read(file, at, to)? {
+        match start {
+            Some(_) if own.0 > 0 => part.slices.push(own.read(file, offset)?),
+            None if own.0 > 0 && part_bytes == 0 => part.starts.push(at),
+            _ => {}
         }
-        let own = *head.get(to.index()).ok_or_else(|| damaged("an export"))?;
-        let len_bytes = |extents: &[Extent]| extents.iter().map(|extent| u64::from(extent.0)).sum::<u64>();
-        at += PREFIX_BYTES + u64::from(extent.0);
-        if own.0 > 0 {
-            slices.push(own.read(file, at + len_bytes(&head[..to.index()]))?);
-            part_bytes += own.0 as usize;
-        }
-        at += len_bytes(&head);
+        (at, part_bytes) = (end, part_bytes + own.0 as usize);
         if part_bytes >= STRIPE_BYTES {
-            break;
+            part_bytes = 0;
+            if start.is_some() {
+                break;
+            }
         }
     }
-    Ok(ExportPart { slices, next: Some(at) })
+    Ok(part)
 }
 
 /// Adds `part` to a new cell and its history. The parts of one export must come in order.
@@ -116,6 +115,24 @@ pub fn import(part: &ExportPart, cell: &mut dyn Cell, history: &mut History) -> 
         }
     }
     Ok(())
+}
+
+impl Stripe {
+    /// The stripe at the offset `at`, unless the file ends there.
+    fn read(file: &dyn File, at: u64, to: CellId) -> io::Result<Option<Self>> {
+        let mut prefix = [[0; 4]; 2];
+        file.read_at(at, prefix.as_flattened_mut())?;
+        let extent = Extent(u32::from_le_bytes(prefix[0]), u32::from_le_bytes(prefix[1]));
+        let head: Vec<Extent> = decode(&extent.read(file, at + PREFIX_BYTES)?)?;
+        let after = |extents: &[Extent]| {
+            at + PREFIX_BYTES + extents.iter().chain([&extent]).map(|extent| u64::from(extent.0)).sum::<u64>()
+        };
+        match head.get(to.index()) {
+            Some(&own) => Ok(Some(Self { offset: after(&head[..to.index()]), own, end: after(&head) })),
+            None if head.is_empty() => Ok(None),
+            None => Err(damaged("an export")),
+        }
+    }
 }
 
 impl Splitter {

@@ -58,11 +58,10 @@ fn new_cells_have_the_edges_and_the_past_and_entering_the_result_again_changes_n
     let old_results = [old_history.results()];
     let (mut edges, mut results) = (Vec::new(), Vec::new());
     for to in successor.setup().grid.cells() {
-        let (mut cell, mut history, mut start) = (successor.new_cell(to), History::new(disk.clone()), Some(0));
-        while let Some(offset) = start {
-            let part = export::read_part(&*file, EXPORT, to, offset).unwrap();
+        let (mut cell, mut history) = (successor.new_cell(to), History::new(disk.clone()));
+        for start in export::read_part(&*file, EXPORT, to, None).unwrap().starts {
+            let part = export::read_part(&*file, EXPORT, to, Some(start)).unwrap();
             export::import(&part, &mut *cell, &mut history).unwrap();
-            start = part.next;
         }
         history.begin_again(Batch(0), Batch(3));
         let own = changes(&old_results, 0, 3).into_values().filter(|change| successor.home_of(change.key) == to);
@@ -95,6 +94,6 @@ fn a_damaged_export_gives_an_error_and_never_less_data() {
         bytes[place] ^= 1;
         damaged.append(&bytes).unwrap();
         bytes[place] ^= 1;
-        assert!(export::read_part(&*damaged, EXPORT, CellId(0), 0).is_err(), "{place}");
+        assert!(export::read_part(&*damaged, EXPORT, CellId(0), Some(first_stripe as u64)).is_err(), "{place}");
     }
 }

@@ -3,12 +3,15 @@
 //! An export's bytes follow from its name, like a message's. So a new cell may read each part from any node that has it.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, FuturesOrdered, StreamExt};
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{ExportPart, FetchExport, Handover, Holding, MeasureBoard};
+use roundhouse_rounds::import_order;
 use roundhouse_store::export;
 use tokio::time::{Instant, sleep};
 
@@ -16,8 +19,12 @@ use crate::cell::RunningCell;
 use crate::checkpoints;
 use crate::shared::Shared;
 
-/// How many old cells are asked for their first parts at once. Each answer takes up to a quarter of a MiB.
-const SOURCES_AT_ONCE: usize = 3;
+/// How many old cells are asked for their lists of parts at once.
+const LISTS_AT_ONCE: usize = 32;
+/// How many parts are on their way at once: one for each [`ROUND_TRIP_PER_PART`] of the network's round trip, within these
+/// bounds. Each takes up to a quarter of a MiB, out of working memory that the cell does not use yet.
+const PARTS_AT_ONCE: RangeInclusive<usize> = 3..=16;
+const ROUND_TRIP_PER_PART: Duration = Duration::from_millis(15);
 const PART_TIMEOUT: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -68,43 +75,49 @@ impl RunningCell<'_> {
             return std::future::pending().await;
         };
         let source_count = shared.with_board(handover.from, |part| part.keepers.len());
-        let first_parts =
-            stream::iter(roundhouse_rounds::import_order(self.id, source_count)).map(|source| async move {
-                let call = FetchExport { export: export_of(handover, source), to: self.id, start: 0 };
-                let mut turn = shared.host.id().index();
-                (call, fetch(shared, call, &mut turn).await, turn)
-            });
-        let mut first_parts = first_parts.buffered(SOURCES_AT_ONCE);
-        while let Some((call, part, mut turn)) = first_parts.next().await {
-            let mut next = Some(part);
-            while let Some(part) = next {
-                let following = part.next.map(|start| fetch(shared, FetchExport { start, ..call }, &mut turn));
-                let importing = self.compute(move |state| export::import(&part, &mut *state.cell, &mut state.history));
-                let (fetched, imported) = futures::join!(futures::future::OptionFuture::from(following), importing);
-                next = imported.map(|()| fetched)?;
-            }
+        // New cells begin with different holders of each export, to share out the work.
+        let turns = &Vec::from_iter((0..source_count).map(|_| AtomicUsize::new(shared.host.id().index())));
+        let list = |source| async move {
+            let call = FetchExport { export: export_of(handover, source), to: self.id, start: None };
+            let starts = fetch(shared, call, turns).await.starts;
+            starts.into_iter().map(move |start| FetchExport { start: Some(start), ..call })
+        };
+        let lists = stream::iter(import_order(self.id, source_count)).map(list).buffered(LISTS_AT_ONCE);
+        let mut calls = lists.collect::<Vec<_>>().await.into_iter().flatten();
+        let (mut fetching, mut quickest) = (FuturesOrdered::new(), None);
+        loop {
+            let wanted_count = quickest.map_or(0, |time: Duration| time.div_duration_f32(ROUND_TRIP_PER_PART) as usize);
+            let wanted_count = wanted_count.clamp(*PARTS_AT_ONCE.start(), *PARTS_AT_ONCE.end());
+            fetching.extend(calls.by_ref().take(wanted_count.saturating_sub(fetching.len())).map(|call| async move {
+                let asked_at = Instant::now();
+                (fetch(shared, call, turns).await, asked_at.elapsed())
+            }));
+            let Some((part, took)) = fetching.next().await else { break };
+            quickest = Some(took.min(quickest.unwrap_or(took)));
+            self.compute(move |state| export::import(&part, &mut *state.cell, &mut state.history)).await?;
         }
         tracing::info!(measure = %handover.to, cell = %self.id, took = ?began.elapsed(), "imported");
         Ok(())
     }
 }
 
-/// One part, from the node whose `turn` it is or else from the next.
-async fn fetch(shared: &Arc<Shared>, call: FetchExport, turn: &mut usize) -> ExportPart {
+/// One part, from the holder whose turn it is or else from the next. `turns` has one for each old cell.
+async fn fetch(shared: &Arc<Shared>, call: FetchExport, turns: &[AtomicUsize]) -> ExportPart {
     // The old cell's runners have it until they are stopped, and then its keepers do.
     let holders = |part: &MeasureBoard| {
         let cell = call.export.cell.index();
         part.runners.get(cell).unwrap_or(&part.keepers[cell]).clone()
     };
+    let next_turn = &turns[call.export.cell.index()];
     loop {
-        let holders = shared.with_board(call.export.measure, holders);
-        if let Some(&node) = holders.get(*turn % holders.len().max(1))
+        let (holders, turn) = (shared.with_board(call.export.measure, holders), next_turn.load(Ordering::Relaxed));
+        if let Some(&node) = holders.get(turn % holders.len().max(1))
             && let Ok(Some(part)) = shared.call(node, &call, PART_TIMEOUT).await
         {
             shared.hold().await;
             return part;
         }
-        *turn += 1;
+        next_turn.fetch_max(turn + 1, Ordering::Relaxed);
         sleep(RETRY_PAUSE).await;
     }
 }
