@@ -11,7 +11,6 @@
 //! skip it. So a large graph's long jobs hold up no small one, and a graph without updates has no jobs.
 
 use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::Request;
 
 use crate::limits::{ALL_RESULTS_MAX, CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
 use crate::results::READABLE_MS;
@@ -160,7 +159,9 @@ fn checkpoint_awaited_ms(track: &Track) -> u64 {
 }
 
 /// Whether the open batch is about to turn requests away. Only then is a job that has to queue the lesser evil.
+///
+/// Claims do not count. A job can judge only so many, and takes no less time for having fewer updates, so closing early would
+/// judge no more of them and make every update wait behind the queue.
 fn is_filling(track: &Track) -> bool {
     track.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
-        || track.open_share >= Request::WHOLE_JOB / 8 * 7
 }
