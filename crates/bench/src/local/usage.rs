@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use procfs::process::Process;
 use roundhouse_client::{ClusterFile, NodeEntry};
 use roundhouse_model::NodeId;
+use rustix::io::Errno;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(2);
 
@@ -104,7 +105,13 @@ impl Watched {
     /// Adds to `usage`, and returns the process's resident bytes.
     fn read(&mut self, node: NodeId, usage: &mut Usage) -> u64 {
         let Some(process) = &self.process else { return 0 };
-        let memory_kib = process.status().ok().and_then(|status| status.vmrss.zip(status.vmhwm));
+        let status = process.status();
+        // Thousands of claims in flight can use up this program's files, which says nothing of the node.
+        if matches!(&status, Err(procfs::ProcError::Io(error, _)) if error.raw_os_error() == Some(Errno::MFILE.raw_os_error()))
+        {
+            return 0;
+        }
+        let memory_kib = status.ok().and_then(|status| status.vmrss.zip(status.vmhwm));
         let (Some((resident_kib, peak_kib)), Ok(stat)) = (memory_kib, process.stat()) else {
             if usage.crashed.insert(node) {
                 eprintln!("node {node} has crashed");
