@@ -140,6 +140,26 @@ fn so_does_one_with_manual_batches() {
     besiege(cluster, &model, true);
 }
 
+#[test]
+fn a_full_cluster_stays_within_its_cap_under_a_flood_of_claims() {
+    let (mut cluster, mut model) = (Cluster::new(3, ""), Model::default());
+    fill(&cluster, &mut model);
+    let (gateway, files) = (cluster.gateway(0).clone(), getrlimit(Resource::Nofile));
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    println!("the peak was {} KiB before", cluster.check_memory());
+    for request in 0..5 {
+        let send = |edge: &Update| crate::claims::send_claim(&gateway, "", [edge.src, edge.dst, 7]);
+        let crowd = Vec::from_iter(lone_edges(request)[..4_000].iter().map(send));
+        for answer in crowd.into_iter().map(|socket| std::io::read_to_string(socket).unwrap()) {
+            let is_put_off = ["429", "503"].contains(&answer.split(' ').nth(1).unwrap());
+            assert!(is_put_off || answer.contains(r#""granted":true"#), "{answer}");
+        }
+    }
+    assert!(gateway.matching("").number("claimed") >= 5_000);
+    println!("the peak was {} KiB", cluster.check_memory());
+    cluster.down();
+}
+
 fn besiege(mut cluster: Cluster, model: &Model, closes_batches: bool) {
     let gateway = cluster.gateway(0).clone();
     let files = getrlimit(Resource::Nofile);

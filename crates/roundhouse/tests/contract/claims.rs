@@ -21,6 +21,16 @@ fn claim_as(gateway: &Gateway, query: &str, [left, right, owner]: [u64; 3]) -> A
     gateway.post(&format!("{MATCHING}/claims{query}"), JSON, body)
 }
 
+/// Sends a claim, and leaves its answer in the socket.
+pub fn send_claim(gateway: &Gateway, query: &str, [left, right, owner]: [u64; 3]) -> TcpStream {
+    let body = json!({"left": left, "right": right, "owner": owner}).to_string();
+    let head =
+        format!("POST {MATCHING}/claims{query} HTTP/1.0\r\nContent-Type: {JSON}\r\nContent-Length: {}", body.len());
+    let mut socket = TcpStream::connect(&gateway.address).unwrap();
+    socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
+    socket
+}
+
 /// The reason for which a claim is refused, or `granted`.
 fn verdict(answer: &Answer) -> String {
     let outcome = answer.json();
@@ -183,13 +193,7 @@ fn p7_thousands_of_waiting_claims_fit_and_hold_up_no_write() {
     rustix::process::setrlimit(rustix::process::Resource::Nofile, all_files()).unwrap();
     let cluster = Cluster::new(3, "--manual-batches");
     let gateway = cluster.gateway(0);
-    let send = |load: u64| {
-        let body = json!({"left": load, "right": load / 2, "owner": 7}).to_string();
-        let head = format!("POST {MATCHING}/claims?producer=p{load}&seq=1 HTTP/1.0\r\nContent-Type: {JSON}");
-        let mut socket = TcpStream::connect(&gateway.address).unwrap();
-        write!(socket, "{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
-        socket
-    };
+    let send = |load: u64| send_claim(gateway, &format!("?producer=p{load}&seq=1"), [load, load / 2, 7]);
     let sockets = Vec::from_iter((0..COUNT).map(send));
     eventually("all claims to be saved", || (saved_count(gateway) == COUNT).then_some(()));
     gateway.csv("", &lines(&Vec::from_iter((0..COUNT).map(|load| Update::insert(load, load / 2))))).text();
