@@ -23,6 +23,15 @@ fn every_family_has_about_the_vertices_asked_for_and_sends_no_loop() {
 }
 
 #[test]
+fn the_running_count_and_digest_are_those_of_the_edges_that_are_left() {
+    let mut traffic = Traffic::named("tiered", 2_000, 1).unwrap();
+    let (mut network, mut afresh) = (loaded(&mut traffic), Network::default());
+    network.extend(traffic.stream(5_000));
+    afresh.extend(network.inserts());
+    assert_eq!((network.vertex_count(), network.digest()), (afresh.vertices().len(), afresh.digest()));
+}
+
+#[test]
 fn the_top_hub_stays_closed_for_a_while_and_then_has_its_routes_again() {
     let mut traffic = Traffic::named("tiered", 20_000, 2).unwrap();
     let (mut network, hub) = (loaded(&mut traffic), traffic.id(0));

@@ -49,7 +49,7 @@ impl RoutesReport {
             while let Some(sent) = unapplied.next_if(|sent| sent.receipt.batch <= result.batch) {
                 network.extend(sent.updates.iter().copied());
             }
-            let graph = (network.vertices().len() as u64, network.edge_count() as u64, network.digest());
+            let graph = (network.vertex_count() as u64, network.edge_count() as u64, network.digest());
             let shown = (result.vertices, result.edges, result.graph_digest);
             ensure!(shown == graph, "the routes of batch {} are {graph:?}, but are shown as {shown:?}", result.batch);
         }

@@ -12,17 +12,19 @@ use super::{Estimate, splitmix64};
 pub struct Network {
     /// Each edge is here both ways.
     weights: BTreeMap<(u64, u64), u32>,
+    /// These two are kept up to date, as a long run asks for them at each of hundreds of results.
+    vertex_count: usize,
+    digest: u64,
 }
 
 impl Extend<Update> for Network {
     fn extend<I: IntoIterator<Item = Update>>(&mut self, updates: I) {
         for Update { op, src, dst, weight, .. } in updates {
             match op {
-                Op::Insert => self.weights.extend([((src, dst), weight), ((dst, src), weight)]),
+                Op::Insert => self.insert(src, dst, weight),
                 Op::Delete => self.remove(src, dst),
                 Op::DeleteVertex => {
-                    let others: Vec<u64> =
-                        self.weights.range((src, 0)..=(src, u64::MAX)).map(|(edge, _)| edge.1).collect();
+                    let others: Vec<u64> = self.neighbours(src).collect();
                     others.into_iter().for_each(|other| self.remove(src, other));
                 }
                 _ => panic!("routes have no sides"),
@@ -32,9 +34,34 @@ impl Extend<Update> for Network {
 }
 
 impl Network {
+    fn insert(&mut self, a: u64, b: u64, weight: u32) {
+        self.remove(a, b);
+        for (from, to) in [(a, b), (b, a)] {
+            self.vertex_count += usize::from(!self.has_vertex(from));
+            self.weights.insert((from, to), weight);
+            self.digest = self.digest.wrapping_add(digest_term(from, to, weight));
+        }
+    }
+
     fn remove(&mut self, a: u64, b: u64) {
-        self.weights.remove(&(a, b));
-        self.weights.remove(&(b, a));
+        for (from, to) in [(a, b), (b, a)] {
+            let Some(weight) = self.weights.remove(&(from, to)) else { return };
+            self.vertex_count -= usize::from(!self.has_vertex(from));
+            self.digest = self.digest.wrapping_sub(digest_term(from, to, weight));
+        }
+    }
+
+    fn has_vertex(&self, vertex: u64) -> bool {
+        self.neighbours(vertex).next().is_some()
+    }
+
+    fn neighbours(&self, vertex: u64) -> impl Iterator<Item = u64> {
+        self.weights.range((vertex, 0)..=(vertex, u64::MAX)).map(|(edge, _)| edge.1)
+    }
+
+    /// How many vertices have an edge.
+    pub fn vertex_count(&self) -> usize {
+        self.vertex_count
     }
 
     /// How many edges it has.
@@ -59,10 +86,7 @@ impl Network {
 
     /// The contract's digest.
     pub fn digest(&self) -> u64 {
-        let term = |edge: Update| {
-            splitmix64(splitmix64(splitmix64(edge.src).wrapping_add(edge.dst)).wrapping_add(edge.weight.into()))
-        };
-        self.inserts().map(term).fold(0, u64::wrapping_add)
+        self.digest
     }
 
     /// Every vertex's exact score, by Brandes's algorithm.
@@ -96,6 +120,11 @@ impl Network {
         let pairs = sources.len() as f64 * (vertices.len() as f64 - 1.0);
         vertices.iter().zip(sums).map(|(&vertex, sum)| (vertex, sum / pairs)).collect()
     }
+}
+
+/// An edge counts once, from its lesser end.
+fn digest_term(from: u64, to: u64, weight: u32) -> u64 {
+    if from < to { splitmix64(splitmix64(splitmix64(from).wrapping_add(to)).wrapping_add(weight.into())) } else { 0 }
 }
 
 /// Path counts are kept as logarithms, as they can pass the range of `f64`.
