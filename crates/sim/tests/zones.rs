@@ -115,6 +115,15 @@ fn a_graph_that_has_spread_onto_new_workers_still_survives_a_zone() {
     sim.finish().unwrap();
 }
 
+#[test]
+fn a_large_graph_keeps_its_grid_while_one_of_its_workers_is_away() {
+    // Thirty workers, which is just one for each replica.
+    let mut sim = start(Cluster { spread_from_bytes: Some(0), ..Cluster::of_size(33) }, 1);
+    cut_off(&mut sim, &[NodeId(32)], 70 * SECOND);
+    assert_eq!(sim.machines.layouts.of_compat().count(), 0);
+    sim.finish().unwrap();
+}
+
 /// Any tenth of the nodes that has all of one cell's replicas, and not all copies of any checkpoint.
 fn a_tenth(sim: &Simulation, seed: u64) -> Vec<NodeId> {
     let (board, mut rng) = (sim.machines.plan.first_board(2), fastrand::Rng::with_seed(seed));

@@ -156,10 +156,13 @@ impl<'a> Layouts<'a> {
         let present = setup.grid.cell_count() as u64 * present_bytes.min(setup.cell_bytes_max);
         let step_max = GROWTH_MAX * setup.grid.cell_count();
         let cells_max = if widest.setup.grid.cell_count() <= 2 * step_max { usize::MAX } else { step_max };
+        // Fewer cells seem to have more room whenever a worker is missing, which is no reason to pause a graph's results.
+        let cells_min = if reason == Reason::Large { setup.grid.cell_count() + 1 } else { 1 };
         let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(grid, policy.copies);
         let mut grids = self.plan.grids(graph.kind.is_urgent());
         grids.retain(|&grid| {
-            grid.cell_count() <= cells_max && 100 * capacity(grid) >= reason.gain_percent_min() * present
+            (cells_min..=cells_max).contains(&grid.cell_count())
+                && 100 * capacity(grid) >= reason.gain_percent_min() * present
         });
         grids.sort_by_key(|&grid| capacity(grid));
         let candidates = grids.into_iter().rev().flat_map(|grid| {
