@@ -65,7 +65,7 @@ pub struct Alternative {
     pub right: u64,
     /// Its weight.
     pub weight: u32,
-    /// The other end's price: about what the matching would lose by giving it up.
+    /// The other end's price: the matching's running estimate of what it is worth.
     pub price: Option<f64>,
     /// How many pairs the other end may be in.
     pub capacity: Option<u32>,

@@ -17,11 +17,11 @@ export function showOptions(graph, side, options = []) {
   table.hidden = form.hidden = options.length === 0;
   table.tHead.rows[0].cells[0].textContent = side === "left" ? "carrier" : "load";
   while (rows.rows.length > options.length) rows.deleteRow(-1);
-  options.forEach(({ left, right, weight, price, held_by: holders, held_by_more: hasMore }, place) => {
+  options.forEach(({ left, right, weight, price, capacity, held_by: holders, held_by_more: hasMore }, place) => {
     const row = rows.rows[place] ?? newRow(rows);
     const holder = (pair) => (side === "left" ? pair.left : pair.right) + (pair.claimed ? ` (booked by ${pair.owner})` : "");
-    const heldBy = holders.length === 0 ? "free" : holders.map(holder).join(", ") + (hasMore ? ", …" : "");
-    [side === "left" ? right : left, weight, price?.toFixed(2) ?? "", heldBy].forEach((text, at) => {
+    const heldBy = holders.length === 0 ? "nobody" : holders.map(holder).join(", ") + (hasMore ? ", …" : "");
+    [side === "left" ? right : left, weight, price?.toFixed(2) ?? "", capacity ?? "", heldBy].forEach((text, at) => {
       row.cells[at].textContent = text;
     });
     const owner = holders.find((pair) => pair.left === left && pair.right === right)?.owner;
@@ -34,7 +34,7 @@ export function showOptions(graph, side, options = []) {
 
 function newRow(rows) {
   const row = rows.insertRow();
-  Array.from({ length: 5 }, () => row.insertCell()).at(-1).append(document.createElement("button"));
+  Array.from({ length: 6 }, () => row.insertCell()).at(-1).append(document.createElement("button"));
   return row;
 }
 

@@ -46,7 +46,7 @@ class Option(_Answer):
     right: Vertex
     weight: int
     price: float | None
-    """About what the matching would lose by giving the other end up."""
+    """The matching's running estimate of what the other end is worth."""
     capacity: int | None
     held_by: list[Holder]
     """The first few pairs that it is in."""

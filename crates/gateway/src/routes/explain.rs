@@ -49,7 +49,7 @@ struct Alternative {
     left: u64,
     right: u64,
     weight: u32,
-    /// The other end's price: about what the matching would lose by giving it up.
+    /// The other end's price: the matching's running estimate of what it is worth.
     price: Option<f64>,
     /// How many pairs the other end may be in.
     capacity: Option<u32>,
