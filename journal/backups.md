@@ -33,3 +33,6 @@ At first a backup was the checkpoints' edges and then the log's updates as they 
   worst case, and the restore's were larger than those that had filled the source. It now halves a request that gets 507. That is not a
   guarantee, since a graph's need also depends on the seed and on the order of its updates. So ordinary inserts stop once 97% of the room is
   given out. At first a request's worst case had to fit in that 97% too, and one node no longer took an open batch of 200,000 routes and then as many edges.
+- Parts are written cell by cell, and with the same seed they filled one cell of the target first. Once routes were charged to their real cells, that
+  cluster looked full at 557,000 of 720,000 routes, and had crawled that far in five minutes. Parts are now loaded in bit-reversed order. On three
+  busy cores all the routes then took 167 s, and 4.7M edges 8 s where they had taken 24.

@@ -25,6 +25,9 @@ pub struct Manifest {
     format: u32,
     /// The batch that all its graphs are as of.
     pub batch: Batch,
+    /// Whether a graph's parts may be loaded in any order. Those of early versions had deletions in them.
+    #[serde(default)]
+    pub(crate) is_unordered: bool,
     /// Oldest first.
     pub graphs: Vec<Contents>,
 }
@@ -58,7 +61,7 @@ pub struct Contents {
 
 impl Manifest {
     pub(crate) fn new(batch: Batch, graphs: Vec<Contents>) -> Self {
-        Self { format: FORMAT, batch, graphs }
+        Self { format: FORMAT, batch, is_unordered: true, graphs }
     }
 }
 

@@ -55,8 +55,9 @@ impl Restore {
                 client.create_graph(graph, &definition).await?;
             }
             let mut reclaim = Reclaim::read(archive, contents).await?;
-            let part = async |number: u64| archive.part(graph, number).await.map(|body| (number + 1, body));
-            let mut parts = stream::iter(0..contents.parts).map(part).buffered(PARTS_AHEAD);
+            let part = async |(count, number)| archive.part(graph, number).await.map(|body| (count, body));
+            let order = (1..).zip(loading_order(contents.parts, manifest.is_unordered));
+            let mut parts = stream::iter(order).map(part).buffered(PARTS_AHEAD);
             while let Some((count, body)) = parts.try_next().await? {
                 reclaim.note(body.as_ref());
                 at = send_in_pieces(&mut producer, graph, body.as_ref()).await?;
@@ -76,6 +77,16 @@ impl Restore {
     }
 }
 
+/// The numbers of `count` parts, taken evenly from all over if they are unordered.
+///
+/// They were written cell by cell. In that order they would fill one cell of an equal cluster first, and room is given
+/// out by the fullest cell.
+fn loading_order(count: u64, is_unordered: bool) -> impl Iterator<Item = u64> {
+    let bits = count.checked_next_power_of_two().map_or(u64::BITS, u64::trailing_zeros);
+    let spread = move |turn: u64| if is_unordered { turn.reverse_bits().unbounded_shr(u64::BITS - bits) } else { turn };
+    (0..).map(spread).filter(move |&number| number < count).take(count as usize)
+}
+
 /// Sends lines in order, and says when they show. A request must fit at its worst, so a nearly full cluster gets small ones.
 async fn send_in_pieces(producer: &mut Producer, graph: Graph, csv: &[u8]) -> Result<At> {
     let lines = Vec::from_iter(csv.split_inclusive(|&byte| byte == b'\n'));
@@ -93,4 +104,23 @@ async fn send_in_pieces(producer: &mut Producer, graph: Graph, csv: &[u8]) -> Re
 fn definition(contents: &Contents) -> Result<Definition> {
     let definition = contents.definition.clone().or_else(|| contents.graph.first_definition());
     definition.with_context(|| format!("the backup does not say what {} is", contents.graph))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_part_is_loaded_once_and_the_cells_fill_evenly() {
+        assert!(loading_order(5, false).eq(0..5));
+        for part_count in [0, 1, 3, 42, 64, 900] {
+            let (mut order, mut thirds) = (Vec::from_iter(loading_order(part_count, true)), [0u64; 3]);
+            for number in &order {
+                thirds[(3 * number / part_count) as usize] += 1;
+                assert!(thirds.iter().all(|one| thirds.iter().all(|other| one.abs_diff(*other) <= 5)), "{thirds:?}");
+            }
+            order.sort_unstable();
+            assert!(order.into_iter().eq(0..part_count));
+        }
+    }
 }
