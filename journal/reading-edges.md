@@ -25,6 +25,23 @@ those cancel out, further passes go on from there with 49,000 each, in 1 MiB.
 A reader holds the cell while it lists the live edges, so hubs take turns, one to a node, with a rest of 30 ns for each edge in between. Other
 vertices do not wait for that turn, and readers of the same hub and batch share an answer.
 
+## What it costs
+
+All of this was measured on three cores of a machine whose load average was over 50, so the times are only upper limits.
+
+- **Writes.** In a profile of `bench weighted-dense --edges 2M --nodes 16 --rate 20k`, recording the changes took 0.16% of the samples, and all
+  checksums together 0.3%.
+- **Reads.** With `--edge-reads 500` in that run, which saturates the cores, they took 54 ms at the median and 214 ms at p99, and all 10,000 were right.
+- **A hub of 5M edges** on 128 nodes of 64 MiB, read by 16 clients without a pause: 31 ms at the median and 164 ms at p99 for 100 edges, and 303 and
+  777 ms for 10,000. No node's peak rose, from 43.2 MiB.
+- **Holding up jobs.** With that hub in one single cell, and the earlier matching, whose jobs on it were nearly free: a write took 3 ms to show at the
+  median without readers, 4 ms beside 16 readers of 100 edges, and 13 ms beside 16 of 10,000. The worst was 99, 110 and 131 ms.
+
+At first a gateway had one queue for the memory of all these reads. Sixteen readers of 10,000 of a hub's edges then made a read of one edge take 2.8 s. Now
+every read begins with 128 edges, and only a vertex that has more goes on to a second queue. The small read took 1 ms at the median and 103 ms at p99.
+
+The reverse is not solved: a reader waits while its cell is in a step. While one cell's jobs took 0.9 s, its reads took 115 ms at the median.
+
 ## Explaining
 
 `explain=true` is a read of eight edges, and ordinary lookups of their other ends at the same batch. Prices change in every job, so we keep them out
