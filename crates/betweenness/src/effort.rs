@@ -22,6 +22,8 @@ pub struct Effort {
     pub relative_error_percent_max: u16,
     /// How many vertices and edges one cell's searches may visit in a job. Sources are left out to keep to it.
     pub visits_per_cell: u64,
+    /// However long it takes, a search has this many sources.
+    pub sources_min: u64,
     /// The most pairs that are drawn in a small world.
     pub pairs_max: u64,
     /// A cell that has no more than an even share of this many edges sends them all in a job's first exchange. Up to
@@ -30,12 +32,13 @@ pub struct Effort {
 }
 
 impl Effort {
-    /// A job takes a few seconds at most.
+    /// A job takes a cell a few seconds, or ten to twenty if the graph is large and does not contract.
     pub const USUAL: Self = Self {
         samples: 4_096,
         samples_max: 32_768,
         relative_error_percent_max: 15,
         visits_per_cell: 100_000_000,
+        sources_min: 64,
         pairs_max: 1_000_000,
         small_edges_max: 2_048,
     };

@@ -7,8 +7,6 @@ use crate::ranking::Ranked;
 pub(crate) const CONFIDENCE: f64 = 0.9;
 /// Up to this many vertices every one is a source, whatever it costs.
 pub(crate) const EXACT_VERTICES_MAX: u64 = 4_096;
-/// However large the graph, this many sources are wanted.
-const SOURCES_MIN: u64 = 16;
 
 /// The result of a search. All cells have the same figures, and one has the ranking.
 pub(crate) struct Estimate {
@@ -34,9 +32,4 @@ impl Estimate {
             relative_error: 0.0,
         }
     }
-}
-
-/// How many of `candidates` to take as sources, when `affordable` is what there is time for.
-pub(crate) fn source_count(candidates: u64, affordable: u64) -> u64 {
-    affordable.max(SOURCES_MIN).min(candidates)
 }

@@ -9,7 +9,6 @@
 
 use roundhouse_model::Coin;
 
-use crate::estimate::source_count;
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 
@@ -59,7 +58,8 @@ impl Strata {
         samples.extend(vertices.iter().map(|&vertex| Sample { vertex, mass: masses[vertex as usize] }));
         samples.retain(|sample| sample.mass > 0);
         let (all, affordable_alone) = (samples.len() as u64, layout.effort.visits_per_cell / core_size);
-        let affordable = source_count(all, affordable_alone * layout.cells.max(CELLS_COUNTED_MIN) as u64);
+        let affordable =
+            (affordable_alone * layout.cells.max(CELLS_COUNTED_MIN) as u64).max(layout.effort.sources_min).min(all);
         if all > affordable_alone && affordable >= all / 2 {
             halve(&mut samples, masses, source_coin.with(all));
             let both_ends = std::f64::consts::SQRT_2;

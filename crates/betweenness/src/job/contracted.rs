@@ -29,8 +29,7 @@ impl Job<'_> {
         };
         let (bytes_max, mut listed) = (self.allowance.less(share.vital_bytes()).free_bytes(), Vec::new());
         if let Some(regions) = &mut share.regions
-            && (regions.cut.spills == 0
-                || Spill::new(self.scratch.clone()).map(|it| regions.uncontract(Some(it))).is_ok())
+            && regions.begin_job(&self.scratch).is_ok()
             && let Some(contracted) = regions.contract(bytes_max)
         {
             (own.work, listed) = contracted;
@@ -61,7 +60,7 @@ impl Job<'_> {
             let mut file = Spill::new(self.scratch.clone())?;
             regions.park(&mut file)?;
             let estimate = gathering.run(self.link, windows, regions, listed).await?;
-            regions.uncontract(None);
+            regions.uncontract();
             regions.unpark(&mut file).map(|()| estimate)
         };
         Some(with_copy_on_disk.await)
@@ -107,10 +106,8 @@ impl Job<'_> {
             if let Some(estimate) = estimate {
                 // In a network of several tiers, a hub's score comes from the few samples below it. Such a graph may
                 // contract well and still be ranked badly, and hundreds of times more pairs can be had without.
-                if estimate
-                    .as_ref()
-                    .is_ok_and(|it| 100.0 * it.relative_error > effort.relative_error_percent_max.into())
-                {
+                let percent_max = f32::from(effort.relative_error_percent_max);
+                if estimate.as_ref().is_ok_and(|it| 100.0 * it.relative_error > percent_max) {
                     self.summary.core_edges = 0;
                     return None;
                 }

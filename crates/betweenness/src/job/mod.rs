@@ -4,7 +4,7 @@
 //!
 //! 1. a [`small`] graph, which every cell is sent at once;
 //! 2. the regions of the last job, brought up to date;
-//! 3. new regions, on a new order;
+//! 3. new regions, on a new order, if their core is small and ranks well;
 //! 4. the graph as it is: see [`crate::plain`].
 
 mod changes;

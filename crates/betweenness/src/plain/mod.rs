@@ -30,7 +30,7 @@ use self::sources::{Scaling, Search};
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::directory::Ends;
-use crate::estimate::{EXACT_VERTICES_MAX, Estimate, source_count};
+use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result};
@@ -173,15 +173,15 @@ impl<'a> Plain<'a> {
         let mut search = Search::new(graph, memory)?;
         let affordable = |visits: u64| (self.visits() / visits).max(1) * cells as u64;
         let is_exact = vertices <= EXACT_VERTICES_MAX || affordable(source_visits) >= vertices;
-        let mut sources = evenly_spread(vertices, self.coin).enumerate().skip(me).step_by(cells).peekable();
+        let mut sources = evenly_spread(vertices, self.coin).enumerate().skip(me).step_by(cells);
         let mut count = vertices;
         if !is_exact {
             // Only a search shows how often it goes to the disk. The first is never left out, which would be a bias.
             let before = memory.transfers();
             sources.next().into_iter().try_for_each(|(_, source)| search.run(source, Scaling::Cubic))?;
             let transfers = link.share(memory.transfers() - before).await.into_iter().max().unwrap_or(0);
-            let affordable = affordable(source_visits + transfers * VISITS_PER_TRANSFER).min(effort.samples_max);
-            count = source_count(vertices, affordable.max(cells as u64));
+            let affordable = affordable(source_visits + transfers * VISITS_PER_TRANSFER).max(effort.sources_min);
+            count = affordable.min(effort.samples_max).max(cells as u64).min(vertices);
         }
         let scaling = if is_exact { Scaling::Even } else { Scaling::Cubic };
         sources.take_while(|&(at, _)| at < count as usize).try_for_each(|(_, source)| search.run(source, scaling))?;

@@ -13,9 +13,10 @@ mod news;
 mod tree;
 
 use std::io;
+use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use roundhouse_rounds::{Format, Loader, Saver, ScratchFailed};
+use roundhouse_rounds::{Format, Loader, Saver, Scratch, ScratchFailed};
 
 pub(crate) use contraction::Shortcut;
 
@@ -128,9 +129,17 @@ impl Regions {
         self.tree.expansion_bytes() + (listed.len() + self.core_edges().len()) * size_of::<Flow>()
     }
 
-    /// Leaves all regions to be contracted again, with their `tapes` on the disk if that is given.
-    pub fn uncontract(&mut self, tapes: Option<Spill>) {
-        self.tree = Tree::new(self.cut.leaves as usize, tapes);
+    /// If they spill, gives them a new file for that. An error needs no care, as the runtime then drops the step.
+    pub fn begin_job(&mut self, scratch: &Arc<dyn Scratch>) -> Result<()> {
+        if self.cut.spills == 1 {
+            self.tree = Tree::new(self.cut.leaves as usize, Some(Spill::new(scratch.clone())?));
+        }
+        Ok(())
+    }
+
+    /// Leaves all regions to be contracted again.
+    pub fn uncontract(&mut self) {
+        self.tree = Tree::new(self.cut.leaves as usize, None);
     }
 
     /// What [`Regions::park`] frees.

@@ -1,6 +1,6 @@
 //! The nested regions of one cell. Each is contracted from the outputs of its parts, and only when one has changed.
 //!
-//! That takes about 60 bytes for each edge of the graph. A cell that is short of room *spills* instead: it writes each
+//! Keeping them all takes more memory than the graph does. A cell that is short of room *spills* instead: it writes each
 //! region's tape to the disk, frees each output once the region around it is made, and starts afresh in every job.
 
 use std::io;

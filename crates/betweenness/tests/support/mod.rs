@@ -16,7 +16,8 @@ use roundhouse_workload::routes::Route;
 use self::metered::{Meter, Metered};
 
 /// For tests of anything but accuracy.
-pub const HASTY: Effort = Effort { visits_per_cell: 20_000, relative_error_percent_max: u16::MAX, ..Effort::USUAL };
+pub const HASTY: Effort =
+    Effort { visits_per_cell: 20_000, sources_min: 4, relative_error_percent_max: u16::MAX, ..Effort::USUAL };
 
 /// What one job came to, and what it cost.
 #[derive(Debug, PartialEq)]
