@@ -25,6 +25,9 @@ pub(crate) enum Access {
 
 const SEQUENTIAL_SLOTS: usize = 4;
 
+/// What reading or writing a page costs, in the visits by which [`crate::Effort`] counts work.
+pub(crate) const VISITS_PER_TRANSFER: u64 = 30;
+
 /// The memory of one search, and the disk behind it.
 #[derive(Clone)]
 pub(crate) struct Memory(Arc<Pool>);
@@ -159,13 +162,17 @@ impl<T: Pod> Paged<T> {
         self.locate(at, true).map(|at| &mut self.records[at])
     }
 
-    /// Takes as many records off the front of `range` as lie together in memory. It must not be empty.
+    /// Visits the records at some `places`, in order.
     #[inline(always)]
-    pub fn take(&mut self, range: &mut Range<usize>) -> Result<&[T]> {
-        let page_end = if self.is_in_memory() { self.len } else { ((range.start >> self.shift) + 1) << self.shift };
-        let (first, count) = (self.locate(range.start, false)?, range.end.min(page_end) - range.start);
-        range.start += count;
-        Ok(&self.records[first..first + count])
+    pub fn for_each(&mut self, mut places: Range<usize>, mut visit: impl FnMut(T) -> Result<()>) -> Result<()> {
+        while !places.is_empty() {
+            let page_end =
+                if self.is_in_memory() { self.len } else { ((places.start >> self.shift) + 1) << self.shift };
+            let (first, count) = (self.locate(places.start, false)?, places.end.min(page_end) - places.start);
+            self.records[first..first + count].iter().try_for_each(|&record| visit(record))?;
+            places.start += count;
+        }
+        Ok(())
     }
 
     /// Where in `records` a record is, once its page has been fetched.
@@ -302,10 +309,11 @@ mod tests {
                 }
                 array.refit(percent)?;
                 assert_eq!(array.is_in_memory(), percent == 100);
-                let (mut rest, mut found) = (7..LEN, Vec::new());
-                while !rest.is_empty() {
-                    found.extend_from_slice(array.take(&mut rest)?);
-                }
+                let mut found = Vec::new();
+                array.for_each(7..LEN, |record| {
+                    found.push(record);
+                    Ok(())
+                })?;
                 assert!(found == model[7..] && *array.get(3)? == model[3]);
                 if round % 3 == 2 || round == 6 {
                     array.clear();

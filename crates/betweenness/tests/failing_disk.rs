@@ -59,6 +59,7 @@ fn every_way_of_searching_stops_when_its_disk_fails() {
     let plain = Effort { samples: 0, ..HASTY };
     let cases = [
         (Effort { samples: 1_024, ..HASTY }, routes::roads(20_000, 1)),
+        (Effort { samples: 1_024, ..HASTY }, routes::grid(14_000, 1_000, 1)),
         (plain, routes::small_world(12_000, 2, 100, 1)),
         (Effort { pairs_max: 0, ..plain }, routes::grid(14_000, 1, 1)),
     ];

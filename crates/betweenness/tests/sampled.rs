@@ -6,7 +6,7 @@ use roundhouse_betweenness::{Effort, Method};
 use roundhouse_workload::reference::{Network, recall};
 use roundhouse_workload::routes::{self, Tiers, Traffic};
 
-use self::support::{HASTY, Rig, assert_covered, cramped, inserts, measure, true_scores};
+use self::support::{HASTY, Published, Rig, assert_covered, cramped, inserts, measure, true_scores};
 
 #[test]
 fn roads_stay_within_the_bound_as_they_change() {
@@ -116,4 +116,21 @@ fn a_tiered_network_that_contracts_well_is_still_searched_as_it_is() {
     });
     assert!(contracted.0 == Method::Contraction && contracted.1 < 0.85, "{contracted:?}");
     assert!(chosen.0 == Method::Pairs && chosen.1 > 0.92, "{chosen:?}");
+}
+
+/// The core of a weighted grid is large, and here its edges do not fit in memory.
+#[test]
+fn a_core_that_is_partly_on_the_disk_stays_within_its_bound() {
+    let updates = inserts(routes::grid(60_000, 1_000, 1));
+    let effort = Effort { visits_per_cell: 20_000_000, ..Effort::of_samples(1_024) };
+    let [tight, roomy] =
+        [cramped(3, 3, 1), measure(3, 3, 1).on_own_nodes()].map(|it| Rig::new(it.with_effort(effort)).run(&updates));
+    // Each of its edges takes 76 bytes, and a cell has under 2 MB beside its store.
+    let (summary, scores) = (tight.summary, roomy.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect());
+    assert!(summary.method() == Method::Contraction && summary.core_edges > 30_000, "{summary:?}");
+    let best = Published { top: tight.top[..1_000].to_vec(), ..tight };
+    assert!(
+        best.error(&scores) <= summary.error_bound + roomy.summary.error_bound && !summary.is_rough(),
+        "{summary:?}"
+    );
 }

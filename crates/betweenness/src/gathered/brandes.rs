@@ -1,9 +1,10 @@
 //! Brandes's algorithm (2001) on one cell, for a graph whose edges stand for several paths and whose vertices for
 //! several targets.
 
-use super::graph::Graph;
+use super::graph::{Graph, Lists};
 use crate::count::Count;
 use crate::flow::Flow;
+use crate::paged::{Access, Memory, Paged, Result};
 use crate::queue::Queue;
 
 const UNREACHED: u64 = u64::MAX;
@@ -21,12 +22,12 @@ const TIED: Parent = Parent { vertex: u32::MAX, edge: 0 };
 /// What all searches have added up.
 pub(super) struct Flows {
     pub vertices: Vec<Flow>,
-    pub edges: Vec<Flow>,
+    pub edges: Paged<Flow>,
 }
 
 /// The lists of a search, kept from one source to the next.
-pub(super) struct Search<'a> {
-    graph: &'a Graph,
+pub(super) struct Search {
+    graph: Graph,
     distances: Vec<u64>,
     parents: Vec<Parent>,
     paths: Vec<Count>,
@@ -37,16 +38,17 @@ pub(super) struct Search<'a> {
 }
 
 impl Flows {
-    pub fn new(graph: &Graph) -> Self {
-        Self { vertices: vec![Flow::default(); graph.masses.len()], edges: vec![Flow::default(); graph.counts.len()] }
+    pub fn new(graph: &Graph, memory: &Memory) -> Result<Self> {
+        let edges = Paged::new(graph.counts.len(), Access::Random, memory, 100)?;
+        Ok(Self { vertices: vec![Flow::default(); graph.masses.len()], edges })
     }
 }
 
-impl<'a> Search<'a> {
+impl Search {
     /// What its lists take.
     pub const VERTEX_BYTES: usize = 40 + Queue::VERTEX_BYTES;
 
-    pub fn new(graph: &'a Graph) -> Self {
+    pub fn new(graph: Graph) -> Self {
         let count = graph.masses.len();
         Self {
             graph,
@@ -60,35 +62,37 @@ impl<'a> Search<'a> {
     }
 
     /// Adds `unit` to `flows` for each target whose paths from `source` pass there, in proportion to those paths.
-    pub fn run(&mut self, source: u32, unit: &Flow, flows: &mut Flows) {
+    pub fn run(&mut self, source: u32, unit: &Flow, flows: &mut Flows) -> Result<()> {
         // The numbers of paths matter only for sharing out between tied parents, and most road networks have few ties.
-        let last_tie = self.descend(source);
-        self.count_paths(last_tie);
-        let Self { graph, distances, parents, paths, beyond, settled, .. } = self;
+        let last_tie = self.descend(source)?;
+        self.count_paths(last_tie)?;
+        let Self { graph: Graph { lists, counts, masses }, distances, parents, paths, beyond, settled, .. } = self;
         for &vertex in settled[1..].iter().rev() {
             let vertex = vertex as usize;
             let passing = std::mem::take(&mut beyond[vertex]);
-            let carried = passing + f64::from(graph.masses[vertex]);
+            let carried = passing + f64::from(masses[vertex]);
             if carried == 0.0 {
                 continue;
             }
             flows.vertices[vertex].add(unit, passing);
             let mut hand_up = |parent: Parent, targets: f64| {
                 beyond[parent.vertex as usize] += targets;
-                flows.edges[parent.edge as usize].add(unit, targets);
+                flows.edges.get_mut(parent.edge as usize).map(|flow| flow.add(unit, targets))
             };
             match parents[vertex] {
-                TIED => tied_parents(graph, distances, vertex)
-                    .for_each(|it| hand_up(it, carried * paths_over(graph, paths, it).share_of(paths[vertex]))),
-                parent => hand_up(parent, carried),
+                TIED => for_tied_parents(lists, distances, vertex, |parent| {
+                    hand_up(parent, carried * paths_over(counts, paths, parent)?.share_of(paths[vertex]))
+                })?,
+                parent => hand_up(parent, carried)?,
             }
         }
         beyond[source as usize] = 0.0;
         settled.drain(..).for_each(|vertex| distances[vertex as usize] = UNREACHED);
+        Ok(())
     }
 
     /// Dijkstra's algorithm. Returns the place in `settled` of the last vertex with tied parents, or zero.
-    fn descend(&mut self, source: u32) -> usize {
+    fn descend(&mut self, source: u32) -> Result<usize> {
         let (Self { graph, distances, parents, settled, queue, .. }, mut last_tie) = (self, 0);
         distances[source as usize] = 0;
         queue.offer(source, 0);
@@ -97,7 +101,7 @@ impl<'a> Search<'a> {
                 last_tie = settled.len();
             }
             settled.push(vertex);
-            for hop in graph.hops(vertex as usize) {
+            graph.lists.for_each(vertex as usize, |hop| {
                 let (to, offered) = (hop.to as usize, distance + hop.length);
                 if offered < distances[to] {
                     (distances[to], parents[to]) = (offered, Parent { vertex, edge: hop.edge });
@@ -105,33 +109,44 @@ impl<'a> Search<'a> {
                 } else if offered == distances[to] {
                     parents[to] = TIED;
                 }
-            }
+                Ok(())
+            })?;
         }
-        last_tie
+        Ok(last_tie)
     }
 
     /// Counts the shortest paths to the settled vertices through the place `last`.
-    fn count_paths(&mut self, last: usize) {
-        let Self { graph, distances, parents, paths, settled, .. } = self;
+    fn count_paths(&mut self, last: usize) -> Result<()> {
+        let Self { graph: Graph { lists, counts, .. }, distances, parents, paths, settled, .. } = self;
         paths[settled[0] as usize] = Count::ONE;
         for &vertex in &settled[1..=last] {
-            paths[vertex as usize] = match parents[vertex as usize] {
-                TIED => tied_parents(graph, distances, vertex as usize)
-                    .fold(Count::ZERO, |sum, parent| sum + paths_over(graph, paths, parent)),
-                parent => paths_over(graph, paths, parent),
-            };
+            let mut sum = Count::ZERO;
+            match parents[vertex as usize] {
+                TIED => for_tied_parents(lists, distances, vertex as usize, |parent| {
+                    paths_over(counts, paths, parent).map(|count| sum += count)
+                })?,
+                parent => sum = paths_over(counts, paths, parent)?,
+            }
+            paths[vertex as usize] = sum;
         }
+        Ok(())
     }
 }
 
 #[inline]
-fn tied_parents(graph: &Graph, distances: &[u64], vertex: usize) -> impl Iterator<Item = Parent> {
-    let hops = graph.hops(vertex).iter();
-    let tight = hops.filter(move |hop| distances[hop.to as usize].saturating_add(hop.length) == distances[vertex]);
-    tight.map(|hop| Parent { vertex: hop.to, edge: hop.edge })
+fn for_tied_parents(
+    lists: &mut Lists,
+    distances: &[u64],
+    vertex: usize,
+    mut visit: impl FnMut(Parent) -> Result<()>,
+) -> Result<()> {
+    lists.for_each(vertex, |hop| {
+        let is_tight = distances[hop.to as usize].saturating_add(hop.length) == distances[vertex];
+        if is_tight { visit(Parent { vertex: hop.to, edge: hop.edge }) } else { Ok(()) }
+    })
 }
 
-#[inline]
-fn paths_over(graph: &Graph, paths: &[Count], parent: Parent) -> Count {
-    paths[parent.vertex as usize] * graph.counts[parent.edge as usize]
+#[inline(always)]
+fn paths_over(counts: &mut Paged<Count>, paths: &[Count], parent: Parent) -> Result<Count> {
+    Ok(paths[parent.vertex as usize] * *counts.get(parent.edge as usize)?)
 }

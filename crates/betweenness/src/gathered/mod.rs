@@ -6,8 +6,11 @@ mod graph;
 mod strata;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
+use parking_lot::Mutex;
+use roundhouse_rounds::Scratch;
 
 use self::brandes::{Flows, Search};
 use self::graph::{Graph, Span};
@@ -20,15 +23,20 @@ use crate::estimate::Estimate;
 use crate::flow::{Errors, Flow, Peaks};
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::paged::Result;
+use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
 use crate::ranking::Best;
 use crate::regions::{Listed, Regions, Shortcut};
 
 /// The most that the tree from ids to numbers takes for a vertex. In a hash table, chosen ids could all collide.
 const NUMBERING_BYTES: usize = 40;
 
+/// A core goes partly to the disk only if this part of its edges stays in memory.
+const EDGES_PER_CACHED_EDGE_MAX: usize = 8;
+
 /// The window of each of the three rounds.
 pub(crate) struct Windows {
+    /// The memory for the edges, if that is not enough for all.
+    cache_bytes: Option<usize>,
     core_bytes: usize,
     flows_bytes: usize,
     best_bytes: usize,
@@ -71,20 +79,32 @@ impl Gathering {
     /// The windows, if `allowance` is enough for all of it on any cell.
     ///
     /// The search takes the most, but exchanges nothing, so the windows may be wider than it would leave room for.
-    pub fn windows(&self, allowance: Allowance) -> Option<Windows> {
+    pub fn windows(&self, allowance: Allowance, may_use_disk: bool) -> Option<Windows> {
         let (cells, vertices, edges) = (self.layout.cells, self.total().vertices as usize, self.total().edges as usize);
-        let (graph_bytes, flows_bytes) = (Graph::bytes(vertices, edges), self.total().size() * size_of::<Flow>());
         let sums_bytes = (0..cells).map(|cell| self.flow_count(cell)).max().unwrap_or(0) * size_of::<Flow>();
-        let arriving_bytes = vertices * (NUMBERING_BYTES + 4) + edges * (size_of::<Span>() + size_of::<Count>());
         let allowance = allowance.less(vertices * size_of::<u32>());
-        if !allowance.fits(graph_bytes + vertices * (Search::VERTEX_BYTES + Strata::VERTEX_BYTES) + flows_bytes) {
+        let searching = allowance
+            .less(vertices * (Graph::VERTEX_BYTES + Search::VERTEX_BYTES + Strata::VERTEX_BYTES + size_of::<Flow>()));
+        let cache_bytes = (!searching.fits(self.edges_bytes())).then_some(searching.free_bytes());
+        if cache_bytes
+            .is_some_and(|bytes| !may_use_disk || bytes < self.edges_bytes() / EDGES_PER_CACHED_EDGE_MAX + (128 << 10))
+        {
             return None;
         }
+        let held_bytes = |edge_bytes: usize| cache_bytes.map_or(edges * edge_bytes, |bytes| bytes / 2);
+        let arriving_bytes = vertices * (NUMBERING_BYTES + 4) + held_bytes(size_of::<Span>() + size_of::<Count>());
+        let flows_bytes = vertices * size_of::<Flow>() + held_bytes(size_of::<Flow>());
         Some(Windows {
+            cache_bytes,
             core_bytes: allowance.inbox_beside(arriving_bytes, cells)?,
             flows_bytes: allowance.window_beside((flows_bytes + sums_bytes).max(self.expansion_bytes))?,
             best_bytes: allowance.inbox_beside(0, cells)?,
         })
+    }
+
+    /// What the edges take during the search.
+    fn edges_bytes(&self) -> usize {
+        self.total().edges as usize * (Graph::EDGE_BYTES + size_of::<Flow>())
     }
 
     /// Searches the core, of which this cell has the vertices `listed` and the edges of `regions`.
@@ -92,14 +112,20 @@ impl Gathering {
         &self,
         link: &mut Link,
         windows: Windows,
+        scratch: Arc<dyn Scratch>,
         regions: &mut Regions,
         listed: &[Listed],
     ) -> Result<Estimate> {
+        let memory = Memory::new(scratch, windows.cache_bytes.unwrap_or(usize::MAX / 100));
+        // A source moves each page that is not cached about three times. Only one counts as work, so that a cell that is
+        // short of memory gives up more time than sources.
+        let uncached_bytes = windows.cache_bytes.map_or(0, |bytes| self.edges_bytes() - bytes);
+        let disk_visits = (uncached_bytes / Access::Random as usize) as u64 * VISITS_PER_TRANSFER;
         link.set_window(windows.core_bytes);
-        let (graph, numbers) = self.gather(link, listed, regions.core_edges()).await;
-        let (flows, spread) = self.search(graph, &numbers, regions.cut.batch);
+        let (graph, numbers) = self.gather(link, listed, regions.core_edges(), &memory).await?;
+        let (flows, spread) = self.search(graph, &numbers, regions.cut.batch, disk_visits, &memory)?;
         link.set_window(windows.flows_bytes);
-        let own_flows = self.return_flows(link, flows, numbers).await;
+        let own_flows = self.return_flows(link, flows, numbers).await?;
 
         let (mut best, mut peaks, mut errors) = (Best::new(self.vertices), Peaks::default(), Errors::default());
         let mut credit = |vertex: u64, flow: &Flow| {
@@ -130,9 +156,16 @@ impl Gathering {
     }
 
     /// Returns the graph, and the number in it of each listed vertex, cell after cell.
-    async fn gather(&self, link: &mut Link, listed: &[Listed], edges: &[Shortcut]) -> (Graph, Vec<u32>) {
+    async fn gather(
+        &self,
+        link: &mut Link,
+        listed: &[Listed],
+        edges: &[Shortcut],
+        memory: &Memory,
+    ) -> Result<(Graph, Vec<u32>)> {
         let (vertex_count, edge_count) = (self.total().vertices as usize, self.total().edges as usize);
-        let (mut spans, mut counts) = (vec![Span::default(); edge_count], vec![Count::ZERO; edge_count]);
+        let mut spans = Paged::new(edge_count, Access::Random, memory, 15)?;
+        let (mut counts, mut outcome) = (Paged::new(edge_count, Access::Random, memory, 15)?, Ok(()));
         let (mut numbers, mut masses) = (vec![0; vertex_count], vec![0; vertex_count]);
         let mut known = BTreeMap::new();
         let mut next = self.starts.clone();
@@ -150,36 +183,52 @@ impl Gathering {
                 (numbers[*vertex as usize], masses[ends[0] as usize]) = (ends[0], length as u32);
                 *vertex += 1;
             } else {
-                (spans[*edge as usize], counts[*edge as usize]) = (Span { ends, length }, count);
+                outcome = outcome.and_then(|()| {
+                    (*spans.get_mut(*edge as usize)?, *counts.get_mut(*edge as usize)?) =
+                        (Span { ends, length }, count);
+                    Ok(())
+                });
                 *edge += 1;
             }
         })
         .await;
         drop(known);
-        (Graph::new(spans, counts, masses), numbers)
+        outcome?;
+        Ok((Graph::new(spans, counts, masses, memory)?, numbers))
     }
 
     /// Follows this cell's share of the sources, which are drawn for the order that was made at `batch`.
-    fn search(&self, mut graph: Graph, numbers: &[u32], batch: u64) -> (Flows, Spread) {
-        let (Layout { me, cells, .. }, core_size) = (self.layout, self.total().size() as u64);
+    fn search(
+        &self,
+        mut graph: Graph,
+        numbers: &[u32],
+        batch: u64,
+        disk_visits: u64,
+        memory: &Memory,
+    ) -> Result<(Flows, Spread)> {
+        let (Layout { me, cells, .. }, core_size) = (self.layout, self.total().size() as u64 + disk_visits);
         let strata = Strata::new(numbers, &mut graph.masses, core_size, self.layout, batch);
-        let (mut flows, mut search) = (Flows::new(&graph), Search::new(&graph));
+        let (mut flows, mut search) = (Flows::new(&graph, memory)?, Search::new(graph));
         for at in me * strata.count / cells..(me + 1) * strata.count / cells {
-            search.run(strata.source(at), &strata.unit(at), &mut flows);
+            search.run(strata.source(at), &strata.unit(at), &mut flows)?;
         }
-        (flows, strata.spread(self.vertices))
+        Ok((flows, strata.spread(self.vertices)))
     }
 
     /// Adds up all cells' flows for what this one gave: its vertices, and then its edges.
-    async fn return_flows(&self, link: &mut Link, flows: Flows, numbers: Vec<u32>) -> Vec<Flow> {
+    async fn return_flows(&self, link: &mut Link, flows: Flows, numbers: Vec<u32>) -> Result<Vec<Flow>> {
+        let (edge_flows, outcome) = (&Mutex::new(flows.edges), &Mutex::new(Ok(())));
+        let edge_flow = move |edge: u64| {
+            edge_flows.lock().get(edge as usize).copied().map_err(|error| *outcome.lock() = Err(error)).ok()
+        };
         let stream_for = |owner: usize| {
             let (start, end) = (self.starts[owner], self.starts[owner + 1]);
             let vertices = numbers[start.vertices as usize..end.vertices as usize].iter();
-            let edges = &flows.edges[start.edges as usize..end.edges as usize];
-            vertices.map(|&vertex| flows.vertices[vertex as usize]).chain(edges.iter().copied())
+            vertices.map(|&vertex| flows.vertices[vertex as usize]).chain((start.edges..end.edges).map_while(edge_flow))
         };
         let mut sums = vec![Flow::default(); self.flow_count(link.me)];
         link.scatter(stream_for, |at, flow| sums[at].add(&flow, 1.0)).await;
-        sums
+        let outcome = *outcome.lock();
+        outcome.map(|()| sums)
     }
 }

@@ -51,15 +51,15 @@ impl Job<'_> {
     async fn search_core(&mut self, censuses: &Censuses, listed: &[Listed]) -> Option<Result<Estimate>> {
         let (core, regions) = (censuses.core()?, self.share.regions.as_mut()?);
         let gathering = Gathering::new(self.share.layout, censuses);
-        let windows = gathering.windows(left_of(self.allowance, censuses))?;
+        let windows = gathering.windows(left_of(self.allowance, censuses), regions.cut.spills == 1)?;
         self.summary.core_edges = core.edges;
         if regions.cut.spills == 0 {
-            return Some(gathering.run(self.link, windows, regions, listed).await);
+            return Some(gathering.run(self.link, windows, self.scratch.clone(), regions, listed).await);
         }
         let with_copy_on_disk = async {
             let mut file = Spill::new(self.scratch.clone())?;
             regions.park(&mut file)?;
-            let estimate = gathering.run(self.link, windows, regions, listed).await?;
+            let estimate = gathering.run(self.link, windows, self.scratch.clone(), regions, listed).await?;
             regions.uncontract();
             regions.unpark(&mut file).map(|()| estimate)
         };

@@ -43,12 +43,8 @@ impl Lists {
     }
 
     #[inline(always)]
-    pub fn for_each(&mut self, vertex: u32, mut visit: impl FnMut(Hop) -> Result<()>) -> Result<()> {
-        let mut places = self.places(vertex)?;
-        while !places.is_empty() {
-            self.hops.take(&mut places)?.iter().try_for_each(|&hop| visit(hop))?;
-        }
-        Ok(())
+    pub fn for_each(&mut self, vertex: u32, visit: impl FnMut(Hop) -> Result<()>) -> Result<()> {
+        self.places(vertex).and_then(|places| self.hops.for_each(places, visit))
     }
 
     /// Copies the hops of a vertex into `buffer`, unless it has too many.

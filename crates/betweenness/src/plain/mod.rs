@@ -33,7 +33,7 @@ use crate::directory::Ends;
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::paged::{Access, Memory, Paged, Result};
+use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
 use crate::share::Share;
 use crate::store::Store;
 
@@ -41,9 +41,8 @@ use crate::store::Store;
 const TRIAL_PAIRS: u64 = 64;
 /// A source tells about as much as this many pairs.
 const PAIRS_PER_SOURCE: u64 = 24;
-/// Work is counted in visits. These are what a step of a pair's search, and reading or writing a page, cost in those.
+/// Work is counted in visits, and a step of a pair's search costs this many.
 const VISITS_PER_STEP: u64 = 3;
-const VISITS_PER_TRANSFER: u64 = 30;
 
 /// A graph that has an edge, and what all its searches need to know.
 pub(crate) struct Plain<'a> {
