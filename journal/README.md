@@ -36,9 +36,10 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
 | [claims-at-the-gateway](claims-at-the-gateway.md) | where a claim's answer comes from, what waiting costs, and claims in backups |
 | [betweenness-method](betweenness-method.md) | a ladder of searches, under one promise of room |
+| [betweenness-disk](betweenness-disk.md) | the disk as slow memory, so that no size of graph is a cliff; chosen ids |
 | [betweenness-small](betweenness-small.md) | small graphs in one exchange, or three |
-| [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract |
-| [betweenness-bands](betweenness-bands.md) | large grids, many hops a round; and how long a job may hold the log |
+| [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract; partly replaced |
+| [betweenness-bands](betweenness-bands.md) | large grids, many hops a round, since replaced; and how long a job may hold the log |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
 

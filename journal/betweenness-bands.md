@@ -1,5 +1,7 @@
 # Betweenness: large grids, in bands
 
+*Bands have since been removed: see [the disk as slow memory](betweenness-disk.md).*
+
 A grid of equal weights does not contract, its pairs do not meet early, and at 3M vertices no cell can gather it. It was left to
 [waves](betweenness-plain.md): a round for each hop, and 34 bytes a vertex for each source. That was 6,548 rounds for three
 sources and a bound of 1. Such a job also pins the log, which cannot be cut until the next one has ended.

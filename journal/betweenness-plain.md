@@ -1,5 +1,7 @@
 # Betweenness: graphs that do not contract
 
+*Waves and the fetching of lists have since been removed: see [the disk as slow memory](betweenness-disk.md).*
+
 The first version searched such a graph from a few sources, by waves, as soon as one cell could not gather it at 108 bytes a
 vertex. That kept the promises and little else. A small world of 100,000 vertices on eight cells took 793 rounds and 3.1 GB of
 letters for a bound of 0.24. A complete graph of 2,000 vertices would have filled a disk, and nothing limited a job's rounds,

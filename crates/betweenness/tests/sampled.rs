@@ -76,7 +76,7 @@ fn cells_that_are_short_of_room_keep_their_order_and_go_on_bit_for_bit() {
         });
         warm.rounds < cold.rounds - 8 && warm.summary.contraction_work > cold.summary.contraction_work / 10 * 9
     };
-    let shedding: Vec<u64> = (2_400..4_600).step_by(250).filter(|&node_kib| sheds(node_kib)).collect();
+    let shedding: Vec<u64> = (2_900..5_100).step_by(250).filter(|&node_kib| sheds(node_kib)).collect();
     assert!((1..6).contains(&shedding.len()), "{shedding:?}");
 }
 
