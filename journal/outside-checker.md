@@ -54,6 +54,27 @@ blamed on the gateway.
 
 The first run with keys found that gateways and nodes shook hands in TLS 1.2, where `operating.md` promises 1.3.
 
+## Claims whose first answer was lost
+
+A receipt tells the judge where a write is, but a claim's effect depends on its outcome. A dispatcher that hung up, or met a fault,
+may get only a report for a later batch: held, or `not_held`. That does not say in which batch it was judged, nor whether it was held
+for a while.
+
+| option | why, or why not |
+|---|---|
+| Work each outcome out, from the order of the log | The contract leaves a choice: a claim behind a rival that failed may be granted or `contended`. The judge would have to share the engine's rule. |
+| Believe the listing of claims at every batch | It would excuse a claim that was lost, or made up, in the listing and the pairs alike. |
+| Dispatchers that never hang up | Faults lose answers anyway, and those are the cases that matter. |
+| **Replay the outcomes, and keep such a claim as uncertain** (chosen) | From its receipt to its report it can excuse a refusal or a line of a listing, and never accuses a grant. When the report says that it is held, its right vertex must be within the highest capacity that it had meanwhile. |
+
+About one grant in ten is of this kind (`granted after doubt` among a run's figures). The others are judged exactly.
+
+The named graphs have a judge of their own, beside that of `compat` and `routes`. Making the older one general would have changed
+most of its files at once, on the day that it was needed to check a new engine. The price is that the rules on receipts, labels and
+retention are written twice.
+
+The exact optimum is a Hungarian method with capacities, and is itself tested against trying every matching of 2,000 small graphs.
+
 ## Judging a large record
 
 A record of 50M edges and 3M depots took over 15 minutes, on one core. For every batch of `routes` the judge summed the digest

@@ -81,6 +81,24 @@ pub struct Closed {
     pub batch: u64,
 }
 
+/// The answer to a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+pub struct Outcome {
+    pub batch: u64,
+    pub granted: bool,
+    pub reason: Option<Reason>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    NoEdge,
+    LeftTaken,
+    RightFull,
+    Contended,
+    NotHeld,
+}
+
 /// What a successful read showed.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Content {
@@ -188,12 +206,12 @@ impl Answer {
     }
 }
 
-fn pair(line: &str) -> Result<Pair> {
+pub fn pair(line: &str) -> Result<Pair> {
     let ends = line.split_once(',').and_then(|(left, right)| Some((left.parse().ok()?, right.parse().ok()?)));
     ends.with_context(|| format!("line {line:?} is no pair"))
 }
 
-fn changes<'a>(lines: impl IntoIterator<Item = &'a str>) -> Result<Changes> {
+pub fn changes<'a>(lines: impl IntoIterator<Item = &'a str>) -> Result<Changes> {
     let mut changes = Changes::default();
     for line in lines {
         match line.split_once(',') {

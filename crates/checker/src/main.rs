@@ -14,6 +14,7 @@ use roundhouse_checker::stories::{Beside, Remote, Run, campaign, record_beside, 
 #[command(name = "roundhouse-check")]
 enum Command {
     /// Tells one story on a new local cluster, and judges it.
+    #[group(skip)]
     Run {
         #[command(flatten)]
         places: Places,
@@ -85,4 +86,9 @@ fn main() -> Result<ExitCode> {
         }
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+#[test]
+fn the_command_line_is_well_formed() {
+    <Command as clap::CommandFactory>::command().debug_assert();
 }

@@ -46,3 +46,8 @@ fn a_crowd_of_slow_clients_stays_within_the_memory_cap() {
 fn subscribers_are_served_and_intruders_refused_over_tls() {
     check("calm --nodes 3 --seconds 3 --seed 7 --followers --keys");
 }
+
+#[test]
+fn racing_dispatchers_keep_their_claims_while_graphs_move_and_zones_are_lost() {
+    check("zones --nodes 6 --seconds 3 --seed 8 --depots 0 --loads 600 --spread-from 10000 -- --zones 3");
+}

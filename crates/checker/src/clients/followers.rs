@@ -82,7 +82,7 @@ impl Follower<'_> {
         self.lines_read += body.lines().count();
         let piece = Piece::parse(&body);
         let batch = if let Ok(Piece::Batch { summary, .. }) = &piece { Some(summary.batch) } else { None };
-        let answer = Answer { status: 200, batch, retry_after: None, body };
+        let answer = Answer { status: 200, batch, body, ..Answer::default() };
         self.note(stream.gateway, stream.sent_us, std::mem::take(&mut stream.is_new), answer);
         match piece {
             Ok(Piece::Batch { .. }) => (self.at, self.stream) = (batch, Some(stream)),

@@ -18,9 +18,18 @@ const ANSWER_BYTES_MAX: u64 = 1 << 30;
 pub const CSV: &str = "text/csv";
 pub const JSON: &str = "application/json";
 
-/// A request as it goes on the wire: a POST if it has a body, else a GET.
+/// The methods that create and drop a graph.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Method {
+    Put,
+    Delete,
+}
+
+/// A request as it goes on the wire.
 #[derive(Default)]
 pub struct Wire {
+    /// Without one it is a POST if it has a body, else a GET.
+    pub method: Option<Method>,
     pub path: String,
     /// The content type and the bytes.
     pub body: Option<(&'static str, Vec<u8>)>,
@@ -50,14 +59,7 @@ impl Wire {
             // The default is left unsaid, so that it is tested too.
             Route::Top(k) => ("routes/betweenness".to_owned(), (k != 1000).then(|| format!("k={k}"))),
         };
-        let batch = match at {
-            At::Plain => None,
-            At::Min { batch, wait_ms: 0 } => Some(format!("min_batch={batch}")),
-            At::Min { batch, wait_ms } => Some(format!("min_batch={batch}&wait_ms={wait_ms}")),
-            At::Exact(batch) => Some(format!("batch={batch}")),
-        };
-        let query = Vec::from_iter(parameter.into_iter().chain(batch)).join("&");
-        Wire::get(format!("/v1/graphs/{path}{}{query}", if query.is_empty() { "" } else { "?" }))
+        Wire::get(with_query(&format!("/v1/graphs/{path}"), parameter, at))
     }
 
     pub fn write(write: &Write) -> Self {
@@ -79,6 +81,18 @@ impl Wire {
     }
 }
 
+/// A read's path, with its own parameter and those that choose its batch.
+pub fn with_query(path: &str, parameter: Option<String>, at: At) -> String {
+    let batch = match at {
+        At::Plain => None,
+        At::Min { batch, wait_ms: 0 } => Some(format!("min_batch={batch}")),
+        At::Min { batch, wait_ms } => Some(format!("min_batch={batch}&wait_ms={wait_ms}")),
+        At::Exact(batch) => Some(format!("batch={batch}")),
+    };
+    let query = Vec::from_iter(parameter.into_iter().chain(batch)).join("&");
+    format!("{path}{}{query}", if query.is_empty() { "" } else { "?" })
+}
+
 /// An update's op, src, dst and weight. The default weight is left out.
 pub fn fields(update: Update) -> (&'static str, u64, Option<u64>, Option<u32>) {
     match update {
@@ -90,12 +104,12 @@ pub fn fields(update: Update) -> (&'static str, u64, Option<u64>, Option<u32>) {
     }
 }
 
-fn csv_line(update: Update) -> String {
+pub fn csv_line(update: Update) -> String {
     let (op, src, dst, weight) = fields(update);
     dst.into_iter().chain(weight.map(u64::from)).fold(format!("{op},{src}"), |line, field| format!("{line},{field}"))
 }
 
-fn json_object(update: Update, id: fn(u64) -> Value) -> Value {
+pub fn json_object(update: Update, id: fn(u64) -> Value) -> Value {
     let (op, src, dst, weight) = fields(update);
     let fields =
         [("op", Some(op.into())), ("src", Some(id(src))), ("dst", dst.map(id)), ("weight", weight.map(Value::from))];
@@ -134,8 +148,12 @@ impl Link {
         let url = format!("{}://{address}{}", if self.keys.is_some() { "https" } else { "http" }, wire.path);
         let timeouts = [Some(head_timeout), whole_timeout];
         match &wire.body {
+            None if wire.method == Some(Method::Delete) => self.prepare(self.agent.delete(url), wire, timeouts).call(),
             None => self.prepare(self.agent.get(url), wire, timeouts).call(),
-            Some((kind, body)) => self.prepare(self.agent.post(url), wire, timeouts).content_type(*kind).send(body),
+            Some((kind, body)) => {
+                let request = if wire.method == Some(Method::Put) { self.agent.put(url) } else { self.agent.post(url) };
+                self.prepare(request, wire, timeouts).content_type(*kind).send(body)
+            }
         }
     }
 
@@ -163,6 +181,7 @@ impl Link {
         match wire.path.as_str() {
             "/healthz" => None,
             "/v1/batches" => Some(bearer(&keys.admin)),
+            _ if wire.method.is_some() => Some(bearer(&keys.admin)),
             _ => Some(bearer(if wire.body.is_some() { &keys.write } else { &keys.read })),
         }
     }
@@ -172,6 +191,7 @@ impl Link {
 pub fn read_answer(mut response: Response<Body>, wire: &Wire) -> Result<Answer, ureq::Error> {
     let header = |name| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
     let (batch, retry_after) = (header("roundhouse-batch").and_then(|it| it.parse().ok()), header("retry-after"));
+    let receipt = header("roundhouse-receipt");
     let bytes = response.body_mut().with_config().limit(ANSWER_BYTES_MAX).read_to_vec()?;
     let body = if wire.wants_arrow && response.status() == 200 {
         // The judge finds that such a line is no pair.
@@ -179,5 +199,5 @@ pub fn read_answer(mut response: Response<Body>, wire: &Wire) -> Result<Answer, 
     } else {
         String::from_utf8_lossy(&bytes).into_owned()
     };
-    Ok(Answer { status: response.status().as_u16(), batch, retry_after, body })
+    Ok(Answer { status: response.status().as_u16(), batch, retry_after, receipt, body })
 }

@@ -6,6 +6,7 @@ mod followers;
 mod http;
 mod intruder;
 mod keys;
+mod named;
 mod probes;
 mod producer;
 mod readers;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 pub use crowd::besiege;
+pub use named::{Lockstep, saved_calls};
 pub use producer::{Producer, Sent};
 pub use session::{Gateway, Session};
 pub use settle::{
@@ -38,6 +40,8 @@ const WRITERS: [Clients; 4] =
 const READERS: [Clients; 4] =
     [(2, readers::tour), (2, readers::glance), (1, readers::look_back), (1, readers::watch_status)];
 
+/// These have nothing to do unless the session has loads.
+const NAMED: Clients = (1, named::serve);
 /// The intruder has nothing to do in a cluster without keys.
 const INTRUDER: Clients = (1, intruder::intrude);
 /// The subscribers for a cluster on this machine.
@@ -47,7 +51,7 @@ pub const FOLLOWERS_ELSEWHERE: &[Clients] = &[(2, followers::hop)];
 
 /// Runs `story` while all kinds of clients load the cluster, and then lets each finish the write that it is in.
 pub fn under_load<T>(session: &Session, shape: Shape, rng: &mut Rng, story: impl FnOnce() -> T) -> T {
-    among(&[&WRITERS, &READERS, &[INTRUDER][..], session.followers].concat(), session, shape, rng, story)
+    among(&[&WRITERS, &READERS, &[INTRUDER, NAMED][..], session.followers].concat(), session, shape, rng, story)
 }
 
 /// Runs `story` while clients read a cluster that somebody else writes to.

@@ -42,6 +42,10 @@ pub struct Session {
     pub followers: &'static [Clients],
     /// Whether some writes are sent, and some pairs asked for, as Arrow.
     pub speaks_arrow: bool,
+    /// How many loads each named graph has, or 0 if there are none.
+    pub loads: u64,
+    /// How many claims have been answered.
+    pub(super) claims: AtomicU64,
     gateways: Mutex<Vec<Gateway>>,
     pub(super) link: Link,
     epoch: Instant,
@@ -67,6 +71,8 @@ impl Session {
             stream_timeout: STREAM_TIMEOUT,
             followers: &[],
             speaks_arrow: false,
+            loads: 0,
+            claims: AtomicU64::new(0),
             gateways: Mutex::new(gateways),
             link: Link::new(None),
             epoch,

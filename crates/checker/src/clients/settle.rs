@@ -1,10 +1,12 @@
 //! The end of every run: once the faults are over, everything that was promised has to happen.
 
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
 
+use super::named::DISPATCHERS;
 use super::readers::headline;
 use super::{Gateway, Producer, Sent, Session};
 use crate::record::{At, Goal, Graph, Route};
@@ -43,10 +45,13 @@ pub fn await_healthy(session: &Session, witness: Witness, mut meanwhile: impl Fn
 }
 
 /// Waits until the load has had a write saved in a batch that was not yet open, and has seen that batch published.
+/// If there are dispatchers, new claims have to be answered too.
 pub fn await_progress(session: &Session) -> bool {
     let target = session.saved(Graph::Compat).max(session.newest(Graph::Compat)) + BATCHES_IN_FLIGHT;
     let is_past = |&graph: &Graph| session.saved(graph) > target && session.newest(graph) > target;
-    session.insist(Goal::Progress, session.patience, || session.graphs.iter().all(is_past))
+    let claims = || session.claims.load(Ordering::Relaxed);
+    let claims_target = if session.loads == 0 { 0 } else { claims() + 2 * DISPATCHERS as u64 };
+    session.insist(Goal::Progress, session.patience, || session.graphs.iter().all(is_past) && claims() >= claims_target)
 }
 
 /// Sends one update, and waits until it is saved and some gateway shows it.

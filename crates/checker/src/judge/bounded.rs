@@ -2,14 +2,18 @@
 
 use super::history::seconds;
 use super::{History, Rule, Verdict};
-use crate::record::Event;
+use crate::record::{Event, Fault, Step};
 use crate::reference::Update;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
+    let mut cap_kib = history.settings.memory_kib;
     for event in history.events {
+        if let Event::Fault(Fault { step: Step::Resize(memory_kib), .. }) = event {
+            cap_kib = *memory_kib;
+        }
         let Event::Peak(peak) = event else { continue };
         verdict.raise("peak KiB", peak.peak_kib);
-        if peak.peak_kib > history.settings.memory_kib {
+        if peak.peak_kib > cap_kib {
             let what =
                 format!("node {} had peaked at {} KiB by {:.3} s", peak.node, peak.peak_kib, seconds(peak.at_us));
             verdict.breach(Rule::P7Bounded, what);

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 
 use super::{History, Rule, Verdict};
 use crate::answers::{Closed, Status};
-use crate::record::{Answer, At, Follow, Request, Route};
+use crate::record::{Answer, At, Call, Follow, Request, Route, View};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     for exchange in &history.exchanges {
@@ -29,8 +29,16 @@ fn check_answer(request: &Request, answer: &Answer) -> Result<()> {
         Request::Write(_) => &[200, 409, 429, 503, 507],
         Request::Read(Route::Changes(_), _) | Request::Read(_, At::Exact(_)) => &[200, 404, 410, 503],
         Request::Follow(Follow { from: Some(_), .. }) => &[200, 404, 410, 503],
-        Request::Read(..) | Request::Follow(_) | Request::Status | Request::CaughtUp => &[200, 503],
+        Request::Read(..) | Request::Follow(_) | Request::Status | Request::Nodes | Request::CaughtUp => &[200, 503],
         Request::CloseBatch => &[200, 429, 503],
+        Request::Named(_, call) => match call {
+            Call::Create => &[200, 201, 429, 503, 507],
+            Call::Drop => &[200, 404, 429, 503],
+            Call::Write { .. } => &[200, 409, 429, 503, 507],
+            Call::Claim(..) => &[200, 409, 429, 503],
+            Call::Read(View::Changes(_), _) | Call::Read(_, At::Exact(_)) => &[200, 404, 410, 503],
+            Call::Read(..) | Call::List => &[200, 503],
+        },
         Request::Probe(probe) => &[probe.status, 429, 503],
         // Its status is a matter of access.
         Request::Intrude(_) => &[answer.status],
@@ -40,7 +48,7 @@ fn check_answer(request: &Request, answer: &Answer) -> Result<()> {
     match (request, answer.status) {
         (Request::Status, 200) => answer.json::<Status>().map(drop),
         (Request::CloseBatch, 200) => answer.json::<Closed>().map(drop),
-        (_, 200) => Ok(()),
+        (_, 200) | (Request::Named(_, Call::Create), 201) => Ok(()),
         (Request::Probe(probe), status) if status == probe.status => {
             let (message, mention) = (answer.error_message()?, probe.mention.as_deref().unwrap_or(""));
             ensure!(message.contains(mention), "the message does not mention {mention}");

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use super::{Rule, Verdict};
 use crate::answers::{Closed, Content, Piece, Receipt};
-use crate::record::{At, Event, Exchange, Follow, Graph, Request, Route, SECOND_US, Settings, Write};
+use crate::record::{At, Call, Event, Exchange, Follow, Graph, Request, Route, SECOND_US, Settings, Write};
 
 pub struct History<'a> {
     pub events: &'a [Event],
@@ -208,6 +208,8 @@ impl fmt::Display for Exchange {
         match &self.request {
             Request::Write(write) => write!(out, "write to {:?} by {:?}", write.graph, write.sender)?,
             Request::Probe(probe) | Request::Intrude(probe) => write!(out, "{}", probe.name)?,
+            Request::Named(graph, Call::Write { sender, .. }) => write!(out, "write to {} by {sender:?}", graph.name)?,
+            Request::Named(graph, call) => write!(out, "{call:?} of {}", graph.name)?,
             other => write!(out, "{other:?}")?,
         }
         match &self.outcome {

@@ -17,6 +17,7 @@ mod history;
 mod honest;
 mod labelled;
 mod live;
+mod named;
 mod repeatable;
 mod replay;
 mod retention;
@@ -60,6 +61,7 @@ fn judge_unforked(record: &[Event]) -> Verdict {
     followed::check(&history, &mut verdict);
     access::check(&history, &mut verdict);
     backup::check(&history, &mut verdict);
+    named::check(&history, &mut verdict);
     verdict
 }
 
@@ -68,5 +70,6 @@ pub fn compare(one: &[Event], other: &[Event]) -> Verdict {
     let mut verdict = Verdict::default();
     let histories = [one, other].map(|record| History::read(record, &mut Verdict::default()));
     repeatable::check(&histories, &mut verdict);
+    named::compare(&histories, &mut verdict);
     verdict
 }

@@ -25,6 +25,12 @@ pub enum Rule {
     P7Bounded,
     /// The cluster heals by itself and publishes every saved update.
     P8Live,
+    /// Claims exclude each other, last until they are ended, and are refused only for a true reason.
+    P9Exclusive,
+    /// A vertex's edges are exactly those of the batch that labels them.
+    Edges,
+    /// A graph exists from its creation to its drop, and shows nothing from before.
+    Catalogue,
     /// Scores are exact on small graphs, and the right vertices are listed in the right order.
     Betweenness,
     /// A batch stays readable for 60 s, and a published one is never denied.
@@ -68,6 +74,12 @@ impl Verdict {
     pub(super) fn absorb(&mut self, other: Verdict) {
         other.breaches.into_iter().for_each(|(rule, more)| self.breaches.entry(rule).or_default().extend(more));
         self.figures.extend(other.figures);
+    }
+
+    /// Adds what the check of another graph found.
+    pub(super) fn add(&mut self, mut other: Verdict) {
+        other.figures.iter_mut().for_each(|(name, value)| *value += self.figures.get(name).unwrap_or(&0));
+        self.absorb(other);
     }
 
     pub(super) fn count(&mut self, figure: &'static str) {

@@ -33,6 +33,7 @@ struct Node {
     http: Option<String>,
     data_dir: PathBuf,
     roles: Vec<String>,
+    zone: Option<usize>,
     command: Vec<String>,
 }
 
@@ -116,13 +117,16 @@ impl Cluster {
 
     pub(super) fn change(&mut self, change: Change, session: &Session) -> Result<()> {
         let (name, leaver) = match change {
-            Change::Add => ("add", None),
+            Change::Add | Change::AddMany(_) => ("add", None),
             Change::Drain(node) => ("drain", Some(node)),
             Change::Replace(node) => ("replace", Some(node)),
         };
         self.note_peaks(leaver.as_slice(), session);
         let mut command = self.operator.command(name)?;
         command.args(leaver.map(|node| format!("--id={}", self.nodes[node].id)));
+        if let Change::AddMany(count) = change {
+            command.arg(format!("--count={count}"));
+        }
         run_to_end(&mut command)?;
         self.read_manifest()?;
         session.set_gateways(self.gateways());
@@ -151,11 +155,31 @@ impl Cluster {
         self.up()
     }
 
+    pub(super) fn resize(&mut self, memory_kib: u64, session: &Session) -> Result<()> {
+        self.up = self.operator.command("up")?;
+        self.up.arg(format!("--memory={memory_kib}KiB"));
+        self.down_and_up(session)
+    }
+
+    /// Stops the cluster, has its graphs spread once a cell stores this much, and starts it again.
+    pub fn spread_from(&mut self, bytes: u64, session: &Session) -> Result<()> {
+        self.down(session)?;
+        self.operator.set("spread_from_bytes", bytes)?;
+        self.up()
+    }
+
     pub fn layout(&self) -> Layout {
         let with = |role: &str| {
             (0..self.nodes.len()).filter(|&node| self.nodes[node].roles.iter().any(|it| it == role)).collect()
         };
-        Layout { nodes: self.nodes.len(), log: with("log"), workers: with("worker") }
+        let count = self.nodes.iter().filter_map(|node| node.zone).max().map_or(0, |last| last + 1);
+        let zone = |zone| (0..self.nodes.len()).filter(|&node| self.nodes[node].zone == Some(zone)).collect();
+        Layout {
+            nodes: self.nodes.len(),
+            log: with("log"),
+            workers: with("worker"),
+            zones: (0..count).map(zone).collect(),
+        }
     }
 
     pub fn gateways(&self) -> Vec<Gateway> {

@@ -82,6 +82,14 @@ impl Operator {
         Ok(path)
     }
 
+    /// Changes a number in the configuration of a stopped cluster.
+    pub(super) fn set(&self, field: &str, value: u64) -> Result<()> {
+        let path = self.folder.join("cluster/config.json");
+        let mut config: Value = serde_json::from_slice(&fs::read(&path)?)?;
+        config[field] = value.into();
+        Ok(fs::write(path, config.to_string())?)
+    }
+
     /// Strangers who have the configuration, but other keys or none, ask the nodes' own ports for a backup.
     pub fn send_strangers(&self, session: &Session) -> Result<()> {
         for (name, has_keys) in [("other-keys", true), ("no-keys", false)] {

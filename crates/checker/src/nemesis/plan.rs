@@ -82,6 +82,24 @@ pub fn one_node_out(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
     outages.into_iter().flat_map(|(fault, end)| [AwaitHealthy, fault, Step::AwaitProgress, end]).collect()
 }
 
+/// Each zone in turn loses all its disks, and one is also paused and one cut off. The others have to carry on.
+pub fn zones_out(layout: &Layout, rng: &mut Rng) -> Vec<Step> {
+    let mut outages = Vec::new();
+    for zone in &layout.zones {
+        let wipes = zone.iter().map(|&node| Step::Damage(node, Damage::Wipe));
+        outages.push((Vec::from_iter([Kill(zone.clone())].into_iter().chain(wipes)), Start(zone.clone())));
+    }
+    for way in [1, 2] {
+        let (fault, end) = ways_out(layout, &layout.zones[rng.usize(..layout.zones.len())], rng)[way].clone();
+        outages.push((vec![fault], end));
+    }
+    rng.shuffle(&mut outages);
+    let episode = |(fault, end)| {
+        [vec![Step::AwaitFirstHealthy], fault, vec![Step::AwaitProgress, Sleep(rng.u64(..3000)), end]].concat()
+    };
+    [Vec::from_iter(outages.into_iter().flat_map(episode)), crash_all(layout, rng)].concat()
+}
+
 /// Killing, pausing and cutting off some nodes, each with the step that ends it.
 pub(super) fn ways_out(layout: &Layout, nodes: &[NodeId], rng: &mut Rng) -> [(Step, Step); 3] {
     let (out, rest) = (|| nodes.to_vec(), (0..layout.nodes).filter(|other| !nodes.contains(other)));
@@ -208,7 +226,7 @@ mod tests {
     use crate::nemesis::{frenzy, lasting, rest};
 
     fn layout(nodes: usize) -> Layout {
-        Layout { nodes, log: (0..nodes.min(5)).collect(), workers: (0..nodes).collect() }
+        Layout { nodes, log: (0..nodes.min(5)).collect(), workers: (0..nodes).collect(), zones: Vec::new() }
     }
 
     /// At most one disk is harmed between two healthy states, and every node is back in the end.

@@ -13,6 +13,9 @@ pub struct Layout {
     pub log: Vec<NodeId>,
     /// The nodes that hold part of a graph.
     pub workers: Vec<NodeId>,
+    /// The nodes of each zone, if there are zones.
+    #[serde(default)]
+    pub zones: Vec<Vec<NodeId>>,
 }
 
 impl Layout {

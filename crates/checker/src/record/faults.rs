@@ -26,6 +26,8 @@ pub enum Step {
     StartIn(Vec<NodeId>, Surroundings),
     /// `roundhouse down`, and then `roundhouse up` on the same folder.
     DownAndUp,
+    /// The same, with `up --memory` of this many KiB.
+    Resize(u64),
     /// Runs an operator's command to its end.
     Change(Change),
     /// `roundhouse force-recovery`, on a cluster that is stopped.
@@ -85,6 +87,8 @@ pub enum Surroundings {
 pub enum Change {
     /// `roundhouse add`.
     Add,
+    /// `roundhouse add --count`.
+    AddMany(usize),
     /// `roundhouse drain`.
     Drain(NodeId),
     /// `roundhouse replace`.

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod faults;
+mod named;
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use cluster::{Layout, Settings};
 pub use faults::{Change, Damage, Direction, Fault, Step, Surroundings};
+pub use named::{Call, Named, View};
 
 use crate::reference::Update;
 
@@ -111,8 +113,12 @@ pub enum Request {
     Read(Route, At),
     /// One piece of a subscription. Its answer is the events up to the next `batch` or `dropped`, as they came.
     Follow(Follow),
+    /// A well-formed request about a graph that the checker creates itself.
+    Named(Named, Call),
     /// `GET /v1/status`.
     Status,
+    /// `GET /v1/nodes`, which shows the grid of each graph.
+    Nodes,
     /// `GET /healthz`.
     CaughtUp,
     /// `POST /v1/batches`.
@@ -187,7 +193,7 @@ impl Route {
 }
 
 /// Which batch a read asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum At {
     /// No parameter: at least as new as anything shown so far.
     Plain,
@@ -222,6 +228,9 @@ pub struct Answer {
     pub batch: Option<u64>,
     /// The `Retry-After` header.
     pub retry_after: Option<String>,
+    /// The `Roundhouse-Receipt` header of a claim.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
     /// The body.
     pub body: String,
 }

@@ -1,9 +1,11 @@
 //! Plain versions of both graphs and both measures, written from the contract alone.
 
+mod assignment;
 mod brandes;
 mod compat;
 mod cuts;
 mod matcher;
+mod named;
 mod routes;
 
 use std::str::FromStr;
@@ -15,6 +17,7 @@ pub use brandes::betweenness;
 pub use compat::Compat;
 pub use cuts::Cuts;
 pub use matcher::maximum_matching;
+pub use named::{Claim, Kind, Line, NamedGraph, Side};
 pub use routes::Routes;
 
 /// An edge of `compat` or a pair of its matching, as (left, right).

@@ -81,6 +81,18 @@ const CAMPAIGN: &[&str] = &[
     "cornered --nodes 3 --seconds 10 -- --memory 32MiB",
     "full --nodes 3 -- --twins on",
     "hub --nodes 9 --storms 300000 -- --round-delay 150ms",
+    "chaos --nodes 3 --seconds 60 --loads 90 -- --checkpoint-every 256KiB",
+    "chaos --nodes 9 --seconds 70 --loads 3000 --spread-from 20000 -- --checkpoint-every 256KiB --round-delay 30ms",
+    "frenzy --nodes 5 --seconds 48 --loads 3000 --spread-from 20000 -- --checkpoint-every 256KiB",
+    "frenzy --nodes 9 --seconds 36 --loads 600 -- --checkpoint-every 256KiB --manual-batches",
+    "old-disk --nodes 3 --seconds 40 --loads 600 --keys",
+    "every-disk --nodes 9 --seconds 10 --loads 3000 --spread-from 20000 -- --checkpoint-every 256KiB",
+    "zones --nodes 9 --seconds 10 --loads 3000 --spread-from 20000 -- --zones 3 --checkpoint-every 256KiB",
+    "zones --nodes 20 --seconds 5 --loads 600 --storms 300000 -- --zones 4 --replicas 1",
+    "grow --nodes 3 --seconds 60 --loads 3000 --spread-from 20000 -- --checkpoint-every 256KiB",
+    "grow --nodes 3 --seconds 40 --loads 60000 --spread-from 1000000",
+    "full --nodes 3 --loads 600",
+    "repeat-booked --nodes 9 --seconds 36 --loads 20000 -- --checkpoint-every 256KiB --replicas 1 --round-delay 20ms",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use clap::ValueEnum;
 
-use super::{Stage, bulk, faults, forced, great, queue, repeat, throng};
-use crate::record::Graph;
+use super::{Stage, booked, bulk, faults, forced, great, queue, repeat, throng};
+use crate::record::{Event, Graph};
 
 /// What is done to the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -59,6 +59,12 @@ pub enum Story {
     GreatBatches,
     /// Four manual batches for each of `--seconds`, closed at once; faults; and the same on a calm cluster.
     Queue,
+    /// Each zone in turn is lost with its disks, and the others have to carry on.
+    Zones,
+    /// Workers are added and drained among faults, and then the memory is raised and lowered.
+    Grow,
+    /// Like `repeat`, on a graph with weights, capacities and claims.
+    RepeatBooked,
 }
 
 pub(super) type Script = fn(&mut Stage) -> Result<()>;
@@ -72,7 +78,7 @@ pub(super) enum Telling {
     /// Manual batches, and no other client.
     Manual(Script),
     /// The same, and then a calm cluster that is given the same batches.
-    Repeated(Script),
+    Repeated(Script, fn(&mut Stage, &[Event]) -> Result<()>),
     /// A second cluster to restore into.
     Backups,
 }
@@ -92,6 +98,8 @@ impl Story {
             Story::Members => UnderLoad(faults::members),
             Story::LastingCuts => UnderLoad(faults::lasting_cuts),
             Story::OddStarts => UnderLoad(faults::odd_starts),
+            Story::Zones => UnderLoad(faults::zones),
+            Story::Grow => UnderLoad(faults::grow),
             Story::Full => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::lone_edge)),
             Story::FullOfHub => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::hub_edge)),
             Story::FullOfBlock => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::block_edge)),
@@ -103,8 +111,9 @@ impl Story {
             Story::Forced => Alone(forced::forced),
             Story::AtRest => Alone(faults::at_rest),
             Story::GreatBatches => Manual(great::great_batches),
-            Story::Repeat => Repeated(repeat::with_faults),
-            Story::Queue => Repeated(queue::queue),
+            Story::Repeat => Repeated(repeat::with_faults, repeat::again),
+            Story::RepeatBooked => Repeated(booked::with_faults, booked::again),
+            Story::Queue => Repeated(queue::queue, repeat::again),
             Story::Backups => Telling::Backups,
         }
     }

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use super::Stage;
 use crate::clients::settle;
 use crate::nemesis::{frenzy, lasting, plan, rest};
-use crate::record::{Change, Damage, Graph, Step};
+use crate::record::{Change, Damage, Graph, Settings, Step};
 
 pub fn calm(stage: &mut Stage) -> Result<()> {
     stage.perform(&[Step::Sleep(stage.load.seconds * 1000)])
@@ -100,4 +100,30 @@ pub fn lost_for_good(stage: &mut Stage) -> Result<()> {
     let wipe = [Step::Kill(vec![wiped]), Step::Damage(wiped, Damage::Wipe), Step::Start(vec![wiped])];
     stage.perform(&[Step::Sleep(stage.load.seconds * 500), Step::AwaitHealthy])?;
     stage.perform(&wipe)
+}
+
+pub fn zones(stage: &mut Stage) -> Result<()> {
+    let layout = stage.cluster.layout();
+    ensure!(layout.zones.len() >= 3, "this story needs --zones 3 or more among the flags for up");
+    calm(stage)?;
+    let steps = plan::zones_out(&layout, &mut stage.rng);
+    stage.perform(&steps)
+}
+
+/// Graphs move a few seconds after each change, and faults are timed to strike about then.
+pub fn grow(stage: &mut Stage) -> Result<()> {
+    let memory_kib = Settings::default().memory_kib;
+    for change in [Some(Change::AddMany(3)), Some(Change::AddMany(7)), None, None] {
+        let last = stage.cluster.layout().plain_workers().last().copied();
+        let change = change.or(last.map(Change::Drain)).context("no worker was added")?;
+        stage.perform(&[Step::AwaitHealthy, Step::Change(change), Step::Sleep(stage.load.seconds * 30)])?;
+        let (layout, duration_ms) = (stage.cluster.layout(), stage.load.seconds * 150);
+        let plan = if stage.rng.bool() { plan::chaos } else { frenzy::frenzy };
+        let steps = plan(&layout, duration_ms, &mut stage.rng);
+        stage.perform(&steps)?;
+    }
+    for memory_kib in [memory_kib * 3, memory_kib * 3 / 4] {
+        stage.perform(&[Step::AwaitHealthy, Step::Resize(memory_kib), Step::AwaitProgress, Step::Sleep(4000)])?;
+    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 mod backups;
 mod ballast;
 mod beside;
+mod booked;
 mod bulk;
 mod campaign;
 mod catalogue;
@@ -59,6 +60,9 @@ pub struct Load {
     /// Vertices of `routes`, or 0 to leave that graph alone.
     #[arg(long, default_value_t = 200)]
     pub depots: u64,
+    /// Adds named graphs with this many loads each, dispatchers who race for their pairs, and graphs that come and go.
+    #[arg(long, default_value_t = 0)]
+    pub loads: u64,
     /// Adds clients that subscribe to the matching.
     #[arg(long)]
     pub followers: bool,
@@ -94,6 +98,9 @@ pub struct Run {
     /// Gives it keys, so that all traffic has TLS and tokens, and adds clients that lack them.
     #[arg(long)]
     pub keys: bool,
+    /// Has graphs spread once a cell stores this many bytes, so that small ones move too.
+    #[arg(long)]
+    pub spread_from: Option<u64>,
     /// Further flags for `roundhouse up`.
     #[arg(last = true)]
     pub flags: Vec<String>,
@@ -132,9 +139,9 @@ impl Run {
             Telling::UnderLoad(script) => self.record(binary, "run", report, |stage| stage.tell_under_load(script)),
             Telling::Alone(script) => self.record(binary, "run", report, script),
             Telling::Manual(script) => manual.record(binary, "run", report, script),
-            Telling::Repeated(script) => {
+            Telling::Repeated(script, again) => {
                 let faulty = manual.record(binary, "faulty", report, script)?;
-                let calm = manual.record(binary, "calm", report, |stage| repeat::again(stage, &faulty))?;
+                let calm = manual.record(binary, "calm", report, |stage| again(stage, &faulty))?;
                 report.verdicts.push(compare(&faulty, &calm));
                 Ok(calm)
             }
@@ -180,9 +187,10 @@ impl Run {
         let mut cluster = Cluster::new(binary, &folder, self.nodes, &flags)?;
         let mut session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
         session.followers = if self.load.followers { FOLLOWERS_HERE } else { &[] };
-        session.speaks_arrow = self.load.arrow;
+        (session.speaks_arrow, session.loads) = (self.load.arrow, self.load.loads);
         session.note(&Event::Settings(self.settings()?));
         session.note(&Event::Layout(cluster.layout()));
+        self.spread_from.into_iter().try_for_each(|bytes| cluster.spread_from(bytes, &session))?;
         if self.keys {
             let keys = cluster.lock(&session)?;
             session.use_keys(&keys)?;
@@ -208,13 +216,14 @@ impl Run {
 impl fmt::Display for Run {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let story = self.story.to_possible_value().ok_or(fmt::Error)?;
-        let Load { seed, seconds, side, depots, followers, arrow } = self.load;
+        let Load { seed, seconds, side, depots, loads, followers, arrow } = self.load;
         write!(out, "run {} --nodes {} --seed {seed} --seconds {seconds}", story.get_name(), self.nodes)?;
-        write!(out, " --side {side} --depots {depots}")?;
+        write!(out, " --side {side} --depots {depots} --loads {loads}")?;
         let Ballast { storms, worlds } = self.ballast;
         if !self.ballast.is_empty() {
             write!(out, " --storms {storms} --worlds {worlds}")?;
         }
+        self.spread_from.into_iter().try_for_each(|bytes| write!(out, " --spread-from {bytes}"))?;
         let switches = [("--followers", followers), ("--arrow", arrow), ("--keys", self.keys)];
         for (flag, _) in switches.iter().filter(|(_, is_on)| *is_on) {
             write!(out, " {flag}")?;

@@ -2,6 +2,7 @@
 
 mod batches;
 mod beyond;
+mod named;
 
 use serde_json::{Value, json};
 
@@ -17,7 +18,7 @@ const SECOND_EDGES: [Pair; 2] = [(2, 1), (3, 3)];
 const ANY: At = At::Min { batch: 0, wait_ms: 0 };
 
 fn ok(batch: Option<u64>, body: impl ToString) -> Result<Answer, String> {
-    Ok(Answer { status: 200, batch, retry_after: None, body: body.to_string() })
+    Ok(Answer { status: 200, batch, body: body.to_string(), ..Answer::default() })
 }
 
 fn error(status: u16) -> Result<Answer, String> {
@@ -87,7 +88,7 @@ fn honest() -> Vec<Event> {
     let path = [Insert(2, 1, 9), Insert(1, 2, 5), Insert(3, 2, 5)].into();
     let path = Write { graph: Graph::Routes, sender: None, spelling: Spelling::Csv, updates: path };
     vec![
-        Event::Layout(Layout { nodes: 3, log: vec![0, 1, 2], workers: vec![0, 1, 2] }),
+        Event::Layout(Layout { nodes: 3, log: vec![0, 1, 2], workers: vec![0, 1, 2], zones: Vec::new() }),
         at(1, write(Some(1), &FIRST_EDGES.map(|(left, right)| Insert(left, right, 1))), receipt(1, 10)),
         at(2, Request::Write(path), receipt(1, 11)),
         shows(3, Route::Summary, At::Plain, summary(1, &FIRST_EDGES, &FIRST_PAIRS)),

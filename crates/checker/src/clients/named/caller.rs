@@ -1,0 +1,146 @@
+//! One client of named graphs: a producer that repeats each request until it knows the outcome, and a reader.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+
+use super::wire::wire;
+use crate::answers::{Outcome, Receipt};
+use crate::clients::session::{ANSWER_TIMEOUT, RETRY_PAUSE};
+use crate::clients::{Gateway, Session};
+use crate::record::{Answer, At, Call, Exchange, Goal, Named, Probe, Request, View};
+use crate::reference::{Claim, Line};
+
+pub struct Caller<'a> {
+    pub session: &'a Session,
+    pub rng: Rng,
+    name: String,
+    seq: u64,
+    /// The latest write or claim that got its 200.
+    latest: Option<(Named, Call)>,
+    /// Whether a request's outcome was never learnt, so that its `seq` cannot be used for another.
+    is_stuck: bool,
+}
+
+impl<'a> Caller<'a> {
+    pub fn new(session: &'a Session, rng: &mut Rng) -> Self {
+        let name = format!("named-{:016x}", rng.u64(..));
+        Caller { session, rng: rng.fork(), name, seq: 0, latest: None, is_stuck: false }
+    }
+
+    /// Creates or drops a graph. Gives the last answer, and whether an attempt may still be on its way.
+    pub fn administer(&mut self, graph: &Named, call: &Call) -> Option<(Answer, bool)> {
+        let (began, mut is_in_doubt) = (Instant::now(), false);
+        while self.is_patient(began) {
+            let gateway = self.session.any_gateway(&mut self.rng);
+            match send(self.session, &gateway, graph, call, ANSWER_TIMEOUT).map(|exchange| exchange.outcome) {
+                Some(Ok(answer)) if ![429, 503].contains(&answer.status) => return Some((answer, is_in_doubt)),
+                Some(_) => is_in_doubt = true,
+                None => {}
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+        self.session.insist(Goal::Acknowledged, Duration::ZERO, || false);
+        None
+    }
+
+    /// Gives the batch in which the lines were saved, unless they were refused.
+    pub fn write(&mut self, graph: &Named, lines: Vec<Line>) -> Option<u64> {
+        let (sender, is_json) = ((self.name.clone(), self.seq + 1), lines.len() < 5000 && self.rng.bool());
+        let answer = self.deliver(graph, Call::Write { sender, is_json, lines: lines.into() })?;
+        answer.json().ok().map(|Receipt { batch, .. }| batch)
+    }
+
+    pub fn claim(&mut self, graph: &Named, claim: Claim) -> Option<Outcome> {
+        self.deliver(graph, Call::Claim((self.name.clone(), self.seq + 1), claim))?.json().ok()
+    }
+
+    /// Sends the latest request again, which has to change nothing.
+    pub fn repeat(&mut self) {
+        if let Some((graph, call)) = self.latest.clone().filter(|_| !self.is_stuck) {
+            self.call(&graph, &call);
+        }
+    }
+
+    pub fn read(&mut self, graph: &Named, view: View, at: At) -> Option<Answer> {
+        self.call(graph, &Call::Read(view, at))
+    }
+
+    /// Makes one request of any gateway, and gives the answer if it is a 200.
+    pub fn call(&mut self, graph: &Named, call: &Call) -> Option<Answer> {
+        let gateway = self.session.any_gateway(&mut self.rng);
+        send(self.session, &gateway, graph, call, ANSWER_TIMEOUT)?.success().cloned()
+    }
+
+    /// Makes a request that deserves this status, and says whether it got it.
+    pub fn probe(&mut self, name: &str, graph: &Named, call: &Call, status: u16) -> bool {
+        let probe = Request::Probe(Probe { name: format!("{name} ({})", graph.name), status, mention: None });
+        let gateway = self.session.any_gateway(&mut self.rng);
+        let exchange = self.session.exchange(&gateway, probe, &wire(graph, call), ANSWER_TIMEOUT);
+        exchange.is_some_and(|exchange| exchange.status() == Some(status))
+    }
+
+    /// Waits until a plain read on every gateway shows this batch or a later one.
+    pub fn await_published(&mut self, graph: &Named, batch: u64) -> bool {
+        let (session, began, read) = (self.session, Instant::now(), Call::Read(View::Summary, At::Plain));
+        for gateway in 0.. {
+            loop {
+                // The list changes as nodes come and go.
+                let Some(gateway) = session.gateways().get(gateway).cloned() else { return true };
+                if send(session, &gateway, graph, &read, ANSWER_TIMEOUT).and_then(|it| it.success()?.batch)
+                    >= Some(batch)
+                {
+                    break;
+                }
+                if !self.is_patient(began) {
+                    return session.insist(Goal::Progress, Duration::ZERO, || false);
+                }
+                thread::sleep(RETRY_PAUSE);
+            }
+        }
+        true
+    }
+
+    /// Faults may go on for as long as the load does, so the patience counts from its end.
+    fn is_patient(&self, began: Instant) -> bool {
+        self.session.overtime().is_none_or(|overtime| overtime.min(began.elapsed()) < self.session.patience)
+    }
+
+    fn deliver(&mut self, graph: &Named, call: Call) -> Option<Answer> {
+        let (began, mut is_in_doubt) = (Instant::now(), false);
+        while !self.is_stuck {
+            let attempts = self.attempt(graph, &call);
+            if let Some(answer) = attempts.iter().find_map(Exchange::success) {
+                (self.seq, self.latest) = (self.seq + 1, Some((graph.clone(), call)));
+                return Some(answer.clone());
+            }
+            is_in_doubt |= attempts.iter().any(Exchange::is_in_doubt);
+            if !is_in_doubt && attempts.iter().any(|attempt| attempt.status() != Some(429)) {
+                return None;
+            }
+            self.is_stuck = !self.is_patient(began);
+            thread::sleep(RETRY_PAUSE);
+        }
+        None
+    }
+
+    /// Usually one request. Sometimes the client hangs up before the answer, or sends to two nodes at the same moment.
+    fn attempt(&mut self, graph: &Named, call: &Call) -> Vec<Exchange> {
+        let session = self.session;
+        let [one, other] = [(); 2].map(|()| session.any_gateway(&mut self.rng));
+        let send = |gateway, timeout| send(session, gateway, graph, call, timeout);
+        match self.rng.u8(..16) {
+            0 => Vec::from_iter(send(&one, Duration::from_millis(self.rng.u64(1..60)))),
+            1 => thread::scope(|scope| {
+                let twin = scope.spawn(|| send(&other, ANSWER_TIMEOUT));
+                send(&one, ANSWER_TIMEOUT).into_iter().chain(twin.join().expect("a request does not panic")).collect()
+            }),
+            _ => Vec::from_iter(send(&one, ANSWER_TIMEOUT)),
+        }
+    }
+}
+
+fn send(session: &Session, gateway: &Gateway, graph: &Named, call: &Call, timeout: Duration) -> Option<Exchange> {
+    session.exchange(gateway, Request::Named(graph.clone(), call.clone()), &wire(graph, call), timeout)
+}

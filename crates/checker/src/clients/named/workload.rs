@@ -1,0 +1,80 @@
+//! Seeded updates for named graphs: a few loads and trucks that everybody fights over, joined to a larger graph.
+
+use fastrand::Rng;
+
+use crate::clients::vertex;
+use crate::reference::{Claim, Kind, Line, Update, mix};
+
+const BUSY_LOADS: u64 = 40;
+const BUSY_TRUCKS: u64 = 8;
+/// How many different edges a load can have.
+const CHOICES: u64 = 4;
+/// Some dispatchers share one.
+pub const OWNERS: u64 = 5;
+
+#[derive(Clone, Copy)]
+pub struct Market {
+    pub kind: Kind,
+    pub loads: u64,
+}
+
+impl Market {
+    /// Most of the edges that there can be, and a capacity for every other truck.
+    pub fn opening(self, rng: &mut Rng) -> Vec<Line> {
+        let edges = (0..self.loads).flat_map(|load| (1..CHOICES).map(move |choice| self.edge(load, choice)));
+        let mut lines = Vec::from_iter(edges.map(|edge| self.insert(edge, rng)));
+        let trucks = (0..self.trucks()).step_by(2).filter(|_| self.kind != Kind::Undirected);
+        lines.extend(trucks.map(|truck| Line::Capacity(vertex(truck), rng.u32(2..5))));
+        lines
+    }
+
+    pub fn lines(self, rng: &mut Rng) -> Vec<Line> {
+        (0..rng.u64(1..12)).map(|_| self.line(rng)).collect()
+    }
+
+    /// A claim on a possible edge. Nine in ten are among the busy loads.
+    pub fn claim(self, owner: u64, rng: &mut Rng) -> Claim {
+        let loads = if rng.u8(..10) == 0 { self.loads } else { BUSY_LOADS };
+        let (left, right) = self.edge(rng.u64(..loads), rng.u64(..CHOICES));
+        Claim { left, right, owner }
+    }
+
+    fn line(self, rng: &mut Rng) -> Line {
+        let loads = if rng.u8(..3) == 0 { BUSY_LOADS } else { self.loads };
+        let edge @ (left, right) = self.edge(rng.u64(..loads), rng.u64(..CHOICES));
+        match (self.kind, rng.u8(..200)) {
+            (_, 0..30) => Line::Edges(Update::Delete(left, right)),
+            (Kind::Undirected, 30..33) => Line::Edges(Update::DeleteVertex(left)),
+            (Kind::Undirected, _) | (_, 70..) => self.insert(edge, rng),
+            (_, 30..35) => Line::Edges(Update::DeleteLeft(left)),
+            (_, 35) => Line::Edges(Update::DeleteRight(right)),
+            (_, 36) => Line::Capacity(right, 1_000_000),
+            (_, 37..52) => Line::Capacity(right, rng.u32(..5)),
+            _ => Line::Release(Claim { left, right, owner: vertex(rng.u64(..OWNERS)) }),
+        }
+    }
+
+    fn trucks(self) -> u64 {
+        BUSY_TRUCKS + self.loads / 3
+    }
+
+    /// Other loads also want the busy trucks, so that a claim has unclaimed pairs to displace.
+    fn edge(self, load: u64, choice: u64) -> (u64, u64) {
+        let luck = mix(load * CHOICES + choice);
+        let truck = luck / 16 % if load < BUSY_LOADS || luck.is_multiple_of(16) { BUSY_TRUCKS } else { self.trucks() };
+        let is_loop = self.kind == Kind::Undirected && truck == load;
+        (vertex(load), vertex(truck + u64::from(is_loop)))
+    }
+
+    /// Weights tie, differ a little, differ by orders of magnitude, and now and then are the largest.
+    fn insert(self, (left, right): (u64, u64), rng: &mut Rng) -> Line {
+        let weight = match rng.u16(..1000) {
+            _ if self.kind == Kind::Unweighted => 1,
+            0 if self.loads < 100 => u32::MAX,
+            0..300 => rng.u32(1..4),
+            300..700 => rng.u32(900..1100),
+            _ => 1 << rng.u32(..14),
+        };
+        Line::Edges(Update::Insert(left, right, weight))
+    }
+}

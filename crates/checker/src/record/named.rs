@@ -1,0 +1,60 @@
+//! Requests to graphs that the checker creates itself, which may have weights, capacities and claims.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::At;
+use crate::reference::{Claim, Kind, Line, Side};
+
+/// One graph, from its creation to its drop.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Named {
+    /// Its name, which graphs before and after it may have too.
+    pub name: String,
+    /// Tells it from those.
+    pub generation: u32,
+    /// Its definition.
+    pub kind: Kind,
+}
+
+/// What a client asked of such a graph.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Call {
+    /// `PUT`.
+    Create,
+    /// `DELETE`.
+    Drop,
+    /// `GET /v1/graphs`.
+    List,
+    /// A write.
+    Write {
+        /// Its `producer` and `seq`.
+        sender: (String, u64),
+        /// Whether it was JSON, and not CSV.
+        is_json: bool,
+        /// Its updates, in order.
+        lines: Arc<[Line]>,
+    },
+    /// A claim, with its `producer` and `seq`.
+    Claim((String, u64), Claim),
+    /// A read.
+    Read(View, At),
+}
+
+/// A route that answers with a labelled result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum View {
+    /// The measure's summary.
+    Summary,
+    /// All pairs.
+    Pairs,
+    /// All claims.
+    Claims,
+    /// The net change of the pairs from this batch.
+    Changes(u64),
+    /// The partners of a vertex.
+    Partners(Side, u64),
+    /// At most this many edges of a vertex.
+    Edges(Side, u64, usize),
+}

@@ -1,0 +1,185 @@
+//! A graph of any definition, with its weights, capacities and claims.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::assignment::heaviest_matching;
+use super::{Pair, Update, mix, pair_digest};
+
+/// A graph's definition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// A matching without weights.
+    Unweighted,
+    /// A matching with weights.
+    Weighted,
+    /// Betweenness.
+    Undirected,
+}
+
+/// Which end of an edge a vertex is. In an undirected graph that makes no difference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Side {
+    /// A load.
+    Left,
+    /// A carrier.
+    Right,
+}
+
+/// A pair, and who books it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    /// The load.
+    pub left: u64,
+    /// The carrier.
+    pub right: u64,
+    /// The dispatcher.
+    pub owner: u64,
+}
+
+/// One line of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Line {
+    /// A change of edges.
+    Edges(Update),
+    /// A right vertex and its capacity.
+    Capacity(u64, u32),
+    /// The end of a claim, if it is held.
+    Release(Claim),
+}
+
+/// The graph after some lines and grants.
+pub struct NamedGraph {
+    kind: Kind,
+    /// An undirected edge has its smaller end first.
+    weights: BTreeMap<Pair, u32>,
+    reversed: BTreeSet<Pair>,
+    capacities: BTreeMap<u64, u32>,
+    claims: BTreeMap<u64, Claim>,
+    digest: u64,
+    changes: u64,
+}
+
+impl NamedGraph {
+    /// An empty graph.
+    pub fn new(kind: Kind) -> Self {
+        let (weights, reversed, capacities, claims) = Default::default();
+        NamedGraph { kind, weights, reversed, capacities, claims, digest: 0, changes: 0 }
+    }
+
+    /// Applies one line.
+    pub fn apply(&mut self, line: Line) {
+        match line {
+            Line::Edges(Update::Insert(src, dst, weight)) => self.set_weight(self.key(src, dst), Some(weight)),
+            Line::Edges(Update::Delete(src, dst)) => self.set_weight(self.key(src, dst), None),
+            Line::Edges(Update::DeleteLeft(id) | Update::DeleteVertex(id)) => self.delete_vertex(Side::Left, id),
+            Line::Edges(Update::DeleteRight(id)) => self.delete_vertex(Side::Right, id),
+            Line::Capacity(right, capacity) => {
+                let term = |capacity| if capacity == 1 { 0 } else { pair_digest((!right, u64::from(capacity))) };
+                let old = self.capacities.insert(right, capacity).unwrap_or(1);
+                self.digest = self.digest.wrapping_sub(term(old)).wrapping_add(term(capacity));
+                self.changes += u64::from(old != capacity);
+            }
+            Line::Release(claim) if self.is_held(claim) => {
+                self.claims.remove(&claim.left);
+                self.changes += 1;
+            }
+            Line::Release(_) => {}
+        }
+    }
+
+    /// Gives a left vertex this claim, whether or not it deserves it.
+    pub fn grant(&mut self, claim: Claim) {
+        self.changes += u64::from(self.claims.insert(claim.left, claim) != Some(claim));
+    }
+
+    fn key(&self, src: u64, dst: u64) -> Pair {
+        if self.kind == Kind::Undirected { (src.min(dst), src.max(dst)) } else { (src, dst) }
+    }
+
+    fn set_weight(&mut self, edge @ (left, right): Pair, weight: Option<u32>) {
+        let old = if let Some(weight) = weight {
+            self.reversed.insert((right, left));
+            self.weights.insert(edge, weight)
+        } else {
+            self.reversed.remove(&(right, left));
+            if self.claim_on(left).is_some_and(|claim| claim.right == right) {
+                self.claims.remove(&left);
+            }
+            self.weights.remove(&edge)
+        };
+        let term = |weight: Option<u32>| match weight {
+            None => 0,
+            Some(_) if self.kind == Kind::Unweighted => pair_digest(edge),
+            Some(weight) => mix(pair_digest(edge).wrapping_add(weight.into())),
+        };
+        self.digest = self.digest.wrapping_sub(term(old)).wrapping_add(term(weight));
+        self.changes += u64::from(old != weight);
+    }
+
+    fn delete_vertex(&mut self, side: Side, id: u64) {
+        self.edges_of(side, id).into_iter().for_each(|(src, dst, _)| self.set_weight(self.key(src, dst), None));
+    }
+
+    /// A vertex's edges as (`src`, `dst`, `weight`), in the order in which they are read.
+    pub fn edges_of(&self, side: Side, id: u64) -> Vec<(u64, u64, u32)> {
+        let all = (id, 0)..=(id, u64::MAX);
+        let out = self.weights.range(all.clone()).map(|(&(_, other), &weight)| (id, other, weight));
+        let back = self.reversed.range(all).map(|&(_, other)| (other, id, self.weights[&(other, id)]));
+        let mut edges = match (self.kind, side) {
+            (Kind::Undirected, _) => Vec::from_iter(out.chain(back.map(|(other, _, weight)| (id, other, weight)))),
+            (_, Side::Left) => out.collect(),
+            (_, Side::Right) => back.collect(),
+        };
+        edges.sort_unstable_by_key(|&(src, dst, weight)| (Reverse(weight), src, dst));
+        edges
+    }
+
+    /// An edge's weight, if it exists.
+    pub fn weight(&self, pair: Pair) -> Option<u32> {
+        self.weights.get(&pair).copied()
+    }
+
+    /// How many pairs a right vertex may be in.
+    pub fn capacity(&self, right: u64) -> usize {
+        self.capacities.get(&right).map_or(1, |&capacity| capacity as usize)
+    }
+
+    /// All claims, by their left vertex.
+    pub fn claims(&self) -> impl Iterator<Item = Claim> {
+        self.claims.values().copied()
+    }
+
+    /// The claim on a left vertex.
+    pub fn claim_on(&self, left: u64) -> Option<Claim> {
+        self.claims.get(&left).copied()
+    }
+
+    /// Whether that owner holds that pair.
+    pub fn is_held(&self, claim: Claim) -> bool {
+        self.claim_on(claim.left) == Some(claim)
+    }
+
+    /// `graph_digest`, and the number of edges.
+    pub fn fingerprint(&self) -> (u64, u64) {
+        (self.digest, self.weights.len() as u64)
+    }
+
+    /// How many lines and grants have changed anything.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// The weight of the best matching that keeps these claims.
+    pub fn optimum(&self, claims: &[Claim]) -> u64 {
+        let lefts = BTreeSet::from_iter(claims.iter().map(|claim| claim.left));
+        let mut taken = BTreeMap::new();
+        claims.iter().for_each(|claim| *taken.entry(claim.right).or_insert(0) += 1);
+        let free = self.weights.iter().filter(|((left, _), _)| !lefts.contains(left));
+        let room = |right| self.capacity(right).saturating_sub(taken.get(&right).copied().unwrap_or(0));
+        let claimed: u64 = claims.iter().filter_map(|it| self.weight((it.left, it.right))).map(u64::from).sum();
+        claimed + heaviest_matching(free.map(|(&pair, &weight)| (pair, weight)), room)
+    }
+}
