@@ -20,6 +20,10 @@ It needed keys with two ids, since a carrier now has many pairs. The first attem
 26 bytes in place of 18. A test of far reads caught that: a million pairs took 23 round trips, where it allows 17. Values of 0
 and 1 are now two bits, so a pair without a weight takes 18 bytes as before, and a page of larger entries ends earlier.
 
+The second cost showed only on disk. A load that changes its carrier is now two versions in a view's history where it was one, and
+the test of endless load passed its bound of 96 MiB, with checkpoints of 14 MB a cell. A version now leaves out the ids that it shares
+with the one before (03f7e5b). That test then ended with 51 MB beside the log.
+
 ## What a waiting claim costs
 
 At 2,500 claims a second and 2 s an answer, 5,000 wait at once. A gateway on a shared node works on 96 requests with a body,
@@ -52,6 +56,18 @@ made 26,000 claims. The cells of that commit refused them all, so this is only t
 
 A claim reserves no room, but judging it takes memory. So a job takes a bounded number. The log knows nothing of measures:
 the gateway tells it which share of a job a request takes, and it adds those up.
+
+A batch that is nearly full of updates is closed early, and at first so was one that was nearly full of claims. That was wrong.
+On a slow network a job takes its rounds however little it has, so the early jobs only queued. With more claims than a 2 × 2 grid can
+judge (`bench --edges 2M --rate 30k --nodes 9 --duration 20s --claims --round-delay 150ms`, one run each, on three busy cores):
+
+| option | freshness p50; p99 | a claim's p50; p99 |
+|---|--:|--:|
+| close early (a8fcb26) | 3.7 s; 4.9 s | 4.3 s; 6.3 s |
+| **the claims that do not fit wait for the next batch, or get 429** (4636b0d) | 2.1 s; 2.9 s | 3.6 s; 6.1 s |
+
+At 1,500 claims a second, which fit, a claim took 1.8 s and 2.4 s. With none, freshness was 1.5 s and 1.9 s. Without the delay, all
+2,500 a second took 120 ms and 184 ms.
 
 ## Claims in a backup
 

@@ -40,6 +40,7 @@ fn and_while_graphs_are_created_and_dropped() {
 #[test]
 fn and_while_dispatchers_race_for_few_trucks() {
     assert_pass_as(Scenario::with_dispatchers, 0..20);
+    assert_pass_as(Scenario::with_dispatchers_and_growth, 0..6);
 }
 
 #[test]
