@@ -74,6 +74,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [far-reads](far-reads.md) | reading a large matching over a slow network |
 | [slow-clients](slow-clients.md) | why the HTTP server is our own |
 | [loading](loading.md) | loading files, and what it costs the nodes |
+| [connectors](connectors.md) | a position in our own log, a snapshot that survives a crash, and one static program |
 | [security](security.md) | keys and tokens within 64 MiB |
 | [fuzzing](fuzzing.md) | samples from the real encoders, and why a cell may stop at a letter |
 | [backups](backups.md) | a backup is updates, and not files |

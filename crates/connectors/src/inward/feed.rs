@@ -121,3 +121,52 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::sync::{Arc, Mutex};
+
+    use axum::extract::{Path, Query};
+    use axum::http::StatusCode;
+    use axum::routing::{get, post};
+    use axum::{Json, Router};
+    use roundhouse_client::{Client, Definition};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// A gateway whose two sources are both taken by a rival just before the first write to `routes` arrives.
+    fn gateway_with_a_rival() -> Router {
+        let versions = Arc::new(Mutex::new(BTreeMap::from([("compat".to_owned(), 1_u64), ("routes".to_owned(), 1)])));
+        let shown = versions.clone();
+        let read = async move |Path(graph): Path<String>| {
+            Json(json!({ "version": shown.lock().unwrap()[&graph], "position": r#"{"run": 0}"# }))
+        };
+        let write = async move |Path(graph): Path<String>, Query(query): Query<BTreeMap<String, String>>| {
+            let mut versions = versions.lock().unwrap();
+            if graph == "routes" && versions["routes"] == 1 {
+                versions.values_mut().for_each(|version| *version += 1);
+            }
+            let version = versions.get_mut(&graph).unwrap();
+            if query["source_version"] != version.to_string() {
+                return Err(StatusCode::CONFLICT);
+            }
+            *version += 1;
+            Ok(Json(json!({ "batch": 1, "position": version })))
+        };
+        Router::new().route("/v1/graphs/{graph}/sources/s", get(read)).route("/v1/graphs/{graph}/updates", post(write))
+    }
+
+    #[tokio::test]
+    async fn a_connector_that_is_overtaken_while_it_starts_ends_up_with_every_graph() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new([listener.local_addr().unwrap().to_string()]).unwrap();
+        tokio::spawn(axum::serve(listener, gateway_with_a_rival()).into_future());
+        let graphs = roundhouse_client::Graph::FIRST.map(|id| Graph { id, definition: Definition::matching(false) });
+        let context = Context { client, metrics: Default::default() };
+        for feed in Feed::<Value>::take_over(&context, &graphs, "s", None).await.unwrap() {
+            assert!(feed.look().await.unwrap(), "{} was lost", feed.graph.name());
+        }
+    }
+}
