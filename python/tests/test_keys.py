@@ -2,17 +2,23 @@
 
 import json
 import os
+import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAM
+from conftest import PROGRAM, eventually
 
 from roundhouse import Client, Refused, Unavailable
 
 # An address that belongs to this process. The usual ports are below those that Linux hands out to connections.
 HOST = f"127.14.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
+
+
+def is_listening() -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex((HOST, 7400)) == 0
 
 
 @pytest.fixture
@@ -22,6 +28,7 @@ def gateway(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
     Path("config.json").write_text(json.dumps({"keys": "keys", "hosts": [HOST]}))
     subprocess.run([PROGRAM, "keys", "--config", "config.json"], check=True)
     with subprocess.Popen([PROGRAM, "node", "--config", "config.json", "--dir", ".", "--id", "0"]) as node:
+        eventually("its port", is_listening)
         yield f"{HOST}:7400"
         node.kill()
 

@@ -23,10 +23,11 @@ enum Format {
     Debezium,
 }
 
-/// Which field of a record is what. In JSON, `a.b` is the field b of the object in a.
+/// Which field of a record is what.
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Records")]
 pub struct Mapping {
+    /// How the records are written.
     #[arg(long, default_value = "json")]
     format: Format,
     /// The field with the left vertex, or with a route's one end. In JSON, a.b is the field b of the object in a.

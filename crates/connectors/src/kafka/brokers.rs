@@ -51,6 +51,7 @@ pub struct BrokerFlags {
     /// Some of the brokers, each a host:port.
     #[arg(long, value_name = "A,B,..")]
     brokers: String,
+    /// The topic to read, or to write.
     #[arg(long)]
     pub topic: String,
     /// A file of librdkafka's settings, such as those of TLS and SASL: a NAME=VALUE on each line. Variables set them too:

@@ -25,4 +25,11 @@ fn a_position_is_saved_with_its_updates_and_outlives_a_restart() {
     assert_eq!(gateway.get(path).json(), json!({"version": version, "position": "b c"}));
     assert_eq!(gateway.get("/v1/graphs/compat/sources").json(), json!({"sources": ["s"]}));
     assert_eq!(gateway.await_batch(gateway.close_batch()).number("edges"), 1);
+
+    assert_eq!([gateway.delete(path).status, gateway.get(path).status], [200, 404]);
+    assert_eq!(gateway.csv(&step(version, "d"), "insert,5,6").status, 409);
+    gateway.csv(&step(0, "e"), "").text();
+    gateway.delete("/v1/graphs/compat").text();
+    assert_eq!(gateway.put("/v1/graphs/compat", r#"{"measure": "matching"}"#).status, 201);
+    assert_eq!(gateway.get("/v1/graphs/compat/sources").json(), json!({"sources": []}));
 }
