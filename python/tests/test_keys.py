@@ -42,6 +42,9 @@ def test_python_needs_the_right_token_and_a_known_issuer(gateway: str) -> None:
     assert len(reader.pairs(after=writer.insert("compat", edges))) == len(next(reader.subscribe()).added) == 30_000
     with pytest.raises(Refused, match="403"):
         reader.insert("compat", edges)
+    with pytest.raises(Refused, match="403"):
+        reader.claim(1, 1, 8)
+    assert writer.claim(1, 1, 7) and list(reader.claims()) == [(1, 1, 7)]
     with pytest.raises(Refused, match="401"):
         Client(gateway, ca_file="keys/ca.pem").matching()
     with pytest.raises(Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
