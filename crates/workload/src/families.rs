@@ -1,6 +1,7 @@
 //! Every workload of a matching, by name.
 
 use crate::exchange::Shape;
+use crate::lots::Lots;
 use crate::prices::{Capacities, Tariff};
 use crate::{Edge, Workload, adversarial};
 
@@ -99,6 +100,21 @@ pub const FAMILIES: &[Family] = &[
         name: "greedy-trap",
         about: "Weights on which taking the heaviest edge first gets half the optimum",
         make: |edges, seed| Workload::listed(adversarial::tempting(edges, seed), seed).with_volatility(0.001),
+    },
+    Family {
+        name: "windows",
+        about: "Time windows that slide: ids count up, newcomers all arrive at one end, and supply comes in waves",
+        make: |edges, seed| {
+            Workload::new(Lots::windows(edges, seed), edges, seed).with_tariff(Tariff::Given).with_volatility(0.05)
+        },
+    },
+    Family {
+        name: "tenders",
+        about: "Up to 1,500 identical loads come and go at once, for fleets at a few round prices",
+        make: |edges, seed| {
+            let workload = Workload::new(Lots::tenders(edges, seed), edges, seed).with_capacities(Capacities::Fleets);
+            workload.with_tariff(Tariff::Given).with_volatility(0.0)
+        },
     },
 ];
 

@@ -27,6 +27,7 @@ mod families;
 mod fixed;
 mod hub;
 mod ids;
+mod lots;
 pub mod planted;
 mod prices;
 pub mod reference;

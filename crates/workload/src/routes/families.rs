@@ -1,8 +1,8 @@
 //! Every route graph with its traffic, by name.
 
 use super::{
-    Tiers, Traffic, grid, hub_and_spoke, islands, nearest_neighbours, ring, roads, roads_and_airports, small_world,
-    tiered,
+    Tiers, Traffic, alliances, grid, hub_and_spoke, islands, nearest_neighbours, ring, roads, roads_and_airports,
+    small_world, tiered,
 };
 
 /// A kind of route graph that can be made at any size from 100 vertices up.
@@ -80,6 +80,11 @@ pub const FAMILIES: &[Family] = &[
         name: "islands",
         about: "Random graphs of very different sizes, with a few ferries between them",
         make: |vertices, seed| Traffic::new(islands(vertices, seed), seed),
+    },
+    Family {
+        name: "alliances",
+        about: "Overlapping cliques of depots, and long delivery rounds; the busiest depot closes and reopens",
+        make: |vertices, seed| Traffic::new(alliances(vertices, seed), seed).with_closing_hub(0),
     },
 ];
 

@@ -102,6 +102,33 @@ pub fn islands(vertices: usize, seed: u64) -> Vec<Route> {
     simple(routes)
 }
 
+/// Depots in alliances of 8 to 40, within which all have routes to each other, and of which a fifth serve two. Most
+/// vertices are customers on rounds of up to 60 stops, which end at their own depot or, one in five, at any other.
+pub fn alliances(vertices: usize, seed: u64) -> Vec<Route> {
+    let (depots, mut dice, mut routes, mut next) = (vertices / 25, Dice::new(seed, "alliances"), Vec::new(), 0);
+    let mut route = |a: usize, b: usize, dice: &mut Dice| {
+        routes.push((a as u64, b as u64, (100.0 * 300f64.powf(dice.unit())) as u32));
+    };
+    while next < depots {
+        let own = next..depots.min(next + 7 + dice.below(26));
+        let guests: Vec<usize> =
+            (0..own.len().div_ceil(4)).map(|_| (dice.unit().powi(2) * depots as f64) as usize).collect();
+        let members: Vec<usize> = own.clone().chain(guests).collect();
+        for (at, &a) in members.iter().enumerate() {
+            members[..at].iter().for_each(|&b| route(a, b, &mut dice));
+        }
+        next = own.end;
+    }
+    while next < vertices {
+        let (depot, stops) = (dice.below(depots), next..vertices.min(next + 60f64.powf(dice.unit()) as usize));
+        let end = if dice.chance(0.2) { dice.below(depots) } else { depot };
+        let path: Vec<usize> = [depot].into_iter().chain(stops.clone()).chain([end]).collect();
+        path.windows(2).for_each(|leg| route(leg[0], leg[1], &mut dice));
+        next = stops.end;
+    }
+    simple(routes)
+}
+
 /// Without loops, and with one route between any two vertices.
 fn simple(mut routes: Vec<Route>) -> Vec<Route> {
     routes.retain(|&(a, b, _)| a != b);
