@@ -149,7 +149,7 @@ impl Budget {
             vouched_joins: share(5) / 12 / self.line_len,
             quotes: share(knob!("QQ", 8) as usize) / 17,
             invitations: share(2) / 9,
-            sample_bytes: share(22),
+            sample_bytes: share(knob!("SQ", 28) as usize),
             solver_bytes: bytes * 80 / 100,
         }
     }

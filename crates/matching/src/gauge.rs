@@ -4,6 +4,7 @@ use std::collections::BinaryHeap;
 
 use roundhouse_model::Coin;
 
+use crate::audit;
 use crate::money::log2;
 use crate::prices::temperature;
 use crate::store::{Slot, Store};
@@ -27,27 +28,25 @@ impl Gauge {
     /// It has Gumbel noise, so the `k` cheapest edges are a sample of `k` in proportion to their fractions.
     #[inline]
     pub fn cost<W: Weight>(self, store: &Store<W>, slots: [Slot; 2], weight: u32) -> Option<u8> {
-        let halvings = if self.is_audit {
-            32.0 - log2(crate::audit::gain(store, slots, weight)? as f32)
-        } else {
-            slack(store, slots, weight)
+        let cost = match self.is_audit {
+            true => TIGHT + ((32.0 - log2(audit::gain(store, slots, weight)? as f32)) * STEPS as f32) as i32,
+            false => plain_cost(store, slots, weight).into(),
         };
-        let luck = self.coin.toss(pack(0, slots));
-        Some((TIGHT + (halvings * STEPS as f32) as i32 + noise(luck)).clamp(0, 255) as u8)
+        Some((cost + noise(self.coin.toss(pack(0, slots))) / knob!("NZ", 1) as i32).clamp(0, 255) as u8)
     }
 }
 
-/// The cost of an edge, with no noise.
+/// The cost of an edge by the prices, with no noise.
 #[inline]
 pub fn plain_cost<W: Weight>(store: &Store<W>, slots: [Slot; 2], weight: u32) -> u8 {
-    (TIGHT + (slack(store, slots, weight) * STEPS as f32) as i32).clamp(0, 255) as u8
+    let [load, carrier] = store.records(slots).map(|record| record.price().amount());
+    cost_at::<W>(load + carrier, weight)
 }
 
-/// By how many halvings the fraction of an edge is below a whole pair.
+/// The same, for an edge whose ends' prices add up to `prices`.
 #[inline]
-pub fn slack<W: Weight>(store: &Store<W>, slots: [Slot; 2], weight: u32) -> f32 {
-    let [load, carrier] = store.records(slots).map(|record| record.price().amount());
-    (((load + carrier) / weight as f32 - 1.0) / temperature::<W>()).clamp(-1000.0, 1000.0)
+pub fn cost_at<W: Weight>(prices: f32, weight: u32) -> u8 {
+    (TIGHT as f32 + (prices / weight as f32 - 1.0) * (STEPS as f32 / temperature::<W>())) as u8
 }
 
 /// The logarithm of an exponentially distributed number, in steps.
@@ -90,6 +89,11 @@ impl<T: Ord + Copy> Shortlist<T> {
     #[inline]
     pub fn keep(&mut self, most: usize) {
         self.most = most;
+    }
+
+    #[inline]
+    pub fn would_keep(&self, item: T) -> bool {
+        self.items.len() < self.most || self.items.peek().is_some_and(|&worst| item < worst)
     }
 
     #[inline]

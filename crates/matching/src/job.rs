@@ -50,7 +50,8 @@ pub struct Job {
     bound: u64,
     /// The weight before this pass.
     weight: u64,
-    undone: u64,
+    /// What all passes have added to it.
+    gained: u64,
     peak_stored_bytes: u64,
     joins: [Pending; 2],
     quotes: [Pending; 2],
@@ -83,7 +84,7 @@ impl Job {
             own_claims: state.claims.own_count(),
             bound: u64::MAX,
             weight: 0,
-            undone: 0,
+            gained: 0,
             peak_stored_bytes: state.peak_stored_bytes(),
             joins: pending(),
             quotes: pending(),
@@ -178,9 +179,9 @@ impl Job {
             Stage::Solve => Stage::Spread,
             Stage::Spread => {
                 self.bound = self.bound.min((totals.bound_parts / u128::from(PARTS)) as u64);
-                (self.passes, self.undone) = (self.passes + 1, self.undone + totals.undone);
-                // A pass that gained much has probably left much. Each further one must have gained more.
+                                // A pass that gained much has probably left much. Each further one must have gained more.
                 let gain = totals.sums.pairs.weight.saturating_sub(self.weight);
+                (self.passes, self.gained) = (self.passes + 1, self.gained + gain);
                 let is_worth_more = !Self::fits_whole(turn.state, self.inserted)
                     && u128::from(gain) * knob!("AGAIN", 16) as u128
                         > u128::from(totals.sums.pairs.weight) * u128::from(self.passes).pow(2);
@@ -207,10 +208,8 @@ impl Job {
         self.announce(turn, 2);
         let (cells, state) = (turn.state.store.layout.grid.cell_count() as u64, &mut *turn.state);
         turn.own.unready += u64::from(!state.claims.is_ready(&state.store));
-        if state.carried.pace.begins_search() {
-            let most = (state.carried.pace.root_count().div_ceil(cells) as usize).min(turn.quotas.invitations);
-            search::propose_roots(&state.store, most, turn.gauge.coin, &mut turn.outbox);
-        }
+        let most = ((state.carried.pace.width() as f32 / knob!("ROOT", 2)) as usize).div_ceil(cells as usize).min(turn.quotas.invitations);
+        search::propose_roots(&state.store, most, turn.gauge.coin, &mut turn.outbox);
         self.quote(turn, Side::Right);
     }
 
@@ -246,13 +245,13 @@ impl Job {
         let (inserted, budget) = (column.inserted.max(turn.heard.grid.inserted), turn.state.measure.budget);
         let is_whole = Self::fits_whole(turn.state, inserted) && !self.is_audit;
         let solver_bytes = budget.quotas(budget.working_bytes(turn.state.carried.items, inserted), 0).solver_bytes;
-        let wanted_bytes = column.demand * u64::from(grid.columns) * EDGE_BYTES as u64;
+        let wanted_bytes = column.demand * u64::from(grid.columns) * knob!("DEMAND", 100) as u64;
         let count = wanted_bytes.div_ceil(solver_bytes as u64).clamp(1, grid.rows.into()) as u8;
         let solvers = Solvers { column: self.relays(turn).1, count: if is_whole { 1 } else { count } };
         let sampler =
             Sampler { gauge: turn.gauge, solvers, most: turn.quotas.sample_bytes / Edge::<W>::BYTES, is_whole };
 
-        let State { store, claims, carried, .. } = &mut *turn.state;
+        let State { store, claims, .. } = &mut *turn.state;
         let claimed = claims.seat_carriers(store);
         // If any cell is behind, no relay will use the sample.
         let is_behind = round == Round(1) && row.backlog + row.unready + column.backlog + column.unready > 0;
@@ -261,7 +260,7 @@ impl Job {
             claims.send(store, &claimed, &sampler, &mut turn.outbox);
             Side::BOTH.into_iter().for_each(|side| sampler.vouch(store, side, &joined[side], &mut turn.outbox));
         }
-        if self.is_audit || (round == Round(1) && carried.pace.begins_search()) {
+        if self.is_audit || round == Round(1) {
             search::clear(store);
         }
         if self.is_audit {
@@ -319,7 +318,7 @@ impl Job {
             (false, false) => &[Aim::Prospects, Aim::Gain],
         };
         let Solved { pairs, claims, excess, undone } =
-            solver::solve::<W>(&turn.state.store.layout, aims, &turn.inbox, &mut turn.outbox);
+            solver::solve::<W>(&turn.state.store.layout, aims, turn.quotas.solver_bytes, &turn.inbox, &mut turn.outbox);
         (turn.own.sums.pairs, turn.own.sums.claims, turn.own.excess, turn.own.undone) =
             (pairs, claims, excess as u64, undone);
         if !self.is_audit {
@@ -360,9 +359,9 @@ impl Job {
         let sums = totals.sums;
         let items = sums.edges.count + sums.capacities.count;
         let effort_max =
-            (usize::from(grid.rows) * quotas.solver_bytes / (knob!("EMAX", 2) as usize * EDGE_BYTES)) as u64;
+            (usize::from(grid.rows) * quotas.solver_bytes / (knob!("EMAX", 400) as usize)) as u64;
         let records_max = (quotas.quotes * usize::from(grid.rows) * grid.cell_count()) as u64;
-        let is_searching = state.carried.pace.advance(&totals, self.undone, self.bound, effort_max, records_max);
+        let is_searching = state.carried.pace.advance(&totals, self.gained, self.bound, effort_max, records_max);
         state.carried.items = items;
         let summary = Summary {
             size: sums.pairs.count,

@@ -49,7 +49,9 @@ impl Money {
 
     #[inline]
     pub fn amount(self) -> f32 {
-        self.parts() as i64 as f32 * (1.0 / PARTS as f32)
+        // The code is a float's exponent and mantissa, but for the smallest amounts, which have no leading one.
+        let normal = f32::from_bits((u32::from(self.0) << (23 - MANTISSA_BITS)) + ((127 - 3) << 23));
+        if self.0 >> MANTISSA_BITS > 0 { normal } else { f32::from(self.0) / PARTS as f32 }
     }
 }
 
@@ -79,6 +81,7 @@ mod tests {
             let money = Money::at_least(parts);
             assert!((parts..=parts + parts / 1024).contains(&money.parts()), "{parts}");
             assert_eq!(Money::at_least(money.parts()), money);
+            assert_eq!(money.amount(), money.parts() as f32 / PARTS as f32);
         }
     }
 

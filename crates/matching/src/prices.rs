@@ -19,51 +19,49 @@ use crate::knob::knob;
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{PRICES, Prices, QUOTES, Quote};
-use crate::money::{Money, exp2, log2};
-use crate::store::{Flag, Slot, Store};
+use crate::money::{Money, PARTS, exp2, log2};
+use crate::store::{Flag, Slot, Store, Vertices};
 use crate::weight::Weight;
 
 /// The share of an edge's weight by which prices must rise to halve its fraction.
 #[inline]
 pub fn temperature<W: Weight>() -> f32 {
-    if W::IS_STORED { knob!("TW", 0.015) } else { knob!("TU", 0.04) }
+    if W::IS_STORED { knob!("TW", 0.03) } else { knob!("TU", 0.04) }
 }
 
 /// What the edges of one vertex in this cell are worth, at their other ends' prices.
 fn quote<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> Quote {
     let (near, far) = (&store.sides[side], &store.sides[side.other()]);
-    let offers = || {
-        near.adjacency.links(slot).filter_map(|link| {
-            let (other, weight) = (far.record(link.neighbour()), link.weight() as f32);
-            (!other.is(Flag::Booked)).then(|| (weight - other.price().amount(), weight))
-        })
-    };
-    far.prefetch_records(near.adjacency.links(slot));
-    let mut from = offers().fold(f32::MIN, |best, (offer, _)| if offer > best { offer } else { best });
-    if near.record(slot).is(Flag::Fleet) && near.record(slot).is_priced() {
-        // Its price is far below its best offer, and the sum is exact only where it is taken.
-        from = from.min(near.record(slot).price().amount());
-    }
+    // Fractions are added up as they would be at the price `from`, which is the best offer so far, so that none overflows.
+    // But a fleet's price is far below its best offer, and with mixed weights the sum is exact only where it is taken.
+    let ceiling = if near.record(slot).is(Flag::Fleet) { near.record(slot).price().amount() } else { f32::MAX };
+    let (mut from, mut sum, mut weighted_sum, mut needed, mut pair_cost) = (-1e11_f32, 0.0, 0.0, 0, 0);
     let steepness = 1.0 / temperature::<W>();
-    let (sum, weighted_sum) = offers().fold((0.0, 0.0), |(sum, weighted_sum), (offer, weight)| {
-        let fraction = exp2((offer - from) * steepness / weight);
-        (sum + fraction, weighted_sum + fraction * weight)
+    near.adjacency.links(slot).for_each(|link| {
+        let (other, weight) = (far.record(link.neighbour()), link.weight() as f32);
+        if side == Side::Left {
+            needed = needed.max((u64::from(link.weight()) * PARTS).saturating_sub(other.local_dual().parts()));
+        }
+        if other.is(Flag::Booked) {
+            return;
+        }
+        if link.is_paired() {
+            pair_cost = pair_cost.max(plain_cost(store, side.arrange(slot, link.neighbour()), link.weight()));
+        }
+        let offer = weight - other.price().amount();
+        if offer.min(ceiling) > from {
+            let scale = if sum > 0.0 { exp2((from - offer.min(ceiling)) * steepness * sum / weighted_sum) } else { 0.0 };
+            (from, sum, weighted_sum) = (offer.min(ceiling), sum * scale, weighted_sum * scale);
+        }
+        let fraction = exp2((offer - from) * (steepness / weight));
+        (sum, weighted_sum) = (sum + fraction, weighted_sum + fraction * weight);
     });
-    let needed = if side == Side::Left { store.dual_needed(slot) } else { Money::ZERO };
+    let quote = Quote { id: near.ids.id(slot), needed: Money::at_least(needed), pair_cost, ..Quote::default() };
     if sum == 0.0 {
-        return Quote { id: near.ids.id(slot), needed, ..Quote::default() };
+        return quote;
     }
     let halving = Money::near(temperature::<W>() * weighted_sum / sum, 128);
-    let pairs =
-        near.adjacency.links(slot).filter(|link| link.is_paired() && !far.record(link.neighbour()).is(Flag::Booked));
-    let pair_cost = pairs.map(|link| plain_cost(store, side.arrange(slot, link.neighbour()), link.weight())).max();
-    Quote {
-        id: near.ids.id(slot),
-        price: from + halving.amount() * log2(sum),
-        halving,
-        needed,
-        pair_cost: pair_cost.unwrap_or(0),
-    }
+    Quote { price: from + halving.amount() * log2(sum), halving, ..quote }
 }
 
 /// Gives each vertex that has no price yet one by its edges in this cell, so that it can be sampled at once.
@@ -93,20 +91,31 @@ pub fn send_quotes<W: Weight>(
     pending: &mut Pending,
     outbox: &mut Outbox,
 ) {
-    let mut counts = vec![0; store.layout.line_len(side)];
-    let mut send = |store: &mut Store<W>, slot| {
-        let vertices = &mut store.sides[side];
-        let id = vertices.ids.id(slot);
-        let home = store.layout.home_position(side, id);
-        let count = &mut counts[usize::from(home)];
-        if *count == most || vertices.queues.unasked.has(slot) {
-            return;
+    let (layout, vertices) = (store.layout, &mut store.sides[side]);
+    let (mut counts, mut slots) = (vec![0; layout.line_len(side)], Vec::new());
+    let mut choose = |vertices: &mut Vertices<W>, slot| {
+        let count = &mut counts[usize::from(layout.home_position(side, vertices.ids.id(slot)))];
+        if *count < most && !vertices.is_vacant(slot) && !vertices.queues.unasked.has(slot) {
+            vertices.queues.stale.clear(slot);
+            // A claimed load has no price.
+            if side == Side::Right || !vertices.record(slot).is(Flag::Booked) {
+                *count += 1;
+                slots.push(slot);
+            }
         }
-        vertices.queues.stale.clear(slot);
-        if side == Side::Left && vertices.record(slot).is(Flag::Booked) {
-            return;
+    };
+    for slot in 0..if slice.is_empty() { 0 } else { vertices.ids.slots() } {
+        let place = (layout.coin(side).toss(vertices.ids.id(slot)) >> 8) as u16;
+        if u32::from(place.wrapping_sub(slice.start as u16)) < slice.end - slice.start {
+            choose(vertices, slot);
         }
-        *count += 1;
+    }
+    let mut lap = vertices.queues.stale.lap();
+    while let Some(slot) = vertices.queues.stale.next(&mut lap) {
+        choose(vertices, slot);
+    }
+    for (at, &slot) in slots.iter().enumerate() {
+        store.prefetch_ahead(side, &slots[at..]);
         let quote = quote(store, side, slot);
         if side == Side::Left {
             // The home will cover that much before it adds up its share of the bound.
@@ -115,21 +124,9 @@ pub fn send_quotes<W: Weight>(
                 record.dual = if record.is(Flag::Home) { record.dual } else { quote.needed };
             });
         }
+        let home = layout.home_position(side, quote.id);
         pending.push(home, slot);
         outbox.send(side, home, QUOTES, quote);
-    };
-    let coin = store.layout.coin(side);
-    for slot in 0..if slice.is_empty() { 0 } else { store.sides[side].ids.slots() } {
-        let place = (coin.toss(store.sides[side].ids.id(slot)) >> 8) as u16;
-        if u32::from(place.wrapping_sub(slice.start as u16)) < slice.end - slice.start
-            && !store.sides[side].is_vacant(slot)
-        {
-            send(store, slot);
-        }
-    }
-    let mut lap = store.sides[side].queues.stale.lap();
-    while let Some(slot) = store.sides[side].queues.stale.next(&mut lap) {
-        send(store, slot);
     }
 }
 
@@ -199,7 +196,7 @@ fn reprice<W: Weight>(
     let old = record.price().amount();
     let mut aim = 0.0;
     if best_halving > 0.0 {
-        let from = if room > 1 && record.is_priced() { best.min(old) } else { best };
+        let from = if room > 1 { best.min(old) } else { best };
         let fractions = || offers().map(|(price, halving)| (exp2((price - from) / halving), halving));
         let mut sum: f32 = fractions().map(|(fraction, _)| fraction).sum();
         let halving = fractions().map(|(fraction, halving)| fraction * halving).sum::<f32>() / sum;
@@ -212,14 +209,14 @@ fn reprice<W: Weight>(
         // A carrier with no room adds nothing to the bound, so it takes all the weight of its edges upon itself.
         aim = from + halving * if room == 0 { 1.0 / temperature::<W>() } else { log2(sum / room as f32) };
         if missing == 0 && (aim - old).abs() < knob!("NEAR", 2) * halving {
-            aim += (aim - old) * knob!("OVER", 0.5);
+            aim += (aim - old) * knob!("OVER", 0.7);
         }
     } else if missing > 0 {
         aim = old;
     }
     let price = Money::near(aim, luck);
     let pair_cost = quotes.clone().map(|it| it.pair_cost).max().filter(|&cost| cost > 0 || missing == 0);
-    let dual = if side == Side::Left { quotes.map(|it| it.needed).max().unwrap_or_default() } else { price };
+    let dual = if side == Side::Left { quotes.map(|it| it.needed).max().unwrap_or_default() } else if W::IS_STORED || knob!("THETA", 0.75) == 0.0 { price } else { Money::at_least(PARTS * u64::from(aim > knob!("THETA", 0.75))) };
     vertices.edit(slot, |record| {
         (record.price, record.pair_cost) = (price.max(Money::LEAST), pair_cost.unwrap_or(record.pair_cost));
         // A cell that has not quoted still relies on the old value.

@@ -64,7 +64,7 @@ impl Relay {
         for (solver, of_load) in loads() {
             of_load
                 .enumerate()
-                .for_each(|(rank, _)| wanted_bytes[usize::from(solver)][rank.min(RANKS - 1)] += bytes(rank));
+                .for_each(|(rank, _)| wanted_bytes[usize::from(solver)][class(rank)] += bytes(rank));
         }
         for by_rank in &mut wanted_bytes {
             let mut left_bytes = self.solver_bytes;
@@ -72,7 +72,7 @@ impl Relay {
         }
         for (solver, of_load) in loads() {
             for (rank, edge) in of_load.enumerate() {
-                let left_bytes = &mut wanted_bytes[usize::from(solver)][rank.min(RANKS - 1)];
+                let left_bytes = &mut wanted_bytes[usize::from(solver)][class(rank)];
                 let Some(rest) = left_bytes.checked_sub(bytes(rank)) else { break };
                 *left_bytes = rest;
                 outbox.send(Side::Right, self.row_of(solver), edges(), for_solver(solver, edge));
@@ -81,7 +81,7 @@ impl Relay {
         let mut counts = vec![0; self.rows];
         for open in inbox.read(Side::Left, OPEN_CARRIERS) {
             counts[usize::from(open.solver)] += 1;
-            if counts[usize::from(open.solver)] <= self.solver_bytes / EDGE_BYTES {
+            if counts[usize::from(open.solver)] <= self.solver_bytes / LOAD_BYTES {
                 outbox.send(Side::Right, self.row_of(open.solver), OPEN_CARRIERS, open);
             }
         }
@@ -93,6 +93,10 @@ pub fn collect<T, I: Iterator<Item = T>>(items: impl Fn() -> I) -> Vec<T> {
     let mut list = Vec::with_capacity(items().count());
     items().for_each(|item| list.push(item));
     list
+}
+
+fn class(rank: usize) -> usize {
+    rank.saturating_sub(knob!("UNIT", 3) as usize - 1).min(RANKS - 1)
 }
 
 /// What a solver needs for a load's edge of this rank.

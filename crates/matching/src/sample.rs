@@ -69,16 +69,14 @@ impl Sampler {
         claimed.for_each(|(carrier, claims)| offer_evictions(store, carrier, claims, &mut sample));
         let mut best = [Shortlist::new(0), Shortlist::new(0)];
         for side in Side::BOTH {
-            for slot in store.sides[side].queues.active.iter().filter(|&slot| !store.sides[side].queues.dirty.has(slot))
-            {
-                self.offer_best(store, side, slot, &mut best, &mut sample);
-            }
+            let queues = &mut store.sides[side].queues;
+            let mut slots = Vec::from_iter(queues.active.iter().filter(|&slot| !queues.dirty.has(slot)));
             // What is left of a long queue takes its turn in the next pass.
-            let mut lap = store.sides[side].queues.dirty.lap();
-            for _ in 0..knob!("DIRTY", 16) as usize * self.most {
-                let Some(slot) = store.sides[side].queues.dirty.next(&mut lap) else { break };
-                let has_excess = side == Side::Right && store.sides[side].usage(slot).spare() < 0;
-                if has_excess {
+            let mut lap = queues.dirty.lap();
+            slots.extend(std::iter::from_fn(|| queues.dirty.next(&mut lap)).take(knob!("DIRTY", 4) as usize * self.most));
+            for (at, &slot) in slots.iter().enumerate() {
+                store.prefetch_ahead(side, &slots[at..]);
+                if side == Side::Right && store.sides[side].usage(slot).spare() < 0 {
                     offer_evictions(store, slot, 0, &mut sample);
                 } else if !self.offer_best(store, side, slot, &mut best, &mut sample) {
                     store.sides[side].queues.dirty.clear(slot);
@@ -131,7 +129,6 @@ impl Sampler {
         let is_thorough = is_dirty || self.gauge.is_audit;
         let links = || if is_thorough { near.adjacency.links(slot) } else { near.adjacency.some_links(slot, luck) };
         let mut has_match = false;
-        far.prefetch_records(links());
         links().for_each(|link| {
             let (other, other_record) = (link.neighbour(), far.record(link.neighbour()));
             let (is_open, is_reached) =

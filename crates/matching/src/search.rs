@@ -9,7 +9,7 @@
 
 use roundhouse_model::Coin;
 
-use crate::gauge::{Gauge, STEPS, Shortlist, TIGHT, noise, pack, unpack};
+use crate::gauge::{Gauge, STEPS, Shortlist, TIGHT, cost_at, noise, pack, plain_cost, unpack};
 use crate::knob::knob;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
@@ -57,7 +57,7 @@ pub fn propose_roots<W: Weight>(store: &Store<W>, most: usize, coin: Coin, outbo
 fn log_share_of_gap<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> Option<f32> {
     let record = store.sides[side].record(slot);
     let share = match (record.is(Flag::Booked), record.is(Flag::Full), side) {
-        (false, false, _) if record.is(Flag::Home) => record.dual().amount(),
+        (false, false, _) if record.is(Flag::Home) => record.price().amount(),
         (false, true, Side::Left) if (W::IS_STORED && knob!("PROOTW", 1) > 0.0) || knob!("PROOT", 0) > 0.0 => {
             let carrier = store.sides[Side::Right].record(store.mate(slot)?);
             let weight = record.weight.get() as f32;
@@ -84,7 +84,7 @@ pub fn plant<W: Weight>(store: &mut Store<W>, inbox: &Inbox) {
             let blur = link.weight() as f32 * temperature::<W>() * knob!("RBLUR", 2);
             let base = if record.is(Flag::Full) { record.dual().amount() } else { 0.0 };
             let is_wanted = W::IS_STORED || !record.is(Flag::Full);
-            if is_wanted && !record.is(Flag::Booked) && record.local_dual().amount() > base + blur {
+            if is_wanted && !record.is(Flag::Booked) && if record.is(Flag::Full) { record.local_dual() } else { record.price() }.amount() > base + blur {
                 start(store, slot);
             }
         }
@@ -97,81 +97,68 @@ pub fn plant<W: Weight>(store: &mut Store<W>, inbox: &Inbox) {
     }
 }
 
-/// Has the frontier invite up to `most` neighbours in this cell, and returns how many it did.
-pub fn invite_neighbours<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usize, outbox: &mut Outbox) -> usize {
+/// Has the frontier invite up to `most` neighbours in this cell.
+///
+/// It is a beam search. The best moves are over a tight edge to a vertex whose own pair is slack, as that vertex's partner
+/// has better options than the inviter. So trees grow towards spare places, and a root that can never be matched drops out.
+pub fn invite_neighbours<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usize, outbox: &mut Outbox) {
     let (mut best, mut of_vertex) = (Shortlist::new(most), Shortlist::new(0));
     for side in Side::BOTH {
+        let frontier = std::iter::from_fn(|| store.sides[side].queues.to_neighbours.pop());
+        let frontier = Vec::from_iter(frontier.take((most as f32 * knob!("LOOK", 2)) as usize));
+        let (near, far) = (&store.sides[side], &store.sides[side.other()]);
         let picks = (knob!("BRANCH", 6) as usize).div_ceil(store.layout.line_len(side));
-        for _ in 0..(most as f32 * knob!("LOOK", 2)) as usize {
-            let Some(slot) = store.sides[side].queues.to_neighbours.pop() else { break };
-            let (near, far) = (&store.sides[side], &store.sides[side.other()]);
-            let links = || near.adjacency.some_links(slot, gauge.coin.toss(slot.into()));
-            far.prefetch_records(links());
+        for (at, &slot) in frontier.iter().enumerate() {
+            store.prefetch_ahead(side, &frontier[at..]);
             of_vertex.keep(picks * near.usage(slot).spare().clamp(1, 16) as usize);
-            for link in links().filter(|link| !link.is_paired()) {
-                let (other, slots) = (link.neighbour(), side.arrange(slot, link.neighbour()));
-                if far.queues.invited.has(other) || far.record(other).is(Flag::Booked) {
-                    continue;
+            let price = near.record(slot).price().amount();
+            near.adjacency.some_links(slot, gauge.coin.toss(slot.into())).for_each(|link| {
+                let (other, slots) = (far.record(link.neighbour()), side.arrange(slot, link.neighbour()));
+                let cost = i32::from(cost_at::<W>(price + other.price().amount(), link.weight()));
+                let relief = if other.is(Flag::Full) { other.pair_cost.into() } else { TIGHT + knob!("LEAF", 30) as i32 };
+                let blur = noise(gauge.coin.toss(pack(0, slots))) / knob!("NOISE", 3) as i32;
+                let packed = pack(2 * (512 + cost - relief + blur) as u16 + side as u16, slots);
+                if of_vertex.would_keep(packed)
+                    && !(link.is_paired() || other.is(Flag::Booked) || far.queues.invited.has(link.neighbour()))
+                {
+                    of_vertex.offer(packed);
                 }
-                let cost = (f32::from(crate::gauge::plain_cost(store, slots, link.weight()))
-                    + knob!("NOISE", 0.3) * noise(gauge.coin.toss(pack(0, slots))) as f32)
-                    .clamp(0.0, 255.0) as u8;
-                if i32::from(cost) < TIGHT + knob!("FAR", 20) as i32 * STEPS {
-                    let other = far.record(other);
-                    let relief = if other.is(Flag::Full) {
-                        (TIGHT as f32 + (f32::from(other.pair_cost) - TIGHT as f32) * knob!("MATE", 1))
-                            .clamp(0.0, 255.0) as u16
-                    } else {
-                        TIGHT as u16 + knob!("LEAF", 30) as u16
-                    };
-                    of_vertex.offer(pack(2 * (255 + u16::from(cost) - relief) + side as u16, slots));
-                }
-            }
+            });
             of_vertex.drain().for_each(|packed| best.offer(packed));
         }
     }
-    let chosen = best.into_sorted();
-    for &packed in &chosen {
+    for packed in best.into_sorted() {
         let (side, slots) = (Side::BOTH[(packed >> 48) as usize % 2], unpack(packed));
         outbox.broadcast(side.other(), NEIGHBOURS, invitation(store, side, slots));
     }
-    chosen.len()
 }
 
 /// Has the vertices that were invited as neighbours invite their partners in this cell, `most` in all.
 pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usize, outbox: &mut Outbox) {
-    let (mut best, mut of_vertex) = (
-        Shortlist::new(most),
-        Shortlist::new((knob!("FLEET", 4) as usize).div_ceil(store.layout.line_len(Side::Right))),
-    );
-    for side in Side::BOTH {
-        while let Some(slot) = store.sides[side].queues.to_partners.pop() {
-            if side == Side::Left {
-                store.mate(slot).into_iter().for_each(|carrier| {
-                    of_vertex.offer((
-                        reluctance(store, gauge, [slot, carrier], store.sides[side].record(slot).weight.get()),
-                        [slot, carrier],
-                    ))
-                });
-            } else {
-                let carriers = &store.sides[side];
-                let links = match carriers.record(slot).is(Flag::Fleet) && !gauge.is_audit {
-                    true => carriers.adjacency.some_links(slot, gauge.coin.toss(slot.into())),
-                    false => carriers.adjacency.links(slot),
-                };
-                links.filter(|link| link.is_paired()).for_each(|link| {
-                    let slots = [link.neighbour(), slot];
-                    if !store.sides[Side::Left].record(slots[0]).is(Flag::Booked) {
-                        of_vertex.offer((reluctance(store, gauge, slots, link.weight()), slots));
-                    }
-                });
-            }
-            of_vertex.drain().for_each(|(reluctance, slots)| best.offer((reluctance, slots, side)));
+    let mut best = Shortlist::new(most);
+    let mut of_carrier = Shortlist::new((knob!("FLEET", 4) as usize).div_ceil(store.layout.line_len(Side::Right)));
+    while let Some(load) = store.sides[Side::Left].queues.to_partners.pop() {
+        if let Some(carrier) = store.mate(load) {
+            let weight = store.sides[Side::Left].record(load).weight.get();
+            best.offer((reluctance(store, gauge, [load, carrier], weight), [load, carrier], Side::Left));
         }
     }
-    let best = best.into_sorted();
-    let count = if gauge.is_audit { best.len() } else { (best.len() as f32 * knob!("BEAM", 1)).ceil() as usize };
-    for &(_, slots, side) in &best[..count] {
+    let invited = Vec::from_iter(std::iter::from_fn(|| store.sides[Side::Right].queues.to_partners.pop()));
+    let [loads, carriers] = &store.sides;
+    for (at, &carrier) in invited.iter().enumerate() {
+        invited.get(at + 8).inspect(|&&carrier| carriers.prefetch(carrier));
+        invited.get(at + 4).inspect(|&&carrier| carriers.adjacency.prefetch_links(carrier, 0));
+        let links = match carriers.record(carrier).is(Flag::Fleet) && !gauge.is_audit {
+            true => carriers.adjacency.some_links(carrier, gauge.coin.toss(carrier.into())),
+            false => carriers.adjacency.links(carrier),
+        };
+        links.filter(|link| link.is_paired() && !loads.record(link.neighbour()).is(Flag::Booked)).for_each(|link| {
+            let slots = [link.neighbour(), carrier];
+            of_carrier.offer((reluctance(store, gauge, slots, link.weight()), slots, Side::Right));
+        });
+        of_carrier.drain().for_each(|pair| best.offer(pair));
+    }
+    for (_, slots, side) in best.into_sorted() {
         outbox.broadcast(side.other(), PARTNERS, invitation(store, side, slots));
     }
 }
@@ -181,7 +168,7 @@ fn reluctance<W: Weight>(store: &Store<W>, gauge: Gauge, slots: [Slot; 2], weigh
     match gauge.is_audit {
         true => weight.into(),
         false => {
-            (noise(gauge.coin.toss(pack(0, slots))) - i32::from(crate::gauge::plain_cost(store, slots, weight))).into()
+            (noise(gauge.coin.toss(pack(0, slots))) - i32::from(plain_cost(store, slots, weight))).into()
         }
     }
 }

@@ -18,9 +18,11 @@ use crate::summary::digest_term;
 use crate::weight::Weight;
 
 /// The most memory that an edge takes here: in the inbox, as an offer, and as a carrier that has no other.
-pub const EDGE_BYTES: usize = 36 + 11 + 56;
+pub const EDGE_BYTES: usize = 25 + 11;
 /// The same for a load. Its news takes the place of its carriers' memory.
-pub const LOAD_BYTES: usize = 8 + 8 + 16 + 1;
+pub const LOAD_BYTES: usize = 8 + 8 + 16 + 1 + CARRIER_BYTES;
+/// The same for a carrier. There is room for one with each load, and for more in what is left.
+const CARRIER_BYTES: usize = 56;
 
 /// The factor of an offer that is worth just its weight.
 const PAR: u16 = 1024;
@@ -83,8 +85,8 @@ impl Aim {
     /// A pair has a bonus, so that it is not undone for a trifle. This is the one setting for churn.
     fn factor<W: Weight>(self, cost: u8, is_paired: bool) -> u16 {
         let slack = (i32::from(cost) - TIGHT) as f32 / STEPS as f32 * temperature::<W>();
-        let charge = (slack * knob!("ETA", 0.5)).clamp(0.0, 0.875);
-        let bonus = knob!("BONUS", 0.016);
+        let charge = (slack * knob!("ETA", 1)).clamp(0.0, 0.875);
+        let bonus = knob!("BONUS", 0.008);
         let share = match (self, is_paired) {
             (Self::Weight, _) | (Self::Gain, false) => 1.0,
             (Self::Prospects, false) => 1.0 - charge,
@@ -96,7 +98,7 @@ impl Aim {
 }
 
 /// Solves what the relays have sent, by the first of `aims` that gains weight, and sends the changes towards their lines.
-pub fn solve<W: Weight>(layout: &Layout, aims: &[Aim], inbox: &Inbox, outbox: &mut Outbox) -> Solved {
+pub fn solve<W: Weight>(layout: &Layout, aims: &[Aim], most_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Solved {
     let sample = || inbox.read(Side::Right, edges::<W>());
     let load_count =
         sample().fold((0, None), |(count, last), it| (count + usize::from(last != Some(it.left)), Some(it.left))).0;
@@ -104,11 +106,17 @@ pub fn solve<W: Weight>(layout: &Layout, aims: &[Aim], inbox: &Inbox, outbox: &m
     let mut share = Share { loads, is_paired, ..Share::default() };
     let mut problem =
         Problem { starts: Vec::with_capacity(load_count + 1), offers: Vec::with_capacity(sample().count()) };
+    let used_bytes = load_count * LOAD_BYTES + problem.offers.capacity() * EDGE_BYTES;
+    let more_carriers = most_bytes.saturating_sub(used_bytes) / CARRIER_BYTES;
     sample().for_each(|edge| {
         if share.loads.last() != Some(&{ edge.left }) {
             share.loads.push(edge.left);
             share.is_paired.push(edge.is(Edge::<W>::PAIRED));
             problem.starts.push(problem.offers.len() as u32);
+        }
+        let is_crowded = share.spares.len() >= share.loads.len() + more_carriers;
+        if is_crowded && !edge.is(Edge::<W>::PAIRED) && share.carriers.find(edge.right).is_none() {
+            return;
         }
         let carrier = share.carrier(edge.right, edge.spare);
         problem.offers.push(Offer { carrier, weight: edge.weight.get(), factor: 0, cost: edge.cost });

@@ -42,7 +42,7 @@ impl<W: Weight> Store<W> {
 
     /// The least value of a load that covers its edges in this cell.
     #[inline]
-    pub fn dual_needed(&self, load: Slot) -> Money {
+    fn dual_needed(&self, load: Slot) -> Money {
         let [loads, carriers] = &self.sides;
         Money::at_least(loads.adjacency.links(load).fold(0, |most, link| {
             let covered = carriers.record(link.neighbour()).local_dual().parts();

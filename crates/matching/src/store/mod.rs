@@ -121,6 +121,15 @@ impl<W: Weight> Store<W> {
         vertices::for_each_found(self, |store| &store.sides[side], items, id, visit);
     }
 
+    /// Starts fetching what it takes to walk the edges of the next few `slots`, each a stage further than the one after it.
+    #[inline]
+    pub fn prefetch_ahead(&self, side: Side, slots: &[Slot]) {
+        let (near, far) = (&self.sides[side], &self.sides[side.other()]);
+        slots.get(8).inspect(|&&slot| near.prefetch(slot));
+        slots.get(4).inspect(|&&slot| near.adjacency.prefetch_links(slot, 0));
+        slots.get(1).inspect(|&&slot| far.prefetch_records(near.adjacency.links(slot)));
+    }
+
     /// An edge, as the end with fewer links has it.
     #[inline]
     pub fn link(&self, slots: [Slot; 2]) -> Option<Link<W>> {
