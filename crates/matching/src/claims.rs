@@ -81,15 +81,18 @@ impl Claims {
         slots.flat_map(|slots| store.records(slots)).all(|record| record.is(Flag::Sure))
     }
 
-    /// Moves the claimed carriers to the first solver, and returns each with its number of claims.
-    pub fn seat_carriers<W: Weight>(&self, store: &mut Store<W>) -> Vec<(Slot, usize)> {
-        let carriers = &mut store.sides[Side::Right];
-        let mut slots = Vec::from_iter(self.named[Side::Right].iter().filter_map(|&id| carriers.ids.find(id)));
+    /// Moves the claimed vertices to the first solver's group, and returns each carrier with its number of claims.
+    pub fn regroup<W: Weight>(&self, store: &mut Store<W>) -> Vec<(Slot, usize)> {
+        let [_, mut slots] = Side::BOTH.map(|side| {
+            let vertices = &mut store.sides[side];
+            let slots = Vec::from_iter(self.named[side].iter().filter_map(|&id| vertices.ids.find(id)));
+            for &slot in &slots {
+                vertices.set_group(slot, 0);
+                vertices.queues.invited.set(slot);
+            }
+            slots
+        });
         slots.sort_unstable();
-        for &slot in &slots {
-            carriers.set_group(slot, 0);
-            carriers.queues.invited.set(slot);
-        }
         slots.chunk_by(|a, b| a == b).map(|same| (same[0], same.len())).collect()
     }
 
@@ -101,7 +104,7 @@ impl Claims {
         sampler: &Sampler,
         outbox: &mut Outbox,
     ) {
-        let (relay, [loads, all_carriers]) = (sampler.solvers.column, &store.sides);
+        let (relay, [loads, all_carriers]) = (sampler.partition.columns[0], &store.sides);
         let mut viable = collect(|| self.own.iter().filter_map(|&claim| check(store, claim).ok()));
         // The relay would refuse all but a load's first. Without them, there are no more claims under way than edges.
         viable.sort_unstable_by_key(|claim| (claim.pair.left, claim.ranks[0]));

@@ -32,7 +32,7 @@ impl Gauge {
             true => TIGHT + ((32.0 - log2(audit::gain(store, slots, weight)? as f32)) * STEPS as f32) as i32,
             false => plain_cost(store, slots, weight).into(),
         };
-        Some((cost + noise(self.coin.toss(pack(0, slots))) / knob!("NZ", 1) as i32).clamp(0, 255) as u8)
+        Some((cost + noise(self.coin.toss(pack(0, slots)))).clamp(0, 255) as u8)
     }
 }
 

@@ -13,9 +13,10 @@ use crate::mail::{Inbox, Outbox};
 use crate::messages::{CLAIMS, Edge};
 use crate::money::PARTS;
 use crate::relay::Relay;
-use crate::sample::{Sampler, Solvers};
+use crate::partition::Partition;
+use crate::sample::Sampler;
 use crate::solver::{Aim, EDGE_BYTES, LOAD_BYTES, Solved};
-use crate::store::Slot;
+use crate::store::{Slot, Sum};
 use crate::tally::{Heard, Tally};
 use crate::weight::Weight;
 use crate::word::Word;
@@ -48,9 +49,9 @@ pub struct Job {
     own_claims: u64,
     /// The least bound that has been proved.
     bound: u64,
-    /// The weight before this pass.
-    weight: u64,
-    /// What all passes have added to it.
+    /// The pairs before this pass.
+    before: Sum,
+    /// What all passes have added to their weight.
     gained: u64,
     peak_stored_bytes: u64,
     joins: [Pending; 2],
@@ -83,7 +84,7 @@ impl Job {
             claims: 0,
             own_claims: state.claims.own_count(),
             bound: u64::MAX,
-            weight: 0,
+            before: Sum::default(),
             gained: 0,
             peak_stored_bytes: state.peak_stored_bytes(),
             joins: pending(),
@@ -167,7 +168,7 @@ impl Job {
             Stage::Sample if totals.unready > 0 => Stage::Sample,
             Stage::Sample => Stage::Relay,
             Stage::Relay => {
-                self.weight = totals.sums.pairs.weight;
+                self.before = totals.sums.pairs;
                 if self.is_audit {
                     self.bound = self.bound.min(totals.audited_bound);
                     if is_proved(self.bound) {
@@ -178,13 +179,17 @@ impl Job {
             }
             Stage::Solve => Stage::Spread,
             Stage::Spread => {
-                self.bound = self.bound.min((totals.bound_parts / u128::from(PARTS)) as u64);
-                                // A pass that gained much has probably left much. Each further one must have gained more.
-                let gain = totals.sums.pairs.weight.saturating_sub(self.weight);
+                self.bound = self.bound.min(u64::try_from(totals.bound_parts / u128::from(PARTS)).unwrap_or(u64::MAX)).min(totals.sums.edges.weight);
+                if totals.updates == 0 {
+                    self.bound = self.bound.min(turn.state.carried.pace.last_bound());
+                }
+                                let gain = totals.sums.pairs.weight.saturating_sub(self.before.weight);
                 (self.passes, self.gained) = (self.passes + 1, self.gained + gain);
-                let is_worth_more = !Self::fits_whole(turn.state, self.inserted)
-                    && u128::from(gain) * knob!("AGAIN", 16) as u128
-                        > u128::from(totals.sums.pairs.weight) * u128::from(self.passes).pow(2);
+                // A first pass that gained much has probably left much, and so has any that filled its solvers.
+                let is_storm = self.passes == 1 && gain > totals.sums.pairs.weight / knob!("AGAIN", 16) as u64;
+                let loads_max = u64::from(turn.state.store.layout.grid.rows) * (turn.quotas.solver_bytes / (LOAD_BYTES + EDGE_BYTES)) as u64;
+                let was_full = totals.sums.pairs.count > self.before.count + loads_max * 2 / 3;
+                let is_worth_more = (is_storm || was_full) && !Self::fits_whole(turn.state, self.inserted);
                 self.is_audit = !is_proved(self.bound) && totals.excess == 0;
                 if is_proved(self.bound) && !is_worth_more {
                     return None;
@@ -226,7 +231,7 @@ impl Job {
         let (changed, most_bytes) = (store.sides[0].queues.changed.count(), news_times * quotas.news_bytes);
         let left_bytes = most_bytes - most_bytes * joins / quotas.joins;
         let left_bytes = left_bytes - news::announce(store, left_bytes, outbox);
-        turn.own.demand = 4 * changed;
+        turn.own.dirty = 2 * changed;
         self.backlog = store.sides[0].queues.changed.count();
         if self.backlog == 0 {
             let most = quotas.joins * left_bytes / most_bytes;
@@ -241,18 +246,18 @@ impl Job {
 
     fn sample<W: Weight>(&mut self, turn: &mut Turn<W>, round: Round, joined: &[Vec<(Position, Slot)>; 2]) {
         let (grid, [row, column]) = (turn.state.store.layout.grid, turn.heard.lines);
-        // All cells of a column must agree on the number of solvers, so it depends on nothing that only a row has heard.
-        let (inserted, budget) = (column.inserted.max(turn.heard.grid.inserted), turn.state.measure.budget);
-        let is_whole = Self::fits_whole(turn.state, inserted) && !self.is_audit;
-        let solver_bytes = budget.quotas(budget.working_bytes(turn.state.carried.items, inserted), 0).solver_bytes;
-        let wanted_bytes = column.demand * u64::from(grid.columns) * knob!("DEMAND", 100) as u64;
-        let count = wanted_bytes.div_ceil(solver_bytes as u64).clamp(1, grid.rows.into()) as u8;
-        let solvers = Solvers { column: self.relays(turn).1, count: if is_whole { 1 } else { count } };
-        let sampler =
-            Sampler { gauge: turn.gauge, solvers, most: turn.quotas.sample_bytes / Edge::<W>::BYTES, is_whole };
+        // All cells of a column must agree on this, so it depends on nothing that only a row has heard.
+        let is_whole = Self::fits_whole(turn.state, column.inserted.max(turn.heard.grid.inserted)) && !self.is_audit;
+        let (relays, State { measure, carried, .. }) = (self.relays(turn).1, &*turn.state);
+        let line_lens = [grid.columns, grid.rows].map(u64::from);
+        let mut partition = Partition::new(relays, line_lens, &measure.budget, carried.items, &turn.heard, self.passes == 0);
+        if is_whole {
+            partition = partition.with_one_solver();
+        }
+        let sampler = Sampler { gauge: turn.gauge, partition, most: turn.quotas.sample_bytes / Edge::<W>::BYTES, is_whole };
 
-        let State { store, claims, .. } = &mut *turn.state;
-        let claimed = claims.seat_carriers(store);
+        let State { store, claims, carried, .. } = &mut *turn.state;
+        let claimed = claims.regroup(store);
         // If any cell is behind, no relay will use the sample.
         let is_behind = round == Round(1) && row.backlog + row.unready + column.backlog + column.unready > 0;
         if !is_behind {
@@ -265,9 +270,9 @@ impl Job {
         }
         if self.is_audit {
             turn.own.audited_bound =
-                audit::audit(store, turn.gauge, turn.quotas.invitations / grid.rows as usize, &mut turn.outbox);
+                audit::audit(store, turn.gauge, turn.quotas.invitations.div_ceil(grid.rows.into()), &mut turn.outbox);
         } else {
-            search::plant(store, &turn.inbox);
+            search::plant(store, (carried.pace.width() as usize).div_ceil(grid.cell_count()) * knob!("FRESH", 2) as usize, &turn.inbox);
             self.invite(turn);
         }
         if self.passes > 0 {
@@ -337,7 +342,7 @@ impl Job {
             sums: store.sums,
             backlog: self.backlog,
             excess: store.sides[Side::Right].excess(),
-            demand: 2 * dirty + (loads.active.count() as f32 * knob!("ACT", 1)) as u64,
+            active: loads.active.count(),
             dirty,
             updates: state.applied.updates,
             imported: state.applied.imported,

@@ -93,6 +93,7 @@ mod news;
 mod pace;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
+mod partition;
 mod prices;
 mod probe;
 mod relay;

@@ -19,14 +19,17 @@ pub struct Pace {
     /// The hashes of the vertices whose prices the next job refreshes, and how much more has been paid for.
     slice: [u32; 2],
     slice_credit: u64,
-    /// The lowest bound since the last update.
-    least_bound: u64,
+    last_bound: u64,
 }
 
 impl Pace {
     /// The invitations of each of a search's two levels.
     pub fn width(&self) -> u64 {
         self.effort.max(knob!("EMIN", 256) as u64)
+    }
+
+    pub fn last_bound(&self) -> u64 {
+        self.last_bound
     }
 
     pub fn slice(&self) -> Range<u32> {
@@ -38,8 +41,8 @@ impl Pace {
     /// No search can use more than `effort_max`, and no job can refresh more than `records_max` records.
     pub fn advance(&mut self, totals: &Tally, gained: u64, bound: u64, effort_max: u64, records_max: u64) -> bool {
         let (pairs, is_idle) = (totals.sums.pairs, totals.updates == 0);
-        let fall = if is_idle { self.least_bound.saturating_sub(bound) } else { 0 };
-        self.least_bound = if is_idle { self.least_bound.min(bound) } else { bound };
+        let fall = if is_idle { self.last_bound.saturating_sub(bound) } else { 0 };
+        self.last_bound = bound;
         let effort_per_pair = if is_idle { knob!("EIDLE", 256) } else { knob!("EFRUIT", 8) } as u64;
         let earned = u128::from(gained + fall) * u128::from(effort_per_pair * pairs.count) / u128::from(pairs.weight.max(1));
         self.effort = (earned.min(effort_max.into()) as u64).max(self.effort - self.effort.div_ceil(knob!("DECAY", 8) as u64));

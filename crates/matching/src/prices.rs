@@ -26,7 +26,7 @@ use crate::weight::Weight;
 /// The share of an edge's weight by which prices must rise to halve its fraction.
 #[inline]
 pub fn temperature<W: Weight>() -> f32 {
-    if W::IS_STORED { knob!("TW", 0.03) } else { knob!("TU", 0.04) }
+    if W::IS_STORED { knob!("TW", 0.03) } else { knob!("TU", 0.03) }
 }
 
 /// What the edges of one vertex in this cell are worth, at their other ends' prices.

@@ -9,25 +9,9 @@ use crate::layout::{Position, Side};
 use crate::mail::Outbox;
 use crate::messages::{Edge, FREE_LOADS, OPEN_CARRIERS, OpenCarrier, UNKNOWN_SPARE, edges, short_spare};
 use crate::money::log2;
-use crate::store::{Flag, GROUPS, Link, Slot, Store};
+use crate::partition::Partition;
+use crate::store::{Flag, Link, Slot, Store};
 use crate::weight::Weight;
-
-/// Where one pass gathers its sample. Each row's edges meet at a *relay*, and the relays are also the solvers.
-#[derive(Clone, Copy)]
-pub struct Solvers {
-    /// The column that the relays are in.
-    pub column: Position,
-    /// How many of them get carriers of this cell's column. All cells of the column agree on it.
-    pub count: u8,
-}
-
-impl Solvers {
-    /// The number of the solver that has the carriers of `group`.
-    #[inline]
-    fn of(self, group: u8) -> u8 {
-        (u16::from(group) * u16::from(self.count) / u16::from(GROUPS)) as u8
-    }
-}
 
 /// What an edge is sent for. When not all fit, the first kinds go first.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,8 +31,8 @@ const RANKS: u16 = 1024;
 
 pub struct Sampler {
     pub gauge: Gauge,
-    pub solvers: Solvers,
-    /// How many edges the cell may send.
+    pub partition: Partition,
+    /// How many edges the cell may send to each relay.
     pub most: usize,
     /// Whether the whole graph fits one solver, and so is sent.
     pub is_whole: bool,
@@ -62,30 +46,32 @@ impl Sampler {
         claimed: impl Iterator<Item = (Slot, usize)>,
         outbox: &mut Outbox,
     ) {
-        let mut sample = Shortlist::new(self.most);
+        let mut samples = [(); 2].map(|()| Shortlist::new(self.most));
         if self.is_whole {
-            self.offer_all(store, &mut sample);
+            self.offer_all(store, &mut samples[0]);
         }
-        claimed.for_each(|(carrier, claims)| offer_evictions(store, carrier, claims, &mut sample));
+        claimed.for_each(|(carrier, claims)| offer_evictions(store, carrier, claims, &mut samples[0]));
         let mut best = [Shortlist::new(0), Shortlist::new(0)];
         for side in Side::BOTH {
             let queues = &mut store.sides[side].queues;
-            let mut slots = Vec::from_iter(queues.active.iter().filter(|&slot| !queues.dirty.has(slot)));
+            let mut slots = Vec::from_iter(queues.active.iter().filter(|&slot| !queues.dirty.has(slot)).take(2 * self.most));
             // What is left of a long queue takes its turn in the next pass.
             let mut lap = queues.dirty.lap();
             slots.extend(std::iter::from_fn(|| queues.dirty.next(&mut lap)).take(knob!("DIRTY", 4) as usize * self.most));
             for (at, &slot) in slots.iter().enumerate() {
                 store.prefetch_ahead(side, &slots[at..]);
                 if side == Side::Right && store.sides[side].usage(slot).spare() < 0 {
-                    offer_evictions(store, slot, 0, &mut sample);
-                } else if !self.offer_best(store, side, slot, &mut best, &mut sample) {
+                    offer_evictions(store, slot, 0, &mut samples[0]);
+                } else if !self.offer_best(store, side, slot, &mut best, &mut samples) {
                     store.sides[side].queues.dirty.clear(slot);
                 }
             }
         }
-        for packed in sample.into_sorted() {
-            let is_eviction = (packed >> 48) as u16 / RANKS == Purpose::Eviction as u16;
-            outbox.send(Side::Left, self.solvers.column, edges(), self.edge(store, unpack(packed), is_eviction));
+        for (sample, relay) in samples.into_iter().zip(self.partition.columns) {
+            for packed in sample.into_sorted() {
+                let is_eviction = (packed >> 48) as u16 / RANKS == Purpose::Eviction as u16;
+                outbox.send(Side::Left, relay, edges(), self.edge(store, unpack(packed), is_eviction));
+            }
         }
     }
 
@@ -109,11 +95,12 @@ impl Sampler {
         side: Side,
         slot: Slot,
         best: &mut [Shortlist<u64>; 2],
-        sample: &mut Shortlist<u64>,
+        samples: &mut [Shortlist<u64>; 2],
     ) -> bool {
         let (near, far) = (&store.sides[side], &store.sides[side.other()]);
         let (record, is_dirty) = (near.record(slot), near.queues.dirty.has(slot));
-        let has_room = !record.is(Flag::Full);
+        let (has_room, half) = (!record.is(Flag::Full), self.partition.half(side, record));
+        let sample = &mut samples[half];
         if record.is(Flag::Booked) || !(has_room || near.queues.active.has(slot)) {
             return false;
         }
@@ -121,8 +108,7 @@ impl Sampler {
             sample.offer(pack(Purpose::Pair as u16 * RANKS, [slot, carrier]));
         }
         let places = if record.is(Flag::Fleet) { near.usage(slot).spare().max(1) as usize } else { 1 };
-        let picks = (knob!("PICKS", 8) as usize + 2 * (places - 1)).div_ceil(store.layout.line_len(side));
-        let picks = if has_room { picks } else { (knob!("PICKS2", 6) as usize).div_ceil(store.layout.line_len(side)) };
+        let picks = (knob!("PICKS", 7) as usize + 2 * (places - 1)).div_ceil(store.layout.line_len(side));
         best.iter_mut().for_each(|list| list.keep(picks.min(self.most)));
         // A hub's edges are all looked at only when that is needed to find a neighbour with room.
         let luck = self.gauge.coin.toss(slot.into());
@@ -139,7 +125,7 @@ impl Sampler {
                 // Other loads speak for themselves.
                 Side::Right => is_open && !far.queues.dirty.has(other) && !far.queues.active.has(other),
             };
-            if is_wanted && !link.is_paired() {
+            if is_wanted && !link.is_paired() && self.partition.half(side.other(), other_record) == half {
                 let purpose = if has_room && is_open { Purpose::Match } else { Purpose::Path };
                 let packed = self.rank(store, side.arrange(slot, other), link, purpose);
                 packed.into_iter().for_each(|packed| best[usize::from(is_open)].offer(packed));
@@ -161,10 +147,10 @@ impl Sampler {
     fn rank_at_load<W: Weight>(&self, store: &Store<W>, slots: [Slot; 2], weight: u32) -> Option<u8> {
         let [load, carrier] = store.records(slots);
         // A load goes to one solver only. So that the cells of its row send edges for the same one, they favour its own.
-        let is_apart = self.solvers.of(load.group()) != self.solvers.of(carrier.group());
+        let is_apart = self.partition.solver(load) != self.partition.solver(carrier);
         // Part of a path is no path, so the edges of a tree and its ways out go before those between trees.
         let is_across = carrier.is(Flag::Full) && load.group() != carrier.group();
-        let detour = u8::from(is_apart) * knob!("DETOUR", 4) as u8 + u8::from(is_across) * knob!("ACROSS", 8) as u8;
+        let detour = u8::from(is_apart) * knob!("DETOUR", 2) as u8 + u8::from(is_across) * knob!("ACROSS", 8) as u8;
         Some(self.gauge.cost(store, slots, weight)?.saturating_add(detour * STEPS as u8))
     }
 
@@ -185,12 +171,16 @@ impl Sampler {
             left,
             right,
             weight: link.weight,
-            spare: if carrier.is(Flag::Sure) { short_spare(carriers.usage(slots[1])) } else { UNKNOWN_SPARE },
+            spare: match carrier.is(Flag::Sure) {
+                true if self.partition.half(Side::Left, load) != self.partition.half(Side::Right, carrier) => 0,
+                true => short_spare(carriers.usage(slots[1])),
+                false => UNKNOWN_SPARE,
+            },
             cost: plain_cost(store, slots, link.weight()),
             rank: self.rank_at_load(store, slots, link.weight()).unwrap_or(u8::MAX),
             bits: flags
                 .into_iter()
-                .fold(self.solvers.of(carrier.group()), |bits, (flag, on)| bits | (flag * u8::from(on))),
+                .fold(self.partition.solver(carrier), |bits, (flag, on)| bits | (flag * u8::from(on))),
         }
     }
 
@@ -203,12 +193,13 @@ impl Sampler {
         slots.sort_unstable();
         slots.dedup();
         for slot in slots.into_iter().filter(|&slot| !vertices.record(slot).is(Flag::Full)) {
-            let (id, solver) = (vertices.ids.id(slot), self.solvers.of(vertices.record(slot).group()));
+            let (id, record) = (vertices.ids.id(slot), vertices.record(slot));
+            let (relay, solver) = (self.partition.columns[self.partition.half(side, record)], self.partition.solver(record));
             if side == Side::Left {
-                outbox.send(side, self.solvers.column, FREE_LOADS, id);
+                outbox.send(side, relay, FREE_LOADS, id);
             } else {
                 let open = OpenCarrier { id, spare: short_spare(vertices.usage(slot)), solver };
-                outbox.send(Side::Left, self.solvers.column, OPEN_CARRIERS, open);
+                outbox.send(Side::Left, relay, OPEN_CARRIERS, open);
             }
         }
     }

@@ -69,7 +69,7 @@ fn log_share_of_gap<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> Opti
 }
 
 /// Starts trees at the proposed roots, and at the vertices that updates or announcements have left with a share of the gap.
-pub fn plant<W: Weight>(store: &mut Store<W>, inbox: &Inbox) {
+pub fn plant<W: Weight>(store: &mut Store<W>, most: usize, inbox: &Inbox) {
     for side in Side::BOTH {
         let start = |store: &mut Store<W>, slot| {
             let queues = &mut store.sides[side].queues;
@@ -78,7 +78,13 @@ pub fn plant<W: Weight>(store: &mut Store<W>, inbox: &Inbox) {
                 queues.to_neighbours.set(slot);
             }
         };
+        // Any more would only crowd the sample. They can still be proposed later.
+        let limit = store.sides[side].queues.active.count() + most as u64;
         while let Some(slot) = store.sides[side].queues.roots.pop() {
+            if store.sides[side].queues.active.count() >= limit {
+                store.sides[side].queues.roots.clear_all();
+                break;
+            }
             let (vertices, record) = (&store.sides[side], store.sides[side].record(slot));
             let Some(link) = vertices.adjacency.links(slot).next() else { continue };
             let blur = link.weight() as f32 * temperature::<W>() * knob!("RBLUR", 2);
@@ -136,11 +142,10 @@ pub fn invite_neighbours<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: us
 /// Has the vertices that were invited as neighbours invite their partners in this cell, `most` in all.
 pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usize, outbox: &mut Outbox) {
     let mut best = Shortlist::new(most);
-    let mut of_carrier = Shortlist::new((knob!("FLEET", 4) as usize).div_ceil(store.layout.line_len(Side::Right)));
     while let Some(load) = store.sides[Side::Left].queues.to_partners.pop() {
         if let Some(carrier) = store.mate(load) {
             let weight = store.sides[Side::Left].record(load).weight.get();
-            best.offer((reluctance(store, gauge, [load, carrier], weight), [load, carrier], Side::Left));
+            best.offer((0, (reluctance(store, gauge, [load, carrier], weight), [load, carrier]), Side::Left));
         }
     }
     let invited = Vec::from_iter(std::iter::from_fn(|| store.sides[Side::Right].queues.to_partners.pop()));
@@ -152,13 +157,16 @@ pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usiz
             true => carriers.adjacency.some_links(carrier, gauge.coin.toss(carrier.into())),
             false => carriers.adjacency.links(carrier),
         };
+        // A large fleet has many loads to trade. All carriers' first choices go before any second one.
+        let traded = if gauge.is_audit { most } else { knob!("FLEET", 4) as usize + carriers.usage(carrier).pairs as usize / 64 };
+        let mut of_carrier = Shortlist::new(traded.div_ceil(store.layout.line_len(Side::Right)).min(most));
         links.filter(|link| link.is_paired() && !loads.record(link.neighbour()).is(Flag::Booked)).for_each(|link| {
             let slots = [link.neighbour(), carrier];
-            of_carrier.offer((reluctance(store, gauge, slots, link.weight()), slots, Side::Right));
+            of_carrier.offer((reluctance(store, gauge, slots, link.weight()), slots));
         });
-        of_carrier.drain().for_each(|pair| best.offer(pair));
+        (0..).zip(of_carrier.into_sorted()).for_each(|(rank, pair)| best.offer((rank, pair, Side::Right)));
     }
-    for (_, slots, side) in best.into_sorted() {
+    for (_, (_, slots), side) in best.into_sorted() {
         outbox.broadcast(side.other(), PARTNERS, invitation(store, side, slots));
     }
 }

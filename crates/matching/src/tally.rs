@@ -25,9 +25,9 @@ pub struct Tally {
     pub unready: u64,
     /// Pairs that carriers have too many. A solver counts those that it ends as negative.
     pub excess: u64,
-    /// About how many edges the next sample would like to have.
-    pub demand: u64,
-    /// Vertices that may have an edge with room at both ends.
+    /// Loads that the search has reached.
+    pub active: u64,
+    /// Vertices that may have an edge with room at both ends, or will when the news has been heard.
     pub dirty: u64,
     /// Pairs that solvers have undone.
     pub undone: u64,
