@@ -6,8 +6,9 @@
 
 use roundhouse_rounds::{Ramp, Setup};
 
-use crate::knob::knob;
+use crate::messages::{Invitation, Quote};
 use crate::store::SLOTS_MAX;
+use crate::word::Word;
 
 /// The working memory of an empty graph. It is small, as a node may have dozens of small graphs.
 const WORKING_BYTES_FIRST: u64 = 256 << 10;
@@ -66,12 +67,12 @@ pub struct Quotas {
 }
 
 impl Budget {
-    /// The working memory suits a cell that may take `room_bytes`.
+    /// The working memory is at most a sixth of the `room_bytes` that a cell may take.
     pub fn new(setup: Setup, room_bytes: u64, is_weighted: bool) -> Self {
         let line_len = setup.grid.rows.max(setup.grid.columns);
         // Every quota must have room for an item or two, beside the tallies of all peers.
         let working_bytes_min = (32 << 10) + 512 * u64::from(line_len).pow(2);
-        let working_bytes_max = (room_bytes / knob!("SHARE", 6) as u64).clamp(working_bytes_min, WORKING_BYTES_MAX);
+        let working_bytes_max = (room_bytes / 6).clamp(working_bytes_min, WORKING_BYTES_MAX);
         Self {
             link_words: 1 + u64::from(is_weighted),
             // A cell of gigabytes must be full before its slots run out.
@@ -139,7 +140,13 @@ impl Budget {
 
     /// Divides `working_bytes`, after so many `claims` have had their part.
     ///
-    /// A quota is a share of the whole for what a cell hears from one line, divided among that line's senders.
+    /// A quota is a share of the whole for what a cell hears from one line, divided among that line's senders. The fullest steps are:
+    ///
+    /// | step | inbox | scratch and outbox |
+    /// |---|---|---|
+    /// | announce | news or joins of two lines | the same again, with the homes' answers |
+    /// | relay | the sample; joins that are vouched for | a sorted copy; what the solvers can take; quotes |
+    /// | solve | its share; quotes | the problem, and then its news; prices |
     pub fn quotas(&self, working_bytes: u64, claims: u64) -> Quotas {
         let bytes = working_bytes.saturating_sub(claims * VIABLE_CLAIM_BYTES).max(self.working_bytes_min) as usize;
         let share = |percent: usize| bytes * percent / 100 / self.line_len;
@@ -147,9 +154,9 @@ impl Budget {
             joins: share(7) / 8,
             news_bytes: bytes * 17 / 100 / (self.line_len + 1),
             vouched_joins: share(5) / 12 / self.line_len,
-            quotes: share(knob!("QQ", 8) as usize) / 17,
-            invitations: share(2) / 9,
-            sample_bytes: share(knob!("SQ", 28) as usize),
+            quotes: share(8) / Quote::BYTES,
+            invitations: share(2) / Invitation::BYTES,
+            sample_bytes: share(28),
             solver_bytes: bytes * 80 / 100,
         }
     }

@@ -1,4 +1,4 @@
-//! One cell: its state between jobs, and what the runtime may ask of it. `job` has its steps.
+//! One cell: its state between jobs, and what the runtime may ask of it. `steps` has its part in a job.
 
 use std::io::{self, Read, Write};
 
@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Matching;
 use crate::claims::Claims;
-use crate::job::Job;
 use crate::layout::Side;
 use crate::mail::{Inbox, Peers};
 use crate::pace::Pace;
 use crate::probe::Probe;
+use crate::steps::Progress;
 use crate::store::{Flag, Slot, Store};
 use crate::weight::Weight;
 
@@ -71,7 +71,7 @@ impl<W: Weight> State<W> {
 pub struct MatchingCell<W> {
     state: State<W>,
     peers: Peers,
-    job: Option<Job>,
+    job: Option<Progress>,
 }
 
 impl<W: Weight> MatchingCell<W> {
@@ -137,7 +137,7 @@ impl<W: Weight> Cell for MatchingCell<W> {
     }
 
     fn step(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
-        let job = self.job.get_or_insert_with(|| Job::new(&self.state));
+        let job = self.job.get_or_insert_with(|| Progress::new(&self.state));
         let step = job.step(&mut self.state, at, Inbox { peers: &self.peers, messages }, view);
         if matches!(step, Step::Done(_)) {
             (self.job, self.state.applied) =

@@ -9,10 +9,12 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use crate::knob::knob;
 use crate::word::packed;
 
 pub const NONE: u32 = u32::MAX;
+/// How many offers all searches together may look at: so many for each that there is, and a millisecond's worth.
+const WORK_PER_OFFER: usize = 16;
+const WORK_MIN: usize = 1 << 18;
 
 packed! {
     /// An edge of a load. Its value is its weight times its factor.
@@ -76,7 +78,7 @@ impl Problem {
         let loads = vec![Load { offer: NONE, previous: NONE, next: NONE }; self.starts.len() - 1];
         let (carriers, (seen, queue)) = (capacities.map(carrier).collect(), Default::default());
         let mut flow = Flow { problem: self, carriers, loads, seen, queue };
-        let mut work_left = self.offers.len() * knob!("WORK", 16) as usize + (1 << 18);
+        let mut work_left = self.offers.len() * WORK_PER_OFFER + WORK_MIN;
         for load in order {
             // Most searches are short, so one may take a good part of what all the rest have.
             let work = flow.add(load, (work_left / 64).clamp(64, 4096));
@@ -91,7 +93,7 @@ impl Flow<'_> {
     /// Adds a load, looking at about `work_max` offers at most. Returns how many it did.
     fn add(&mut self, start: u32, work_max: usize) -> usize {
         let mut best = (0, End::Dropped { load: start });
-        let (mut work, mut reach) = (self.relax(start, 0, &mut best), None);
+        let (mut work, mut reach) = (self.relax(start, i64::MIN, 0, &mut best), None);
         while let Some(Reverse((distance, carrier))) = self.queue.pop()
             && distance < best.0
         {
@@ -102,10 +104,10 @@ impl Flow<'_> {
             let Carrier { potential, distance: least, first_load: mut load, .. } = self.carriers[carrier as usize];
             while load != NONE && distance == least && work < work_max {
                 let Load { offer, next, .. } = self.loads[load as usize];
-                work += self.relax_after(
+                work += self.relax(
                     load,
                     distance,
-                    self.problem.offers[offer as usize].value() - potential,
+                    distance + self.problem.offers[offer as usize].value() - potential,
                     &mut best,
                 );
                 load = next;
@@ -122,15 +124,9 @@ impl Flow<'_> {
         work
     }
 
+    /// Looks at the offers of a load that the search has come to at `distance`. Dropping it would cost `base`.
     #[inline]
-    fn relax(&mut self, load: u32, base: i64, best: &mut (i64, End)) -> usize {
-        self.relax_after(load, i64::MIN, base.wrapping_sub(i64::MIN), best)
-    }
-
-    /// Looks at the offers of a load that the search has come to at `distance`, and that would give up `profit`.
-    #[inline]
-    fn relax_after(&mut self, load: u32, distance: i64, profit: i64, best: &mut (i64, End)) -> usize {
-        let base = distance.wrapping_add(profit);
+    fn relax(&mut self, load: u32, distance: i64, base: i64, best: &mut (i64, End)) -> usize {
         if base < best.0 {
             *best = (base, End::Dropped { load });
         }

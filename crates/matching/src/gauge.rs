@@ -6,7 +6,7 @@ use roundhouse_model::Coin;
 
 use crate::audit;
 use crate::money::log2;
-use crate::prices::temperature;
+use crate::prices::TEMPERATURE;
 use crate::store::{Slot, Store};
 use crate::weight::Weight;
 
@@ -14,6 +14,10 @@ use crate::weight::Weight;
 pub const STEPS: i32 = 4;
 /// The cost of an edge that carries a whole pair. Lower ones are for edges that are worth more than their ends' prices.
 pub const TIGHT: i32 = 32;
+
+/// How many of its best edges a vertex offers, over all the cells of its line. In a random graph, so many a vertex
+/// lose under a thousandth of the best matching.
+pub const CHOICES: usize = 7;
 
 /// Judges edges by the prices, or in an audit by the weights of the pairs.
 #[derive(Clone, Copy)]
@@ -40,13 +44,13 @@ impl Gauge {
 #[inline]
 pub fn plain_cost<W: Weight>(store: &Store<W>, slots: [Slot; 2], weight: u32) -> u8 {
     let [load, carrier] = store.records(slots).map(|record| record.price().amount());
-    cost_at::<W>(load + carrier, weight)
+    cost_at(load + carrier, weight)
 }
 
 /// The same, for an edge whose ends' prices add up to `prices`.
 #[inline]
-pub fn cost_at<W: Weight>(prices: f32, weight: u32) -> u8 {
-    (TIGHT as f32 + (prices / weight as f32 - 1.0) * (STEPS as f32 / temperature::<W>())) as u8
+pub fn cost_at(prices: f32, weight: u32) -> u8 {
+    (TIGHT as f32 + (prices / weight as f32 - 1.0) * (STEPS as f32 / TEMPERATURE)) as u8
 }
 
 /// The logarithm of an exponentially distributed number, in steps.

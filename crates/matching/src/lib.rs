@@ -31,11 +31,12 @@
 //! 2. **A certificate.** From the prices the cells keep a feasible solution of the dual problem (`store::duals`), whose value
 //!    bounds every matching. A free vertex with a high price is a share of the gap between the weight and that bound.
 //! 3. **A sample.** Those vertices invite their tightest neighbours, and these their partners (`search`). The best few edges
-//!    of all of them are sampled (`sample`), and gathered at solvers that have no vertex in common (`relay`).
+//!    of all of them are sampled (`sample`), and gathered at solvers that have no vertex in common (`partition`, `relay`).
 //! 4. **Solvers.** Each finds the best matching of its share by min-cost flow (`solver`, `flow`). That compresses rounds: what
-//!    an auction would do in dozens of exchanges takes none.
+//!    an auction would do in dozens of exchanges takes none. It also prefers tight edges, so a load with few options displaces
+//!    one with many, which the next job places. A path that is too long for any sample is thus walked in pieces.
 //!
-//! Every job has the same steps (`job`):
+//! Every job has the same steps (`job`, `steps`):
 //!
 //! | exchange | the pairs | what rides along |
 //! |---|---|---|
@@ -46,7 +47,7 @@
 //! | 5 | the same, along those lines | invitations |
 //!
 //! Totals ride on every message (`tally`), so the cells decide alike with no coordinator. Exchanges 2 to 5 are a *pass*. It is
-//! repeated if it gained much, as after a storm of deletions, or if the bound is not yet proved. Exchange 1 is repeated until
+//! repeated after a storm of deletions, while the solvers are full, or if the bound is not yet proved. Exchange 1 is repeated until
 //! all is announced. A claim is an edge that the solver must take if it can (`claims`).
 //!
 //! # What holds
@@ -71,7 +72,7 @@
 //! # Shortcuts
 //!
 //! - A graph of a few thousand edges is sampled whole.
-//! - Only one column of cells solves in a pass, as a row or a column could not hear of many more changes anyway.
+//! - Only one column of cells solves in a pass, or two in a storm, as a row or a column could not hear of many more changes anyway.
 //! - A solver cuts a search short when it has used its share of the work.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -83,7 +84,6 @@ mod flow;
 mod gauge;
 mod homes;
 mod job;
-mod knob;
 mod layout;
 mod mail;
 mod measure;
@@ -100,6 +100,7 @@ mod relay;
 mod sample;
 mod search;
 mod solver;
+mod steps;
 mod store;
 mod summary;
 mod table;

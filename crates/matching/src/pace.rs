@@ -1,15 +1,29 @@
 //! How hard a job works at improving the matching, and when the grid may rest. Every cell has the same copy of this.
 //!
-//! Effort is counted in invitations, and follows what it gains. So it rises after a load or a storm, settles in a stream
-//! where a further invitation no longer pays, and dies away when nothing is left to find.
+//! Effort is counted in invitations for each level of the search, and follows what it gains. So it rises after a load or a
+//! storm, settles in a stream where a further invitation no longer pays, and dies away when nothing is left to find.
 
 use std::ops::Range;
 
+use roundhouse_model::Grid;
 use serde::{Deserialize, Serialize};
 
-use crate::knob::knob;
+use crate::budget::Quotas;
+use crate::solver::{EDGE_BYTES, LOAD_BYTES};
 use crate::tally::Tally;
 
+/// The effort that a gain of one pair's weight earns. This is the rate of exchange between CPU and quality.
+const EFFORT_PER_PAIR: u64 = 16;
+/// The same when there are no updates, and so the cores have nothing better to do.
+const IDLE_EFFORT_PER_PAIR: u64 = 256;
+/// Under updates, effort is at most one for so many pairs that may be missing. The last of them cost the most churn.
+const MISSING_PAIRS_PER_EFFORT: u64 = 4;
+/// Effort falls by one part in this many a job at most, as prices take several jobs to show a gain.
+const FADING_JOBS: u64 = 8;
+/// The least effort, which costs about as much as a job's messages.
+const EFFORT_MIN: u64 = 256;
+/// How many edges have their ends' prices refreshed for each unit of effort. That costs about as much as the search.
+const EDGES_PER_EFFORT: u64 = 300;
 /// The hashes by which slices of the vertices are chosen go up to here.
 const CIRCLE: u64 = 1 << 16;
 
@@ -23,9 +37,9 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// The invitations of each of a search's two levels.
+    /// The invitations of each level of the search.
     pub fn width(&self) -> u64 {
-        self.effort.max(knob!("EMIN", 256) as u64)
+        self.effort.max(EFFORT_MIN)
     }
 
     pub fn last_bound(&self) -> u64 {
@@ -37,25 +51,34 @@ impl Pace {
     }
 
     /// Notes a job's `totals`, the weight that it has `gained` and its `bound`. Returns whether another would be of use.
-    ///
-    /// No search can use more than `effort_max`, and no job can refresh more than `records_max` records.
-    pub fn advance(&mut self, totals: &Tally, gained: u64, bound: u64, effort_max: u64, records_max: u64) -> bool {
+    pub fn advance(&mut self, totals: &Tally, gained: u64, bound: u64, grid: Grid, quotas: Quotas) -> bool {
         let (pairs, is_idle) = (totals.sums.pairs, totals.updates == 0);
-        let fall = if is_idle { self.last_bound.saturating_sub(bound) } else { 0 };
-        self.last_bound = bound;
-        let effort_per_pair = if is_idle { knob!("EIDLE", 256) } else { knob!("EFRUIT", 8) } as u64;
-        let earned = u128::from(gained + fall) * u128::from(effort_per_pair * pairs.count) / u128::from(pairs.weight.max(1));
-        self.effort = (earned.min(effort_max.into()) as u64).max(self.effort - self.effort.div_ceil(knob!("DECAY", 8) as u64));
+        let in_pairs = |weight: u64, times: u64| {
+            let count = u128::from(weight) * u128::from(times * pairs.count) / u128::from(pairs.weight.max(1));
+            count.try_into().unwrap_or(u64::MAX)
+        };
+        let fall = std::mem::replace(&mut self.last_bound, bound).saturating_sub(bound);
+        let (earned, useful) = match is_idle {
+            true => (in_pairs(gained + fall, IDLE_EFFORT_PER_PAIR), u64::MAX),
+            false => (in_pairs(gained, EFFORT_PER_PAIR), in_pairs(bound - pairs.weight, 1) / MISSING_PAIRS_PER_EFFORT),
+        };
+        // The solvers must have room for two levels of loads with three edges each.
+        let affordable = usize::from(grid.rows) * quotas.solver_bytes / (2 * (LOAD_BYTES + 3 * EDGE_BYTES));
+        self.effort = earned.max(self.effort - self.effort.div_ceil(FADING_JOBS)).min(useful).min(affordable as u64);
+        self.choose_slice(totals, (quotas.quotes * usize::from(grid.rows) * grid.cell_count()) as u64);
+        !is_idle || gained > 0 || self.effort > EFFORT_MIN / FADING_JOBS
+    }
 
-        // Finding a slice takes a look at every record, so small ones are saved up.
-        let sweep_cost = totals.sums.edges.count + 6 * totals.records + 1;
+    /// Chooses the next slice, which may have up to `records_max` records.
+    fn choose_slice(&mut self, totals: &Tally, records_max: u64) {
+        // A record's quote and its answer cost about as much as six edges.
+        let circle_cost = totals.sums.edges.count + 6 * totals.records + 1;
         let width_max = (CIRCLE * records_max / totals.records.max(1)).clamp(1, CIRCLE);
-        self.slice_credit += CIRCLE * self.width() * knob!("SWEEP", 600) as u64 / sweep_cost;
+        self.slice_credit += CIRCLE * self.width() * EDGES_PER_EFFORT / circle_cost;
+        // Finding a slice takes a look at every record, so small ones are saved up.
         let is_due = self.slice_credit >= width_max.min(CIRCLE / 64);
         let width = if is_due { std::mem::take(&mut self.slice_credit).min(width_max) } else { 0 };
         let start = self.slice[1] % CIRCLE as u32;
         self.slice = [start, start + width as u32];
-
-        !is_idle || gained > 0 || self.effort > knob!("EMIN", 256) as u64 / 8
     }
 }

@@ -15,7 +15,6 @@ use roundhouse_model::Coin;
 
 use crate::gauge::plain_cost;
 use crate::homes::Pending;
-use crate::knob::knob;
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{PRICES, Prices, QUOTES, Quote};
@@ -24,10 +23,15 @@ use crate::store::{Flag, Slot, Store, Vertices};
 use crate::weight::Weight;
 
 /// The share of an edge's weight by which prices must rise to halve its fraction.
-#[inline]
-pub fn temperature<W: Weight>() -> f32 {
-    if W::IS_STORED { knob!("TW", 0.03) } else { knob!("TU", 0.03) }
-}
+///
+/// A lower one makes prices exact and slow to converge. This one blurs the bound by one or two percent.
+pub const TEMPERATURE: f32 = 1.0 / 32.0;
+/// A small step goes this much further than it should, which speeds up the slow drift of whole regions.
+const OVER_RELAXATION: f32 = 0.7;
+/// With equal weights some best dual solution is all zeros and ones, so a carrier's price is rounded at this.
+///
+/// That takes the blur out of the bound. It is above a half, as prices begin at zero and a balanced region stays low.
+const ROUNDED_UP_FROM: f32 = 0.75;
 
 /// What the edges of one vertex in this cell are worth, at their other ends' prices.
 fn quote<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> Quote {
@@ -36,7 +40,7 @@ fn quote<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> Quote {
     // But a fleet's price is far below its best offer, and with mixed weights the sum is exact only where it is taken.
     let ceiling = if near.record(slot).is(Flag::Fleet) { near.record(slot).price().amount() } else { f32::MAX };
     let (mut from, mut sum, mut weighted_sum, mut needed, mut pair_cost) = (-1e11_f32, 0.0, 0.0, 0, 0);
-    let steepness = 1.0 / temperature::<W>();
+    let steepness = 1.0 / TEMPERATURE;
     near.adjacency.links(slot).for_each(|link| {
         let (other, weight) = (far.record(link.neighbour()), link.weight() as f32);
         if side == Side::Left {
@@ -50,7 +54,8 @@ fn quote<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> Quote {
         }
         let offer = weight - other.price().amount();
         if offer.min(ceiling) > from {
-            let scale = if sum > 0.0 { exp2((from - offer.min(ceiling)) * steepness * sum / weighted_sum) } else { 0.0 };
+            let scale =
+                if sum > 0.0 { exp2((from - offer.min(ceiling)) * steepness * sum / weighted_sum) } else { 0.0 };
             (from, sum, weighted_sum) = (offer.min(ceiling), sum * scale, weighted_sum * scale);
         }
         let fraction = exp2((offer - from) * (steepness / weight));
@@ -60,7 +65,7 @@ fn quote<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> Quote {
     if sum == 0.0 {
         return quote;
     }
-    let halving = Money::near(temperature::<W>() * weighted_sum / sum, 128);
+    let halving = Money::near(TEMPERATURE * weighted_sum / sum, 128);
     Quote { price: from + halving.amount() * log2(sum), halving, ..quote }
 }
 
@@ -207,16 +212,22 @@ fn reprice<W: Weight>(
                 * if record.is_priced() { room as f32 * exp2((old - from) / halving) } else { sum / (1.0 - share) };
         }
         // A carrier with no room adds nothing to the bound, so it takes all the weight of its edges upon itself.
-        aim = from + halving * if room == 0 { 1.0 / temperature::<W>() } else { log2(sum / room as f32) };
-        if missing == 0 && (aim - old).abs() < knob!("NEAR", 2) * halving {
-            aim += (aim - old) * knob!("OVER", 0.7);
+        aim = from + halving * if room == 0 { 1.0 / TEMPERATURE } else { log2(sum / room as f32) };
+        if missing == 0 && (aim - old).abs() < 2.0 * halving {
+            aim += (aim - old) * OVER_RELAXATION;
         }
     } else if missing > 0 {
         aim = old;
     }
     let price = Money::near(aim, luck);
     let pair_cost = quotes.clone().map(|it| it.pair_cost).max().filter(|&cost| cost > 0 || missing == 0);
-    let dual = if side == Side::Left { quotes.map(|it| it.needed).max().unwrap_or_default() } else if W::IS_STORED || knob!("THETA", 0.75) == 0.0 { price } else { Money::at_least(PARTS * u64::from(aim > knob!("THETA", 0.75))) };
+    let dual = if side == Side::Left {
+        quotes.map(|it| it.needed).max().unwrap_or_default()
+    } else if W::IS_STORED {
+        price
+    } else {
+        Money::at_least(PARTS * u64::from(aim > ROUNDED_UP_FROM))
+    };
     vertices.edit(slot, |record| {
         (record.price, record.pair_cost) = (price.max(Money::LEAST), pair_cost.unwrap_or(record.pair_cost));
         // A cell that has not quoted still relies on the old value.

@@ -7,7 +7,6 @@
 //! load goes where its best edges lead, so none loses its only edge.
 
 use crate::gauge::{STEPS, TIGHT};
-use crate::knob::knob;
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{Claim, Edge, FREE_LOADS, OPEN_CARRIERS, contested, edges};
@@ -62,9 +61,7 @@ impl Relay {
 
         let mut wanted_bytes = vec![[0; RANKS]; self.rows];
         for (solver, of_load) in loads() {
-            of_load
-                .enumerate()
-                .for_each(|(rank, _)| wanted_bytes[usize::from(solver)][class(rank)] += bytes(rank));
+            of_load.enumerate().for_each(|(rank, _)| wanted_bytes[usize::from(solver)][class(rank)] += bytes(rank));
         }
         for by_rank in &mut wanted_bytes {
             let mut left_bytes = self.solver_bytes;
@@ -95,8 +92,9 @@ pub fn collect<T, I: Iterator<Item = T>>(items: impl Fn() -> I) -> Vec<T> {
     list
 }
 
+/// The turn in which a load's edge of this rank is given room. Its first three go together, as fewer leave no choice.
 fn class(rank: usize) -> usize {
-    rank.saturating_sub(knob!("UNIT", 3) as usize - 1).min(RANKS - 1)
+    rank.saturating_sub(2).min(RANKS - 1)
 }
 
 /// What a solver needs for a load's edge of this rank.
@@ -109,7 +107,8 @@ fn choose_solver<W: Weight>(of_load: &[Edge<W>]) -> Option<(u8, impl Iterator<It
     let is_pair = |edge: &Edge<W>| edge.is(Edge::<W>::PAIRED);
     let mut scores = [0.0_f32; 32];
     for edge in of_load.iter().filter(|edge| !is_pair(edge)) {
-        let fraction = exp2((TIGHT - i32::from(edge.cost)).min(0) as f32 / (knob!("FLAT", 2) * STEPS as f32));
+        // The root of its fraction, so that several fair edges count for more than one good one.
+        let fraction = exp2((TIGHT - i32::from(edge.cost)).min(0) as f32 / (2 * STEPS) as f32);
         // A free load takes a spare place if it knows of one, so that it never waits for a path.
         let is_match = edge.spare != 0 && !is_pair(&of_load[0]);
         scores[usize::from(edge.solver())] += if is_match { fraction } else { fraction * 1e-12 };

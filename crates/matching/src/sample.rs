@@ -3,8 +3,7 @@
 //! Those are the *dirty* vertices, which may have a neighbour with room, and those that the search has reached. An edge is
 //! worth sending only if its other end has room or has been reached too, since a solver can move nobody else.
 
-use crate::gauge::{Gauge, STEPS, Shortlist, pack, plain_cost, unpack};
-use crate::knob::knob;
+use crate::gauge::{CHOICES, Gauge, STEPS, Shortlist, pack, plain_cost, unpack};
 use crate::layout::{Position, Side};
 use crate::mail::Outbox;
 use crate::messages::{Edge, FREE_LOADS, OPEN_CARRIERS, OpenCarrier, UNKNOWN_SPARE, edges, short_spare};
@@ -54,10 +53,11 @@ impl Sampler {
         let mut best = [Shortlist::new(0), Shortlist::new(0)];
         for side in Side::BOTH {
             let queues = &mut store.sides[side].queues;
-            let mut slots = Vec::from_iter(queues.active.iter().filter(|&slot| !queues.dirty.has(slot)).take(2 * self.most));
+            let mut slots =
+                Vec::from_iter(queues.active.iter().filter(|&slot| !queues.dirty.has(slot)).take(2 * self.most));
             // What is left of a long queue takes its turn in the next pass.
             let mut lap = queues.dirty.lap();
-            slots.extend(std::iter::from_fn(|| queues.dirty.next(&mut lap)).take(knob!("DIRTY", 4) as usize * self.most));
+            slots.extend(std::iter::from_fn(|| queues.dirty.next(&mut lap)).take(4 * self.most));
             for (at, &slot) in slots.iter().enumerate() {
                 store.prefetch_ahead(side, &slots[at..]);
                 if side == Side::Right && store.sides[side].usage(slot).spare() < 0 {
@@ -108,7 +108,7 @@ impl Sampler {
             sample.offer(pack(Purpose::Pair as u16 * RANKS, [slot, carrier]));
         }
         let places = if record.is(Flag::Fleet) { near.usage(slot).spare().max(1) as usize } else { 1 };
-        let picks = (knob!("PICKS", 7) as usize + 2 * (places - 1)).div_ceil(store.layout.line_len(side));
+        let picks = (CHOICES + 2 * (places - 1)).div_ceil(store.layout.line_len(side));
         best.iter_mut().for_each(|list| list.keep(picks.min(self.most)));
         // A hub's edges are all looked at only when that is needed to find a neighbour with room.
         let luck = self.gauge.coin.toss(slot.into());
@@ -150,8 +150,8 @@ impl Sampler {
         let is_apart = self.partition.solver(load) != self.partition.solver(carrier);
         // Part of a path is no path, so the edges of a tree and its ways out go before those between trees.
         let is_across = carrier.is(Flag::Full) && load.group() != carrier.group();
-        let detour = u8::from(is_apart) * knob!("DETOUR", 2) as u8 + u8::from(is_across) * knob!("ACROSS", 8) as u8;
-        Some(self.gauge.cost(store, slots, weight)?.saturating_add(detour * STEPS as u8))
+        let halvings = u8::from(is_apart) * 2 + u8::from(is_across) * 8;
+        Some(self.gauge.cost(store, slots, weight)?.saturating_add(halvings * STEPS as u8))
     }
 
     /// An edge of this cell, as it travels.
@@ -194,7 +194,8 @@ impl Sampler {
         slots.dedup();
         for slot in slots.into_iter().filter(|&slot| !vertices.record(slot).is(Flag::Full)) {
             let (id, record) = (vertices.ids.id(slot), vertices.record(slot));
-            let (relay, solver) = (self.partition.columns[self.partition.half(side, record)], self.partition.solver(record));
+            let (relay, solver) =
+                (self.partition.columns[self.partition.half(side, record)], self.partition.solver(record));
             if side == Side::Left {
                 outbox.send(side, relay, FREE_LOADS, id);
             } else {

@@ -9,15 +9,21 @@
 
 use roundhouse_model::Coin;
 
-use crate::gauge::{Gauge, STEPS, Shortlist, TIGHT, cost_at, noise, pack, plain_cost, unpack};
-use crate::knob::knob;
+use crate::gauge::{CHOICES, Gauge, STEPS, Shortlist, TIGHT, cost_at, noise, pack, plain_cost, unpack};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{Invitation, NEIGHBOURS, PARTNERS, ROOTS};
-use crate::money::{PARTS, log2};
-use crate::prices::temperature;
-use crate::store::{Flag, Slot, Store};
+use crate::money::{Money, log2};
+use crate::prices::TEMPERATURE;
+use crate::store::{Flag, Slot, Store, Vertices};
 use crate::weight::Weight;
+
+/// A share of the gap that is below this part of a weight may be only the blur of the prices.
+const BLUR: f32 = 3.0 * TEMPERATURE;
+/// How many vertices are looked at to draw one root. About one in a hundred has a share of the gap.
+const LOOKS_PER_ROOT: usize = 256;
+/// A neighbour with room counts as one whose pair is this dear, which few are.
+const SPARE_PLACE_COST: i32 = TIGHT + 8 * STEPS;
 
 /// Forgets all trees. Every cell does so in the same step.
 pub fn clear<W: Weight>(store: &mut Store<W>) {
@@ -32,16 +38,17 @@ pub fn clear<W: Weight>(store: &mut Store<W>) {
     }
 }
 
-/// Proposes up to `most` roots, drawn by their shares of the gap from a stretch of this cell's vertices.
-pub fn propose_roots<W: Weight>(store: &Store<W>, most: usize, coin: Coin, outbox: &mut Outbox) {
-    let mut best = Shortlist::new(most);
+/// Proposes roots for a search of this `width`, drawn by their shares of the gap from a stretch of this cell's vertices.
+pub fn propose_roots<W: Weight>(store: &Store<W>, width: usize, coin: Coin, outbox: &mut Outbox) {
+    let mut best = Shortlist::new(width.div_ceil(2));
     for side in Side::BOTH {
-        let (vertices, coin) = (&store.sides[side], coin.with(side as u64));
-        let slots = vertices.ids.slots();
+        let (slots, coin) = (store.sides[side].ids.slots(), coin.with(side as u64));
         let start = coin.below(u64::MAX, slots.into()) as Slot;
-        for slot in (start..slots).chain(0..start).take(most * knob!("WIN", 256) as usize) {
-            let Some(log_share) = log_share_of_gap(store, side, slot) else { continue };
-            best.offer((noise(coin.toss(slot.into())) - (log_share * STEPS as f32) as i32, side, slot));
+        for slot in (start..slots).chain(0..start).take(width * LOOKS_PER_ROOT / 2) {
+            let share = share_of_gap(store, side, slot);
+            if share > Money::LEAST.amount() {
+                best.offer((noise(coin.toss(slot.into())) - (log2(share) * STEPS as f32) as i32, side, slot));
+            }
         }
     }
     for (_, side, slot) in best.into_sorted() {
@@ -52,24 +59,24 @@ pub fn propose_roots<W: Weight>(store: &Store<W>, most: usize, coin: Coin, outbo
     }
 }
 
-/// The logarithm of a vertex's share of the gap, if this cell answers for it and it is more than the prices' own blur.
+/// A vertex's share of the gap, if this cell answers for it: at home if it has room, and where its pair is if not.
+///
+/// With equal weights a slack pair can be bettered only on the way to a free vertex, so those alone are roots.
 #[inline]
-fn log_share_of_gap<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> Option<f32> {
+fn share_of_gap<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> f32 {
     let record = store.sides[side].record(slot);
-    let share = match (record.is(Flag::Booked), record.is(Flag::Full), side) {
+    match (record.is(Flag::Booked), record.is(Flag::Full), side) {
         (false, false, _) if record.is(Flag::Home) => record.price().amount(),
-        (false, true, Side::Left) if (W::IS_STORED && knob!("PROOTW", 1) > 0.0) || knob!("PROOT", 0) > 0.0 => {
-            let carrier = store.sides[Side::Right].record(store.mate(slot)?);
-            let weight = record.weight.get() as f32;
-            record.dual().amount() + carrier.dual().amount() - weight * (1.0 + knob!("BLUR", 3) * temperature::<W>())
-        }
-        _ => return None,
-    };
-    (share > 1.0 / PARTS as f32).then(|| log2(share) * knob!("POW", 1))
+        (false, true, Side::Left) if W::IS_STORED => store.mate(slot).map_or(0.0, |carrier| {
+            let duals = record.dual().amount() + store.sides[Side::Right].record(carrier).dual().amount();
+            duals - record.weight.get() as f32 * (1.0 + BLUR)
+        }),
+        _ => 0.0,
+    }
 }
 
-/// Starts trees at the proposed roots, and at the vertices that updates or announcements have left with a share of the gap.
-pub fn plant<W: Weight>(store: &mut Store<W>, most: usize, inbox: &Inbox) {
+/// Starts trees at the proposed roots, and at the vertices that updates or news have just left with a share of the gap.
+pub fn plant<W: Weight>(store: &mut Store<W>, width: usize, inbox: &Inbox) {
     for side in Side::BOTH {
         let start = |store: &mut Store<W>, slot| {
             let queues = &mut store.sides[side].queues;
@@ -79,28 +86,31 @@ pub fn plant<W: Weight>(store: &mut Store<W>, most: usize, inbox: &Inbox) {
             }
         };
         // Any more would only crowd the sample. They can still be proposed later.
-        let limit = store.sides[side].queues.active.count() + most as u64;
-        while let Some(slot) = store.sides[side].queues.roots.pop() {
-            if store.sides[side].queues.active.count() >= limit {
-                store.sides[side].queues.roots.clear_all();
-                break;
-            }
-            let (vertices, record) = (&store.sides[side], store.sides[side].record(slot));
-            let Some(link) = vertices.adjacency.links(slot).next() else { continue };
-            let blur = link.weight() as f32 * temperature::<W>() * knob!("RBLUR", 2);
-            let base = if record.is(Flag::Full) { record.dual().amount() } else { 0.0 };
-            let is_wanted = W::IS_STORED || !record.is(Flag::Full);
-            if is_wanted && !record.is(Flag::Booked) && if record.is(Flag::Full) { record.local_dual() } else { record.price() }.amount() > base + blur {
+        let mut room = 2 * width;
+        while room > 0
+            && let Some(slot) = store.sides[side].queues.roots.pop()
+        {
+            if has_new_share(&store.sides[side], slot) {
                 start(store, slot);
+                room -= 1;
             }
         }
-        store.for_each(
-            side,
-            inbox.read(side, ROOTS),
-            |&id| id,
-            |store, slot, _| slot.into_iter().for_each(|it| start(store, it)),
-        );
+        store.sides[side].queues.roots.clear_all();
+        let proposed = inbox.read(side, ROOTS);
+        store.for_each(side, proposed, |&id| id, |store, slot, _| slot.into_iter().for_each(|it| start(store, it)));
     }
+}
+
+/// Whether a vertex is free and wanted, or has a pair and a new edge that is better.
+fn has_new_share<W: Weight>(vertices: &Vertices<W>, slot: Slot) -> bool {
+    let record = vertices.record(slot);
+    let share = match record.is(Flag::Full) {
+        false => record.price().amount(),
+        true if W::IS_STORED => record.local_dual().amount() - record.dual().amount(),
+        true => 0.0,
+    };
+    !record.is(Flag::Booked)
+        && vertices.adjacency.links(slot).next().is_some_and(|it| share > it.weight() as f32 * BLUR)
 }
 
 /// Has the frontier invite up to `most` neighbours in this cell.
@@ -111,19 +121,20 @@ pub fn invite_neighbours<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: us
     let (mut best, mut of_vertex) = (Shortlist::new(most), Shortlist::new(0));
     for side in Side::BOTH {
         let frontier = std::iter::from_fn(|| store.sides[side].queues.to_neighbours.pop());
-        let frontier = Vec::from_iter(frontier.take((most as f32 * knob!("LOOK", 2)) as usize));
+        let frontier = Vec::from_iter(frontier.take(2 * most));
         let (near, far) = (&store.sides[side], &store.sides[side.other()]);
-        let picks = (knob!("BRANCH", 6) as usize).div_ceil(store.layout.line_len(side));
+        let picks = CHOICES.div_ceil(store.layout.line_len(side));
         for (at, &slot) in frontier.iter().enumerate() {
             store.prefetch_ahead(side, &frontier[at..]);
             of_vertex.keep(picks * near.usage(slot).spare().clamp(1, 16) as usize);
             let price = near.record(slot).price().amount();
             near.adjacency.some_links(slot, gauge.coin.toss(slot.into())).for_each(|link| {
                 let (other, slots) = (far.record(link.neighbour()), side.arrange(slot, link.neighbour()));
-                let cost = i32::from(cost_at::<W>(price + other.price().amount(), link.weight()));
-                let relief = if other.is(Flag::Full) { other.pair_cost.into() } else { TIGHT + knob!("LEAF", 30) as i32 };
-                let blur = noise(gauge.coin.toss(pack(0, slots))) / knob!("NOISE", 3) as i32;
-                let packed = pack(2 * (512 + cost - relief + blur) as u16 + side as u16, slots);
+                let cost = i32::from(cost_at(price + other.price().amount(), link.weight()));
+                let relief = if other.is(Flag::Full) { other.pair_cost.into() } else { SPARE_PLACE_COST };
+                // A little noise keeps the trees from all taking the same way.
+                let luck = noise(gauge.coin.toss(pack(0, slots))) / 3;
+                let packed = pack(2 * (512 + cost - relief + luck) as u16 + side as u16, slots);
                 if of_vertex.would_keep(packed)
                     && !(link.is_paired() || other.is(Flag::Booked) || far.queues.invited.has(link.neighbour()))
                 {
@@ -158,7 +169,7 @@ pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usiz
             false => carriers.adjacency.links(carrier),
         };
         // A large fleet has many loads to trade. All carriers' first choices go before any second one.
-        let traded = if gauge.is_audit { most } else { knob!("FLEET", 4) as usize + carriers.usage(carrier).pairs as usize / 64 };
+        let traded = if gauge.is_audit { most } else { CHOICES + carriers.usage(carrier).pairs as usize / 64 };
         let mut of_carrier = Shortlist::new(traded.div_ceil(store.layout.line_len(Side::Right)).min(most));
         links.filter(|link| link.is_paired() && !loads.record(link.neighbour()).is(Flag::Booked)).for_each(|link| {
             let slots = [link.neighbour(), carrier];
@@ -175,9 +186,7 @@ pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usiz
 fn reluctance<W: Weight>(store: &Store<W>, gauge: Gauge, slots: [Slot; 2], weight: u32) -> i64 {
     match gauge.is_audit {
         true => weight.into(),
-        false => {
-            (noise(gauge.coin.toss(pack(0, slots))) - i32::from(plain_cost(store, slots, weight))).into()
-        }
+        false => (noise(gauge.coin.toss(pack(0, slots))) - i32::from(plain_cost(store, slots, weight))).into(),
     }
 }
 

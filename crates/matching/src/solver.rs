@@ -6,12 +6,11 @@
 use crate::claims;
 use crate::flow::{NONE, Offer, Problem};
 use crate::gauge::{STEPS, TIGHT};
-use crate::knob::knob;
 use crate::layout::{Layout, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{CLAIMS, Claim, Edge, OPEN_CARRIERS, UNKNOWN_SPARE, edges};
 use crate::news::News;
-use crate::prices::temperature;
+use crate::prices::TEMPERATURE;
 use crate::relay::collect;
 use crate::store::{Ids, Sum};
 use crate::summary::digest_term;
@@ -24,6 +23,8 @@ pub const LOAD_BYTES: usize = 8 + 8 + 16 + 1 + CARRIER_BYTES;
 /// The same for a carrier. There is room for one with each load, and for more in what is left.
 const CARRIER_BYTES: usize = 56;
 
+/// The share of its weight that a pair gets on top, so that it is not undone for a trifle. It is the one setting for churn.
+const PAIR_BONUS: f32 = 1.0 / 64.0;
 /// The factor of an offer that is worth just its weight.
 const PAR: u16 = 1024;
 
@@ -33,7 +34,6 @@ pub struct Solved {
     pub pairs: Sum,
     pub claims: Sum,
     pub excess: i64,
-    pub undone: u64,
 }
 
 /// One solver's share of the sample.
@@ -68,9 +68,9 @@ impl Share {
 /// What the solver maximises.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Aim {
-    /// The weight, less a part of each pair's slack.
+    /// The weight, less each pair's slack.
     ///
-    /// A vertex that is left free is then worth a part of its price, as it will probably find a partner later. So a load
+    /// A vertex that is left free is then worth half its price, as it will probably find a partner later. So a load
     /// with few options displaces one with many even for no gain, and a long augmenting path is walked in pieces.
     Prospects,
     /// The weight and the bonus, so that whatever is changed gains weight.
@@ -81,24 +81,28 @@ pub enum Aim {
 
 impl Aim {
     /// What an edge is worth, for each [`PAR`] of its weight.
-    ///
-    /// A pair has a bonus, so that it is not undone for a trifle. This is the one setting for churn.
-    fn factor<W: Weight>(self, cost: u8, is_paired: bool) -> u16 {
-        let slack = (i32::from(cost) - TIGHT) as f32 / STEPS as f32 * temperature::<W>();
-        let charge = (slack * knob!("ETA", 1)).clamp(0.0, 0.875);
-        let bonus = knob!("BONUS", 0.008);
+    fn factor(self, cost: u8, is_paired: bool) -> u16 {
+        let slack = (i32::from(cost) - TIGHT) as f32 / STEPS as f32 * TEMPERATURE;
+        // Any edge stays worth something, or a load could wait beside a spare place.
+        let charge = slack.clamp(0.0, 0.875);
         let share = match (self, is_paired) {
             (Self::Weight, _) | (Self::Gain, false) => 1.0,
             (Self::Prospects, false) => 1.0 - charge,
-            (Self::Prospects, true) => 1.0 + bonus - charge,
-            (Self::Gain, true) => 1.0 + bonus,
+            (Self::Prospects, true) => 1.0 + PAIR_BONUS - charge,
+            (Self::Gain, true) => 1.0 + PAIR_BONUS,
         };
         (share * f32::from(PAR)) as u16
     }
 }
 
 /// Solves what the relays have sent, by the first of `aims` that gains weight, and sends the changes towards their lines.
-pub fn solve<W: Weight>(layout: &Layout, aims: &[Aim], most_bytes: usize, inbox: &Inbox, outbox: &mut Outbox) -> Solved {
+pub fn solve<W: Weight>(
+    layout: &Layout,
+    aims: &[Aim],
+    most_bytes: usize,
+    inbox: &Inbox,
+    outbox: &mut Outbox,
+) -> Solved {
     let sample = || inbox.read(Side::Right, edges::<W>());
     let load_count =
         sample().fold((0, None), |(count, last), it| (count + usize::from(last != Some(it.left)), Some(it.left))).0;
@@ -149,7 +153,7 @@ pub fn solve<W: Weight>(layout: &Layout, aims: &[Aim], most_bytes: usize, inbox:
         for load in all_loads() {
             for at in problem.offers_of(load) {
                 let offer = &mut problem.offers[at as usize];
-                offer.factor = aim.factor::<W>(offer.cost, old(load) == Some(at));
+                offer.factor = aim.factor(offer.cost, old(load) == Some(at));
             }
         }
         // Loads with pairs go first, and mostly keep them at once. The searches of the others then find a full market.
@@ -177,7 +181,6 @@ pub fn solve<W: Weight>(layout: &Layout, aims: &[Aim], most_bytes: usize, inbox:
             has_begun,
         })
     };
-    let is_forced_end = |news: News| granted.binary_search_by_key(&news.ids[0], |it| it.pair.left).is_ok();
     for side in Side::BOTH {
         let ended = changed().filter_map(|load| news(load, old(load), false));
         let begun = changed().filter_map(|load| news(load, new(load), true));
@@ -193,7 +196,6 @@ pub fn solve<W: Weight>(layout: &Layout, aims: &[Aim], most_bytes: usize, inbox:
             news.post::<W>(side.other(), Some(layout.line(side, news.ids[side])), outbox);
             if side == Side::Left {
                 solved.pairs.note(news.weight, digest_term(news.ids[0], news.ids[1]), news.has_begun);
-                solved.undone += u64::from(!news.has_begun && !is_forced_end(news));
                 news.owner.into_iter().for_each(|_| solved.claims.note(news.weight, 0, true));
             }
         }

@@ -12,7 +12,7 @@ use crate::store::Sums;
 
 /// The figures of one cell, or of several together.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, packed(8))]
 pub struct Tally {
     /// The dual values, each times its vertex's room, and the weight of the claimed pairs. Together they are the bound.
     pub bound_parts: u128,
@@ -29,8 +29,6 @@ pub struct Tally {
     pub active: u64,
     /// Vertices that may have an edge with room at both ends, or will when the news has been heard.
     pub dirty: u64,
-    /// Pairs that solvers have undone.
-    pub undone: u64,
     /// Updates in this job, and the claims and the pairs from another grid among them.
     pub updates: u64,
     pub imported: u64,

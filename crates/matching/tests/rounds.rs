@@ -3,7 +3,7 @@
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
-use common::{Checked, inserts, setup};
+use common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::{Op, Update};
 use roundhouse_workload::{Edge, Workload};
 
@@ -68,5 +68,22 @@ fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
             let exchanges = [arrival, freeing, departure].map(|job| job.exchanges);
             assert!(exchanges.iter().all(|&count| count <= 9), "{exchanges:?}");
         }
+    }
+}
+
+#[test]
+fn a_large_fleet_is_outbid_many_pairs_at_a_time() {
+    let mut grid = Checked::with_weights(setup(7, (2, 2), ROOMY), true);
+    let bids = |loads: std::ops::Range<u64>, weight| loads.map(move |load| Update::weighted(load, 0, weight));
+    grid.run(&Vec::from_iter(bids(0..1000, 10).chain([Update::capacity(0, 1000)])));
+    assert!(grid.run(&Vec::from_iter(bids(1000..2000, 1000))).exchanges <= 25);
+}
+
+#[test]
+fn a_batch_that_is_many_times_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
+    for shape in [(1, 1), (1, 3), (2, 2)] {
+        let mut grid = Checked::new(setup(7, shape, 3 << 20));
+        grid.run(&inserts((0..30_000).map(|i| (i, i))));
+        assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}");
     }
 }
