@@ -157,7 +157,7 @@ impl Budget {
             quotes: share(8) / Quote::BYTES,
             invitations: share(2) / Invitation::BYTES,
             sample_bytes: share(28),
-            solver_bytes: bytes * 80 / 100,
+            solver_bytes: bytes * 75 / 100,
         }
     }
 }

@@ -91,9 +91,9 @@ mod messages;
 mod money;
 mod news;
 mod pace;
+mod partition;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
-mod partition;
 mod prices;
 mod probe;
 mod relay;

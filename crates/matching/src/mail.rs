@@ -114,6 +114,15 @@ impl<'a> Outbox<'a> {
         self.to_one[self.peers.0[side][usize::from(position)]].push(topic.tag(side), bytemuck::bytes_of(&record));
     }
 
+    /// Makes room at once for records of these sizes to these cells.
+    pub fn reserve(&mut self, records: impl Iterator<Item = (Side, Position, usize)>) {
+        let mut sizes = vec![0; self.to_one.len()];
+        records.for_each(|(side, position, bytes)| sizes[self.peers.0[side][usize::from(position)]] += bytes);
+        for (runs, bytes) in self.to_one.iter_mut().zip(sizes).filter(|&(_, bytes)| bytes > 0) {
+            runs.bytes.reserve_exact(bytes + 8 * HEAD_BYTES);
+        }
+    }
+
     /// Sends a record to every cell of a line, this one included.
     #[inline]
     pub fn broadcast<T: Word>(&mut self, side: Side, topic: Topic<T>, record: T) {

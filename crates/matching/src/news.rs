@@ -6,7 +6,7 @@
 use roundhouse_rounds::{Change, Key, View};
 
 use crate::Table;
-use crate::layout::Side;
+use crate::layout::{Layout, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{ClaimedPair, Pair, claimed_pairs, pairs};
 use crate::store::{Flag, Slot, Store, Usage};
@@ -29,7 +29,7 @@ const KINDS: [(bool, bool); 4] = [(false, false), (false, true), (true, false), 
 
 impl News {
     /// Sends it to one cell of a line, or to all.
-    pub fn post<W: Weight>(self, side: Side, to: Option<u8>, outbox: &mut Outbox) {
+    fn post<W: Weight>(self, side: Side, to: Option<u8>, outbox: &mut Outbox) {
         let Self { ids: [left, right], weight, cost, has_begun, .. } = self;
         match self.owner {
             None => outbox.post(side, to, pairs(has_begun), Pair { left, right, weight: W::new(weight), cost }),
@@ -42,7 +42,7 @@ impl News {
     }
 
     /// All the news from one line, ends first.
-    pub fn read<W: Weight>(side: Side, inbox: &Inbox) -> impl Iterator<Item = Self> {
+    fn read<W: Weight>(side: Side, inbox: &Inbox) -> impl Iterator<Item = Self> {
         [false, true].into_iter().flat_map(move |has_begun| {
             let plain =
                 inbox.read(side, pairs::<W>(has_begun)).map(|it| ([it.left, it.right], it.weight.get(), it.cost, None));
@@ -181,6 +181,16 @@ fn hold<W: Weight>(store: &mut Store<W>, News { ids, weight, owner, has_begun, .
         if let Some(owner) = owner.filter(|_| has_begun) {
             store.set_owner(slots[Side::Left], owner);
         }
+    }
+}
+
+/// Sends a solver's news across to the cells where its row and its column meet the lines of the pairs' ends.
+pub fn send_across<W: Weight, I: Iterator<Item = News>>(layout: &Layout, all: impl Fn() -> I, outbox: &mut Outbox) {
+    let lines = |news: News| Side::BOTH.map(|side| (side.other(), layout.line(side, news.ids[side])));
+    // There is no room for a message to grow by copying itself.
+    outbox.reserve(all().flat_map(|news| lines(news).map(|(side, line)| (side, line, news.bytes::<W>()))));
+    for side in Side::BOTH {
+        all().for_each(|news| news.post::<W>(side.other(), Some(lines(news)[side].1), outbox));
     }
 }
 

@@ -16,8 +16,9 @@ use crate::tally::Tally;
 const EFFORT_PER_PAIR: u64 = 16;
 /// The same when there are no updates, and so the cores have nothing better to do.
 const IDLE_EFFORT_PER_PAIR: u64 = 256;
-/// Under updates, effort is at most one for so many pairs that may be missing. The last of them cost the most churn.
-const MISSING_PAIRS_PER_EFFORT: u64 = 4;
+/// Under updates, each pair that may be missing allows one unit of effort if one in this many is, and in proportion if more
+/// or fewer are. The last few cost the most work and the most churn.
+const TOLERATED_PAIRS: u64 = 50;
 /// Effort falls by one part in this many a job at most, as prices take several jobs to show a gain.
 const FADING_JOBS: u64 = 8;
 /// The least effort, which costs about as much as a job's messages.
@@ -34,12 +35,19 @@ pub struct Pace {
     slice: [u32; 2],
     slice_credit: u64,
     last_bound: u64,
+    /// How many more jobs than one the search has had.
+    deepenings: u64,
 }
 
 impl Pace {
     /// The invitations of each level of the search.
     pub fn width(&self) -> u64 {
         self.effort.max(EFFORT_MIN)
+    }
+
+    /// Whether the next job goes on with the last one's trees, in place of starting new ones.
+    pub fn is_deepening(&self) -> bool {
+        self.deepenings > 0
     }
 
     pub fn last_bound(&self) -> u64 {
@@ -58,23 +66,28 @@ impl Pace {
             count.try_into().unwrap_or(u64::MAX)
         };
         let fall = std::mem::replace(&mut self.last_bound, bound).saturating_sub(bound);
+        let missing = in_pairs(bound - pairs.weight, 1);
         let (earned, useful) = match is_idle {
             true => (in_pairs(gained + fall, IDLE_EFFORT_PER_PAIR), u64::MAX),
-            false => (in_pairs(gained, EFFORT_PER_PAIR), in_pairs(bound - pairs.weight, 1) / MISSING_PAIRS_PER_EFFORT),
+            false => (in_pairs(gained, EFFORT_PER_PAIR), missing * missing * TOLERATED_PAIRS / pairs.count.max(1)),
         };
+        // With no updates, pairs may change only for a gain, so a long path cannot be walked in pieces. It must be found whole.
+        self.deepenings = if is_idle && earned < self.width() { (self.deepenings + 1) % FADING_JOBS } else { 0 };
         // The solvers must have room for two levels of loads with three edges each.
         let affordable = usize::from(grid.rows) * quotas.solver_bytes / (2 * (LOAD_BYTES + 3 * EDGE_BYTES));
         self.effort = earned.max(self.effort - self.effort.div_ceil(FADING_JOBS)).min(useful).min(affordable as u64);
-        self.choose_slice(totals, (quotas.quotes * usize::from(grid.rows) * grid.cell_count()) as u64);
+        // A load moves all prices, even while it leaves nothing missing.
+        let edges = self.width().max(earned.min(affordable as u64) / 4) * EDGES_PER_EFFORT;
+        self.choose_slice(totals, edges, (quotas.quotes * usize::from(grid.rows) * grid.cell_count()) as u64);
         !is_idle || gained > 0 || self.effort > EFFORT_MIN / FADING_JOBS
     }
 
-    /// Chooses the next slice, which may have up to `records_max` records.
-    fn choose_slice(&mut self, totals: &Tally, records_max: u64) {
+    /// Chooses the next slice, now that so many more `edges` are paid for. It may have up to `records_max` records.
+    fn choose_slice(&mut self, totals: &Tally, edges: u64, records_max: u64) {
         // A record's quote and its answer cost about as much as six edges.
         let circle_cost = totals.sums.edges.count + 6 * totals.records + 1;
         let width_max = (CIRCLE * records_max / totals.records.max(1)).clamp(1, CIRCLE);
-        self.slice_credit += CIRCLE * self.width() * EDGES_PER_EFFORT / circle_cost;
+        self.slice_credit += CIRCLE * edges / circle_cost;
         // Finding a slice takes a look at every record, so small ones are saved up.
         let is_due = self.slice_credit >= width_max.min(CIRCLE / 64);
         let width = if is_due { std::mem::take(&mut self.slice_credit).min(width_max) } else { 0 };

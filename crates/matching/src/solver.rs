@@ -8,8 +8,8 @@ use crate::flow::{NONE, Offer, Problem};
 use crate::gauge::{STEPS, TIGHT};
 use crate::layout::{Layout, Side};
 use crate::mail::{Inbox, Outbox};
-use crate::messages::{CLAIMS, Claim, Edge, OPEN_CARRIERS, UNKNOWN_SPARE, edges};
-use crate::news::News;
+use crate::messages::{CLAIMS, Claim, ClaimedPair, Edge, OPEN_CARRIERS, UNKNOWN_SPARE, edges};
+use crate::news::{self, News};
 use crate::prices::TEMPERATURE;
 use crate::relay::collect;
 use crate::store::{Ids, Sum};
@@ -171,7 +171,7 @@ pub fn solve<W: Weight>(
 
     let mut solved = Solved { excess: excess(&share.spares) - old_excess, ..Solved::default() };
     let changed = || all_loads().filter(|&load| (is_better || is_forced) && old(load) != new(load));
-    let news = |load: u32, at: Option<u32>, has_begun| {
+    let of_load = |load: u32, at: Option<u32>, has_begun| {
         let Offer { carrier, weight, cost, .. } = problem.offers[at? as usize];
         Some(News {
             ids: [share.loads[load as usize], share.carriers.id(carrier)],
@@ -181,24 +181,22 @@ pub fn solve<W: Weight>(
             has_begun,
         })
     };
-    for side in Side::BOTH {
-        let ended = changed().filter_map(|load| news(load, old(load), false));
-        let begun = changed().filter_map(|load| news(load, new(load), true));
-        let claimed = granted.iter().map(|&Claim { pair, .. }| News {
-            ids: [pair.left, pair.right],
-            weight: pair.weight,
+    let all_news = || {
+        let ended = changed().filter_map(|load| of_load(load, old(load), false));
+        let begun = changed().filter_map(|load| of_load(load, new(load), true));
+        let claimed = granted.iter().map(|&Claim { pair: ClaimedPair { left, right, weight, owner }, .. }| News {
+            ids: [left, right],
+            weight,
             cost: 0,
-            owner: Some(pair.owner),
+            owner: Some(owner),
             has_begun: true,
         });
-        for news in ended.chain(begun).chain(claimed) {
-            // It goes across to the cell where this cell's other line meets the vertex's.
-            news.post::<W>(side.other(), Some(layout.line(side, news.ids[side])), outbox);
-            if side == Side::Left {
-                solved.pairs.note(news.weight, digest_term(news.ids[0], news.ids[1]), news.has_begun);
-                news.owner.into_iter().for_each(|_| solved.claims.note(news.weight, 0, true));
-            }
-        }
+        ended.chain(begun).chain(claimed)
+    };
+    for news in all_news() {
+        solved.pairs.note(news.weight, digest_term(news.ids[0], news.ids[1]), news.has_begun);
+        news.owner.into_iter().for_each(|_| solved.claims.note(news.weight, 0, true));
     }
+    news::send_across::<W, _>(layout, all_news, outbox);
     solved
 }

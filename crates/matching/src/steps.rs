@@ -109,7 +109,9 @@ impl<W: Weight> Turn<'_, W> {
         // With nothing in the inbox, there is room for twice the news.
         self.announce(2 * self.quotas.news_bytes);
         self.own.unready += u64::from(!self.state.claims.is_ready(&self.state.store));
-        search::propose_roots(&self.state.store, self.width(), self.gauge().coin, &mut self.outbox);
+        if !self.state.carried.pace.is_deepening() {
+            search::propose_roots(&self.state.store, self.width(), self.gauge().coin, &mut self.outbox);
+        }
         self.quote(Side::Right);
     }
 
@@ -136,7 +138,7 @@ impl<W: Weight> Turn<'_, W> {
 
     fn sample(&mut self, joined: &Joined) {
         let (sampler, width, [row, column]) = (self.sampler(), self.width(), self.heard.lines);
-        let (State { store, claims, .. }, outbox) = (&mut *self.state, &mut self.outbox);
+        let (State { store, claims, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         let (is_first, is_audit) = (self.at.round == Round(1), sampler.gauge.is_audit);
         let claimed = claims.regroup(store);
         // If any cell is behind, no relay will use the sample.
@@ -145,7 +147,7 @@ impl<W: Weight> Turn<'_, W> {
             claims.send(store, &claimed, &sampler, outbox);
             Side::BOTH.into_iter().for_each(|side| sampler.vouch(store, side, &joined[side], outbox));
         }
-        if is_first || is_audit {
+        if is_audit || (is_first && !carried.pace.is_deepening()) {
             search::clear(store);
         }
         if is_audit {
