@@ -156,7 +156,7 @@ impl Budget {
             vouched_joins: share(5) / 12 / self.line_len,
             quotes: share(8) / Quote::BYTES,
             invitations: share(2) / Invitation::BYTES,
-            sample_bytes: share(28),
+            sample_bytes: share(25),
             solver_bytes: bytes * 75 / 100,
         }
     }

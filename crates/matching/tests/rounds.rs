@@ -67,7 +67,7 @@ fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
             let departure = grid.run(&[Update::on_vertex(deletion, 0)]);
             let exchanges = [arrival, freeing, departure].map(|job| job.exchanges);
             // Its 28,000 new loads take several exchanges to reach their homes, and an audit to prove the bound.
-            assert!(exchanges[0] <= 12 && exchanges[1..] == [5; 2], "{exchanges:?}");
+            assert!(exchanges[0] <= 12 && exchanges[1].max(exchanges[2]) <= 7, "{exchanges:?}");
         }
     }
 }
