@@ -137,7 +137,8 @@ impl<W: Weight> Turn<'_, W> {
     }
 
     fn sample(&mut self, joined: &Joined) {
-        let (sampler, width, [row, column]) = (self.sampler(), self.width(), self.heard.lines);
+        let (sampler, width, invitations, [row, column]) =
+            (self.sampler(), self.width(), self.invitations(), self.heard.lines);
         let (State { store, claims, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         let (is_first, is_audit) = (self.at.round == Round(1), sampler.gauge.is_audit);
         let claimed = claims.regroup(store);
@@ -151,8 +152,7 @@ impl<W: Weight> Turn<'_, W> {
             search::clear(store);
         }
         if is_audit {
-            let most = self.quotas.invitations.div_ceil(store.layout.grid.rows.into());
-            self.own.audited_bound = audit::audit(store, sampler.gauge, most, outbox);
+            self.own.audited_bound = audit::audit(store, sampler.gauge, invitations, outbox);
         } else {
             search::plant(store, width, &self.inbox);
             search::invite_neighbours(store, sampler.gauge, width, outbox);
@@ -177,7 +177,8 @@ impl<W: Weight> Turn<'_, W> {
     }
 
     fn relay(&mut self) {
-        let (gauge, rows) = (self.gauge(), usize::from(self.state.store.layout.grid.rows));
+        let (gauge, invitations, rows) =
+            (self.gauge(), self.invitations(), usize::from(self.state.store.layout.grid.rows));
         let (first_row, solver_bytes) = (self.first_solver()[Side::Right], self.quotas.solver_bytes / rows);
         let relay = Relay { first_row, rows, solver_bytes, luck: gauge.coin.toss(0) };
         let (State { store, claims, .. }, inbox, outbox) = (&mut *self.state, &self.inbox, &mut self.outbox);
@@ -187,7 +188,7 @@ impl<W: Weight> Turn<'_, W> {
         // Pairs that come from another grid are published as they are.
         let is_first = self.progress.job.passes == 0;
         relay.pass_on::<W>(&firsts, !is_first || self.heard.grid.imported == 0, inbox, outbox);
-        search::invite_partners(store, gauge, self.quotas.invitations, outbox);
+        search::invite_partners(store, gauge, invitations, outbox);
         if is_first {
             // All copies agree now, and no answer is under way that names a slot.
             store.sides[Side::Right].dissolve_fleets();
@@ -213,10 +214,10 @@ impl<W: Weight> Turn<'_, W> {
     }
 
     fn spread(&mut self) {
-        let gauge = self.gauge();
+        let (gauge, invitations) = (self.gauge(), self.invitations());
         news::spread::<W>(&self.inbox, &mut self.outbox);
         claims::spread(&self.inbox, &mut self.outbox);
-        search::invite_partners(&mut self.state.store, gauge, self.quotas.invitations, &mut self.outbox);
+        search::invite_partners(&mut self.state.store, gauge, invitations, &mut self.outbox);
     }
 
     fn quote(&mut self, side: Side) {
@@ -227,6 +228,14 @@ impl<W: Weight> Turn<'_, W> {
     fn gauge(&self) -> Gauge {
         let coin = self.state.measure.job_coin(self.at.batch).with(self.at.round.0.into());
         Gauge { is_audit: self.progress.job.is_audit, coin }
+    }
+
+    /// The most that this cell may invite in one step.
+    ///
+    /// All that an audit invites goes to one solver. If pairs filled that, the edges that are to replace them would be cut.
+    fn invitations(&self) -> usize {
+        let sharing = if self.progress.job.is_audit { self.state.store.layout.grid.rows } else { 1 };
+        self.quotas.invitations.div_ceil(sharing.into())
     }
 
     /// This cell's share of each level of the search.

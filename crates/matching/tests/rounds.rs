@@ -88,3 +88,15 @@ fn a_batch_that_is_many_times_too_much_for_the_solvers_is_matched_whole_in_its_o
         assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}");
     }
 }
+
+/// The pairs that an audit invites must leave a solver room for the edges that are to replace them.
+#[test]
+fn an_audit_ends_when_every_load_has_a_pair_and_a_better_offer_from_a_full_fleet() {
+    let (mut grid, fleets) = (Checked::with_weights(setup(7, (7, 8), 600_000), true), 400);
+    let bids = |shift: u64, weight| {
+        (0..16 * fleets).map(move |load| Update::weighted(load, (load + shift * (1 + load / fleets)) % fleets, weight))
+    };
+    grid.run(&Vec::from_iter(bids(0, 10).chain((0..fleets).map(|right| Update::capacity(right, 16)))));
+    grid.rest();
+    assert!(grid.run(&Vec::from_iter(bids(7, 1000))).exchanges <= 150);
+}
