@@ -36,14 +36,17 @@ pub(crate) struct Tenant {
     /// Whether a creation or a drop of this name may be on its way.
     is_name_in_doubt: bool,
     life: Life,
+    /// The graphs that it has dropped.
+    former_lives: Vec<Life>,
     seq: u64,
     step: Step,
     /// Whether an earlier attempt at this step has an unknown outcome.
     is_step_in_doubt: bool,
     flight: Option<(Option<Task<Reply>>, Duration)>,
     rests_until: Duration,
-    /// The newest batch that any answer has named.
+    /// The newest batch that has been shown, and the newest that a receipt has named, which may still be open.
     newest_batch: u64,
+    saved_batch: u64,
     /// Once it is winding down: whether it has read its last write.
     is_done: Option<bool>,
 }
@@ -80,11 +83,13 @@ impl Life {
         edges
     }
 
-    fn digest(&self, edges: &BTreeSet<(u64, u64)>) -> String {
+    /// Its number of edges and its digest.
+    fn figures_at(&self, batch: u64) -> Value {
+        let edges = self.edges_at(batch);
         let term = |&(src, dst): &(u64, u64)| mix(mix(src).wrapping_add(dst));
         let terms =
             edges.iter().map(term).map(|term| if self.is_matching() { term } else { mix(term.wrapping_add(1)) });
-        format!("{:016x}", terms.fold(0, u64::wrapping_add))
+        json!([edges.len(), format!("{:016x}", terms.fold(0, u64::wrapping_add))])
     }
 
     fn last_saved(&self) -> u64 {
@@ -108,12 +113,14 @@ impl Tenant {
             name: if number == 0 { "compat".into() } else { format!("tenant-{number}") },
             is_name_in_doubt: false,
             life: Life::new(&mut rng),
+            former_lives: Vec::new(),
             seq: 1,
             step: if number == 0 { Step::Drop } else { Step::Create },
             is_step_in_doubt: false,
             flight: None,
             rests_until: Duration::ZERO,
             newest_batch: 0,
+            saved_batch: 0,
             is_done: None,
             rng,
         }
@@ -196,13 +203,16 @@ impl Tenant {
                     "batch {} was shown",
                     self.newest_batch
                 );
+                // A manual batch stays open through a creation.
+                let is_later = batch + u64::from(is_manual) >= self.saved_batch;
+                require!(Forward, is_later, "a receipt has named batch {}", self.saved_batch);
                 self.life.created = batch;
             }
             (Step::Write(updates), 200) => {
                 let shown = self.life.shown.keys().max().unwrap_or(&self.life.created);
                 require!(Saved, batch > *shown, "batch {shown} had been published");
                 self.life.saved.push((batch, updates));
-                self.seq += 1;
+                (self.seq, self.saved_batch) = (self.seq + 1, batch);
             }
             (Step::Read(when), 200) => self.check_summary(when, batch, answer, is_manual)?,
             (Step::ReadPairs, 200) => self.check_pairs(batch, body)?,
@@ -211,7 +221,6 @@ impl Tenant {
             (Step::Drop, 404) => require!(Saved, self.is_step_in_doubt, "the graph had been created"),
             _ => return Err((Promise::Saved, "that is no answer to this".into())),
         }
-        // A write's batch may still be open, and a manual one stays so through a creation.
         if !matches!(self.step, Step::Write(_)) {
             self.newest_batch = self.newest_batch.max(batch);
         }
@@ -233,13 +242,13 @@ impl Tenant {
             When::Exactly(exact) => exact..=exact,
         };
         require!(Forward, allowed.contains(&batch), "the label must be in {allowed:?}");
+        let (figures, expected) = (json!([answer["edges"], answer["graph_digest"]]), life.figures_at(batch));
         // A manual batch is also the last of the old graph of this name, which a gateway that was cut off may still show.
-        if is_manual && batch == life.created && when != When::Newest {
+        let may_be_former = is_manual && batch == life.created && when != When::Newest;
+        if may_be_former && self.former_lives.iter().any(|former| former.figures_at(batch) == figures) {
             return Ok(());
         }
-        let edges = life.edges_at(batch);
-        let expected = json!([edges.len(), life.digest(&edges)]);
-        require!(Labelled, json!([answer["edges"], answer["graph_digest"]]) == expected, "the graph has {expected}");
+        require!(Labelled, figures == expected, "the graph has {expected}");
         let first = life.shown.entry(batch).or_insert_with(|| answer.clone());
         require!(Labelled, *first == answer, "it was first shown as {first}");
         if self.is_done.is_some() {
@@ -271,7 +280,7 @@ impl Tenant {
                 if std::mem::take(&mut self.is_name_in_doubt) {
                     self.name = format!("tenant-{}-{}", self.number, rng.u32(..));
                 }
-                *life = Life::new(rng);
+                self.former_lives.push(std::mem::replace(life, Life::new(rng)));
                 Step::Create
             }
             _ if self.is_done.is_some() && life.saved.is_empty() => Step::Read(When::Newest),
