@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::command::{logged, run_to_end};
+use super::command::{COMMAND_PATIENCE, logged, run_for, run_to_end};
 use super::operator::Operator;
 use super::process::Process;
 use super::surroundings::shell;
@@ -159,6 +159,15 @@ impl Cluster {
         self.up = self.operator.command("up")?;
         self.up.arg(format!("--memory={memory_kib}KiB"));
         self.down_and_up(session)
+    }
+
+    pub(super) fn starve(&mut self, memory_kib: u64, session: &Session) -> Result<()> {
+        self.down(session)?;
+        let started = run_for(self.operator.command("up")?.arg(format!("--memory={memory_kib}KiB")), COMMAND_PATIENCE)?;
+        session.note_trespass("up with less memory than the graphs need", started);
+        // Without `--memory`, so that it shows whether the cap was left as it was.
+        self.up = self.operator.command("up")?;
+        self.up()
     }
 
     /// Stops the cluster, has its graphs spread once a cell stores this much, and starts it again.

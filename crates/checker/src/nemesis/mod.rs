@@ -36,6 +36,7 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
             Step::StartIn(nodes, odd) => nodes.iter().try_for_each(|&node| cluster.start_in(node, *odd))?,
             Step::DownAndUp => cluster.down_and_up(session)?,
             Step::Resize(memory_kib) => cluster.resize(*memory_kib, session)?,
+            Step::Starve(memory_kib) => cluster.starve(*memory_kib, session)?,
             Step::Change(change) => cluster.change(*change, session)?,
             Step::Force { lost, .. } => cluster.force_recovery(lost)?,
             Step::Pause(nodes) => cluster.processes(nodes).try_for_each(|process| process.pause())?,

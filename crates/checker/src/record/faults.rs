@@ -28,6 +28,8 @@ pub enum Step {
     DownAndUp,
     /// The same, with `up --memory` of this many KiB.
     Resize(u64),
+    /// The same with so little that it has to fail, and then `up` as before.
+    Starve(u64),
     /// Runs an operator's command to its end.
     Change(Change),
     /// `roundhouse force-recovery`, on a cluster that is stopped.

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::ValueEnum;
 
-use super::{Stage, booked, bulk, faults, forced, great, queue, repeat, throng};
+use super::{Stage, booked, bulk, faults, forced, great, queue, repeat, room, throng};
 use crate::record::{Event, Graph};
 
 /// What is done to the cluster.
@@ -65,6 +65,10 @@ pub enum Story {
     Grow,
     /// Like `repeat`, on a graph with weights, capacities and claims.
     RepeatBooked,
+    /// 32 small graphs; then fleets, capacities and weighted edges until 507, with claims, a crash and a drop.
+    FullOfGraphs,
+    /// A full cluster is given three times the workers, and then refuses to have its memory lowered.
+    Outgrown,
 }
 
 pub(super) type Script = fn(&mut Stage) -> Result<()>;
@@ -104,6 +108,8 @@ impl Story {
             Story::FullOfHub => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::hub_edge)),
             Story::FullOfBlock => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::block_edge)),
             Story::FullOfRoutes => UnderLoad(|stage| bulk::full(stage, Graph::Routes, bulk::random_edge)),
+            Story::FullOfGraphs => UnderLoad(room::full_of_graphs),
+            Story::Outgrown => UnderLoad(room::outgrown),
             Story::Hub => UnderLoad(bulk::hub),
             Story::Crowd => UnderLoad(bulk::crowd),
             Story::Cornered => UnderLoad(bulk::cornered),

@@ -14,6 +14,7 @@ mod manual;
 mod queue;
 mod remote;
 mod repeat;
+mod room;
 mod throng;
 
 use std::fmt;

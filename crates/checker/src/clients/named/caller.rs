@@ -21,12 +21,19 @@ pub struct Caller<'a> {
     latest: Option<(Named, Call)>,
     /// Whether a request's outcome was never learnt, so that its `seq` cannot be used for another.
     is_stuck: bool,
+    /// Whether the load waits for this client, which therefore cannot wait for the end of the load.
+    is_awaited: bool,
 }
 
 impl<'a> Caller<'a> {
     pub fn new(session: &'a Session, rng: &mut Rng) -> Self {
         let name = format!("named-{:016x}", rng.u64(..));
-        Caller { session, rng: rng.fork(), name, seq: 0, latest: None, is_stuck: false }
+        Caller { session, rng: rng.fork(), name, seq: 0, latest: None, is_stuck: false, is_awaited: false }
+    }
+
+    /// One that a story itself uses. It gives each request no more than the session's patience.
+    pub fn impatient(session: &'a Session, rng: &mut Rng) -> Self {
+        Caller { is_awaited: true, ..Caller::new(session, rng) }
     }
 
     /// Creates or drops a graph. Gives the last answer, and whether an attempt may still be on its way.
@@ -104,7 +111,8 @@ impl<'a> Caller<'a> {
 
     /// Faults may go on for as long as the load does, so the patience counts from its end.
     fn is_patient(&self, began: Instant) -> bool {
-        self.session.overtime().is_none_or(|overtime| overtime.min(began.elapsed()) < self.session.patience)
+        let overtime = if self.is_awaited { Some(Duration::MAX) } else { self.session.overtime() };
+        overtime.is_none_or(|overtime| overtime.min(began.elapsed()) < self.session.patience)
     }
 
     fn deliver(&mut self, graph: &Named, call: Call) -> Option<Answer> {
@@ -131,6 +139,8 @@ impl<'a> Caller<'a> {
         let [one, other] = [(); 2].map(|()| session.any_gateway(&mut self.rng));
         let send = |gateway, timeout| send(session, gateway, graph, call, timeout);
         match self.rng.u8(..16) {
+            // A write in doubt that then meets 507 has to be repeated until there is room, which its story would never make.
+            _ if self.is_awaited && matches!(call, Call::Write { .. }) => Vec::from_iter(send(&one, session.patience)),
             0 => Vec::from_iter(send(&one, Duration::from_millis(self.rng.u64(1..60)))),
             1 => thread::scope(|scope| {
                 let twin = scope.spawn(|| send(&other, ANSWER_TIMEOUT));

@@ -26,7 +26,7 @@ pub struct Lockstep<'a> {
 impl<'a> Lockstep<'a> {
     /// Creates the graph.
     pub fn new(session: &'a Session, rng: &mut Rng) -> Result<Self> {
-        let (mut caller, kind) = (Caller::new(session, rng), Kind::Weighted);
+        let (mut caller, kind) = (Caller::impatient(session, rng), Kind::Weighted);
         let graph = Named { name: "bids".to_owned(), generation: 0, kind };
         caller.administer(&graph, &Call::Create).context("no graph was created")?;
         Ok(Lockstep { caller, graph, market: Market { kind, loads: session.loads } })
@@ -50,7 +50,7 @@ impl<'a> Lockstep<'a> {
                 if let Call::Write { lines, .. } = call {
                     ensure!(caller.write(graph, lines.to_vec()).is_some(), "the open batch did not take a write");
                 } else if let &Call::Claim(_, claim) = call {
-                    let (mut dispatcher, graph) = (Caller::new(caller.session, &mut caller.rng), &*graph);
+                    let (mut dispatcher, graph) = (Caller::impatient(caller.session, &mut caller.rng), &*graph);
                     claims.push(scope.spawn(move || dispatcher.claim(graph, claim)));
                     thread::sleep(CLAIM_PAUSE);
                 }

@@ -21,7 +21,7 @@ use super::{Session, Shape, vertex};
 use crate::answers::pair;
 use crate::record::{At, Call, Named, Request, View};
 use crate::reference::{Claim, Kind, Line, Side, Update};
-use caller::Caller;
+pub use caller::Caller;
 pub use lockstep::{Lockstep, saved_calls};
 use workload::{Market, OWNERS};
 
