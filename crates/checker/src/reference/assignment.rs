@@ -25,6 +25,8 @@ struct Right {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Move {
     loss: i64,
+    /// Among equal losses, a move that ends the search comes first.
+    displaces: bool,
     to: Option<usize>,
     from: Option<usize>,
     holder: Holder,
@@ -46,17 +48,19 @@ pub fn heaviest_matching(edges: impl Iterator<Item = (Pair, u32)>, capacity: imp
 }
 
 fn join(newcomer: usize, options: &[Vec<(usize, i64)>], rights: &mut [Right]) {
+    let is_full = |right: usize| rights[right].holders.len() == rights[right].capacity;
     let moves = |left: usize, from, loss| {
         let to = |&(to, weight): &(usize, i64)| (Some(to), weight, weight - rights[to].price);
         let all = Vec::from_iter(options[left].iter().map(to).chain([(None, 0, 0)]));
-        all.into_iter()
-            .map(move |(to, weight, gain)| Reverse(Move { loss: loss - gain, to, from, holder: (left, weight) }))
+        all.into_iter().map(move |(to, weight, gain)| {
+            Reverse(Move { loss: loss - gain, displaces: to.is_some_and(is_full), to, from, holder: (left, weight) })
+        })
     };
     let mut queue = BinaryHeap::from_iter(moves(newcomer, None, 0));
     let mut reached = FxHashMap::default();
     let last = loop {
         let Reverse(next) = queue.pop().expect("the newcomer can always stay unmatched");
-        let Some(to) = next.to.filter(|&to| rights[to].holders.len() == rights[to].capacity) else { break next };
+        let Some(to) = next.to.filter(|_| next.displaces) else { break next };
         if let Entry::Vacant(entry) = reached.entry(to) {
             entry.insert(next);
             let Right { price, holders, .. } = &rights[to];

@@ -17,8 +17,9 @@ use crate::reference::{Claim, Line, NamedGraph};
 use life::Life;
 use results::Batch;
 
-/// The exact optimum is found for evenly spaced batches of a graph, which have about this many edges in all.
-const OPTIMA_EDGES: u64 = 3_000_000;
+/// The exact optimum is found for evenly spaced batches of a graph, and the last. One costs about the square of the
+/// number of edges, and all together may cost this much.
+const OPTIMA_COST: u64 = 30_000_000_000;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let judge = |life: &Life| {
@@ -107,8 +108,10 @@ fn replay(life: &Life, epsilon_thousandths: u64, verdict: &mut Verdict) {
         }
         let result = Batch { life, number: batch, graph: &graph, uncertain: &uncertain };
         result.check(epsilon_thousandths, verdict);
-        since_optimum += OPTIMA_EDGES / batches.len() as u64;
-        if (since_optimum >= graph.fingerprint().1 || batches.last() == Some(&batch)) && result.check_optimum(verdict) {
+        since_optimum += OPTIMA_COST / batches.len() as u64;
+        if (since_optimum >= graph.fingerprint().1.pow(2) || batches.last() == Some(&batch))
+            && result.check_optimum(verdict)
+        {
             since_optimum = 0;
         }
         unchanged = unchanged.filter(|&(changes, _)| changes == graph.changes() && !may_have_changed);
