@@ -39,7 +39,7 @@ impl Effort {
         relative_error_percent_max: 15,
         visits_per_cell: 100_000_000,
         sources_min: 64,
-        pairs_max: 1_000_000,
+        pairs_max: 640_000,
         small_edges_max: 2_048,
     };
 
