@@ -25,6 +25,9 @@ as work.
 twenty cells. We have measured only with a free page cache. Where a memory limit counts that too, the search reads the device, and is slower
 by as much as that is.
 
+On real one-core machines a million pairs took the tiered network 32 s a result, against a target of 30. With 640,000 its recall is 0.966 in place of
+0.969, and a cold job takes 202 CPU-s in place of 250.
+
 ## Eliminating, but on each cell
 
 The first idea came back in a smaller form. Each cell sets aside one independent set of vertices of degree up to four, and joins their
