@@ -12,9 +12,10 @@ use std::collections::BinaryHeap;
 use crate::word::packed;
 
 pub const NONE: u32 = u32::MAX;
-/// How many offers all searches together may look at: so many for each that there is, and a millisecond's worth.
-const WORK_PER_OFFER: usize = 16;
+/// All searches together may always look at so many offers, which takes about a millisecond.
 const WORK_MIN: usize = 1 << 18;
+/// A search also stops when so many carriers are waiting, which bounds its memory.
+const QUEUE_LEN_MAX: usize = 4096;
 
 packed! {
     /// An edge of a load. Its value is its weight times its factor.
@@ -73,15 +74,22 @@ impl Problem {
     }
 
     /// The offer that each load takes, or [`NONE`]. Loads are added in `order`, and those that are not in it take none.
-    pub fn solve(&self, capacities: impl Iterator<Item = u32>, order: impl Iterator<Item = u32>) -> Vec<u32> {
+    ///
+    /// All searches together look at each offer about `looks` times at most.
+    pub fn solve(
+        &self,
+        capacities: impl Iterator<Item = u32>,
+        order: impl Iterator<Item = u32>,
+        looks: usize,
+    ) -> Vec<u32> {
         let carrier = |spare| Carrier { potential: 0, distance: i64::MAX, via: [NONE; 2], first_load: NONE, spare };
         let loads = vec![Load { offer: NONE, previous: NONE, next: NONE }; self.starts.len() - 1];
         let (carriers, (seen, queue)) = (capacities.map(carrier).collect(), Default::default());
         let mut flow = Flow { problem: self, carriers, loads, seen, queue };
-        let mut work_left = self.offers.len() * WORK_PER_OFFER + WORK_MIN;
+        let mut work_left = self.offers.len() * looks + WORK_MIN;
         for load in order {
             // Most searches are short, so one may take a good part of what all the rest have.
-            let work = flow.add(load, (work_left / 64).clamp(64, 4096));
+            let work = flow.add(load, (work_left / 64).clamp(64, 256 * looks));
             work_left = work_left.saturating_sub(work);
         }
         drop(flow.carriers);
@@ -97,12 +105,12 @@ impl Flow<'_> {
         while let Some(Reverse((distance, carrier))) = self.queue.pop()
             && distance < best.0
         {
-            if work >= work_max {
+            if work >= work_max || self.queue.len() >= QUEUE_LEN_MAX {
                 reach = Some(distance);
                 break;
             }
             let Carrier { potential, distance: least, first_load: mut load, .. } = self.carriers[carrier as usize];
-            while load != NONE && distance == least && work < work_max {
+            while load != NONE && distance == least && work < work_max && self.queue.len() < QUEUE_LEN_MAX {
                 let Load { offer, next, .. } = self.loads[load as usize];
                 work += self.relax(
                     load,

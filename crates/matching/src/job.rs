@@ -12,7 +12,8 @@ use crate::store::Sum;
 use crate::tally::{Heard, Tally};
 use crate::weight::Weight;
 
-/// A graph of up to so many edges is sampled whole, if it fits one solver. That takes about a millisecond.
+/// A graph that fits one solver is sampled whole if it has up to so many edges, which takes about a millisecond, or if a
+/// quarter of it is new.
 const WHOLE_EDGES_MAX: u64 = 8192;
 /// A first pass that gains one part in this many of the weight has met a storm, and has probably left much.
 const STORM_SHARE: u64 = 16;
@@ -114,7 +115,7 @@ impl Job {
 
         let loads_max = usize::from(state.store.layout.grid.rows) * quotas.solver_bytes / (LOAD_BYTES + EDGE_BYTES);
         let were_solvers_full = pairs.count > self.before.count + loads_max as u64 * 2 / 3;
-        !self.is_whole(state) && (were_solvers_full || (self.passes == 1 && gain > pairs.weight / STORM_SHARE))
+        were_solvers_full || (self.passes == 1 && gain > pairs.weight / STORM_SHARE && !self.is_whole(state))
     }
 
     /// Whether the matching is valid and within 2 + ε.
@@ -149,10 +150,12 @@ impl Job {
     }
 }
 
-/// Whether the whole graph fits one solver with room to spare, if no cell has `inserted` more than this.
+/// Whether the whole graph goes to one solver, if no cell has `inserted` more than this.
 pub fn fits_one_solver<W: Weight>(state: &State<W>, inserted: u64) -> bool {
     let (budget, cells) = (state.measure.budget, state.store.layout.grid.cell_count() as u64);
     let edges_max = state.carried.items + inserted * cells;
     let solver_bytes = budget.quotas(budget.working_bytes(edges_max, 0), 0).solver_bytes;
-    edges_max <= WHOLE_EDGES_MAX.min((solver_bytes / (2 * (EDGE_BYTES + LOAD_BYTES))) as u64)
+    // That is with three edges to a load. If there are fewer, the solver is full, and another pass follows.
+    let fitting_edges = (solver_bytes / (EDGE_BYTES + LOAD_BYTES / 3)) as u64;
+    edges_max <= fitting_edges.min(WHOLE_EDGES_MAX.max(4 * inserted * cells))
 }

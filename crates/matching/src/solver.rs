@@ -75,21 +75,28 @@ pub enum Aim {
     Prospects,
     /// The weight and the bonus, so that whatever is changed gains weight.
     Gain,
+    /// The same, for a whole graph. No later sample would find what this one misses, so it is worth more work.
+    Optimum,
     /// The weight alone, for an audit.
     Weight,
 }
 
 impl Aim {
+    /// How often the solver may look at each edge.
+    fn looks(self) -> usize {
+        if self == Self::Optimum { 1024 } else { 16 }
+    }
+
     /// What an edge is worth, for each [`PAR`] of its weight.
     fn factor(self, cost: u8, is_paired: bool) -> u16 {
         let slack = (i32::from(cost) - TIGHT) as f32 / STEPS as f32 * TEMPERATURE;
         // Any edge stays worth something, or a load could wait beside a spare place.
         let charge = slack.clamp(0.0, 0.875);
         let share = match (self, is_paired) {
-            (Self::Weight, _) | (Self::Gain, false) => 1.0,
+            (Self::Weight, _) | (Self::Gain | Self::Optimum, false) => 1.0,
             (Self::Prospects, false) => 1.0 - charge,
             (Self::Prospects, true) => 1.0 + PAIR_BONUS - charge,
-            (Self::Gain, true) => 1.0 + PAIR_BONUS,
+            (Self::Gain | Self::Optimum, true) => 1.0 + PAIR_BONUS,
         };
         (share * f32::from(PAR)) as u16
     }
@@ -160,8 +167,11 @@ pub fn solve<W: Weight>(
         let order =
             [true, false].into_iter().flat_map(|first| all_loads().filter(move |&load| old(load).is_some() == first));
         drop(new);
-        new = problem
-            .solve(share.spares.iter().map(|&spare| spare.max(0) as u32), order.filter(|&load| !is_claimed(load)));
+        new = problem.solve(
+            share.spares.iter().map(|&spare| spare.max(0) as u32),
+            order.filter(|&load| !is_claimed(load)),
+            aim.looks(),
+        );
         is_better = new.iter().map(|&at| weight(&problem, at)).sum::<u64>() > old_weight;
         if is_better {
             break;

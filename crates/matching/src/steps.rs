@@ -202,7 +202,7 @@ impl<W: Weight> Turn<'_, W> {
         let (gauge, width) = (self.gauge(), self.width());
         let aims: &[Aim] = match (gauge.is_audit, self.progress.job.is_whole(self.state)) {
             (true, _) => &[Aim::Weight],
-            (false, true) => &[Aim::Gain],
+            (false, true) => &[Aim::Optimum],
             (false, false) => &[Aim::Prospects, Aim::Gain],
         };
         let Solved { pairs, claims, excess } =

@@ -45,3 +45,16 @@ fn quality_holds_while_clients_book_the_published_pairs() {
         }
     }
 }
+
+#[test]
+fn a_great_batch_on_a_modest_graph_is_solved_whole() {
+    for shape in [(1, 3), (2, 2), (4, 3)] {
+        for trap in [adversarial::half, adversarial::layers, adversarial::nested] {
+            let mut grid = Checked::new(setup(1, shape, ROOMY));
+            for piece in trap(60_000, 1).chunks(30_500) {
+                grid.run(&inserts(piece.iter().copied()));
+                assert!(grid.quality() >= 0.998, "{shape:?}: {}", grid.quality());
+            }
+        }
+    }
+}

@@ -5,7 +5,7 @@ mod common;
 
 use common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::{Op, Update};
-use roundhouse_workload::{Edge, Workload};
+use roundhouse_workload::{Edge, Workload, adversarial};
 
 fn at_rest(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> Checked {
     let mut grid = Checked::with_weights(setup(5, shape, cell_bytes_max), workload.is_weighted());
@@ -99,4 +99,23 @@ fn an_audit_ends_when_every_load_has_a_pair_and_a_better_offer_from_a_full_fleet
     grid.run(&Vec::from_iter(bids(0, 10).chain((0..fleets).map(|right| Update::capacity(right, 16)))));
     grid.rest();
     assert!(grid.run(&Vec::from_iter(bids(7, 1000))).exchanges <= 150);
+}
+
+/// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
+///
+/// A pass can match only as many loads as a column of solvers holds, so a grid with few rows needs many. The limits are one
+/// pass over what was measured, and are here so that it gets no worse.
+#[test]
+fn deleting_pairs_again_and_again_takes_as_many_passes_as_fill_the_solvers() {
+    for (shape, limit) in [((1, 3), 62), ((2, 2), 37), ((3, 3), 27), ((4, 6), 23), ((9, 9), 18)] {
+        for graph in [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered] {
+            let mut grid = Checked::new(setup(3, shape, (44 << 20) / 50));
+            graph(50_000, 3).chunks(10_000).for_each(|piece| drop(grid.run(&inserts(piece.iter().copied()))));
+            for _ in 0..3 {
+                let pairs = grid.pairs.iter().take(10_000);
+                let updates = Vec::from_iter(pairs.map(|&(left, right)| Update::delete(left, right)));
+                assert!(grid.run(&updates).exchanges <= limit, "{shape:?}");
+            }
+        }
+    }
 }
