@@ -69,12 +69,18 @@ impl Pace {
         let missing = in_pairs(bound - pairs.weight, 1);
         let (earned, useful) = match is_idle {
             true => (in_pairs(gained + fall, IDLE_EFFORT_PER_PAIR), u64::MAX),
-            false => (in_pairs(gained, EFFORT_PER_PAIR), missing * missing * TOLERATED_PAIRS / pairs.count.max(1)),
+            false => (
+                in_pairs(gained, EFFORT_PER_PAIR),
+                missing.saturating_mul(missing * TOLERATED_PAIRS) / pairs.count.max(1),
+            ),
         };
         // With no updates, pairs may change only for a gain, so a long path cannot be walked in pieces. It must be found whole.
         self.deepenings = if is_idle && earned < self.width() { (self.deepenings + 1) % FADING_JOBS } else { 0 };
         // The solvers must have room for two levels of loads with three edges each.
         let affordable = usize::from(grid.rows) * quotas.solver_bytes / (2 * (LOAD_BYTES + 3 * EDGE_BYTES));
+        // Updates are waiting for the job to end, so they get an eighth of that, and what they pay for.
+        let affordable =
+            if is_idle { affordable } else { affordable.min(affordable / 8 + totals.updates as usize / 4) };
         self.effort = earned.max(self.effort - self.effort.div_ceil(FADING_JOBS)).min(useful).min(affordable as u64);
         // A load moves all prices, even while it leaves nothing missing.
         let edges = self.width().max(earned.min(affordable as u64) / 4) * EDGES_PER_EFFORT;
@@ -84,8 +90,8 @@ impl Pace {
 
     /// Chooses the next slice, now that so many more `edges` are paid for. It may have up to `records_max` records.
     fn choose_slice(&mut self, totals: &Tally, edges: u64, records_max: u64) {
-        // A record's quote and its answer cost about as much as six edges.
-        let circle_cost = totals.sums.edges.count + 6 * totals.records + 1;
+        // A record's quote and its answer cost about as much as a dozen edges.
+        let circle_cost = totals.sums.edges.count + 12 * totals.records + 1;
         let width_max = (CIRCLE * records_max / totals.records.max(1)).clamp(1, CIRCLE);
         self.slice_credit += CIRCLE * edges / circle_cost;
         // Finding a slice takes a look at every record, so small ones are saved up.
