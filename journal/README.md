@@ -15,7 +15,6 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [baseline](baseline.md) | the first version's figures, against which later ones are measured |
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
 | [wake-ups](wake-ups.md) | what a message costs, and sleeping through most of them |
-| [light-jobs](light-jobs.md) | most jobs of a stream repair nothing, and take two exchanges |
 | [cpu](cpu.md) | where the CPU goes, and what batches, huge pages and one plane of letters save |
 | [rest](rest.md) | what an idle cluster still has to say |
 | [far-letters](far-letters.md) | letters on a network that is slow of itself |
@@ -23,6 +22,21 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [scale](scale.md) | what showed only on real machines |
 
 | the measures | |
+|---|---|
+| [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
+| [matching-exchanges](matching-exchanges.md) | five exchanges that all repair, and what storms cost |
+| [matching-claims](matching-claims.md) | judging claims in those exchanges, and keeping them in no memory |
+| [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
+| [claims-at-the-gateway](claims-at-the-gateway.md) | where a claim's answer comes from, what waiting costs, and claims in backups |
+| [betweenness-method](betweenness-method.md) | a ladder of searches, under one promise of room |
+| [betweenness-disk](betweenness-disk.md) | the disk as slow memory, so that no size of graph is a cliff; chosen ids |
+| [betweenness-small](betweenness-small.md) | small graphs in one exchange, or three |
+| [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract; partly replaced |
+| [betweenness-bands](betweenness-bands.md) | large grids, many hops a round, since replaced; and how long a job may hold the log |
+| [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
+| [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
+
+| the first matching, which 8dceb0e is the last to have | |
 |---|---|
 | [matching-rounds](matching-rounds.md) | four or five exchanges a job, against propose and accept |
 | [matching-storms](matching-storms.md) | weighing, bidding and hosting when a gather cannot carry enough |
@@ -33,15 +47,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [matching-search](matching-search.md) | prices and short walks, so that the search's work follows the updates |
 | [matching-churn](matching-churn.md) | a party in every job, and the dearest paths first: fewer pairs undone, and a quicker cold start |
 | [matching-bound](matching-bound.md) | a cover from the prices, which stays tight under a stream |
-| [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
-| [claims-at-the-gateway](claims-at-the-gateway.md) | where a claim's answer comes from, what waiting costs, and claims in backups |
-| [betweenness-method](betweenness-method.md) | a ladder of searches, under one promise of room |
-| [betweenness-disk](betweenness-disk.md) | the disk as slow memory, so that no size of graph is a cliff; chosen ids |
-| [betweenness-small](betweenness-small.md) | small graphs in one exchange, or three |
-| [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract; partly replaced |
-| [betweenness-bands](betweenness-bands.md) | large grids, many hops a round, since replaced; and how long a job may hold the log |
-| [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
-| [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
+| [light-jobs](light-jobs.md) | most jobs of a stream repaired nothing, and took two exchanges |
 
 | the log | |
 |---|---|
