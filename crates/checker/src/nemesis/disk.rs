@@ -50,7 +50,7 @@ fn empty(folder: &Path) -> Result<()> {
 }
 
 /// Every file below a folder with its length, sorted by path.
-fn files(folder: &Path) -> Result<Vec<(PathBuf, u64)>> {
+pub fn files(folder: &Path) -> Result<Vec<(PathBuf, u64)>> {
     let mut found = Vec::new();
     for entry in fs::read_dir(folder)? {
         let entry = entry?;

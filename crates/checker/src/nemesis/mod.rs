@@ -13,16 +13,19 @@ pub mod rest;
 mod surroundings;
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 pub use cluster::Cluster;
 pub use operator::backed_up;
 
 use crate::clients::{Session, Witness, ask_around, await_healthy, await_lone_update, await_progress};
-use crate::record::{Event, Fault, Step};
+use crate::record::{Damage, Event, Fault, Goal, NodeId, Step};
 use firewall::Cut;
+
+/// How long `healthy` may stay true once a node's data is removed from under it.
+const NOTICE: Duration = Duration::from_secs(60);
 
 /// Carries out steps and records them. A step that cannot be done, or a cluster that does not heal, ends the story.
 pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Result<()> {
@@ -43,6 +46,7 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
             Step::Resume(nodes) => cluster.processes(nodes).for_each(|process| process.resume()),
             Step::CopyDisk(node) => disk::copy(cluster.data_dir(*node), &cluster.disk_copy(*node))?,
             Step::Damage(node, damage) => disk::damage(cluster.data_dir(*node), &cluster.disk_copy(*node), *damage)?,
+            Step::Strip(node) => strip(*node, cluster, session)?,
             Step::Cut(one, other, direction) => {
                 cut = Cut::make(&cluster.hosts(one), &cluster.hosts(other), *direction)?;
                 if cut.is_none() {
@@ -67,6 +71,28 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
             session.note(&Event::Layout(cluster.layout()));
         }
     }
+    Ok(())
+}
+
+/// The node may end when it notices, and is then started again. Whether what is back is whole shows only later, when
+/// the other copies are lost.
+fn strip(node: NodeId, cluster: &mut Cluster, session: &Session) -> Result<()> {
+    let process = cluster.processes(&[node]).next().context("that node does not run")?;
+    process.pause()?;
+    let wiped = disk::damage(cluster.data_dir(node), &cluster.disk_copy(node), Damage::Wipe);
+    process.resume();
+    wiped?;
+    let began = Instant::now();
+    while began.elapsed() < NOTICE && process.is_running() {
+        thread::sleep(Duration::from_millis(100));
+    }
+    if !process.is_running() {
+        return cluster.start(node);
+    }
+    let is_back = || disk::files(cluster.data_dir(node)).map_or(true, |files| !files.is_empty());
+    session.insist(Goal::Noticed, Duration::ZERO, || {
+        !session.gateways().iter().any(|it| session.is_healthy(it)) || is_back()
+    });
     Ok(())
 }
 

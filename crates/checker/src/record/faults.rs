@@ -47,6 +47,8 @@ pub enum Step {
     CopyDisk(NodeId),
     /// Harms a killed node's disk.
     Damage(NodeId, Damage),
+    /// Empties the folder of a node that goes on running, and gives the cluster 60 s to notice.
+    Strip(NodeId),
     /// Cuts the first group of nodes off from the second.
     Cut(Vec<NodeId>, Vec<NodeId>, Direction),
     /// Ends the cut.

@@ -273,6 +273,8 @@ pub enum Goal {
     BackedUp,
     /// A backup is restored into a new cluster.
     Restored,
+    /// A node's data, removed from under it, is back, or no gateway says `healthy`.
+    Noticed,
     /// `down` leaves no node running.
     Stopped,
 }

@@ -95,6 +95,7 @@ const CAMPAIGN: &[&str] = &[
     "repeat-booked --nodes 9 --seconds 36 --loads 20000 -- --checkpoint-every 256KiB --replicas 1 --round-delay 20ms",
     "full-of-graphs --nodes 3",
     "outgrown --nodes 3 --loads 600",
+    "stripped --nodes 3 --seconds 10 --loads 600",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

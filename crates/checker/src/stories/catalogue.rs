@@ -69,6 +69,8 @@ pub enum Story {
     FullOfGraphs,
     /// A full cluster is given three times the workers, and then refuses to have its memory lowered.
     Outgrown,
+    /// Every node in turn has its data removed while it runs, and then all are killed.
+    Stripped,
 }
 
 pub(super) type Script = fn(&mut Stage) -> Result<()>;
@@ -103,6 +105,7 @@ impl Story {
             Story::LastingCuts => UnderLoad(faults::lasting_cuts),
             Story::OddStarts => UnderLoad(faults::odd_starts),
             Story::Zones => UnderLoad(faults::zones),
+            Story::Stripped => UnderLoad(faults::stripped),
             Story::Grow => UnderLoad(faults::grow),
             Story::Full => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::lone_edge)),
             Story::FullOfHub => UnderLoad(|stage| bulk::full(stage, Graph::Compat, bulk::hub_edge)),

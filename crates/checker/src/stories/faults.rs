@@ -127,3 +127,12 @@ pub fn grow(stage: &mut Stage) -> Result<()> {
     }
     Ok(())
 }
+
+/// If `healthy` is true of a node that lacks its data, the last copy of something is gone by the time that all are killed.
+pub fn stripped(stage: &mut Stage) -> Result<()> {
+    let layout = stage.cluster.layout();
+    let strips = (0..layout.nodes).flat_map(|node| [Step::AwaitFirstHealthy, Step::Strip(node)]);
+    let crash = plan::crash_all(&layout, &mut stage.rng);
+    calm(stage)?;
+    stage.perform(&[strips.collect(), vec![Step::AwaitFirstHealthy], crash].concat())
+}

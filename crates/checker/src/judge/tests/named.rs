@@ -242,3 +242,8 @@ fn p7_follows_a_change_of_the_cap() {
     assert_breaks(&[], &[peak(), fault(30, Step::Resize(48 * 1024))]);
     assert_breaks(&[P7Bounded], &[fault(30, Step::Resize(48 * 1024)), peak()]);
 }
+
+#[test]
+fn lost_data_has_to_be_noticed() {
+    assert_breaks(&[Status], &[waited_in_vain(Goal::Noticed)]);
+}
