@@ -55,6 +55,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [log-feed](log-feed.md) | feeding the relays at 3M updates a second, and from far away |
 | [batches](batches.md) | when a batch closes, and when a writer is told to wait |
 | [many-graphs](many-graphs.md) | a catalogue in the log, whom a batch waits for, and what an idle graph costs |
+| [growth](growth.md) | moving a graph to another grid while it runs, and knowing that it will fit |
 | [room](room.md) | refusing an insert before it is acknowledged, and how much fits |
 | [open-batch](open-batch.md) | a manual batch takes its 200,000 updates beside large graphs |
 
