@@ -90,3 +90,21 @@ only another log can have made, and says what to do.
 
 The first run at the real density was lost: checking it took over 32 GiB. It now replays the graph in shares, and
 `--quality-samples 0` leaves out the exact solve.
+
+## Rehearsing the real size
+
+Before the real size we ran all its trials briefly, on 30 one-core virtual machines in three zones, with 100M edges of `planted`, so that
+a cell had about as many edges. That was at 05a6138, before the matching was tuned. All answers were correct, and it found three things.
+
+**A large graph moved to a smaller grid.** When `routes` was dropped and created again, `compat` went from 3×5 cells to 3×4, and results
+paused for 9 s. The leader compares grids by the room on their tightest node. If a grid has a replica on every worker and one worker does
+not count, some node must take two, and so the grid seems to have half its room. The simulation showed the same move with one worker cut
+off for 70 s. We did not establish that this is what happened on the machines. Since 8fffb51 a graph that is merely large moves only to more cells.
+
+**Checking the routes took longer than the run.** The reference summed its digest afresh for each result: 43 s for 50 results. It now
+keeps a running sum.
+
+**A takeover is as slow as the work that it repeats.** Three machines were cut off for 10 s, and two had the replicas of one cell. The
+stand-in started after 0.8 s, as [the simulation had said](zones.md#measured). But the stable checkpoint was 29 s old, and 10 s later
+the stand-in had replayed 47 of its 58 jobs. The gap was 11.0 s, and it was the machines' return that ended it. The simulation cannot show
+this, as its cells compute in no time.
