@@ -18,6 +18,8 @@ const FORMAT: u32 = 1;
 const MANIFEST: &str = "backup.json";
 /// No part is larger, and no cluster would take one that is.
 const PART_BYTES_MAX: u64 = 1 << 20;
+/// Over twice what the most graphs take, with the longest names. Parsing may take a dozen times as much memory.
+const MANIFEST_BYTES_MAX: u64 = 256 << 10;
 
 /// What a backup holds. It is written last, so a backup that has one is whole.
 #[derive(Debug, Serialize, Deserialize)]
@@ -106,12 +108,14 @@ impl Archive {
 
     /// The manifest, if there is a whole backup here.
     pub async fn manifest(&self) -> Result<Option<Manifest>> {
-        let bytes = match self.store.get(&self.path(MANIFEST)).await {
+        let found = match self.store.get(&self.path(MANIFEST)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?.bytes().await?,
+            found => found?,
         };
-        // First the format alone, since another may have other fields.
         let damaged = || format!("{MANIFEST} is damaged");
+        ensure!(found.meta.size <= MANIFEST_BYTES_MAX, "{}: it is too long", damaged());
+        let bytes = found.bytes().await?;
+        // First the format alone, since another may have other fields.
         let Versioned { format } = serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(format == FORMAT, "the backup has format {format}, and this program reads format {FORMAT}");
         let manifest: Manifest = serde_json::from_slice(&bytes).with_context(damaged)?;
