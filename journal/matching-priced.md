@@ -60,7 +60,7 @@ A reader who attacked the code found two ways for an audit to run for thousands 
 
 ## Settings that we measured
 
-`weighted-dense` is at 2.5M edges here, 30 jobs after its load.
+`weighted-dense` is at 2.5M edges here, 25 or 30 jobs after its load.
 
 | setting | tried | chosen | why |
 |---|---|--:|---|
@@ -84,11 +84,11 @@ The new one (1645987) had 50. Quality is after 100 jobs of the stream.
 | `dense` | 0.909 | 0.915 | 0.992 | **0.9998** | 0.07% | 0.23% | 1.1 | 3.7 | 88 | **0** |
 | the same, jobs as at 150 ms | | | 0.988 | 0.988 | 0.40% | 0.71% | 0.6 | 1.2 | 147 | 24 |
 | `rush` | | | 0.993 | **0.9999** | 0.04% | 0.21% | 1.1 | 4.0 | 119 | 0 |
-| `wide` | 0.842 | 0.843 | 0.989 | 0.987 | 0.003% | 0.08% | 11 | 86 | 138 | 4 |
-| `sparse` | 0.817 | 0.76 | 0.976 | 0.964 | 0.02% | 0.19% | 8 | 60 | 136 | 214 |
+| `wide` | 0.842 | 0.890 | 0.989 | 0.987 | 0.003% | 0.08% | 11 | 86 | 138 | 4 |
+| `sparse` | 0.817 | 0.757 | 0.976 | 0.964 | 0.02% | 0.19% | 8 | 60 | 136 | 214 |
 | `nested` | 0.740 | 0.654 | 0.950 | **0.974** | 0.43% | 2.1% | 39 | 109 | 1,053 | 165 |
-| `layers` | 0.813 | 0.811 | 0.971 | **0.984** | 0.21% | 0.59% | 42 | 94 | 540 | 108 |
-| `half` | 0.501 | 0.50 | 0.996 | 0.995 | 0.04% | 0.08% | 17 | 79 | 643 | 32 |
+| `layers` | 0.813 | 0.807 | 0.971 | **0.984** | 0.21% | 0.59% | 42 | 94 | 540 | 108 |
+| `half` | 0.501 | 0.501 | 0.996 | 0.995 | 0.04% | 0.08% | 17 | 79 | 643 | 32 |
 | `paths` | 0.903 | 0.895 | 0.995 | 0.927 | 0.003% | 0.20% | 7 | 119 | 3,806 | 22 |
 
 So it wins on dense graphs and on waiting, which is what a dispatcher sees, and **loses on very sparse ones, and in CPU everywhere**. On a
@@ -108,7 +108,7 @@ time, and takes `nested` to 0.94 and `paths` to 0.91.
 | `windows`, unseen until the end | 0.975 | 0.984 | 1.033 | 0.987 |
 | `tenders`, unseen until the end | 0.944 | 0.974 | 1.103 | 0.989 |
 
-On `rotations`, shortly before that commit, the stream had 0.992 against greedy's 0.996, with a bound of 1.07: **a miss**. At rest it has 0.9996.
+On `rotations` the stream had 0.988 against greedy's 0.990, with a bound of 1.06: **a miss**. Fifty jobs later it had 0.998.
 
 ## Other misses
 
