@@ -241,3 +241,10 @@ five nodes peaked at 52.2, 52.3 and 51.7 MiB. Nor did writes get slower:
 |---|---|---|
 | before, with 16d1031's change | 49, 47, 35 | 203, 206, 185 |
 | after, at 4bd09e4 | 52, 47, 38 | 214, 199, 192 |
+
+## Small caps, after the program grew
+
+With connectors and a new matching in it, the program's text grew from 20 to 26 MB, and an idle node's peak from 12.3 to 15.2 MiB. The outside
+checker then found a full node of 24 MiB at 25.3, and one of 32 at 33.0. At 64 MiB the highest that it saw was 53.3, as the log, the gateway and
+the network are never full at once. Charging every node 3 MiB more would cost a tenth of a small cluster's room for nothing. So only a node below
+64 MiB keeps memory back, an eighth of what it lacks. Both runs pass with that.

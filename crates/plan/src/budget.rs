@@ -13,7 +13,7 @@
 //! its view and its kept messages. Beyond three of each they are those of small graphs, and take an eighth of that.
 //!
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. With more memory only
-//! the room grows; with less, all but the process shrink in proportion.
+//! the room grows; with less, all but the process shrink, a little faster than in proportion.
 
 use roundhouse_protocol::Roles;
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,11 @@ impl Budget {
     /// Divides `memory_bytes` for a node with `roles`.
     pub(crate) fn new(memory_bytes: u64, room_bytes_max: Option<u64>, roles: Roles) -> Self {
         let process_bytes = if roles.log || roles.gateway { SERVER_PROCESS_BYTES } else { WORKER_PROCESS_BYTES };
-        let (heap_bytes, usual_heap_bytes) = (memory_bytes - process_bytes, USUAL_MEMORY_BYTES - process_bytes);
+        // The program's file can take a few MiB more than that. At the usual size the parts' slack covers it, as they are
+        // never all full at once. But that slack shrinks with them, so a smaller node keeps some memory back.
+        let kept_bytes = USUAL_MEMORY_BYTES.saturating_sub(memory_bytes) / 8;
+        let heap_bytes = memory_bytes - process_bytes - kept_bytes;
+        let usual_heap_bytes = USUAL_MEMORY_BYTES - process_bytes;
         let share = |usual_mib: u64| usual_mib * MIB * heap_bytes.min(usual_heap_bytes) / usual_heap_bytes;
         let (network_bytes, log_bytes) = match roles {
             Roles { log: false, .. } => (share(6), 0),
