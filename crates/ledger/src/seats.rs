@@ -70,7 +70,7 @@ pub(crate) struct Seats {
 /// One node's part of the board.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Member {
-    budget: Budget,
+    pub budget: Budget,
     pub duties: Vec<Duty>,
     /// Duties that it may still be doing: a node that was cut off goes on with its cells, and they go on growing.
     pub vacated: Vec<Duty>,

@@ -12,6 +12,8 @@ use tokio::time::sleep;
 use crate::log_node::LogNode;
 
 const LOOK_PAUSE: Duration = Duration::from_millis(500);
+/// Whoever changes memory asks again within this long, until it is done.
+const RESIZING_MS: u64 = 2_000;
 /// A new leader has not heard of all the workers for this long.
 const NEW_LEADER_MS: u64 = 1_000;
 
@@ -20,7 +22,12 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
     tokio::spawn(async move {
         loop {
             sleep(LOOK_PAUSE).await;
-            let _or_next_time = look(&log_node, None).await;
+            // While memory is being lowered, a graph that has been given fewer cells must not spread again.
+            let is_free =
+                log_node.lead(|_, tenure| tenure.resizing_ms.is_none_or(|at_ms| at_ms + RESIZING_MS < tenure.now_ms()));
+            if is_free == Ok(true) {
+                let _or_next_time = look(&log_node, None).await;
+            }
         }
     });
 }
@@ -39,6 +46,7 @@ pub(crate) async fn makes_room(log_node: &LogNode, measure: MeasureId) -> FromLe
 
 /// Takes one step towards giving `nodes` the memory that their entries name.
 pub(crate) async fn resize(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Result<Progress, AdminError>> {
+    log_node.lead(|_, tenure| tenure.resizing_ms = Some(tenure.now_ms()))?;
     let resized = Vec::from_iter(nodes.iter().map(|node| (node.id, node.memory_bytes, log_node.plan.budget_for(node))));
     if log_node.lead(|ledger, _| ledger.can_resize(&resized))? {
         let is_done = log_node.propose(Command::Resize(resized)).await? == Answer::Noted;

@@ -81,6 +81,8 @@ pub(crate) struct Tenure {
     pub refused_fullness: Option<f64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
+    /// When a change of memory was last asked for.
+    pub resizing_ms: Option<u64>,
     /// A report that contradicted a published result, in words.
     pub contradiction: Option<String>,
 }
@@ -100,6 +102,7 @@ impl Tenure {
             wanted_room_ms: None,
             refused_fullness: None,
             asked_batch: None,
+            resizing_ms: None,
             contradiction: None,
         }
     }

@@ -4,11 +4,12 @@
 //! what the other graphs claim. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
 //! gains enough by it. One graph moves at a time, and none while nodes are coming and going.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roundhouse_model::{Grid, MeasureId, NodeId, Update};
-use roundhouse_plan::budget::MIB;
+use roundhouse_plan::budget::{Budget, MIB};
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::NodeEntry;
 use roundhouse_rounds::{Kind, Kinds, Layout, Measure};
@@ -67,11 +68,18 @@ pub struct Candidate {
     regrid: Regrid,
     /// The memory that each of its cells could come to have.
     allowance_bytes: u64,
+    /// What workers are about to have in place of their present memory.
+    budgets: Vec<(NodeId, Budget)>,
 }
 
 impl Candidate {
     fn need_bytes(&self) -> u64 {
         self.regrid.need.claim_bytes(0)
+    }
+
+    /// What all replicas of all its cells need.
+    fn total_bytes(&self) -> u64 {
+        self.need_bytes() * (self.regrid.policy.grid.cell_count() * self.regrid.policy.copies) as u64
     }
 }
 
@@ -101,20 +109,45 @@ impl<'a> Layouts<'a> {
         due.flatten().collect()
     }
 
-    /// The changes of layout after which the graphs would fit `resized` nodes. There are none if they never would.
+    /// Changes of layout that bring the graphs nearer to fitting `resized` nodes. There are none if they never would.
+    ///
+    /// Graphs keep their grids if that is enough. If not they get fewer cells, as each cell has working memory of its own.
     pub fn to_fit(mut self, resized: &[NodeEntry]) -> Vec<Candidate> {
         let ledger = self.survey.ledger;
         let entry = |node: NodeEntry| resized.iter().find(|new| new.id == node.id).cloned().unwrap_or(node);
-        self.plan = self.plan.for_members(ledger.staying_members().into_iter().map(entry).collect());
-        let smaller = |graph: Subject| {
-            let (layout, policy) = self.shape(&graph, graph.layout.setup.grid);
-            let is_smaller = layout.setup.cell_bytes_max < graph.layout.setup.cell_bytes_max;
-            is_smaller.then(|| self.candidate(&graph, layout, policy, layout.setup.cell_bytes_max))
-        };
-        let candidates = Vec::from_iter(ledger.graphs().filter_map(|id| self.subject(id)).filter_map(smaller));
-        let claims = candidates.iter().fold(ledger.claims(), |claims, it| claims.with(it.regrid.from, it.need_bytes()));
-        let budgets = resized.iter().map(|node| (node.id, self.plan.budget_for(node)));
-        if ledger.fits(budgets, &claims) { candidates } else { Vec::new() }
+        let members = Vec::from_iter(ledger.staying_members().into_iter().map(entry));
+        self.plan = self.plan.for_members(members.clone());
+        let workers = members.iter().filter(|node| node.roles.worker);
+        let budgets = Vec::from_iter(workers.map(|node| (node.id, self.plan.budget_for(node))));
+        let (mut claims, mut same_grids, mut smaller_grids) = (ledger.claims(), Vec::new(), Vec::new());
+        let mut least_bytes = 0;
+        for graph in ledger.graphs().filter_map(|id| self.subject(id)) {
+            let (own, policy) = (graph.layout.setup, ledger.track(graph.id).policy);
+            let on = |grid| {
+                let (layout, policy) = self.shape(&graph, grid);
+                Candidate { budgets: budgets.clone(), ..self.candidate(&graph, layout, policy, 0) }
+            };
+            let mut grids = self.plan.grids(graph.kind.is_urgent());
+            grids.retain(|grid| grid.cell_count() < own.grid.cell_count());
+            grids.sort_by_key(|grid| grid.cell_count());
+            let mut options = Vec::from_iter(grids.into_iter().chain([own.grid]).map(on));
+            options.retain(|it| it.need_bytes() <= it.regrid.layout.setup.cell_bytes_max);
+            let present_bytes = claims.of(graph.id) * (own.grid.cell_count() * policy.copies) as u64;
+            least_bytes += options.iter().map(Candidate::total_bytes).fold(present_bytes, u64::min);
+            let same_grid = on(own.grid);
+            if same_grid.regrid.layout.setup.cell_bytes_max < own.cell_bytes_max {
+                claims = claims.with(graph.id, same_grid.need_bytes());
+                same_grids.push(same_grid);
+            }
+            smaller_grids.extend(options.into_iter().rfind(|it| it.total_bytes() <= present_bytes / 4 * 3));
+        }
+        if !same_grids.is_empty() && ledger.fits(budgets.iter().copied(), &claims) {
+            return same_grids;
+        }
+        smaller_grids.sort_by_key(|it| Reverse(it.total_bytes()));
+        let room_bytes: u64 = budgets.iter().map(|(_, budget)| budget.room_bytes(1, 1)).sum();
+        // The cells of a single node that has shrunk are moved to others instead.
+        if least_bytes <= room_bytes && resized.len() >= budgets.len() { smaller_grids } else { Vec::new() }
     }
 
     fn subject(&self, id: MeasureId) -> Option<Subject<'a>> {
@@ -184,7 +217,7 @@ impl<'a> Layouts<'a> {
         };
         let workers = survey.ledger.seats.members.iter().filter(|&(&node, _)| survey.is_reliable(node, Task::Run));
         let mut free_bytes = Vec::from_iter(workers.map(|(_, member)| free(member.clone())));
-        free_bytes.sort_unstable_by_key(|&bytes| std::cmp::Reverse(bytes));
+        free_bytes.sort_unstable_by_key(|&bytes| Reverse(bytes));
         free_bytes
     }
 
@@ -209,7 +242,7 @@ impl<'a> Layouts<'a> {
             saved_updates: track.saved_updates,
             update_bytes: cell_bytes.into_iter().max().unwrap_or(0),
         };
-        Candidate { regrid, allowance_bytes }
+        Candidate { regrid, allowance_bytes, budgets: Vec::new() }
     }
 }
 
@@ -226,7 +259,13 @@ impl Survey<'_> {
         let without_old = ledger.members_without(from);
         // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.
         let beside_bytes = (ledger.claims().of(from) + need_bytes).saturating_sub(wanted_bytes);
-        let placement = place(&ledger.seats.members, beside_bytes, wanted_bytes)
+        let mut resized = without_old.clone();
+        for &(node, budget) in &candidate.budgets {
+            resized.entry(node).and_modify(|member| member.budget = budget);
+        }
+        let placement = (Some(&resized).filter(|_| !candidate.budgets.is_empty()))
+            .and_then(|resized| place(resized, 0, need_bytes))
+            .or_else(|| place(&ledger.seats.members, beside_bytes, wanted_bytes))
             .or_else(|| place(&without_old, 0, wanted_bytes))
             .or_else(|| place(&without_old, 0, need_bytes))?;
         Some(Regrid { placement, ..candidate.regrid })

@@ -182,3 +182,22 @@ fn spreading_changes_no_pair_and_ends_no_claim() {
     assert_eq!(sorted_lines(&gateway, "/claims"), [format!("{left},{right},7")]);
     cluster.down();
 }
+
+#[test]
+fn graphs_go_back_to_fewer_cells_if_that_lets_memory_be_lowered() {
+    let mut cluster = Cluster::new(4, "--manual-batches");
+    let gateway = cluster.gateway(0).clone();
+    let graphs = ["compat", "second", "third"];
+    graphs[1..].iter().for_each(|name| assert_eq!(create(&gateway, name, MATCHING), 0));
+    for (name, request) in graphs.into_iter().flat_map(|name| (0..4).map(move |request| (name, request))) {
+        write(&gateway, name, "", &lines(&lone_edges(request))).text();
+    }
+    let batch = gateway.close_batch();
+    graphs.iter().for_each(|name| drop(read(&gateway, &format!("{name}/matching"), batch)));
+    cluster.down();
+    operate(&mut cluster, "up --memory 28MiB");
+    let gateway = cluster.gateway(1);
+    assert!(graphs.iter().any(|name| cell_count(gateway, name) < 4));
+    let batch = gateway.close_batch();
+    assert!(graphs.iter().all(|name| read(gateway, &format!("{name}/matching"), batch).number("edges") == 40_000));
+}
