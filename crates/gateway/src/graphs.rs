@@ -152,6 +152,17 @@ impl Graphs {
         self.find(name).await?.ok_or_else(|| Error::no_graph(name))
     }
 
+    /// The same for a request that only some definitions suit. If the graph's does not, it is surely the present one.
+    pub async fn get_suiting(&self, name: &str, suits: impl Fn(&Graph) -> bool) -> Result<Arc<Graph>, Error> {
+        let graph = self.get(name).await?;
+        if suits(&graph) {
+            return Ok(graph);
+        }
+        // This gateway may have missed both a drop and a new graph of the same name.
+        self.confirm().await?;
+        self.get(name).await
+    }
+
     /// The newest layout of the graph that has had the layout `id`, if it has another by now.
     pub async fn heir(&self, id: MeasureId) -> Option<Arc<Graph>> {
         let known = || self.heard.lock().by_id.values().rfind(|graph| graph.entry.former_ids.contains(&id)).cloned();

@@ -108,7 +108,7 @@ fn a_gateway_that_missed_a_drop_and_a_creation_neither_shows_the_old_graph_nor_d
     sim.machines.world.partition(&[NodeId(cut_off)], &sim.machines.nodes());
     assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/berlin", "").0, 200);
     assert_eq!(create(&mut sim, "berlin", "degree"), 201);
-    for path in ["graphs/berlin/matching", "graphs/berlin/degree?min_batch=0"] {
+    for path in ["graphs/berlin/matching", "graphs/berlin/degree?min_batch=0", "graphs/berlin/edges?vertex=1"] {
         assert_eq!(ask(&mut sim, cut_off, Method::GET, path, "").0, 503, "{path}");
     }
     assert_eq!(ask(&mut sim, cut_off, Method::POST, "graphs/berlin/updates", "delete_vertex,1").0, 503);

@@ -8,9 +8,10 @@ use roundhouse_rounds::{Neighbour, Side};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{GraphName, Named, Params, ReadErrors};
+use super::extract::{GraphName, Params, ReadErrors, Segment};
 use super::{Shared, labelled};
 use crate::error::Error;
+use crate::graphs::Graph;
 use crate::read::{EdgesOf, Wanted};
 
 const USUAL_LIMIT: u16 = 100;
@@ -64,10 +65,12 @@ pub(super) struct Edge {
 )]
 pub(super) async fn edges(
     State(gateway): Shared,
-    Named(graph): Named,
+    Segment(name): Segment,
     Params(Whose { left, right, vertex, limit }): Params<Whose>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
+    let suits = |graph: &Graph| graph.kind.is_bipartite() == vertex.is_none() && graph.measure.edge_source().is_some();
+    let graph = gateway.graphs.get_suiting(&name, suits).await?;
     let (side, vertex) = match (graph.kind.is_bipartite(), left, right, vertex) {
         (true, Some(id), None, None) | (false, None, None, Some(id)) => (Side::Left, id),
         (true, None, Some(id), None) => (Side::Right, id),

@@ -46,31 +46,16 @@ async fn segments(parts: &mut Parts) -> Result<Vec<String>, Error> {
     Ok(Path::from_request_parts(parts, &()).await.map_err(|error| Error::bad_request(error.body_text()))?.0)
 }
 
-/// The graph that the first variable segment of the path names.
-pub(super) struct Named(pub Arc<Graph>);
-
-impl FromRequestParts<Arc<Gateway>> for Named {
-    type Rejection = Error;
-
-    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
-        Ok(Self(gateway.graphs.get(&segments(parts).await?[0]).await?))
-    }
-}
-
-/// The same, if its measure is the one that the path names next.
+/// The graph that the first variable segment of the path names, if its measure is the one that the path names next.
 pub(super) struct OfMeasure(pub Arc<Graph>);
 
 impl FromRequestParts<Arc<Gateway>> for OfMeasure {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
-        let Named(mut graph) = Named::from_request_parts(parts, gateway).await?;
+        let name = segments(parts).await?.swap_remove(0);
         let is_asked = |graph: &Graph| parts.uri.path().split('/').nth(MEASURE_SEGMENT) == Some(graph.kind.name());
-        if !is_asked(&graph) {
-            // This gateway may have missed both a drop and a new graph of the same name.
-            gateway.graphs.confirm().await?;
-            graph = gateway.graphs.get(&graph.entry.name).await?;
-        }
+        let graph = gateway.graphs.get_suiting(&name, is_asked).await?;
         if is_asked(&graph) { Ok(Self(graph)) } else { Err(graph.has_other_measure()) }
     }
 }
