@@ -71,6 +71,12 @@ A reader who attacked the code found two ways for an audit to run for thousands 
 | effort for a pair gained | 4, 8, 16 in a long stream: 0.962, 0.977, 0.990 with weights, and 1.000 for all without | 16 | It is cut back as the gap closes, which spares a graph without weights. |
 | effort under updates | all that solvers hold; an eighth, and one for four updates | the second | `nested` fell from 0.97 to 0.94, but a job took a third of the time. Dispatchers wait for the job. |
 
+The study cannot show what a long job costs. On 128 real nodes, 1645987 had a median freshness of 86 ms but a 99th percentile of 396 to 528,
+and at 150 ms a round a pair wait of 2.6 to 2.8 s, which was no better than the first matching's 2.4. Jobs at full effort took 300 ms and more,
+and updates that came during one waited for it, even if it was a job of the rest before. So a job now gets a third of what solvers hold at rest,
+and a twelfth under updates, and solvers are filled to a third. `dense` then needs 24 jobs from its load to 0.98, not 11, and `weighted-dense`
+had 0.978 in the stream, not 0.985. [BENCHMARKS.md](../BENCHMARKS.md) has the waits.
+
 We first let effort follow the pairs that solvers *undid*. Walking undoes pairs for no gain, so effort stayed at its top for ever, at 35 µs an update.
 
 ## Against the first matching
@@ -94,7 +100,7 @@ The new one (1645987) had 50. Quality is after 100 jobs of the stream.
 So it wins on dense graphs and on waiting, which is what a dispatcher sees, and **loses on very sparse ones, and in CPU everywhere**. On a
 sparse graph a price update costs a message for each edge or two, and news of a free vertex travels one vertex a sweep. `paths` at 2M edges
 was still converging when its stream began; at 300,000 edges it reaches 1.000 in 141 jobs and holds 0.999. We kept one method all the same,
-as the first has no weights, capacities or claims. The cap on effort under updates came after this table: it about halves the last rows'
+as the first has no weights, capacities or claims. The caps on effort came after these tables. The first of them about halves the last rows'
 time, and takes `nested` to 0.94 and `paths` to 0.91.
 
 | with weights or capacities | greedy | in the stream | bound over the optimum | 50 jobs after it |

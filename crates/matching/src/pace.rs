@@ -78,12 +78,12 @@ impl Pace {
         self.deepenings = if is_idle && earned < self.width() { (self.deepenings + 1) % FADING_JOBS } else { 0 };
         // The solvers must have room for two levels of loads with three edges each.
         let affordable = usize::from(grid.rows) * quotas.solver_bytes / (2 * (LOAD_BYTES + 3 * EDGE_BYTES));
-        // Updates are waiting for the job to end, so they get an eighth of that, and what they pay for.
-        let affordable =
-            if is_idle { affordable } else { affordable.min(affordable / 8 + totals.updates as usize / 4) };
-        self.effort = earned.max(self.effort - self.effort.div_ceil(FADING_JOBS)).min(useful).min(affordable as u64);
+        // But updates wait for a job to end, even for one that had none. So only a great batch pays for all of that.
+        let affordable = affordable.min(affordable / if is_idle { 3 } else { 12 } + totals.updates as usize / 16);
+        let affordable = EFFORT_MIN.max(affordable as u64);
+        self.effort = earned.max(self.effort - self.effort.div_ceil(FADING_JOBS)).min(useful).min(affordable);
         // A load moves all prices, even while it leaves nothing missing.
-        let edges = self.width().max(earned.min(affordable as u64) / 4) * EDGES_PER_EFFORT;
+        let edges = self.width().max(earned.min(affordable) / 4) * EDGES_PER_EFFORT;
         self.choose_slice(totals, edges, (quotas.quotes * usize::from(grid.rows) * grid.cell_count()) as u64);
         !is_idle || gained > 0 || self.effort > EFFORT_MIN / FADING_JOBS
     }

@@ -1,7 +1,7 @@
 //! Which solver a vertex belongs to in one pass.
 //!
 //! The cells of one column are the pass's relays, one for each row, and then its solvers. A carrier's solver follows from its
-//! group. A load's is chosen by its relay. As few solvers are used as have room, since each cut between them loses paths.
+//! group. A load's is chosen by its relay. Few solvers are used if there is little to do, since each cut between them loses paths.
 //!
 //! When far more vertices are free than one column can take, half of them, by their groups, go to a second column.
 //!
@@ -43,7 +43,8 @@ impl Partition {
         Self {
             columns: [column, ((u64::from(column) + 1) % columns) as Position],
             is_split: Side::BOTH.map(|side| may_split && columns > 1 && is_flooded(side)),
-            count: solvers_for(Side::Right, 2 * dirty + active).clamp(1, rows) as u8,
+            // The whole grid waits for the slowest solver, so they are filled to a third if there are enough.
+            count: solvers_for(Side::Right, 3 * (2 * dirty + active)).clamp(1, rows) as u8,
         }
     }
 
