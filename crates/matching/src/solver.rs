@@ -155,6 +155,7 @@ pub fn solve<W: Weight>(
 
     let weight = |problem: &Problem, at: u32| problem.offers.get(at as usize).map_or(0, |it| u64::from(it.weight));
     let old_weight: u64 = all_loads().filter_map(old).map(|at| weight(&problem, at)).sum();
+    let granted_weight: u64 = granted.iter().map(|claim| u64::from(claim.pair.weight)).sum();
     let (mut new, mut is_better) = (Vec::new(), false);
     for &aim in aims {
         for load in all_loads() {
@@ -172,7 +173,7 @@ pub fn solve<W: Weight>(
             order.filter(|&load| !is_claimed(load)),
             aim.looks(),
         );
-        is_better = new.iter().map(|&at| weight(&problem, at)).sum::<u64>() > old_weight;
+        is_better = granted_weight + new.iter().map(|&at| weight(&problem, at)).sum::<u64>() > old_weight;
         if is_better {
             break;
         }
