@@ -103,7 +103,6 @@ impl<W: Weight> Cell for MatchingCell<W> {
 
     fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
         let State { store, claims, applied, .. } = &mut self.state;
-        let fleets_before = store.contents().fleets;
         store.apply(updates, &mut |change| {
             applied.inserted += u64::from(change.old == 0);
             applied.deleted += u64::from(change.new == 0);
@@ -111,7 +110,7 @@ impl<W: Weight> Cell for MatchingCell<W> {
         });
         applied.imported += updates.iter().filter(|it| matches!(it.op, Op::Pair | Op::ClaimedPair)).count() as u64;
         applied.updates += updates.len() as u64;
-        applied.inserted += store.contents().fleets - fleets_before;
+        applied.inserted += updates.iter().filter(|it| it.op == Op::Capacity && it.weight != 1).count() as u64;
         updates.iter().filter(|it| it.op == Op::Claim).for_each(|claim| claims.note(&store.layout, store.here, claim));
     }
 
