@@ -122,9 +122,9 @@ On `rotations` the stream had 0.988 against greedy's 0.990, with a bound of 1.06
   job of ten rounds that we can think of would reach 0.90 on `half`. A graph that fits one solver is the exception, and is solved whole.
 - **Cold prices with weights.** If all loads like the same carriers, prices need many steps to spread them. The first batch of
   `weighted-giant` had 0.87 where greedy has 0.997. Seeding prices from the solvers' potentials is the next thing to try.
-- **Resting too soon.** Effort fades when gains are small beside the mean weight. With the smallest quotas, weights of all magnitudes and
-  fleets, one random market of 72 came to rest at 0.92. Sixty-four more jobs took it only to 0.94, so patience is not the cure, and we did not
-  find the cause. The test asks 0.90 of those markets, and 0.95 of all others.
+- **Resting too soon.** Effort fades when gains are small beside the mean weight. With small quotas, weights of all magnitudes and
+  fleets, random markets came to rest at 0.92 and 0.94. Sixty-four more jobs took the first only to 0.94, so patience is not the cure, and we did not
+  find the cause. The test asks 0.90 of such markets at those quotas, and 0.95 of all others.
 - **Room.** A load's record takes 34 bytes and a carrier's 29, where both took 26. Three nodes with two replicas now hold 426,000 edges that
   share no vertex. The outside checker asks 500,000 of them, and that run fails.
 - **Size.** It has 6,500 lines, and about twenty tuned numbers beside the memory quotas. We aimed at a dozen.
