@@ -67,8 +67,10 @@ impl Job {
     }
 
     /// Whether the whole graph is sampled. The totals must have come.
+    ///
+    /// If a further pass is needed it did not fit, and its pairs would only crowd out the loads that are left.
     pub fn is_whole<W: Weight>(&self, state: &State<W>) -> bool {
-        fits_one_solver(state, self.inserted)
+        self.passes == 0 && fits_one_solver(state, self.inserted)
     }
 
     /// Moves on to the stage of the step `round`, by the `totals` of two steps before. False if the job is over.
@@ -110,12 +112,13 @@ impl Job {
         let last_bound = if totals.updates == 0 { state.carried.pace.last_bound() } else { u64::MAX };
         let bounds = [priced_bound.try_into().unwrap_or(u64::MAX), totals.sums.edges.weight, last_bound];
         self.bound = bounds.into_iter().fold(self.bound, u64::min);
-        let gain = pairs.weight.saturating_sub(self.before.weight);
+        let (gain, was_whole) = (pairs.weight.saturating_sub(self.before.weight), self.is_whole(state));
         (self.passes, self.gained) = (self.passes + 1, self.gained + gain);
 
-        let loads_max = usize::from(state.store.layout.grid.rows) * quotas.solver_bytes / (LOAD_BYTES + EDGE_BYTES);
+        let solvers = if was_whole { 1 } else { state.store.layout.grid.rows };
+        let loads_max = usize::from(solvers) * quotas.solver_bytes / (LOAD_BYTES + EDGE_BYTES);
         let were_solvers_full = pairs.count > self.before.count + loads_max as u64 * 2 / 3;
-        were_solvers_full || (self.passes == 1 && gain > pairs.weight / STORM_SHARE && !self.is_whole(state))
+        were_solvers_full || (self.passes == 1 && gain > pairs.weight / STORM_SHARE && !was_whole)
     }
 
     /// Whether the matching is valid and within 2 + ε.

@@ -166,7 +166,7 @@ impl<W: Weight> Turn<'_, W> {
         let (job, heard, State { measure, carried, .. }) = (&self.progress.job, &self.heard, &*self.state);
         // All cells of a column must agree on this, so it depends on nothing that only a row has heard.
         let inserted = heard.lines[Side::Right].inserted.max(heard.grid.inserted);
-        let is_whole = fits_one_solver(self.state, inserted) && !job.is_audit;
+        let is_whole = job.passes == 0 && fits_one_solver(self.state, inserted);
         let partition = Partition::new(measure, self.first_solver()[Side::Left], carried.items, heard, job.passes == 0);
         Sampler {
             gauge: self.gauge(),

@@ -81,11 +81,12 @@ fn a_large_fleet_is_outbid_many_pairs_at_a_time() {
 }
 
 #[test]
-fn a_batch_that_is_many_times_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
-    for shape in [(1, 1), (1, 3), (2, 2)] {
-        let mut grid = Checked::new(setup(7, shape, 3 << 20));
+fn a_batch_that_is_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
+    let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
+    for (shape, room_mib) in shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib))) {
+        let mut grid = Checked::new(setup(7, shape, room_mib << 20));
         grid.run(&inserts((0..30_000).map(|i| (i, i))));
-        assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}");
+        assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}, {room_mib} MiB");
     }
 }
 
