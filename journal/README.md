@@ -38,6 +38,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 
 | the first matching, which 8dceb0e is the last to have | |
 |---|---|
+| [matching-first-figures](matching-first-figures.md) | its benchmarks at full size |
 | [matching-rounds](matching-rounds.md) | four or five exchanges a job, against propose and accept |
 | [matching-storms](matching-storms.md) | weighing, bidding and hosting when a gather cannot carry enough |
 | [matching-small-grids](matching-small-grids.md) | cheaper news and taking turns, so that no storm takes over ten rounds |
