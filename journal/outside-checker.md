@@ -67,7 +67,7 @@ for a while.
 | Dispatchers that never hang up | Faults lose answers anyway, and those are the cases that matter. |
 | **Replay the outcomes, and keep such a claim as uncertain** (chosen) | From its receipt to its report it can excuse a refusal or a line of a listing, and never accuses a grant. When the report says that it is held, its right vertex must be within the highest capacity that it had meanwhile. |
 
-About one grant in ten is of this kind (`granted after doubt` among a run's figures). The others are judged exactly.
+Under seed 16, 1,070 of 17,421 grants were of this kind (`granted after doubt` among a run's figures). The others are judged exactly.
 
 The named graphs have a judge of their own, beside that of `compat` and `routes`. Making the older one general would have changed
 most of its files at once, on the day that it was needed to check a new engine. The price is that the rules on receipts, labels and
@@ -116,6 +116,16 @@ with no result in their last 10 s.
 
 ## What the campaigns found
 
+### Seed 16
+
+After the mends below, 80 of 84 runs passed: [the figures and the four failures](../docs/promises.md#last-result). The runs were those of the
+campaign, started one by one so that the four with `--worlds` had two lanes of their own and a higher priority. None was repeated on the same program.
+
+The run that missed P8's limit had missed it under seed 9612 too. To tell slow from stuck, its disks were started again on the same 8 busy cores.
+The cluster published two results of betweenness, with 243 s of CPU in all and 117 s for the second, and was then healthy. So it is slow, and
+90 s cannot be met with much under three cores of its own. On `e3eef4a` this story waited 8.8 s on 32 quiet cores; its CPU was not measured then,
+so whether it has become dearer is open.
+
 ### When weights, claims, named graphs, growth and zones were new
 
 The rules for them were written from the contract and the documents by someone who had not read the engine. Single runs with seeds
@@ -136,7 +146,7 @@ until the search preferred a free vertex among equals and fewer were taken of la
 
 ### Seed 15
 
-On `e3eef4a` all 69 runs passed, and so did the four records made outside it: [the figures](../docs/promises.md#last-result).
+On `e3eef4a` all 69 runs passed, and so did the four records made outside it.
 The two runs that had missed P8's limit under seed 14 and beside it were each run once more, at normal priority, and waited 23
 and 9 s at most. That agrees with their having been short of CPU. It mends nothing: on a machine as overloaded they may miss it
 again.
@@ -145,6 +155,40 @@ On separate machines, seed 1572 showed what the rules let pass. With 800,000 rou
 took 20 to 30 s, and a fault came about every 15 s. The job that began with the load was published 46 s after the last restart,
 and 187 s after its write was saved. Meanwhile the matching went on, and between faults the status said `healthy` until that job
 had taken 120 s.
+
+All of the following is on commit `e3eef4a`, by someone who wrote neither the engine nor the checker. **No rule was broken, and nothing
+was run twice.**
+
+**On one machine:** `campaign --seed 15`, partitions included: **all 69 runs passed**, in 15 minutes. The machine had 32 cores,
+and its load, with other work, was between 7 and 170.
+
+| saved writes | reads | steps of the nemesis | batches followed | exact maxima | backups | highest `VmHWM` | longest wait for `healthy` | for a result |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1,458,573 | 407,836 | 2,945 | 49,380 | 12,880 | 45 | 48.6 MiB | 6.1 s | 18.8 s |
+
+**Two runs broke P8's limit of 90 s on earlier commits**, waiting for betweenness at a low priority on an overloaded machine.
+Nothing was mended for them. Each was run once on this commit, at normal priority and a load under 20, and passed:
+
+| run | earlier failures | longest wait for `healthy` | for betweenness |
+|---|---|--:|--:|
+| `great-batches --nodes 16 --seed 1460 --seconds 40 --storms 1000000 --worlds 400000 --arrow` | two | 23.4 s | 13.3 s |
+| `chaos --nodes 16 --seed 1443 --seconds 40 --worlds 800000 -- --checkpoint-every 1MiB` | one, on `d9f4345` | under 0.1 s | 8.8 s |
+
+**On separate machines:** 17 virtual machines of one core (3 log nodes, 3 gateways and 11 workers), each node in a cgroup of 64
+MiB, with a checkpoint for each MiB of log. Another ran `record --seconds 170 --followers --arrow`. In both records the log's
+leader, single workers, a majority of the log and all machines lost power; nodes were paused; and the network was cut both ways,
+one way and in part. The kernel killed no node, and none was found to have ended by itself.
+
+| seed | graphs | back with an empty disk | saved writes | of those, after doubt | highest `VmHWM` | `healthy` after the last restart |
+|--:|---|---|--:|--:|--:|--:|
+| 1571 | `--storms 600000` | a log node | 23,473 | 443 | 28.9 MiB | 3 s |
+| 1572 | `--storms 400000 --worlds 800000` | a worker | 26,890 | 762 | 56.0 MiB | 46 s |
+
+**A steady stream** of the first matching was judged by `beside` next to `bench dense --edges 2M --rate
+25k`: on those machines under losses of power (seed 1573), and on 9 local nodes under 8 kills (seed 1574). Both passed.
+
+**Slow, but within the promises.** Under seed 1572, where a job of betweenness takes 20 to 30 s, that measure published nothing
+while the faults went on, and a write to `routes` waited 213 s. In `lasting-cuts` each measure stalled in one of nine cuts.
 
 ### Seed 14
 
