@@ -52,6 +52,23 @@ made 26,000 claims. The cells of that commit refused them all, so this is only t
 | claims are like any request | 943 | 12.5 s | 120 ms |
 | **they wait up to 10 ms, or until another request comes** (3ac3f39) | 327 | 6.3 s | 128 ms |
 
+## What a claim costs the leader's memory
+
+A benchmark that first claims half of the pairs, 2,000 at a time, took a node of 64 MiB to 100.5 MiB, which breaks P7. A smaller run
+shows it too: `bench sparse --edges 2M --nodes 48 --rate 5k --duration 1s --settle 1s --seed 81 --claims 500 --claimed-share 0.5`.
+
+I guessed that small requests pinned large buffers, or that the feed decoded too many entries. Both were wrong. Page faults by call
+stack put 99% in `tokio::spawn`: each write's task took about 50 KiB, and 1,024 are served at once. A future has room for its
+largest path, here a refusal that proposes an entry or moves the graph, and each future that wraps it holds another copy.
+
+| option | the leader's peak, one run each |
+|---|--:|
+| one future for all paths | 72.5 MiB |
+| **the rare paths are boxed** | 32.6 MiB |
+
+A debug assertion now bounds that future's size, so every test that writes fails if it grows again. It failed at 11 KiB, when only
+the path that moves the graph was boxed.
+
 ## Claims in a full cluster
 
 A claim reserves no room, but judging it takes memory. So a job takes a bounded number. The log knows nothing of measures:

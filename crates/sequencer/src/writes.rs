@@ -17,6 +17,9 @@ use crate::log_node::{LogNode, Tenure, ask_again};
 const HOLD: Duration = Duration::from_millis(700);
 /// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
 const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
+/// The most that a write's future may take. A burst of claims has a thousand of them, and no budget counts that.
+/// So the rare paths, whose futures hold Raft's, are boxed.
+const TASK_BYTES_MAX: usize = 4 << 10;
 
 struct Writes {
     log_node: Arc<LogNode>,
@@ -39,7 +42,9 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         if memory.is_none() {
             request.records = Records::default();
         }
-        writes.clone().submit(request, memory)
+        let task = writes.clone().submit(request, memory);
+        debug_assert!(size_of_val(&task) <= TASK_BYTES_MAX, "a write's task takes {} bytes", size_of_val(&task));
+        task
     });
 }
 
@@ -47,7 +52,7 @@ impl Writes {
     async fn submit(self: Arc<Self>, request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
         let measure = request.measure;
         match self.save(request, memory).await? {
-            Err(Refusal::Full) if growth::makes_room(&self.log_node, measure).await == Ok(true) => {
+            Err(Refusal::Full) if Box::pin(growth::makes_room(&self.log_node, measure)).await == Ok(true) => {
                 Ok(Err(Obstacle::Moving.into()))
             }
             fate => Ok(fate),
@@ -60,7 +65,7 @@ impl Writes {
         }
         request.records = Records::default();
         drop(memory);
-        answer_without_the_log(&self.log_node, &request).await
+        Box::pin(answer_without_the_log(&self.log_node, &request)).await
     }
 }
 
@@ -81,7 +86,7 @@ async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved 
     Ok(match log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, request))? {
         Verdict::Repeat(receipt) => Ok(receipt),
         Verdict::Refuse(obstacle) => {
-            keep_place(log_node, request, obstacle).await;
+            Box::pin(keep_place(log_node, request, obstacle)).await;
             Err(obstacle.into())
         }
         Verdict::Accept => Err(Refusal::Busy),
