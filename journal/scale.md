@@ -108,3 +108,22 @@ keeps a running sum.
 stand-in started after 0.8 s, as [the simulation had said](zones.md#measured). But the stable checkpoint was 29 s old, and 10 s later
 the stand-in had replayed 47 of its 58 jobs. The gap was 11.0 s, and it was the machines' return that ended it. The simulation cannot show
 this, as its cells compute in no time.
+
+## Two billion edges
+
+[The figures](../BENCHMARKS.md#at-2-billion-edges) are from one run, in which we had the machines for 19 minutes. So the calm was short, nothing
+was profiled, and no miss has been mended or tried with another design. The causes below are read from timings.
+
+| miss | what we saw | what we take for its cause |
+|---|---|---|
+| freshness, pair wait | Results came every 0.23 s at the median. But every 26 s there were about 10 s in which they took 0.7 to 2 s. | That is the period of checkpoints. Every replica writes its whole cell, and two more nodes fetch it, on the cores and links that the rounds need. |
+| gaps with a zone away | The first seconds of the cut, with the election, had no gap over 1.5 s. The long ones came later, and after the return. | The same, with checkpoints being copied to new keepers and replicas catching up. The calm alone had a gap of 2.0 s. The 4.7 s came 2 s after the power loss, and we cannot explain it. |
+| quality | It rose by about 0.004 a minute, with a bound that was exact. | A job's effort is capped to keep it short, and 20M loads leave 1.6M pairs to find after the load. At that pace 0.99 comes a quarter of an hour after the load, or later. |
+| load | A job took 4.4M edges, in 0.7 s at first and in over 1 s later. The log's leader used a little over one of its four cores. | The workers set the rate, two to a core. An outside run of the old matching, at 4ee9d62, loaded another graph of this size in 312 s. |
+| memory | 148 MiB at rest, and 161 at the peak. | The priced matching's records are larger. That outside run used 132 MiB. |
+
+The tenth met its target, but probably by luck: we found no takeover in the nodes' messages, so that draw seems to have left every cell a replica,
+as [one in five does](zones.md#a-random-tenth). The others would wait for a replay, as in the rehearsal.
+
+**The next bottleneck is the checkpoint.** It is written whole, so it is too costly to take often and too rare for a quick takeover. We had
+expected the log's leader, which used under a third of a core in the calm, while the workers' machines were 58% busy.
