@@ -66,7 +66,7 @@ largest path, here a refusal that proposes an entry or moves the graph, and each
 | one future for all paths | 72.5 MiB |
 | **the rare paths are boxed** | 32.6 MiB |
 
-A debug assertion now bounds that future's size, so every test that writes fails if it grows again. It failed at 11 KiB, when only
+The large run then peaked at 40.0 MiB. A debug assertion now bounds that future's size, so every test that writes fails if it grows again. It failed at 11 KiB, when only
 the path that moves the graph was boxed.
 
 ## Claims in a full cluster
