@@ -36,7 +36,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
 
-| the first matching, which 8dceb0e is the last to have | |
+| the first matching, which 3acb387 is the last to have | |
 |---|---|
 | [matching-first-figures](matching-first-figures.md) | its benchmarks at full size |
 | [matching-rounds](matching-rounds.md) | four or five exchanges a job, against propose and accept |

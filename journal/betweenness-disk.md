@@ -52,7 +52,7 @@ not 114. Sources scale a path's count by a cubic in place of a line, to quieten 
 | Moscow, three cells of 22.6 MB | method | sources | recall | CPU-s |
 |---|---|--:|--:|--:|
 | contraction may use all the room, and spill its tapes | sources | 513 | 0.964 | 38 |
-| **and ordering takes 40 bytes a vertex and 48 an edge, not 74 and 62** (fcff590) | contraction | 4,097 | 0.994 | 10 |
+| **and ordering takes 40 bytes a vertex and 48 an edge, not 74 and 62** (6895ea5) | contraction | 4,097 | 0.994 | 10 |
 
 We had blamed the tapes. It was the ordering that did not fit, so it stopped at once, and nothing contracted. Its stages were charged as if they
 ran together.
@@ -60,7 +60,7 @@ ran together.
 | a weighted grid of 597,000 edges | three cells | six cells of 13 MB |
 |---|--:|--:|
 | the same | 279 sources, 0.928 | |
-| the regions' copy of the graph waits on disk during the search (a418951) | contraction, 0.956 | 228 sources, 0.884 |
+| the regions' copy of the graph waits on disk during the search (c6c7cbb) | contraction, 0.956 | 228 sources, 0.884 |
 | **the core's edges overflow to the disk** | | contraction, 0.935 |
 
 That reference's halves agree on 0.942, so 0.96 is about the most that it can show. The last step cost Moscow nothing: 6.8 against 6.9 CPU-s.
@@ -79,13 +79,13 @@ summed by size of score.
 | tiers, 60,000 vertices, a quarter with two depots | 0.41 | 0.681 | 0.953 |
 | tiers, 300,000 vertices, a tenth | 0.55 | 0.764 | 0.977 |
 
-So a new contraction is given up above 0.15 (91d5537). That is a fitted constant, and these are all the points that it was fitted to.
+So a new contraction is given up above 0.15 (fa68941). That is a fitted constant, and these are all the points that it was fitted to.
 
 ## Nodes that fail more often than jobs end
 
 Three nodes ran jobs of about 11 s, and one was killed every 8 s, in turn, for 150 s. There were two results, and none in the last 71 s. A job
 gets no checkpoint while another is pending, and the next job began before that was stable. So a lost cell had two jobs to do again. Now a
-long job waits up to 15 s for the last checkpoint (c227f69), and the same run had seven results, at most 31 s apart. A cell still has to live
+long job waits up to 15 s for the last checkpoint (eefe57f), and the same run had seven results, at most 31 s apart. A cell still has to live
 for one whole search: saving within a job was not tried.
 
 ## Chosen ids

@@ -22,7 +22,7 @@ and 1 are now two bits, so a pair without a weight takes 18 bytes as before, and
 
 The second cost showed only on disk. A load that changes its carrier is now two versions in a view's history where it was one, and
 the test of endless load passed its bound of 96 MiB, with checkpoints of 14 MB a cell. A version now leaves out the ids that it shares
-with the one before (03f7e5b). That test then ended with 51 MB beside the log.
+with the one before (61a7ad3). That test then ended with 51 MB beside the log.
 
 ## What a waiting claim costs
 
@@ -80,8 +80,8 @@ judge (`bench --edges 2M --rate 30k --nodes 9 --duration 20s --claims --round-de
 
 | option | freshness p50; p99 | a claim's p50; p99 |
 |---|--:|--:|
-| close early (a8fcb26) | 3.7 s; 4.9 s | 4.3 s; 6.3 s |
-| **the claims that do not fit wait for the next batch, or get 429** (4636b0d) | 2.1 s; 2.9 s | 3.6 s; 6.1 s |
+| close early (6e687a0) | 3.7 s; 4.9 s | 4.3 s; 6.3 s |
+| **the claims that do not fit wait for the next batch, or get 429** (97225d8) | 2.1 s; 2.9 s | 3.6 s; 6.1 s |
 
 At 1,500 claims a second, which fit, a claim took 1.8 s and 2.4 s. With none, freshness was 1.5 s and 1.9 s. Without the delay, all
 2,500 a second took 120 ms and 184 ms.

@@ -42,7 +42,7 @@ matching at each start, and also mends a table that someone has edited.
 | **`pgwire-replication`, with `pg_walstream`'s parser** | the TLS of either brings in aws-lc beside ring. So TLS is ours, and the library reaches it through a private Unix socket |
 
 The connectors are in the nodes' program, whose pages count against their cap. These are MiB on a node of three, after a small load; each is the
-median of nine, at commit 5f66ba7.
+median of nine, at commit 24e3069.
 
 | build | peak | anonymous | mapped from files |
 |---|--:|--:|--:|

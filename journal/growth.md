@@ -15,7 +15,7 @@ All times below are from three cores of a machine that others kept busy, with lo
 | Stop the old cells, save their export as a checkpoint, start the new | needs no spare room | the pause includes the syncs and two rounds of heartbeats: 901 and 1,160 ms |
 | **The same, but start the new cells at once, from unsynced exports, where there is room for both** | 428 and 473 ms | two modes, which differ in one field |
 
-The figures are the longest gap between results, in two runs each, while 3 nodes became 12 under 2M edges and 10k updates a second (commit 1094e10).
+The figures are the longest gap between results, in two runs each, while 3 nodes became 12 under 2M edges and 10k updates a second (commit cdacb93).
 Both of the last two are in the code, as a full cluster needs the first. The first two were rejected on paper. The copying that the second
 would hide is small. For 12M edges going from 3×4 cells to 7×7, in one process:
 
@@ -52,7 +52,7 @@ Measuring during the import, and going back if it does not fit, would close that
 
 ## What fits afterwards
 
-`crates/bench/growth.sh room`, with the planted graph, on commit 2c03f1a:
+`crates/bench/growth.sh room`, with the planted graph, on commit 5192985:
 
 | nodes | before | grown | a new cluster of that size | highest peak |
 |---|--:|--:|--:|--:|
@@ -67,7 +67,7 @@ that also hold the log. Giving it the new cluster's layout would have added litt
 - **That an insert which finds no room can be told so.** A graph on one cell, or on a cluster whose memory had just been raised, got 507
   with most of the cluster empty, because the leader had not yet looked. A refusal now makes it look, and is 429 if there is a better grid.
 - **That parts can be fetched one after another.** With 150 ms on every message the gap was 9.5 s. With up to sixteen on their way it is 3.3 s
-  (commit 2c03f1a), so on such a network the move still misses a deadline of 2 s.
+  (commit 5192985), so on such a network the move still misses a deadline of 2 s.
 - **That the old cells' memory can be counted like a dropped graph's.** The simulation found nodes that had given out 170% of their room: a
   node stops the old cells before it starts the new ones, so it needs the larger of the two and not their sum.
 - **That every log node can make the first state from the configuration.** It cannot if the seed is secret, or if memory has changed when it

@@ -20,7 +20,7 @@ The options were weighed on paper.
 
 With one matching, a close waited until its cells were free. The simplest rule for many is to wait for all that have updates.
 
-| p99 of freshness, in ms, on 9 nodes | wait for all (26c3ed2) | **give jobs to those that are ready** (f984f04) |
+| p99 of freshness, in ms, on 9 nodes | wait for all (7f60f8c) | **give jobs to those that are ready** (73cbf99) |
 |---|--:|--:|
 | `dense`, 2M edges, 50,000 updates a second, alone | | 119 |
 | the same, beside 30 small busy graphs | 230 | 212 |
@@ -43,7 +43,7 @@ second, in case a lone update's messages were lost. Frames in a simulated minute
 |---|--:|
 | no created graphs | 10,370 |
 | 30 idle ones on full grids, asking as before | 32,216 |
-| **30, which the board calls idle** (1809c9b) | 10,520 |
+| **30, which the board calls idle** (115fe0e) | 10,520 |
 
 Heartbeats bring every change of the board, so nothing else has to be repeated. The first update after a rest was published in 24 to 34 ms,
 against 32 without one.

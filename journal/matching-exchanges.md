@@ -28,9 +28,9 @@ This is where the new method is **worse than the first**, which solved storms in
 | all 50,000 pairs of `dense` deleted | exchanges | worst quality |
 |---|--:|--:|
 | the first matching | 6 | 0.954 |
-| one column, and passes for as long as they gain a quarter (f525c68) | 13 | 0.933 |
+| one column, and passes for as long as they gain a quarter (fcf56b1) | 13 | 0.933 |
 | one column, two passes | 9 | 0.894 |
-| **free vertices split over two columns in the first pass** (d1a24df) | **9** | **0.92** |
+| **free vertices split over two columns in the first pass** (4d848c5) | **9** | **0.92** |
 
 Thirteen exchanges are 1.95 s before any computing, so we took nine. Splitting is the papers' random partition, and each load sees half of
 its edges. At first we also split whenever the search was large, which took a sparse graph from 0.991 to 0.959 after 30 jobs. Working memory

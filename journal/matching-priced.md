@@ -33,7 +33,7 @@ the quality 30 jobs after a load, with the effort raised to what the solvers hol
 | Slack pairs should be roots too (50 jobs, usual effort) | 0.92 | wrong for equal weights; right with weights, 0.976 against 0.970 |
 | Trees are not steered: prefer a neighbour whose own pair is slack | 0.94, from 0.92 | kept, at one byte a record |
 | The sample drops a tree's own edges for tighter ones: send those first | 0.94 | kept; no gain by itself |
-| Trees are too shallow: searches of 1, 2, 1, 4, 1, 2, 1, 8 jobs | 0.94, from 0.93 | in ee32f48, switched off; then removed |
+| Trees are too shallow: searches of 1, 2, 1, 4, 1, 2, 1, 8 jobs | 0.94, from 0.93 | in d8c00ac, switched off; then removed |
 | **Charge every pair for its slack, the old ones too** | **0.97 to 0.99** | chosen |
 
 The last is the one that mattered. We had assumed, as the first matching did, that only whole augmenting paths may be flipped. But a path
@@ -71,7 +71,7 @@ A reader who attacked the code found two ways for an audit to run for thousands 
 | effort for a pair gained | 4, 8, 16 in a long stream: 0.962, 0.977, 0.990 with weights, and 1.000 for all without | 16 | It is cut back as the gap closes, which spares a graph without weights. |
 | effort under updates | all that solvers hold; an eighth, and one for four updates | the second | `nested` fell from 0.97 to 0.94, but a job took a third of the time. Dispatchers wait for the job. |
 
-The study cannot show what a long job costs. On 128 real nodes, 1645987 had a median freshness of 86 ms but a 99th percentile of 396 to 528,
+The study cannot show what a long job costs. On 128 real nodes, 1ffcce1 had a median freshness of 86 ms but a 99th percentile of 396 to 528,
 and at 150 ms a round a pair wait of 2.6 to 2.8 s, which was no better than the first matching's 2.4. Jobs at full effort took 300 ms and more,
 and updates that came during one waited for it, even if it was a job of the rest before. So a job now gets a third of what solvers hold at rest,
 and a twelfth under updates, and solvers are filled to a third. `dense` then needs 24 jobs from its load to 0.98, not 11, and `weighted-dense`
@@ -81,8 +81,8 @@ We first let effort follow the pairs that solvers *undid*. Walking undoes pairs 
 
 ## Against the first matching
 
-Both ran the same generators. The first matching (8dceb0e) rested after the load until it stopped by itself, which took 54 to 301 jobs.
-The new one (1645987) had 50. Quality is after 100 jobs of the stream.
+Both ran the same generators. The first matching (3acb387) rested after the load until it stopped by itself, which took 54 to 301 jobs.
+The new one (1ffcce1) had 50. Quality is after 100 jobs of the stream.
 
 | | as loaded | | in the stream | | churn a result | | µs an update | | loads left waiting | |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -129,14 +129,14 @@ so whether it has become dearer is open.
 ### When weights, claims, named graphs, growth and zones were new
 
 The rules for them were written from the contract and the documents by someone who had not read the engine. Single runs with seeds
-from 9101 up, on commits from `05a6138` on, used the dev profile on a machine whose load was between 35 and 210. None showed a lost
+from 9101 up, on commits from `0b90af0` on, used the dev profile on a machine whose load was between 35 and 210. None showed a lost
 update, a wrong result or a claim that was granted, kept or refused wrongly. They found this:
 
 | run | what was wrong | mend |
 |---|---|---|
-| `grow --nodes 3 --seconds 40 --loads 60000 --spread-from 1000000 --seed 9203` | `up --memory` refused 48 and even 64 MiB for 11 nodes, whose graphs had fitted three such nodes. They had spread while the cap was 192 MiB | `f21d40c` tries smaller grids |
-| `full --nodes 1 --seed 9215 -- --memory 24MiB`, `cornered --nodes 3 --seconds 10 --seed 9214 -- --memory 32MiB` | P7: `VmHWM` of 25,872 and 33,744 KiB with a release binary, and 29,220 and 37,412 with the dev profile's larger one | `5e30a63` keeps more back on a small node |
-| `chaos --nodes 3 --seconds 80 --loads 90 --seed 9406 --followers --arrow -- --checkpoint-every 256KiB` | a gateway that was cut off gave a valid plain read 400, by the definition of the dropped graph that had had the name | `27dc52d` asks the leader first |
+| `grow --nodes 3 --seconds 40 --loads 60000 --spread-from 1000000 --seed 9203` | `up --memory` refused 48 and even 64 MiB for 11 nodes, whose graphs had fitted three such nodes. They had spread while the cap was 192 MiB | `7ab80a9` tries smaller grids |
+| `full --nodes 1 --seed 9215 -- --memory 24MiB`, `cornered --nodes 3 --seconds 10 --seed 9214 -- --memory 32MiB` | P7: `VmHWM` of 25,872 and 33,744 KiB with a release binary, and 29,220 and 37,412 with the dev profile's larger one | `2b2d780` keeps more back on a small node |
+| `chaos --nodes 3 --seconds 80 --loads 90 --seed 9406 --followers --arrow -- --checkpoint-every 256KiB` | a gateway that was cut off gave a valid plain read 400, by the definition of the dropped graph that had had the name | `14468a4` asks the leader first |
 | `full --nodes 3 --seed 9415 -- --twins on` | full at 426,253 edges, where the checker asks 500,000 of any three nodes | **none.** The new matching's records are larger. The limit stands, and this run fails |
 | `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 9612 -- --checkpoint-every 1MiB` | P8's limit of 90 s: one result of betweenness took 130 s, on three cores that two more clusters shared | none |
 

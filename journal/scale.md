@@ -94,12 +94,12 @@ The first run at the real density was lost: checking it took over 32 GiB. It now
 ## Rehearsing the real size
 
 Before the real size we ran all its trials briefly, on 30 one-core virtual machines in three zones, with 100M edges of `planted`, so that
-a cell had about as many edges. That was at 05a6138, before the matching was tuned. All answers were correct, and it found three things.
+a cell had about as many edges. That was at 0b90af0, before the matching was tuned. All answers were correct, and it found three things.
 
 **A large graph moved to a smaller grid.** When `routes` was dropped and created again, `compat` went from 3×5 cells to 3×4, and results
 paused for 9 s. The leader compares grids by the room on their tightest node. If a grid has a replica on every worker and one worker does
 not count, some node must take two, and so the grid seems to have half its room. The simulation showed the same move with one worker cut
-off for 70 s. We did not establish that this is what happened on the machines. Since 8fffb51 a graph that is merely large moves only to more cells.
+off for 70 s. We did not establish that this is what happened on the machines. Since e4ec8f2 a graph that is merely large moves only to more cells.
 
 **Checking the routes took longer than the run.** The reference summed its digest afresh for each result: 43 s for 50 results. It now
 keeps a running sum.
