@@ -15,7 +15,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [baseline](baseline.md) | the first version's figures, against which later ones are measured |
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
 | [wake-ups](wake-ups.md) | what a message costs, and sleeping through most of them |
-| [cpu](cpu.md) | where the CPU goes, and what batches, huge pages and one plane of letters save |
+| [cpu](cpu.md) | where the CPU goes in both matchings, and what batches, huge pages and one plane of letters save |
 | [rest](rest.md) | what an idle cluster still has to say |
 | [far-letters](far-letters.md) | letters on a network that is slow of itself |
 | [thousand-nodes](thousand-nodes.md) | what broke at a thousand nodes, and what grew faster than √N |
@@ -24,12 +24,18 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | the measures | |
 |---|---|
 | [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
-| [matching-exchanges](matching-exchanges.md) | five exchanges that all repair, and what storms cost |
+| [matching-exchanges](matching-exchanges.md) | five exchanges that all repair |
+| [matching-floods](matching-floods.md) | storms that one column cannot take: bids, a second pass, and small grids |
+| [matching-annealing](matching-annealing.md) | prices that settle in time, the least of eight covers, and what a job may spend |
+| [matching-priced-figures](matching-priced-figures.md) | what the priced matching measured at first, and against the one before |
+| [four-exchanges](four-exchanges.md) | where two seconds go at 150 ms a round: lost messages, and a job with one hop less |
 | [matching-claims](matching-claims.md) | judging claims in those exchanges, and keeping them in no memory |
 | [matching-storage](matching-storage.md) | how a cell holds its edges, and how many it holds |
 | [claims-at-the-gateway](claims-at-the-gateway.md) | where a claim's answer comes from, what waiting costs, and claims in backups |
 | [betweenness-method](betweenness-method.md) | a ladder of searches, under one promise of room |
 | [betweenness-disk](betweenness-disk.md) | the disk as slow memory, so that no size of graph is a cliff; chosen ids |
+| [betweenness-pairs](betweenness-pairs.md) | sixteen pairs to a source, waiting for checkpoints, and jobs that replays hold up |
+| [betweenness-figures](betweenness-figures.md) | the benchmarks of betweenness before that |
 | [betweenness-small](betweenness-small.md) | small graphs in one exchange, or three |
 | [betweenness-plain](betweenness-plain.md) | pairs, sources and waves for graphs that do not contract; partly replaced |
 | [betweenness-bands](betweenness-bands.md) | large grids, many hops a round, since replaced; and how long a job may hold the log |
@@ -69,6 +75,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [twins](twins.md) | twins, or replay alone |
 | [twin-traffic](twin-traffic.md) | what twins send to whom |
 | [placement](placement.md) | add a copy on a guess, drop one only on proof |
+| [checkpoint-copies](checkpoint-copies.md) | copying checkpoints without slowing results, and what a takeover waits for |
 | [zones](zones.md) | machines that fail together: a whole zone, or a random tenth |
 | [lasting-faults](lasting-faults.md) | a node that stays down, a flood of closes, files removed in silence, and a leader that reaches no worker |
 | [cut-links](cut-links.md) | nodes that are alive and cannot work: go round a cut link, and bench a node that gains nothing |

@@ -6,7 +6,7 @@ freight network of 3M vertices in several tiers at 800 rounds and 0.27. There we
 before could not hold, and the last had room for two or three sources.
 
 Figures are single runs of `crates/betweenness/examples/accuracy.rs` on three busy cores, unless they say otherwise. Trust the counts, and
-not the seconds. [BENCHMARKS.md](../BENCHMARKS.md#betweenness) has the commands and the sweep over families and sizes.
+not the seconds. [The figures of that time](betweenness-figures.md) have the commands and the sweep over families and sizes.
 
 ## The options
 

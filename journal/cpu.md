@@ -150,3 +150,93 @@ the price of 30,000 letters a second on cold caches, and no function of ours has
 Three things might close the gap, and only the first is built: `--profile production` (7%); not sending along rows in a light
 job's second exchange, which is a quarter of its letters but needs a measure to name a round's peers; and one plane of letters, at
 the cost given above.
+
+## The priced matching
+
+**Problem.** It took 17 CPU-s a million on `dense` where the first matching took 10, and twice that with weights. Nobody had profiled it
+in a cluster. We guessed at its solvers and at scans of all records. **The solvers are 1%.** On `dense` the messages cost more than all steps.
+
+### A cluster in slow motion
+
+We had five cores of a busy machine (Intel, 2.3 GHz). A fifth of the rate with five times the pause misled us: heartbeats, the log's syncs
+and the twins' patience all go by the clock, and it gave 15 to 19 CPU-s. So we preloaded a small library that slows every clock and timeout
+of the nodes and the generator five times, made `HUSH_MAX` as much longer, built with frame pointers, and ran `perf record -g` beside
+
+    roundhouse bench GRAPH --edges 50M --nodes 128 --rate 500k --duration 8s --settle 6s --quality-samples 0 --seed 82
+
+Nodes then seldom wake an idle core, which is dear in a virtual machine, so 32 real cores show more: 15 to 17 where this shows 11 to 13.
+One run each, in CPU-s a million, from the stream's third second on. Prices and the search were also redesigned between the two commits.
+
+| | `dense`, c43bc34 | b70dbeb | `weighted-dense`, c43bc34 | b70dbeb |
+|---|--:|--:|--:|--:|
+| sending messages | 1.5 | 1.5 | 2.3 | 2.1 |
+| waking, and receiving them | 1.9 | 1.9 | 3.0 | 2.8 |
+| the allocator | 0.7 | 0.6 | 1.5 | 1.3 |
+| applying updates | 0.9 | 0.9 | 1.4 | 1.2 |
+| prices | 0.7 | 1.0 | 2.7 | 7.6 |
+| the sample | 0.7 | 0.5 | 3.0 | 3.5 |
+| the search | 0.5 | 0.4 | 2.5 | 3.7 |
+| hearing of changed pairs | 0.2 | 0.2 | 0.5 | 0.6 |
+| partitioning the sample, and solving it | 0.1 | 0.1 | 0.4 | 0.7 |
+| the log, gateways and relays | 0.8 | 0.7 | 0.9 | 0.9 |
+| outboxes, undo logs and views | 0.3 | 0.4 | 0.5 | 0.8 |
+| the rest | 0.8 | 0.5 | 1.6 | 1.1 |
+| **all** | **9.1** | **8.7** | **20.3** | **26.3** |
+| the whole stream, as the benchmark reports it | 12.6 | 10.7 | 24.5 | 27.2 |
+| the median result's share of its bound | 0.995 | 0.996 | 0.953 | 0.985 |
+
+The stream's first half second costs four times any later one on `dense`, as the jobs of the rest before it work harder. A checkpoint fell
+outside these windows. In another run it took about 2 CPU-s.
+
+### What we changed
+
+The steps alone, in ms a job of the stream, with the study's grid and the builds side by side on a core each: 4×4 cells, 16M edges, and 4M
+for `wide`. Results were the same to the bit, except in the last row, which adds up in another order and chooses other slices.
+
+| change | commits | `dense` | `weighted-dense` | `wide` |
+|---|---|--:|--:|--:|
+| A fleet's usage is found by a bit for each slot, not in a tree, and no job scans all fleets. Messages grow in fewer steps. The sample and the hearing of news fetch ahead | 508dd92 to 909e3a8 | 27.5 → 24.7 | 73 → 64 | 170 → 163 |
+| The sweeps of prices fetch ahead, and so does the scan of all ids for a slice | 08cd097 | 13.9 → 13.2 | 228 → 222 | 257 → 222 |
+| A quote takes four edges at a time, and a slice one multiplication for each id | b507be1 | 13.2 → 13.8; at rest 662 → 570 | 222 → 183 | 222 → 220 |
+
+The profile also showed two savings that had silently stopped working.
+
+- **Half of the workers had no huge pages with weights**, as they were within 24 MiB of their cap. The allocator has since learnt to trim in the
+  last quarter by itself, so that is now the limit, and a large heap may be a sixteenth free (287b399).
+- **No named graph [slept through its messages](wake-ups.md)**, as the first graph's idle cell had that say. Now the first urgent cell that
+  is in a round has it (d830727). In slow motion that saves only 0.2 CPU-s.
+
+On 32 idle cores (AMD EPYC), in turn, three runs each, with `--settle 8s` and streams of 15 s, or 10 s for the last row. Every answer was correct.
+
+| graph | from, to | CPU-s a million | | freshness p99, ms | |
+|---|---|---|---|---|---|
+| `dense` | a335b4d, d830727 | 17.5, 17.6, 15.3 | 15.1, 15.8, 15.0 | 292, 356, 296 | 294, 264, 164 |
+| `weighted-dense` | the same | 55.5, 53.1, 54.2 | 53.3, 50.3, 52.0 | 848, 548, 418 | 612, 454, 431 |
+| `weighted-giant` | 022f9f5, b507be1 | 54.8, 57.1, 57.5 | 52.3, 56.5, 52.5 | 1,922, 972, 632 | 803, 614, 978 |
+
+The ranges mostly overlap. With weights the cores were full, so cheaper jobs only became more jobs: those commits are from before b0abee7 gave
+each job a budget of work. The whole runs took 5% less CPU in both comparisons, which is outside the spread.
+
+### What did not help
+
+Each of these was within 3% of the steps' time, side by side, and none is kept.
+
+- Compiling for AVX2 (`x86-64-v3`), or in one codegen unit. So we think that the loops now wait for memory. The digests were the same.
+- Building a quote's four lanes in registers, to spare a stall on reading back what was just written.
+- Fetching ahead the very leaf of a hub that will be walked, all of a long list's neighbours, and the mates of the roots to come.
+
+### `wide`, and its hub
+
+We expected the hub to set the p99 on 400 nodes. In the study on 14×14 cells with 50M edges, the slowest cells of a job's steps add up to 35 ms,
+and to 110 to 130 ms in the job in which a hub of 5M edges leaves. But all cells together take 3.4 CPU-s a job, which twins double, and two thirds
+of the steps are prices. So **the p99 is that of 32 full cores**, while the bound climbs from 0.7. In slow motion d830727 had a p99 of 1.8 s, in one run
+during which the disk was briefly full. That cluster takes 25 GB of disk.
+
+### What is left
+
+**Both targets are missed.** On `dense`, 70 messages a job for each of 98 replicas take 3.4 CPU-s a million whatever they carry, and updates take
+2 on their way and in being applied. With the allocator and the rest that is 6 in slow motion, and real cores showed a third more, which leaves nothing of 8 for the steps.
+With weights the steps are two thirds of all, and their
+amount is a choice: prices need many more sweeps there, and buy a tighter bound with them.
+
+Records are no smaller. Of a load's 34 bytes, 14 are its id and the index, and we found no byte to spare in the rest without another design.

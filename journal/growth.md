@@ -43,12 +43,63 @@ An open manual batch cannot be closed to make way, so the new layout inherits it
 ## Knowing that it fits
 
 An acknowledged overflow is a crash loop, so the log needs a bound on cells that do not exist yet. The measure's own worst case, that of edges
-which share no vertex, is several times what a dense graph takes, and would keep a full cluster from ever spreading. So the old cells' need is
-scaled (`rounds/src/regrid.rs`). For the 12M edges above that gave 15.1 MB, where the cells then needed 12.6 MB and the old ones 21.4 MB.
+which share no vertex, is several times what a dense graph takes, and would keep a full cluster from ever spreading. At first the old cells' need was
+scaled (`rounds/src/regrid.rs`), which assumes that a fresh hash spreads the graph as evenly as the old one did. It does not if two hubs meet in one
+row, if the graph is mostly capacities, or if its ids were chosen against the new hash. The first three options were weighed on paper.
 
-It is an estimate, which assumes that a fresh hash spreads the graph as evenly as the old one did. Two giant hubs that the old hash kept apart may
-meet in one row, and a graph that is mostly capacities shrinks less than is assumed. A node that was nearly full could then pass its cap.
-Measuring during the import, and going back if it does not fit, would close that gap. It is not built.
+| option | why not |
+|---|---|
+| Keep the hash, so that each new cell is part of an old one | It proves only that a new cell is no larger than an old one, so a full node could never take two. |
+| A tail bound, from the degrees | Cells would have to keep their sum of squares, and to be safe it puts all large hubs in one row. |
+| Measure during the import, and go back if it does not fit | Updates have been acknowledged for the new layout by then, and may no longer fit the old one. |
+| **The old cells count, before the entry that begins the move** | Chosen (4527772). It costs one pass over the links, and a refusal changes nothing. |
+
+A cell knows where each of its edges will go, but not whether another cell brings a record of the same vertex to the same place. So it gives two
+bounds, of which one is close for sparse graphs and one for dense. Each figure is a share of what the fullest new cell then needed, for 60,000 edges
+and four pairs of grids (the graphs of `a_moved_graph_fits_its_forecast_and_nearly_fills_it`):
+
+| graph | scaled | counted |
+|---|--:|--:|
+| lone edges; a path | 1.00 to 1.62 | 1.00 to 1.08 |
+| a complete block; random and skewed | 1.00 to 1.46 | 1.00 to 1.08 |
+| one hub; two hubs | **0.90** to 4.27 | 1.00 to 1.24 |
+| capacities alone | **0.89** to 4.39 | 1.00 |
+| ids aimed at one new cell | **too low, by up to the number of cells** | under 1.25 |
+
+So scaling was also far too high at times, and could refuse a drain that would have fitted. It now only chooses the layouts that are worth counting.
+
+The cells go on while they are asked. Updates that they may not have had are charged at their worst, all to one cell, and the ledger does that once
+more when it applies the entry. An open manual batch could be millions of those, so the leader has it weighed first, which tells it how far the cells are.
+
+A cell of betweenness cannot be asked during a job, and a large graph has one nearly always. But it hashes each edge and each vertex on its own, so
+with a secret seed eight standard deviations bound any graph, and it is not asked. Under manual batches it is, for this reason: the outside checker
+found that two calm clusters which moved a graph after the same batch disagreed from then on, against P6. The fresh seed was the cause. There it now follows from
+the last one, and so can be known.
+
+## Changing no pair
+
+The pairs were always handed over. But the new cells' first job had to prove its bound from cold prices, and could change pairs to do so. Any
+later job, even an empty one, then searched afresh and found what the old grid had given up on. We first froze only the result: the first job takes over the
+old bound and runs no solver, and nor does any job without updates once the search has ended. That keeps the letter, but in a stream the move still showed.
+
+| pairs undone in 30 jobs of 500 updates; weight over bound | no move | from 2×2 to 4×4, cold | **with the prices** |
+|---|--:|--:|--:|
+| `wide` | 3,494; 0.991 | 9,063; 0.740 | 3,450; 0.991 |
+| `fleets` | 2,594; 0.982 | 12,457; 0.808 | 2,127; 0.982 |
+| `weighted-dense` | 1,476; 0.986 | 1,438; 0.906 | 1,486; 0.987 |
+
+These are of 500,000 edges in one process, one run each, before prices were annealed. Each old home now exports its vertices' prices, for 19 bytes a
+vertex, and the copies learn them as they join (9b3c51e). The temperature and the width of the search go along too.
+
+## A refusal that changes nothing
+
+`up --memory` moved one graph after another to fewer cells, and gave up when none was left. Three graphs of 100,000 edges that could not fit 28 MiB
+were refused after 15 s, with all four layouts changed. Copying the data folders and putting them back would lose any write that a client had made meanwhile.
+So the leader now makes all the moves on a copy of the ledger, with the cells' counts, and begins only if that ends in a fit. The same refusal takes 2 s.
+
+Lowering the cap node by node, by editing the configuration, could still get stuck with a graph that would have fitted: 200,000 edges, from 96 MiB to 40.
+The first node's cell went to a neighbour, the second's had nowhere to go, and a cell that runs nowhere cannot be given a smaller layout. So `roundhouse resize`
+asks the log first, as `up --memory` does.
 
 ## What fits afterwards
 

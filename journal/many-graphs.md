@@ -62,8 +62,41 @@ Three things that were sized for two graphs showed only with dozens:
 - The simulation's `--tenants` drops and creates a name while gateways are cut off. A gateway then refused good lines with 400, or a read with 404,
   by the rules of the graph that was gone. It now asks the leader before either, and answers 503 if it cannot.
 
+## A busy neighbour
+
+We guessed that graphs could share without any rule. Here a graph of 2,000 edges inserts and deletes 20 at a time on three nodes, beside another that
+takes all it can. One run each, on four cores that the writers shared.
+
+| the neighbour | the small graph, before | after (aeaee16) |
+|---|---|---|
+| inserts until it is full, and goes on trying | 507 for all of 463 requests | all saved; readable after 0.09 s at worst |
+| has 24 writers of 1 MB requests | readable after 0.34 s in the median, 1.27 s at worst | 0.05 and 0.11 s |
+| the same, as a graph of routes with long jobs | 429 for up to 5.6 s, as its reservations took all room | 0.16 s at worst |
+
+Fixed quotas would make somebody say how large each graph will be, and equal shares would keep one large graph from the cluster that it was bought for.
+So a graph leaves a sixteenth of its own size free, as ports do in a switch's shared buffer. That cost the largest graph 4% of its lone edges, and 7% with twins on three nodes. The log has the same
+rule, which only a unit test reaches, as its limit is a gibibyte. The wait in the second row was not for the cells, but in the gateway's one queue for memory, so a sixteenth of that
+memory is now for requests that fit it at once.
+
+A small matching reserves about 3 KB for a lone edge until its working memory is whole, and takes a sixth of that. So beside a full neighbour it can send a few hundred edges
+at a time, and not a thousand.
+
+## What the catalogue cost
+
+    roundhouse bench dense --edges 50M --nodes 128 --memory 64MiB --rate 500k --duration 20s --settle 3s --quality-samples 0 --seed 1
+
+Four runs of each commit, in turn, on an idle 32-core machine, with the first matching. The host took CPU from the first pair, which is the worst of each.
+
+| median (least to most) | before (a9de0d0) | with the catalogue (1668f70) |
+|---|--:|--:|
+| freshness p99, ms | 138 (135 to 315) | 143 (140 to 165) |
+| load, s | 7.7 (7.5 to 8.7) | 7.6 (6.8 to 7.8) |
+| CPU of the whole run, s | 440 (423 to 511) | 441 (426 to 458) |
+| CPU for a million updates of the stream, s | 9.3 (8.9 to 14.1) | 10.0 (9.7 to 10.6) |
+
+Every median is inside the other commit's range, but in the three quiet pairs the catalogue was 2 to 7 ms slower, and its stream took 5 to 14% more CPU. Its
+stream began before the climb after the load had ended, as a first result that undid 6% of the pairs shows, and the whole run's CPU is the same. So that may be work that was only done later.
+
 ## What is left
 
-- Memory is shared without quotas, and so is a gateway's queue of writes. Beside 24 writers that flooded another graph on three nodes, a small
-  graph's insert was readable after 0.5 s in the median, and 1.25 s at worst.
 - `compat` and `routes` are never called idle: their clients may wait in either for any receipt's batch, so they follow the others about once a second.

@@ -13,7 +13,7 @@ A sample reaches a solver in two hops, and its pairs get back in two. Before tha
 | Sample at once, before the news: four exchanges | 13, as the load waits a second job | The figure for rounds is better, and the wait is worse. |
 | **News, then a pass: five** | **11**, or 1.65 s | Chosen. A result's `rounds` is 6, which misses the aim of 5. |
 | Also wait for the totals and for homes' answers: six | 13 | Simpler, as nothing would be guessed. But it leaves no time to compute. |
-| Overlap jobs | 7 or so | Checkpoints and replay would have to span jobs. Untried. |
+| Overlap jobs, or let solvers talk to every cell | 9 or 10 | See [four-exchanges](four-exchanges.md). |
 
 A cell with a new copy of a vertex does not know yet whether it is free. It samples the edge anyway, and the home *vouches* for a free
 vertex down the same path. The first matching sent vetoes instead, which must never be lost. A voucher can be dropped safely.
@@ -23,7 +23,8 @@ vertex down the same path. The first matching sent vetoes instead, which must ne
 A load can choose its solver only where all its edges meet, which is one cell of its row. That cell can reach only its own column. So
 one column solves, and a pass can match about 35,000 loads for each row at 64 MiB. A row could not hear of many more new pairs anyway.
 
-This is where the new method is **worse than the first**, which solved storms in place with no ids on the wire.
+Here the new method was **worse than the first**, which solved storms in place with no ids on the wire. The rest of this page is how
+it stood at c43bc34. [matching-floods](matching-floods.md) has what replaced it.
 
 | all 50,000 pairs of `dense` deleted | exchanges | worst quality |
 |---|--:|--:|

@@ -2,7 +2,7 @@
 
 These were the benchmarks of the first matching, which 3acb387 is the last commit to have. Most of its jobs published a batch without
 repairing it, so its freshness says little about how long a load waited for a pair.
-[BENCHMARKS.md](../BENCHMARKS.md#against-the-first-matching) sets it beside today's.
+[matching-priced-figures](matching-priced-figures.md#against-the-first-matching) sets it beside the priced one.
 
 ## At full size
 

@@ -4,6 +4,7 @@
 Its light jobs published without repairing, so a new load waited 1.1 s at the 99th percentile where freshness said 0.12 s. We replaced it
 with one primal-dual method. [`crates/matching/src/lib.rs`](../crates/matching/src/lib.rs) teaches that,
 [matching-exchanges](matching-exchanges.md) is about its rounds and storms, and this page about its quality.
+[matching-annealing](matching-annealing.md) has since replaced the fixed temperature, the rounding of the bound and the pace.
 
 Figures are from the study, which runs the cells in one process and checks every result against an exact solver. Quality and churn are
 deterministic, so one run says all; these are seed 1. Times are a thread's, on a machine with two to six times more work than cores, so
@@ -124,7 +125,7 @@ On `rotations` the stream had 0.988 against greedy's 0.990, with a bound of 1.06
   `weighted-giant` had 0.87 where greedy has 0.997. Seeding prices from the solvers' potentials is the next thing to try.
 - **Resting too soon.** Effort fades when gains are small beside the mean weight. With small quotas, weights of all magnitudes and
   fleets, random markets came to rest at 0.92 and 0.94. Sixty-four more jobs took the first only to 0.94, so patience is not the cure, and we did not
-  find the cause. The test asks 0.90 of such markets at those quotas, and 0.95 of all others.
+  find the cause until [later](matching-floods.md#three-bugs-on-the-way). The test asks 0.95 of all markets again.
 - **Room.** A load's record takes 34 bytes and a carrier's 29, where both took 26. Three nodes with two replicas now hold 426,000 edges that
   share no vertex. The outside checker asks 500,000 of them, and that run fails.
 - **Size.** It has 6,500 lines, and about twenty tuned numbers beside the memory quotas. We aimed at a dozen.

@@ -75,6 +75,24 @@ retention are written twice.
 
 The exact optimum is a Hungarian method with capacities, and is itself tested against trying every matching of 2,000 small graphs.
 
+## Rules that had never been tried
+
+The list of promises was drawn up once more, by a fourth reader who had not seen the engine. Most of what was missing needed a client that provokes it.
+
+| gap | why no run had met it | now |
+|---|---|---|
+| `contended` | It needs a chain in one batch: a claim behind another, which itself loses to a third. Dispatchers who draw from 160 pairs hardly ever make one | ten claims at once on 16 pairs: about 2% of all claims of a run |
+| `not_held` as a first outcome | We guessed that hanging up would do. But a repeat gets the first answer for as long as its batch is readable, which was 65 to 70 s | dispatchers who ask again after 72 s or more |
+| "Spreading changes no pair" | The rule excuses a change if `weight` rises, and in a graph that is still climbing it always does | a graph of complete 4 × 4 blocks at one price, in which any maximal matching is a best one |
+| P6 while a cluster grows | Two clusters move at different batches | under manual batches both get their nodes after the same one, and wait until the grids rest |
+
+**A write that races with a drop cannot be replayed,** nor can one of a source. Neither can be repeated until its outcome is known: the first
+may get 404 for ever, and the second 409. We could have searched for the subset that explains a digest, as for anonymous writes, but a race leaves
+hundreds in doubt. Instead each such write is one edge of its own, at one vertex, and a read of that vertex's edges says which were applied.
+For a source the edges are numbered by record, so "exactly once" is that they count up without a gap or a double.
+
+A named graph's subscriber is again turned into reads, now of all pairs and all claims of every batch. Its backups are held against the same replay.
+
 ## Judging a large record
 
 A record of 50M edges and 3M depots took over 15 minutes, on one core. For every batch of `routes` the judge summed the digest
@@ -116,9 +134,56 @@ with no result in their last 10 s.
 
 ## What the campaigns found
 
+### Seed 17
+
+On `fffaa24`, 86 of 87 runs passed, and so did the four that had failed under seed 16: [the figures](../docs/promises.md#last-result). They were started one
+by one, the longest first, and took ten minutes at a load of up to 140.
+
+| writes beside a drop | writes of a source | explanations | named graphs' batches followed | named graphs backed up | moves of the graph of ties | statuses while rough |
+|--:|--:|--:|--:|--:|--:|--:|
+| 11,027 | 25,674 | 44,479 | 24,417 | 150 | 8 | 4 |
+
+**The failure was a 507 that was not deserved.** Manual batch 9 had just been published, and writes of 20,000 inserts were on their way to both graphs. One for
+`routes` was refused within 16 ms, as "the fullest node is 96% full". Another that was sent 30 ms later was taken after 0.9 s, and the refused one in the next batch.
+From outside it looks as if the refusal counted room that was reserved and not yet measured, where 429 was due. That is a guess.
+
+| the four old runs | under seed 16 | now |
+|---|---|---|
+| `full --nodes 3 --seed 1667 -- --twins on` | full at 421,641 edges | 521,597 |
+| `full --nodes 1 --seed 1665 -- --memory 24MiB` | 26.6 MiB | 21.6 MiB |
+| `cornered --nodes 3 --seconds 10 --seed 1666 -- --memory 32MiB` | 33.4 MiB | 26.9 MiB |
+| `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 1643` | over 90 s for betweenness | healthy after 67 s |
+
+Before that, about fifty single runs with seeds from 17001 followed the engine as it changed, on two cores. They found this:
+
+| run | what was wrong | afterwards |
+|---|---|---|
+| `repeat-grown --nodes 3 --seconds 24 --loads 20000 --spread-from 100000 --seed 17002` | **P6.** Two clusters that moved a graph after the same batch to the same grid differed from then on, even without faults. Each new layout drew a fresh seed | Under manual batches it now follows from the last. The same run passes |
+| `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 17038 -- --checkpoint-every 1MiB` | P8's 90 s, before any fault. Its disks, started again, published after 155 s of CPU | With half the work in a job (`b70dbeb`) it got further, and **missed the limit again** after the faults. Those disks were not tried |
+| by hand | A claim's repeat after its graph's drop names the batch in which it was saved, which may be earlier than its first answer's, and has no `Roundhouse-Receipt` | None. A drop ends the graph's promises |
+
+The checker had two faults of its own: it parsed summaries as reads of marks, and gave `restore` a token that cannot create graphs.
+
 ### Seed 16
 
-After the mends below, 80 of 84 runs passed: [the figures and the four failures](../docs/promises.md#last-result). The runs were those of the
+The runs of `campaign --seed 16`, partitions included, by someone who had not read the engine: **80 of 84 passed.** None showed a lost
+update, a wrong result, or a claim that was granted, kept or refused wrongly. The first 22 ran on `55e1f54`, and the rest on `7897e9d`,
+which has one more change to the matching. They used the dev profile, up to nine at a time on 8 cores of a busy machine.
+
+| saved writes | reads | claims | reads of edges | steps of the nemesis | changes of grid | exact optima | highest `VmHWM` at 64 MiB |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1,457,395 | 618,388 | 40,870 | 25,650 | 3,929 | 58 | 31,229 | 55.7 MiB |
+
+**These four failed.** The three that are about memory have [since been mended](room.md#the-program-as-a-cache).
+
+| run | what was broken |
+|---|---|
+| `full --nodes 3 --seed 1667 -- --twins on` | It was full at 421,641 edges, and not 500,000. The matching's records have grown |
+| `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 1643 -- --checkpoint-every 1MiB` | P8's 90 s, waiting for betweenness. Its disks, started again, published everything; the last job took 117 s of CPU. [Since mended](betweenness-pairs.md#sources) |
+| `full --nodes 1 --seed 1665 -- --memory 24MiB` | P7, with the dev profile's larger program: 26.6 MiB. A release build of `a8b9cbf` passed, at 21.5 MiB |
+| `cornered --nodes 3 --seconds 10 --seed 1666 -- --memory 32MiB` | The same: 33.4 MiB, and 29.6 MiB with that release build |
+
+The runs were those of the
 campaign, started one by one so that the four with `--worlds` had two lanes of their own and a higher priority. None was repeated on the same program.
 
 The run that missed P8's limit had missed it under seed 9612 too. To tell slow from stuck, its disks were started again on the same 8 busy cores.
@@ -325,6 +390,25 @@ Those two mends were checked in turn by a third reader, and stand.
   under the same load, and keeps the second's bounds at rest.
 - **2968063** is stricter than what it replaced: every check is kept, and the usual ending is added. It differs from the first `throng`
   only at the documented cap. A 429 for a new name *during* the story is still not judged, as it has the same code as being behind.
+
+### `full-of-graphs`, whose own writes no longer hang up
+
+The change was right: a write in doubt may get 507 for as long as the cluster is full, and the story would have waited for ever. No limit or rule of the
+judge changed with it. But it was **looser** than it had to be. It also stopped sending such writes to two nodes at once, so no named graph's
+write was ever repeated on a full cluster, where a repeat has to get its receipt and not 507. They are sent twice again, and each fill now ends by
+repeating the last write that was saved. The judge had excused a refusal of that repeat, since a later `seq` had been *tried*; it no longer does.
+
+### The tests that changed between c43bc34 and 1ece09c
+
+No fault test's limit, timing, workload or seed was eased, and the simulation's checker of P6 asks for more. Most changes are new tests or tighter limits. These are the others:
+
+| change | verdict |
+|---|---|
+| Two tests of the cluster state's room use cells of 32 and 25 MiB, not 25 and 19 | As strict: a small node has more room now. The first still fails if its ten overtaking updates are left out |
+| `spreading_changes_no_pair_and_ends_no_claim` loads `sparse`, not `wide` | Stricter: it no longer excuses a change by a gain, and needs a graph on which there is one to be had |
+| Storms may take *at most* 5 or 9 exchanges, not exactly | As strict about what matters, and asks 0.95 for 0.9 |
+| The test of health with a long queue waits once for its last batch | Its form before `4de6108`. It gives up that commit's second for each batch |
+| Lowering memory has to shrink any of four graphs, now with `routes`, not any of three | Slightly **looser**, beside a new case in which it has to fail |
 
 ### The tests that changed between f4fe8a1 and 0ece56c
 

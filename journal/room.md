@@ -6,7 +6,7 @@ are measured.
 
 | option | why not |
 |---|---|
-| Refuse when a worker reports that it is nearly full | The report is a job late, and one job can carry 262,144 updates for each diagonal. |
+| Refuse when a worker reports that it is nearly full | The report is a job late, and one job can carry 262,144 updates or more for each diagonal. |
 | Count edges | A lone edge costs over four times what an edge of a dense graph does (below), so one cap is unsafe or wasteful. |
 | **Reserve each request's worst case, and settle when its job is published** | Chosen. The measure prices a request, and reports what its cells really need with each result. |
 
@@ -248,3 +248,22 @@ With connectors and a new matching in it, the program's text grew from 20 to 26 
 checker then found a full node of 24 MiB at 25.3, and one of 32 at 33.0. At 64 MiB the highest that it saw was 53.3, as the log, the gateway and
 the network are never full at once. Charging every node 3 MiB more would cost a tenth of a small cluster's room for nothing. So only a node below
 64 MiB keeps memory back, an eighth of what it lacks. Both runs pass with that.
+
+## The program as a cache
+
+That did not last. With the dev profile's 35 MB of code and constants, `full --nodes 1 --seed 1665 -- --memory 24MiB` peaked at 26.1 MiB, and
+`cornered --nodes 3 --seconds 10 --seed 1666 -- --memory 32MiB` at 34.7. The node of 24 MiB had 5.4 MiB of its own, and 18 of files. Linux maps 64 KiB
+around each page that is touched, and 128 for a copy of the same program that `cp` has just written. No figure in the budget can be right for every build, and one
+that was measured at the start would make layouts depend on the build, against P6.
+
+| option | peaks of the two runs, MiB | |
+|---|--:|---|
+| Unmap the program within 5 MiB of the cap | 24.6; 32.6 | Fails. We guessed that code comes back slowly, but 5 MiB is forty faults, which one request makes. |
+| **That, and cut its mapping into pieces of 16 KiB, beyond which Linux maps nothing** | 21.2; 27.5 | Chosen (b659e08). Only a node that comes near its cap does either. |
+
+The allocator looks after every 2,048 small blocks too, since code that has not run yet need not allocate anything large.
+
+That also mended `full --nodes 3 --seed 1667 -- --twins on`, which was full at 421,000 lone edges once a record had grown. A node with the log, a gateway and cells
+set 12 MiB aside for its process, nearly all for code that it can do without. It now sets aside 5, and a lone cell's working memory is a twelfth of its room in place of a ninth.
+In `cornered` at 64 MiB, such a node's own memory peaked at 40 MiB, so there is slack for the heap, and code fills what is left up to 59.
+The three runs now end at 21.0 MiB, at 28.0 MiB, and at 521,000 edges.

@@ -127,3 +127,55 @@ as [one in five does](zones.md#a-random-tenth). The others would wait for a repl
 
 **The next bottleneck is the checkpoint.** It is written whole, so it is too costly to take often and too rare for a quick takeover. We had
 expected the log's leader, which used under a third of a core in the calm, while the workers' machines were 58% busy.
+
+## The second run
+
+At 1b84045 checkpoints were [copied slowly](checkpoint-copies.md), a job could take four times the updates, and the prices were
+[annealed](matching-annealing.md). We had the machines for 38 minutes, and took profiles of the log's leader and of one workers' machine.
+
+**Freshness has three layers.** The figures are the worst freshness in each second.
+
+| when | s | what the machine did |
+|---|--:|---|
+| for 3 minutes after the load, while the matching grew from 0.93 to 0.99 | 1 to 4 | A job took 0.5 to 1.2 s, and the machines were 84% busy. These minutes set the p99 of the calm. |
+| later, in the 18 s of every 26 in which a checkpoint is copied | 0.8 to 1.1 | It sent and received 16 MB/s more. |
+| later, in the other 8 s | 0.4 to 0.55 | It was about 65% busy, with a job every 0.2 s. |
+
+Over a whole period, our own code had 19% of the core, and the tunnel that carries the machine's packets, with its kernel threads, 26%. The
+kernel had about 12% more on our behalf. So the target of 0.3 s is out of reach even between checkpoints: two workers on one core send
+310 messages a job, and each costs more here than on a real network.
+
+**Slow copying did less than in the rehearsal.** A job takes twice as long while a copy runs, where the first run had three to nine times
+with another matching, and copies now run for longer. On 24 machines the same pace did not show at all. The copy takes a tenth of the core, which does not
+explain a doubling. We suspect that a round waits for the unluckiest of 544 cells, behind pieces of 120 KiB in the tunnel, and did not establish it.
+
+**The load is now bound by the log's leader.** The first run had 4.4M edges in a job, which was our cap of 262,144 for each of 17 diagonals, and we
+took that for the cause. With the cap raised (d94dffc) the workers kept up with smaller jobs at first, and the rate rose only from 4.2M to 4.5M a second.
+The leader's one event loop was at 100%, nearly half of it in the kernel. It sent 190 MB/s to four followers, and read 100 to 150 MB/s back from its disk for
+the two that lagged. Our guess had found one limit, with another just behind it.
+
+**Memory** is 149 MiB at rest. The peak comes in the load, when a cell uses its 20 MiB of working memory. With 12 MiB most workers would meet the
+target, at a cost to storms that we did not measure.
+
+**The three tenths were the three cases.**
+
+| cells that lost both replicas | gap | why |
+|--:|--:|---|
+| 6 | 20.3 s, until the cut ended | Four were loaded elsewhere within 3.3 s. The other two never were, and the leader had to replace every one of their four keepers, so all copies were in the cut. We had put that at [one draw in sixty](zones.md#a-random-tenth), and it was the first. `checkpoint_replicas` may be 5. |
+| 0 | 2.0 s | That came at the return, when some fifty replicas were catching up or being replaced. |
+| 2 | 9.3 s | 1.3 s to notice, 1.7 s to fetch and load, and 6.2 s to replay 164 jobs. |
+
+So a takeover misses its 5 s by the replay alone. It would need checkpoints about three times as often, which freshness cannot afford, or a third replica.
+
+**With the delay,** an update waits for eleven hops, which are 1.65 s, and for two jobs' computing. That was 2.1 s. A pair that takes one more job waits 3.0 s.
+
+**A graph that is created empty on a large cluster is slow to fill.** It starts as one cell, and spreads a step at a time.
+
+- `routes` was given 2.6M edges in its first seconds, and was told to move to 2×2 cells. The old cell first had to finish its jobs on that
+  half-loaded graph. Updates had waited 137 s when we dropped it. As one of the cluster's first graphs it had loaded in 70 s.
+  On 128 nodes that shared 32 idle cores, the same drop, creation and load took 25 s, so we could not reproduce the wait there.
+- A weighted matching took 0.6M edges a second on 2×2 cells and 1.6M on 4×4, and each move paused it for 10 s or more. It had 133M edges after
+  2 minutes, and could not have reached 2 billion in the time that we had left.
+
+**The next bottleneck is still the checkpoint:** 544 files of 140 MB cross the network every 26 s, which is several times the traffic of the rounds. Sending only
+what changed would help freshness, and allow the frequent checkpoints that a takeover needs. After it come the messages of a round, and for loading, the leader's loop.

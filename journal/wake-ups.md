@@ -58,7 +58,7 @@ it became the default only [later](cpu.md).
   which they will be, and each carries the running totals. Dropping a whole exchange saves more, and the matching has since done
   that for a steady stream.
 - **That dozing did nothing**, as the first trial showed. A node dozed only if it ran a single cell, and on 40 nodes many also run
-  an idle cell of betweenness. Now its cell of the first measure decides.
+  an idle cell of betweenness. Then its cell of the first measure decided, and now [the first that is in a round](cpu.md#what-we-changed).
 
 Not built, and why: a cell could pass its whole inbox to its twin in one message, which would nearly halve the letters. But the
 twin would then no longer be able to go on alone at once, and that is what it is for

@@ -87,6 +87,29 @@ by how much of greedy's shortfall it makes up. Where prices surge, greedy gains 
   version was wrong by 0.02% to 0.5% with capacities, as a load that had bid more than its carrier's price could be lured to a worse one.
   It finds the known optima of two real graphs of 2.3M and 2.5M edges, in 0.4 s and 1.7 s, and agrees with OR-Tools in `peers/weighted.sh`.
 
+### Platforms
+
+Each change to the matching wears out the families that it was tried on. So somebody who had not read it wrote new ones, each after one kind
+of user. They share their events (`platform/mod.rs`): requests come singly or in bursts, demand follows the time of day, and suppliers go offline and
+change their capacities and prices. The figures are from `describe FAMILY 1000000`.
+
+| family | weights | loads | slots | degrees: median, p99, most | greedy, heaviest first |
+|---|---|--:|--:|---|---|
+| shifts | no | 24,392 | 24,290 | 36, 421, 552 | 0.831, 0.835 |
+| rides | yes | 175,000 | 185,020 | 6, 20, 58 | 0.957, 0.956 |
+| tasks | no | 333,334 | 338,300 | 3, 41, 233 | 0.859, 0.863 |
+| adverts | yes | 26,250 | 24,606 | 44, 624, 12,696 | 0.979, 0.979 |
+
+The last two were kept from those who changed the matching until they had finished. These are single runs of 530ce85, with 300,000 edges on three
+nodes and with storms, against an exact solver:
+
+| family | worst quality in the stream | churn | quality after the load | greedy |
+|---|--:|--:|--:|--:|
+| shifts | 0.997 | 0.47% | 0.971 | 0.835 |
+| rides | 0.990 | **0.61%** | **0.944** | 0.956 |
+| tasks | 0.996 | 0.22% | **0.877** | 0.875 |
+| adverts | 0.993 | **1.62%** | **0.975** | 0.977 |
+
 ## A graph of any size
 
 2B edges do not fit beside a generator, let alone a reference. In `planted`, a load's edges are a formula of its place and generation, at 32 to

@@ -35,7 +35,7 @@ impl Net {
             Op::Delete => _ = self.edges.insert(self.ends(update), (self.count, 0)),
             Op::Capacity => _ = self.capacities.insert(update.src, update.weight),
             // They change the matching, and not the graph.
-            Op::Claim | Op::Release | Op::Pair | Op::ClaimedPair => {}
+            Op::Claim | Op::Release | Op::Pair | Op::ClaimedPair | Op::Progress | Op::Price => {}
         }
     }
 

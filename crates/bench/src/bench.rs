@@ -72,7 +72,7 @@ async fn measure_routes_alone(args: &Args, shape: Family) -> Result<RoutesAlone>
     background.during(async { tokio::try_join!(writes, faults) }).await?;
     let readings = target.readings(before_load, before_stream).await?;
     drop((background, target));
-    Ok(RoutesAlone::new(routes_clients.report(pace.start, args.routes.recall_sources).await?, readings))
+    Ok(RoutesAlone::new(routes_clients.report(pace.start, args.routes.recall).await?, readings))
 }
 
 async fn measure_and_check(args: &Args) -> Result<Report> {
@@ -96,7 +96,7 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     let name = args.graph.name();
     let epsilon = args.cluster.epsilon;
     let routes = match routes_clients {
-        Some(clients) => Some(clients.report(milestones.stream_start, args.routes.recall_sources).await?),
+        Some(clients) => Some(clients.report(milestones.stream_start, args.routes.recall).await?),
         None => None,
     };
     let check = move || {

@@ -17,6 +17,9 @@ use rustix::time::{ClockId, clock_gettime};
 
 use self::support::{Published, Rig};
 
+/// A ranking that strays further than this from the truth is noise.
+const PRINTED_MAX: usize = 100_000;
+
 #[derive(Parser)]
 struct Arguments {
     /// A family of the workload crate, such as roads or tiered; complete; or a file of lines `u,v,weight`.
@@ -62,6 +65,9 @@ struct Arguments {
     /// Print the first result as lines `vertex,score`.
     #[arg(long)]
     print_scores: bool,
+    /// Print the best of --truth as a file for later runs, and do nothing else.
+    #[arg(long)]
+    print_truth: bool,
     /// Print the graph as lines `u,v,weight`, and do nothing else.
     #[arg(long)]
     print_graph: bool,
@@ -88,9 +94,10 @@ fn scores(source: &str, seed: u64, mut traffic: Traffic) -> Result<BTreeMap<u64,
     if ["exact", "pairs", "sources"].contains(&way) {
         let mut network = Network::default();
         network.extend(traffic.load(usize::MAX));
+        let threads = std::thread::available_parallelism()?.get();
         return Ok(match way {
-            "pairs" => network.estimate_by_pairs(count.parse()?, seed),
-            "sources" => network.estimate(count.parse()?, seed, std::thread::available_parallelism()?.get()).scores,
+            "pairs" => network.estimate_by_pairs(count.parse()?, seed, threads).scores,
+            "sources" => network.estimate(count.parse()?, seed, threads).scores,
             _ => network.betweenness(),
         });
     }
@@ -125,10 +132,22 @@ fn judge(result: &Published, truth: &BTreeMap<u64, f64>) {
     let (error, bound) = (errors.fold(0.0, f64::max), result.summary.error_bound);
     let recall = recall(result.top.iter().map(|ranked| ranked.vertex), truth, 1_000);
     let score = result.top.get(999).map_or(0.0, |ranked| ranked.score);
+    // Where many vertices nearly tie, a low recall may lose a planner hardly any traffic.
+    let mut best = Vec::from_iter(truth.values().copied());
+    best.sort_by(|a, b| b.total_cmp(a));
+    let found: f64 = result.top.iter().take(1_000).filter_map(|ranked| truth.get(&ranked.vertex)).sum();
+    let worth = found / best.iter().take(1_000).sum::<f64>();
     eprintln!(
-        "  recall {recall:.3}, largest error {error:.5} = {:.2} of the bound, 1,000th score {score:.5}",
+        "  recall {recall:.3}, with {worth:.4} of the best total score, largest error {error:.5} = {:.2} of the bound, 1,000th score {score:.5}",
         error / bound
     );
+}
+
+fn print_scores(routes: &[Route], scores: impl Iterator<Item = (u64, f64)>) {
+    let traffic = Traffic::new(routes.to_vec(), 1);
+    let numbers: BTreeMap<u64, u64> =
+        routes.iter().flat_map(|&(a, b, _)| [a, b]).map(|it| (traffic.id(it), it)).collect();
+    scores.for_each(|(id, score)| println!("{},{score}", numbers[&id]));
 }
 
 fn cpu_s() -> f64 {
@@ -171,6 +190,12 @@ fn main() -> Result<()> {
     }
     let (rows, columns) = arguments.grid.split_once('x').context("a grid is written like 4x5")?;
     let mut truth = truth(&arguments.truth, &routes)?;
+    if arguments.print_truth {
+        let mut best = Vec::from_iter(truth.context("there is no --truth")?);
+        best.sort_by(|a, b| b.1.total_cmp(&a.1));
+        print_scores(&routes, best.into_iter().take(PRINTED_MAX));
+        return Ok(());
+    }
     for seed in (arguments.first_seed..).take(arguments.seeds as usize) {
         let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
         if let Some(samples) = arguments.samples {
@@ -195,9 +220,7 @@ fn main() -> Result<()> {
         truth.iter().for_each(|truth| judge(&result, truth));
         truth.get_or_insert_with(|| result.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect());
         if arguments.print_scores || arguments.make_truth.is_some() {
-            let numbers: BTreeMap<u64, u64> =
-                routes.iter().flat_map(|&(a, b, _)| [a, b]).map(|it| (traffic.id(it), it)).collect();
-            result.top.iter().for_each(|ranked| println!("{},{}", numbers[&ranked.vertex], ranked.score));
+            print_scores(&routes, result.top.iter().map(|ranked| (ranked.vertex, ranked.score)));
         }
         arguments.updates.iter().for_each(|&count| drop(run(&mut rig, &traffic.stream(count))));
     }

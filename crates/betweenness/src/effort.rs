@@ -6,7 +6,7 @@ use crate::census::Censuses;
 const CELLS_COUNTED_MAX: u64 = 20;
 /// The same for a graph that is searched as it is, as its cells may be sharing cores with the matching. It counts one
 /// cell for so many edges, but at least the second number, and each cell twice at most.
-const EDGES_PER_COUNTED_CELL: u64 = 50_000;
+const EDGES_PER_COUNTED_CELL: u64 = 100_000;
 const WHOLE_CELLS_COUNTED_MIN: u64 = 6;
 /// A graph has hubs if some vertex has more edges.
 const USUAL_DEGREE_MAX: usize = 32;
@@ -39,7 +39,7 @@ impl Effort {
         relative_error_percent_max: 15,
         visits_per_cell: 100_000_000,
         sources_min: 64,
-        pairs_max: 640_000,
+        pairs_max: 1_280_000,
         small_edges_max: 2_048,
     };
 

@@ -16,7 +16,7 @@ use crate::{Effort, RANKING_CELL, Summary, weight};
 #[derive(Clone, Debug)]
 pub struct Betweenness {
     setup: Setup,
-    layout: Layout,
+    pub(crate) layout: Layout,
 }
 
 impl Betweenness {
@@ -118,9 +118,17 @@ impl Measure for Betweenness {
         if old_cells > 1 {
             shape.load_bytes_max = shape.load_bytes_max.min(need.cell_bytes * old_cells / cells);
         }
-        // The hash is not quite even.
-        shape.load_bytes_max += shape.load_bytes_max / 32;
+        // Each edge and each vertex is hashed on its own, so this is eight standard deviations or more.
+        shape.load_bytes_max += 8 * (shape.load_bytes_max * Shape::load_bytes(1, 0)).isqrt();
         self.layout.room.outcome(&Summary::default(), shape).need()
+    }
+
+    fn spreads_evenly(&self) -> bool {
+        true
+    }
+
+    fn forecast_need(&self, sums: &[u64]) -> Option<Need> {
+        weight::forecast_need(&self.layout.room, sums)
     }
 
     fn empty(&self) -> Outcome {

@@ -28,13 +28,41 @@ impl Queue {
         self.rise(hole, vertex, distance);
     }
 
+    #[inline]
+    pub fn nearest(&self) -> Option<(u32, u64)> {
+        (self.len > 0).then(|| (self.vertices[0], self.distances[0]))
+    }
+
     /// Takes out the nearest vertex.
     #[inline]
     pub fn pop(&mut self) -> Option<(u32, u64)> {
-        self.len = self.len.checked_sub(1)?;
-        let (nearest, last) = ((self.vertices[0], self.distances[0]), self.vertices[self.len]);
-        let (last_distance, mut hole) = (std::mem::replace(&mut self.distances[self.len], u64::MAX), 0);
-        // The last entry mostly belongs at the bottom, so the hole sinks all the way, with no branch to mispredict.
+        let nearest = self.nearest()?;
+        self.len -= 1;
+        let last_distance = std::mem::replace(&mut self.distances[self.len], u64::MAX);
+        if self.len > 0 {
+            self.replace_nearest(self.vertices[self.len], last_distance);
+        }
+        self.positions[nearest.0 as usize] = ABSENT;
+        Some(nearest)
+    }
+
+    /// Gives the nearest vertex a longer distance than it has.
+    #[inline]
+    pub fn postpone_nearest(&mut self, distance: u64) {
+        if distance > self.distances[0] {
+            self.replace_nearest(self.vertices[0], distance);
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.vertices[..self.len].iter().for_each(|&vertex| self.positions[vertex as usize] = ABSENT);
+        self.distances[..std::mem::take(&mut self.len)].fill(u64::MAX);
+    }
+
+    #[inline]
+    fn replace_nearest(&mut self, vertex: u32, distance: u64) {
+        // It mostly belongs at the bottom, so the hole sinks all the way, with no branch to mispredict.
+        let mut hole = 0;
         while WAYS * hole + 1 < self.len {
             let first = WAYS * hole + 1;
             let ways = &self.distances[first..first + WAYS];
@@ -43,11 +71,7 @@ impl Queue {
             self.put(hole, self.vertices[child], self.distances[child]);
             hole = child;
         }
-        if self.len > 0 {
-            self.rise(hole, last, last_distance);
-        }
-        self.positions[nearest.0 as usize] = ABSENT;
-        Some(nearest)
+        self.rise(hole, vertex, distance);
     }
 
     #[inline]

@@ -109,7 +109,8 @@ fn a_tiered_network_that_contracts_well_is_still_searched_as_it_is() {
     let tiers = Tiers { upward: [1.05, 1.3, 1.6, 6.0], sideways: [0.0; 4], ..Tiers::USUAL };
     let (updates, mut network) = (inserts(routes::tiered(60_000, tiers, 1)), Network::default());
     network.extend(updates.iter().copied());
-    let (truth, usual) = (network.estimate_by_pairs(400_000, 1), Effort { pairs_max: 200_000, ..Effort::USUAL });
+    let (truth, usual) =
+        (network.estimate_by_pairs(400_000, 1, 1).scores, Effort { pairs_max: 200_000, ..Effort::USUAL });
     let [contracted, chosen] = [Effort { relative_error_percent_max: u16::MAX, ..usual }, usual].map(|effort| {
         let result = Rig::new(measure(1, 3, 1).with_effort(effort)).run(&updates);
         (result.summary.method(), recall(result.top.iter().map(|ranked| ranked.vertex), &truth, 1_000))

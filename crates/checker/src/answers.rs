@@ -5,7 +5,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 
 use crate::record::{Answer, Exchange, Request, Route};
-use crate::reference::Pair;
+use crate::reference::{Claim, Pair};
 
 /// Where a write was put. Writes apply in the order of their receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -37,10 +37,10 @@ pub struct Partners {
     pub right: Option<u64>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Changes {
-    pub removed: Vec<Pair>,
-    pub added: Vec<Pair>,
+#[derive(Clone, Debug, PartialEq)]
+pub struct Changes<T = Pair> {
+    pub removed: Vec<T>,
+    pub added: Vec<T>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -60,6 +60,7 @@ pub struct RankingHead {
     pub graph_digest: u64,
     pub samples: u64,
     pub error_bound: f64,
+    pub rough: bool,
     pub confidence: f64,
     pub rounds: u64,
 }
@@ -74,6 +75,14 @@ pub struct Scored {
 #[derive(Deserialize)]
 pub struct Status {
     pub healthy: bool,
+    pub warnings: Vec<String>,
+}
+
+/// What is stored of a source.
+#[derive(Deserialize)]
+pub struct Position {
+    pub version: u64,
+    pub position: String,
 }
 
 #[derive(Deserialize)]
@@ -152,13 +161,21 @@ impl Piece {
         matches!(field(event, "event").last(), Some("batch" | "dropped"))
     }
 
+    /// The lines of all events with this name.
+    pub fn data<'a>(events: &'a str, name: &str) -> impl Iterator<Item = &'a str> {
+        events
+            .split("\n\n")
+            .filter(move |event| field(event, "event").last() == Some(name))
+            .flat_map(|it| field(it, "data"))
+    }
+
     /// Parses events, each of which ends with an empty line. Those without a name only keep the connection alive.
     pub fn parse(events: &str) -> Result<Piece> {
         let (mut snapshot, mut lines) = (None, Vec::new());
         for event in events.split("\n\n") {
             let data = || Vec::from_iter(field(event, "data")).join("\n");
             match field(event, "event").last() {
-                None => {}
+                None | Some("claims") => {}
                 Some("snapshot") => (snapshot, lines) = (Some(serde_json::from_str(&data())?), Vec::new()),
                 Some("changes") => lines.extend(field(event, "data")),
                 Some("batch") => {
@@ -186,8 +203,15 @@ fn field<'a>(event: &'a str, name: &str) -> impl Iterator<Item = &'a str> {
 impl Exchange {
     /// Whether the status was asked for, and was `healthy`.
     pub(crate) fn says_healthy(&self) -> bool {
-        let status = self.success().filter(|_| matches!(self.request, Request::Status)).map(Answer::json);
-        matches!(status, Some(Ok(Status { healthy: true })))
+        self.reported_status().is_some_and(|status| status.healthy)
+    }
+
+    pub(crate) fn has_warning(&self) -> bool {
+        self.reported_status().is_some_and(|status| !status.warnings.is_empty())
+    }
+
+    fn reported_status(&self) -> Option<Status> {
+        self.success().filter(|_| matches!(self.request, Request::Status))?.json().ok()
     }
 }
 
@@ -211,12 +235,22 @@ pub fn pair(line: &str) -> Result<Pair> {
     ends.with_context(|| format!("line {line:?} is no pair"))
 }
 
+pub fn claim(line: &str) -> Result<Claim> {
+    let (ends, owner) = line.rsplit_once(',').with_context(|| format!("line {line:?} is no claim"))?;
+    let (left, right) = pair(ends)?;
+    Ok(Claim { left, right, owner: owner.parse()? })
+}
+
 pub fn changes<'a>(lines: impl IntoIterator<Item = &'a str>) -> Result<Changes> {
-    let mut changes = Changes::default();
+    changes_of(lines, pair)
+}
+
+pub fn changes_of<'a, T>(lines: impl IntoIterator<Item = &'a str>, item: fn(&str) -> Result<T>) -> Result<Changes<T>> {
+    let mut changes = Changes { removed: Vec::new(), added: Vec::new() };
     for line in lines {
         match line.split_once(',') {
-            Some(("-", rest)) => changes.removed.push(pair(rest)?),
-            Some(("+", rest)) => changes.added.push(pair(rest)?),
+            Some(("-", rest)) => changes.removed.push(item(rest)?),
+            Some(("+", rest)) => changes.added.push(item(rest)?),
             _ => bail!("line {line:?} is no change"),
         }
     }

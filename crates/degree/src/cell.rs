@@ -6,10 +6,10 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use roundhouse_model::{CellId, Op, Round, Update, mix};
-use roundhouse_rounds::{Cell, Change, Format, Key, Loader, Moment, Outcome, Saver, Step, View};
+use roundhouse_rounds::{Cell, Change, Format, Key, Loader, Measure, Moment, Outcome, Saver, Step, View, charges};
 use serde::{Deserialize, Serialize};
 
-use crate::measure::Degree;
+use crate::measure::{Degree, EDGE_BYTES};
 use crate::{RANKS_MAX, Summary, encode};
 
 const FORMAT: Format = *b"degree/1";
@@ -21,6 +21,8 @@ pub(crate) struct DegreeCell {
     weights: BTreeMap<(u64, u64), u32>,
     /// The most edges that it has had since the last job.
     peak_edges: u64,
+    /// How many it has removed since then.
+    removed_edges: u64,
     /// What its view holds, which is nothing unless it is cell 0.
     shown: Vec<u64>,
 }
@@ -55,7 +57,7 @@ impl Report {
 
 impl DegreeCell {
     pub fn new(measure: Degree, id: CellId) -> Self {
-        Self { measure, id, weights: BTreeMap::new(), peak_edges: 0, shown: Vec::new() }
+        Self { measure, id, weights: BTreeMap::new(), peak_edges: 0, removed_edges: 0, shown: Vec::new() }
     }
 
     pub fn load(measure: Degree, id: CellId, saved: &mut dyn Read) -> io::Result<Self> {
@@ -83,7 +85,7 @@ impl DegreeCell {
     }
 
     fn remove(&mut self, one: u64, other: u64) {
-        self.weights.remove(&(one, other));
+        self.removed_edges += u64::from(self.weights.remove(&(one, other)).is_some());
         self.weights.remove(&(other, one));
     }
 
@@ -138,6 +140,10 @@ impl Cell for DegreeCell {
         encode(&self.peak_edges)
     }
 
+    fn forecast(&self, successor: &dyn Measure) -> Option<Vec<u64>> {
+        Some(charges(successor, self.edges()).iter().map(|bytes| bytes + self.removed_edges * EDGE_BYTES).collect())
+    }
+
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         if at.round == Round(0) {
             return Step::Send(vec![encode(&self.report()); self.measure.setup.grid.cell_count()]);
@@ -148,7 +154,7 @@ impl Cell for DegreeCell {
             let values = all.best.iter().flat_map(|&(Reverse(degree), vertex)| [vertex, (degree as f64).to_bits()]);
             self.show(values.collect(), view);
         }
-        self.peak_edges = self.held_edges();
+        (self.peak_edges, self.removed_edges) = (self.held_edges(), 0);
         let [cell_bytes, peak_bytes] = [all.held_edges, all.peak_edges].map(|edges| self.measure.cell_bytes(edges));
         Step::Done(Outcome { summary: encode(&all.share), cell_bytes, peak_bytes, ..Outcome::default() })
     }

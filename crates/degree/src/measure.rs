@@ -12,7 +12,7 @@ use crate::{RANKS_MAX, Summary, encode};
 /// There is a lane for each two homes, and lanes are numbered in 16 bits. Any further cells stay empty.
 const HOMES_MAX: u16 = 128;
 /// An edge is kept under both of its ends, in a B-tree whose nodes may be half empty.
-const EDGE_BYTES: u64 = 2 * 64;
+pub(crate) const EDGE_BYTES: u64 = 2 * 64;
 /// What a message takes at most, with room to pick its vertices.
 const MESSAGE_BYTES: u64 = 64 * RANKS_MAX as u64;
 

@@ -36,7 +36,12 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
-    /// How many files that has put back.
+    /// How many nodes use the same device, this one included.
+    fn sharer_count(&self) -> u32 {
+        1
+    }
+
+    /// How many files [`Disk::restore_lost`] has put back.
     fn restored_count(&self) -> u64 {
         0
     }

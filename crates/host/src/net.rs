@@ -16,6 +16,11 @@ pub trait Net: Send + Sync {
     /// Queues `frame` for another node. It may be lost, late or out of order, but never altered.
     fn send(&self, to: NodeId, frame: &Bytes);
 
+    /// Whether a frame of so many bytes would be dropped now for want of memory, while the queues are still moving.
+    fn is_congested(&self, _to: NodeId, _bytes: usize) -> bool {
+        false
+    }
+
     /// Notes the `host:port` that `node` listens on.
     fn learn(&self, node: NodeId, address: &str);
 

@@ -14,6 +14,7 @@ use roundhouse_model::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::Host;
 
@@ -91,6 +92,17 @@ impl Host {
     pub fn tell<N: Notice>(&self, to: impl IntoIterator<Item = NodeId>, notice: &N) {
         let frame = encode(Head::Request { kind: N::KIND, call: None }, notice);
         to.into_iter().for_each(|node| self.send(node, N::KIND, &frame));
+    }
+
+    /// The same, but waits up to `deadline` while the network is congested. A burst would lose what the queues cannot hold.
+    pub async fn tell_in_turn<N: Notice>(&self, to: impl IntoIterator<Item = NodeId>, notice: &N, deadline: Instant) {
+        let frame = encode(Head::Request { kind: N::KIND, call: None }, notice);
+        for node in to {
+            while self.net().is_congested(node, frame.len()) && Instant::now() < deadline {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            self.send(node, N::KIND, &frame);
+        }
     }
 
     /// Answers every call of one kind, each in its own task. The handler bounds how many it keeps waiting.

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 
 use roundhouse_protocol::{Receipt, Refusal, Request};
 
-use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, RUNS_MAX};
+use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, RUNS_MAX, diagonal_updates_max};
 use crate::precedence::key;
-use crate::{DIAGONAL_UPDATES_MAX, Ledger, REQUESTS_PER_ENTRY_MAX};
+use crate::{Ledger, REQUESTS_PER_ENTRY_MAX};
 
 /// What the ledger would do with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,7 +126,9 @@ impl Ledger {
         self.position += 1;
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
+        let is_crowding = self.log_bytes() >= self.limits.log_bytes_max(0) / 2;
         let (end, now_ms, track) = (self.end, self.now_ms, self.track_mut(request.measure));
+        track.crowding_bytes = if is_crowding { track.crowding_bytes + request.weight_bytes() } else { 0 };
         if !request.only_moves_source() {
             track.take(request, end, now_ms);
         }
@@ -153,13 +155,16 @@ impl Ledger {
         };
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
-        let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);
+        let updates_max = diagonal_updates_max(track.policy.grid).saturating_sub(kept_updates);
         let mut diagonals = track.open_updates.iter().zip(&request.diagonal_updates);
         let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > updates_max)
             || (request.job_share > 0 && track.open_share.saturating_add(request.job_share) > Request::WHOLE_JOB);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
         let can_wait = !self.is_manual || self.is_checkpointing();
-        let is_long = self.log_bytes() >= self.log_bytes_max() || track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
+        // The graph that has filled the log waits at its limit. The others may go up to a sixteenth further.
+        let grace_bytes = (self.log_bytes_max() / 2).saturating_sub(track.crowding_bytes) / 8;
+        let is_long =
+            self.log_bytes() >= self.log_bytes_max() + grace_bytes || track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
         let is_out_of_memory = self.log_entries() >= ENTRIES_MAX || track.trail.run_count() >= RUNS_MAX;
         [
             self.room_obstacle(request, now_ms),

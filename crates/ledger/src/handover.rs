@@ -32,7 +32,7 @@ pub struct Regrid {
     pub placement: FirstPlacement,
     /// The most that a new cell needs for the graph's first `saved_updates`.
     pub need: Need,
-    /// How many updates the graph had when the leader worked that out.
+    /// How many of the graph's updates that covers.
     pub saved_updates: u64,
     /// The most that each update since then can add.
     pub update_bytes: u64,
@@ -67,8 +67,7 @@ impl Ledger {
             return false;
         }
         let duties = regrid.placement.iter().map(|&(node, task, number)| (node, Duty { measure: to, task, number }));
-        let later_updates = self.track(from).saved_updates.saturating_sub(regrid.saved_updates);
-        let need = regrid.need.after(later_updates.saturating_mul(regrid.update_bytes));
+        let need = self.need_by_now(regrid);
         let claims = self.claims().with(to, need.claim_bytes(0));
         let fits_beside = self.can_place(duties.clone(), &claims, self.seats.members.clone());
         if !fits_beside && !self.can_place(duties.clone(), &claims, self.members_without(from)) {
@@ -99,6 +98,22 @@ impl Ledger {
             self.remove_track(from);
         }
         true
+    }
+
+    /// The most that a new cell of `regrid` needs for all updates so far.
+    pub(crate) fn need_by_now(&self, regrid: &Regrid) -> Need {
+        let later_updates = self.track(regrid.from).saved_updates.saturating_sub(regrid.saved_updates);
+        regrid.need.after(later_updates.saturating_mul(regrid.update_bytes))
+    }
+
+    /// Makes a leader's copy of the ledger what it would be once `regrid` is over, and says whether that is possible.
+    pub fn assume_moved(&mut self, regrid: &Regrid) -> bool {
+        let is_possible = self.regrid(regrid);
+        if is_possible && self.has(regrid.from) {
+            self.remove_track(regrid.from);
+        }
+        self.seats.members.values_mut().for_each(|member| member.dropped_bytes = 0);
+        is_possible
     }
 
     /// The members as they would be without the duties of `measure`.

@@ -3,12 +3,15 @@
 //! These decide which requests are applied, so all log nodes must use the same ones for the same entries. That is why
 //! the two that can be configured reach the ledger through the log, and never straight from a file.
 
+use roundhouse_model::Grid;
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, Policy};
 use serde::{Deserialize, Serialize};
 
-/// The most updates that one job hands to one diagonal. Further requests are told to wait for the next batch.
+/// The most updates that one job hands to one diagonal of a small grid. Further requests are told to wait for the next batch.
 pub const DIAGONAL_UPDATES_MAX: u32 = 262_144;
+/// The same for each cell of a longer diagonal. With fewer, a bulk load spends its time on what every job costs anyway.
+const CELL_UPDATES_MAX: u32 = 65_536;
 /// The most requests in one entry, so that one word says which of them were applied.
 pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
 
@@ -50,13 +53,21 @@ pub(crate) const CHECKPOINT_EVERY_JOBS: u32 = 256;
 ///
 /// Small cells are cheap to save, so they are saved often. Without a twin, every cell waits for the replay, and a
 /// measure that publishes every batch has less than a second for it.
+///
+/// A replay needs the messages of all other cells, which lose them if they restart too. So earlier jobs that are not
+/// saved can hold up a measure for as long as its nodes keep failing. Where the cells are few, saving more often is cheap.
 pub(crate) fn checkpoint_every_work_ms(cell_bytes: u64, policy: Policy) -> u64 {
     let work_ms = (cell_bytes * 1_000 / MIB).clamp(5_000, 25_000);
     match policy {
         Policy { copies: 2.., .. } => work_ms,
-        Policy { every_batch: false, .. } => work_ms * 2 / 5,
+        Policy { every_batch: false, grid, .. } => work_ms * grid.cell_count().clamp(5, 20) as u64 / 50,
         Policy { every_batch: true, .. } => work_ms / 6,
     }
+}
+
+/// The most updates that one job hands to one diagonal of `grid`.
+pub(crate) fn diagonal_updates_max(grid: Grid) -> u32 {
+    DIAGONAL_UPDATES_MAX.max(CELL_UPDATES_MAX * u32::from(grid.rows.min(grid.columns)))
 }
 
 /// The caps that an operator may set.

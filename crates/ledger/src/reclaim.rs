@@ -25,6 +25,11 @@ impl Ledger {
         self.graphs().filter_map(remedy).collect()
     }
 
+    /// What the leader should commit before the cells of `measure` are asked for a forecast, so that it covers a manual batch.
+    pub fn before_forecast(&self, measure: MeasureId) -> Option<Command> {
+        (self.is_manual && self.tracks.get(&measure)?.has_unweighed_updates()).then_some(Command::Weigh(measure))
+    }
+
     /// The entry that asked the cells of `measure` for weights which the ledger is still waiting for.
     pub fn weighing(&self, measure: MeasureId) -> Option<LogIndex> {
         self.tracks.get(&measure)?.needs.weighing().map(LogIndex)
@@ -33,9 +38,8 @@ impl Ledger {
     /// Begins a weighing in the entry that has just been counted, if there is still a use for one.
     pub(crate) fn weigh(&mut self, measure: MeasureId) {
         let (index, track) = (self.end.index, self.track_mut(measure));
-        if track.needs.can_weigh() {
-            track.needs.begin_weighing(index);
-            track.trail.weigh(index);
+        if track.has_unweighed_updates() {
+            track.weigh(index);
         }
     }
 

@@ -20,13 +20,22 @@ use crate::{Ledger, Obstacle, Precedence, Task};
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
 
-/// Whether `request` must be refused, however small it is, once `member` has given out `claimed_bytes`.
+/// Nothing is kept back from the first mebibytes, which empty cells and working memory need.
+const UNKEPT_BYTES: u64 = 4 << 20;
+
+/// Whether `request` must be refused because the last of a node's room is kept for others. `member` has given out
+/// `before_bytes` without it and `after_bytes` with it, of which its own graph then has `own_bytes`.
 ///
-/// A graph's need depends a little on the seed and on the order of its updates. So the last 3% is kept for restores, or
-/// a full cluster's backup might not fit its equal. None is kept of the first mebibytes, which empty cells need.
-fn is_kept_from(request: &Request, member: &Member, claimed_bytes: u64) -> bool {
+/// - A graph leaves a sixteenth of its own size free. So the largest is the first to be full, and the smaller ones go on.
+///   This is the dynamic threshold of Choudhury and Hahne (1998), by which switches share a buffer among their ports.
+/// - A graph's need depends a little on the seed and on the order of its updates. So the last 3% is kept for restores, or
+///   a full cluster's backup might not fit its equal.
+fn is_kept_from(request: &Request, member: &Member, [before_bytes, after_bytes, own_bytes]: [u64; 3]) -> bool {
     let is_restore = request.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX));
-    !is_restore && claimed_bytes > member.room_bytes() - member.room_bytes().saturating_sub(4 << 20) / 32
+    let leaves = |claimed_bytes: u64, of_bytes: u64, share| {
+        claimed_bytes.saturating_add(of_bytes.saturating_sub(UNKEPT_BYTES) / share) <= member.room_bytes()
+    };
+    !(is_restore || (leaves(after_bytes, own_bytes, 16) && leaves(before_bytes, member.room_bytes(), 32)))
 }
 
 impl Ledger {
@@ -45,8 +54,14 @@ impl Ledger {
         };
         let overflows = |member: &Member, depth: Depth| {
             let [after_bytes, before_bytes] = claims[depth as usize].each_ref().map(|claims| claims.on(member));
-            (after_bytes > member.room_bytes() || is_kept_from(request, member, before_bytes) || outgrows_layout(depth))
-                && after_bytes > before_bytes
+            // A neighbour that keeps changing always has a little past, and a request at the threshold would wait for ever.
+            let [after, before] = &claims[depth.min(Depth::Reserved) as usize];
+            let is_kept = is_kept_from(
+                request,
+                member,
+                [before.on(member), after.on(member), after.sum_on(member, request.measure)],
+            );
+            (after_bytes > member.room_bytes() || is_kept || outgrows_layout(depth)) && after_bytes > before_bytes
         };
         // Cells give back the room of deletes in their next jobs, and under manual batches there may be none.
         let is_freeing = !self.is_manual && self.track(request.measure).is_freeing();
@@ -146,10 +161,15 @@ impl Claims {
         self
     }
 
+    /// The sum of the claims of one measure's cells on `member`.
+    fn sum_on(&self, member: &Member, measure: MeasureId) -> u64 {
+        self.of(measure).saturating_mul(member.tenants(Task::Run).filter(|duty| duty.measure == measure).count() as u64)
+    }
+
     /// The sum of the claims on `member`.
     pub fn on(&self, member: &Member) -> u64 {
         let cells = || member.tenants(Task::Run).map(|duty| duty.measure);
-        let sum = |measure| self.of(measure).saturating_mul(cells().filter(|&id| id == measure).count() as u64);
+        let sum = |measure| self.sum_on(member, measure);
         let spared_bytes: u64 = self.exclusive.iter().map(|&[old, new]| sum(old).min(sum(new))).sum();
         cells().map(|measure| self.of(measure)).fold(member.dropped_bytes, u64::saturating_add) - spared_bytes
     }

@@ -33,8 +33,8 @@ pub(crate) struct Track {
     pub in_flight: VecDeque<InFlight>,
     /// Whether the newest result's cells had work left over.
     pub is_unfinished: bool,
-    /// Whether the last request, claims aside, had no inserts.
-    was_deleting: bool,
+    /// If the last request, claims aside, had no inserts: how many results are still to come before its room is back.
+    freeing_jobs: usize,
     /// When the newest job was closed, and the newest that had updates.
     pub closed_ms: Option<u64>,
     pub closed_updates_ms: Option<u64>,
@@ -44,6 +44,8 @@ pub(crate) struct Track {
     opened_ms: Option<u64>,
     /// How many of all its updates the newest result reflects.
     published_updates: u64,
+    /// The same for the last weighing that was begun in the open batch, with its entry.
+    weighed: Option<(LogIndex, u64)>,
     /// These two are for operators to see.
     pub saved_updates: u64,
     freshness_ms: u64,
@@ -51,6 +53,8 @@ pub(crate) struct Track {
     /// About how long a close takes to reach the cells and their report to come back, together.
     pub travel_ms: u64,
     pub wear: Wear,
+    /// What its requests have added to the log since one last found that under half of its least limit.
+    pub crowding_bytes: u64,
     pub needs: Needs,
     pub results: Results,
     pub trail: Trail,
@@ -98,17 +102,19 @@ impl Track {
             has_updates: false,
             in_flight: VecDeque::new(),
             is_unfinished: false,
-            was_deleting: false,
+            freeing_jobs: 0,
             closed_ms: None,
             closed_updates_ms: None,
             touched: Batch(0),
             opened_ms: None,
             published_updates: 0,
+            weighed: None,
             saved_updates: 0,
             freshness_ms: 0,
             timings: VecDeque::new(),
             travel_ms: 0,
             wear: Wear::default(),
+            crowding_bytes: 0,
             needs: Needs::new(policy.grid.cell_count(), empty),
             results: Results::new(Published { batch: created, summary: empty.summary.clone(), rounds: 0 }, index),
             trail: Trail::default(),
@@ -132,9 +138,11 @@ impl Track {
         running_ms.max(self.timings.front().map(|timing| timing.ran_ms)) > Some(USUAL_JOB_MS_MAX)
     }
 
-    /// Whether the cells may be about to need less. They give back the room of a great deletion over several jobs.
+    /// Whether the cells may be about to need less. They give back the room of a deletion in its job and the next.
+    ///
+    /// Later jobs only improve the result, which can go on for minutes.
     pub fn is_freeing(&self) -> bool {
-        self.was_deleting && self.is_unfinished
+        self.freeing_jobs > 0 && self.is_unfinished
     }
 
     /// The median of some figure of the latest jobs, which ignores one that met a fault.
@@ -170,7 +178,7 @@ impl Track {
         self.has_updates = true;
         self.open_share = self.open_share.saturating_add(request.job_share);
         if request.job_share == 0 {
-            self.was_deleting = request.reserve_bytes.is_empty();
+            self.freeing_jobs = if request.reserve_bytes.is_empty() { self.in_flight.len() + 2 } else { 0 };
         }
         self.opened_ms.get_or_insert(now_ms);
         self.saved_updates += u64::from(request.update_count);
@@ -185,6 +193,7 @@ impl Track {
         self.in_flight.push_back(InFlight { job, closed_ms: now_ms, opened_ms, saved_updates });
         self.trail.close(index, job);
         self.needs.close();
+        self.weighed = None;
         self.open_updates.fill(0);
         self.open_share = 0;
         self.closed_ms = Some(now_ms);
@@ -213,6 +222,7 @@ impl Track {
             self.wear.work_ms += timing.ran_ms;
         }
         self.is_unfinished = report.outcome.unfinished;
+        self.freeing_jobs = self.freeing_jobs.saturating_sub(1);
         self.needs.settle(&report.outcome, job.checkpoint_keeping.is_some());
         let result = Published { batch: job.batch, summary: report.outcome.summary.clone(), rounds: report.rounds };
         self.results.push(result.clone(), index, now_ms);
@@ -222,6 +232,23 @@ impl Track {
     fn take_reported(&mut self, report: &Finished) -> Option<InFlight> {
         self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)?;
         self.in_flight.pop_front()
+    }
+
+    /// Has the cells weigh the open batch up to the entry `index`.
+    pub fn weigh(&mut self, index: u64) {
+        self.needs.begin_weighing(index);
+        self.trail.weigh(index);
+        self.weighed = Some((LogIndex(index), self.saved_updates));
+    }
+
+    /// The last weighing in the open batch, and how many updates a cell has had that has come to that or to the newest result.
+    pub fn landmark(&self) -> (Option<LogIndex>, u64) {
+        self.weighed.map_or((None, self.published_updates), |(index, updates)| (Some(index), updates))
+    }
+
+    /// Whether a weighing could start now, and would move the [landmark](Track::landmark) on.
+    pub fn has_unweighed_updates(&self) -> bool {
+        self.in_flight.is_empty() && self.needs.weighing().is_none() && self.landmark().1 < self.saved_updates
     }
 
     /// How many saved updates the newest result lacks.
@@ -255,6 +282,7 @@ impl Track {
             wear: Wear { since: self.newest_job(), first_update, ..Wear::default() },
             needs: Needs::inherited(policy.grid.cell_count(), need, has_import, self.has_updates),
             trail,
+            weighed: None,
             sources: std::mem::take(&mut self.sources),
             ..self.clone()
         };

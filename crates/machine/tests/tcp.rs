@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roundhouse_host::{Call, FRAME_BYTES_MAX, Host, NoAnswer};
+use roundhouse_host::{Call, FRAME_BYTES_MAX, Host, NoAnswer, Notice};
 use roundhouse_keys::{Keys, NodeTls};
 use roundhouse_machine::{Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Longer than any test runs, so that a call which fails was failed by the network.
 const FOR_EVER: Duration = Duration::from_secs(3600);
@@ -125,6 +125,28 @@ async fn silent_peers_hold_little_memory_and_give_it_up_to_a_live_one() {
     sleep(Duration::from_millis(300)).await;
     echo(&a, 1, 3 << 20).await.unwrap();
     assert_eq!(held_count(), 0);
+}
+
+#[tokio::test]
+async fn a_burst_that_is_many_times_the_queues_arrives_whole_if_it_is_sent_in_turn() {
+    #[derive(Serialize, Deserialize)]
+    struct Bulk(Bytes);
+    impl Notice for Bulk {
+        const KIND: u8 = 1;
+    }
+    let ((a, _), (arrived, mut arrivals)) = (node(1, 0, "127.0.0.1:0").await, tokio::sync::mpsc::unbounded_channel());
+    let receivers = Vec::from_iter((1..=8).map(NodeId));
+    for &to in &receivers {
+        let ((b, address), arrived) = (node(1, to.0, "127.0.0.1:0").await, arrived.clone());
+        b.listen(move |_, Bulk(_)| _ = arrived.send(()));
+        a.net().learn(to, &address);
+        echo(&a, to.0, 1).await.unwrap();
+    }
+    // No connection takes one of these at a single write, and the queues hold one.
+    a.tell_in_turn(receivers.clone(), &Bulk(vec![0; 5 << 20].into()), Instant::now() + PATIENCE).await;
+    for _ in receivers {
+        timeout(PATIENCE, arrivals.recv()).await.expect("a frame was dropped");
+    }
 }
 
 #[tokio::test]

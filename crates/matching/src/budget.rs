@@ -6,7 +6,7 @@
 
 use roundhouse_rounds::{Ramp, Setup};
 
-use crate::messages::{Invitation, Quote};
+use crate::messages::{Bid, Invitation, Quote};
 use crate::store::SLOTS_MAX;
 use crate::word::Word;
 
@@ -20,7 +20,7 @@ const WORKING_BYTES_MAX: u64 = 20 << 20;
 const CLAIM_BYTES: u64 = 96;
 /// What one that may be granted takes of the working memory, with the two pairs that it may undo.
 const VIABLE_CLAIM_BYTES: u64 = 384;
-/// A fleet's entry in a tree whose nodes may be half empty.
+/// A fleet's usage in an allocation of its own, and its entry in a tree whose nodes may be half empty.
 const FLEET_BYTES: u64 = 64;
 
 /// What a cell stores.
@@ -47,13 +47,14 @@ pub struct Budget {
     cell_count: u64,
     /// The length of the grid's longer side.
     line_len: usize,
+    peer_count: usize,
     pub claims_max: u64,
 }
 
 /// What a cell may send in one step.
 #[derive(Clone, Copy)]
 pub struct Quotas {
-    /// Joins or leaves to each home, and bytes of news. The three share one quota: half of one leaves half of another.
+    /// Joins to each home, and bytes of news and leaves to each peer. They share one quota: half of one leaves half of the other.
     pub joins: usize,
     pub news_bytes: usize,
     /// The joins to each home that can be vouched for in the same pass.
@@ -62,8 +63,15 @@ pub struct Quotas {
     pub quotes: usize,
     pub invitations: usize,
     pub sample_bytes: usize,
+    /// To the row.
+    pub bids: usize,
     /// What all relays together may fill of one solver.
     pub solver_bytes: usize,
+    /// In a flood, what a cell may send to all solvers, with its own list of it, and what one solver may be sent.
+    pub candidates_bytes: usize,
+    pub flood_solver_bytes: usize,
+    /// What its messages may leave unused.
+    pub spare_bytes: usize,
 }
 
 impl Budget {
@@ -82,6 +90,7 @@ impl Budget {
             working_bytes_max,
             cell_count: setup.grid.cell_count() as u64,
             line_len: line_len.into(),
+            peer_count: (setup.grid.rows + setup.grid.columns - 1).into(),
             claims_max: (working_bytes_max / (4 * VIABLE_CLAIM_BYTES)).min(1024 * u64::from(line_len)),
         }
     }
@@ -89,7 +98,7 @@ impl Budget {
     /// A load's record and a carrier's.
     ///
     /// Both have an id (8), a record (9), a head (4), the index at its emptiest (6.1), twelve marks (1.5) and their pages.
-    /// Weights add to the record and the head, and a load has a mate (5).
+    /// Weights add to the record and the head, and a load has a mate (5). A carrier has a bit in the blocks of `fleets` (0.25).
     pub fn record_bytes(&self) -> [u64; 2] {
         [26, 21].map(|bytes| (bytes + 8 * self.link_words).max(self.record_bytes_min))
     }
@@ -147,17 +156,24 @@ impl Budget {
     /// | announce | news or joins of two lines | the same again, with the homes' answers |
     /// | relay | the sample; joins that are vouched for | a sorted copy; what the solvers can take; quotes |
     /// | solve | its share; quotes | the problem, and then its news; prices |
+    /// | bid | news or joins of two lines; quotes | the bids, with a copy for each cell of the row |
+    /// | send candidates | the row's bids | the loads that it has won; their edges; quotes |
     pub fn quotas(&self, working_bytes: u64, claims: u64) -> Quotas {
         let bytes = working_bytes.saturating_sub(claims * VIABLE_CLAIM_BYTES).max(self.working_bytes_min) as usize;
         let share = |percent: usize| bytes * percent / 100 / self.line_len;
+        let bids_bytes = bytes * 56 / 100 / (self.line_len + 3);
         Quotas {
-            joins: share(7) / 8,
-            news_bytes: bytes * 17 / 100 / (self.line_len + 1),
+            joins: bytes * 12 / 100 / self.peer_count / 8,
+            news_bytes: bytes * 85 / 100 / (2 * self.peer_count + 2),
             vouched_joins: share(5) / 12 / self.line_len,
             quotes: share(8) / Quote::BYTES,
             invitations: share(2) / Invitation::BYTES,
             sample_bytes: share(25),
+            bids: bids_bytes / Bid::BYTES,
             solver_bytes: bytes * 75 / 100,
+            candidates_bytes: bytes * 78 / 100 - bids_bytes * self.line_len,
+            flood_solver_bytes: bytes * 83 / 100,
+            spare_bytes: bytes / 200,
         }
     }
 }

@@ -4,10 +4,9 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use roundhouse_model::{CellId, Op, Update};
-use roundhouse_rounds::{Cell, EdgeChange, Format, Loader, Moment, Neighbour, Saver, Step, View};
+use roundhouse_rounds::{Cell, EdgeChange, Format, Loader, Measure, Moment, Neighbour, Saver, Step, View};
 use serde::{Deserialize, Serialize};
 
-use crate::Matching;
 use crate::claims::Claims;
 use crate::layout::Side;
 use crate::mail::{Inbox, Peers};
@@ -16,8 +15,9 @@ use crate::probe::Probe;
 use crate::steps::Progress;
 use crate::store::{Flag, Slot, Store};
 use crate::weight::Weight;
+use crate::{Matching, forecast};
 
-const FORMAT: Format = *b"priced/1";
+const FORMAT: Format = *b"priced/6";
 
 /// What a cell has from one job to the next, beside its store.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -25,14 +25,16 @@ pub struct Carried {
     /// The edges and capacities of the whole graph.
     pub items: u64,
     pub pace: Pace,
+    /// Whether the last job left work for a further one.
+    pub is_unfinished: bool,
 }
 
 /// What the updates of the coming job have done here.
 #[derive(Clone, Copy, Default)]
 pub struct Applied {
     pub updates: u64,
-    /// Pairs from another grid.
-    pub imported: u64,
+    /// Whether they are the graph and the result of another grid.
+    pub is_import: bool,
     /// Edges and capacities.
     pub inserted: u64,
     pub deleted: u64,
@@ -102,13 +104,15 @@ impl<W: Weight> Cell for MatchingCell<W> {
     }
 
     fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
-        let State { store, claims, applied, .. } = &mut self.state;
+        let State { store, claims, applied, carried, .. } = &mut self.state;
         store.apply(updates, &mut |change| {
             applied.inserted += u64::from(change.old == 0);
             applied.deleted += u64::from(change.new == 0);
             report(change);
         });
-        applied.imported += updates.iter().filter(|it| matches!(it.op, Op::Pair | Op::ClaimedPair)).count() as u64;
+        if let Some(progress) = updates.iter().find(|it| it.op == Op::Progress) {
+            (applied.is_import, (carried.pace, carried.is_unfinished)) = (true, Pace::from_update(progress));
+        }
         applied.updates += updates.len() as u64;
         applied.inserted += updates.iter().filter(|it| it.op == Op::Capacity && it.weight != 1).count() as u64;
         updates.iter().filter(|it| it.op == Op::Claim).for_each(|claim| claims.note(&store.layout, store.here, claim));
@@ -135,6 +139,12 @@ impl<W: Weight> Cell for MatchingCell<W> {
         Probe::of(&self.state).encode()
     }
 
+    fn forecast(&self, successor: &dyn Measure) -> Option<Vec<u64>> {
+        // An export follows every job that has begun.
+        let deleted = if self.job.is_none() { self.state.applied.deleted } else { 0 };
+        Some(forecast::count(&self.state, deleted, successor.setup()))
+    }
+
     fn step(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
         let job = self.job.get_or_insert_with(|| Progress::new(&self.state));
         let step = job.step(&mut self.state, at, Inbox { peers: &self.peers, messages }, view);
@@ -158,6 +168,8 @@ impl<W: Weight> Cell for MatchingCell<W> {
     }
 
     fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
-        Box::new(self.state.store.pair_updates())
+        let State { store, carried, .. } = &self.state;
+        let progress = (store.here == [0, 0]).then(|| carried.pace.to_update(carried.is_unfinished));
+        Box::new(store.pair_updates().chain(store.price_updates()).chain(progress))
     }
 }

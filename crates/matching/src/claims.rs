@@ -104,7 +104,7 @@ impl Claims {
         sampler: &Sampler,
         outbox: &mut Outbox,
     ) {
-        let (relay, [loads, all_carriers]) = (sampler.partition.columns[0], &store.sides);
+        let (relay, [loads, all_carriers]) = (sampler.partition.column(), &store.sides);
         let mut viable = collect(|| self.own.iter().filter_map(|&claim| check(store, claim).ok()));
         // The relay would refuse all but a load's first. Without them, there are no more claims under way than edges.
         viable.sort_unstable_by_key(|claim| (claim.pair.left, claim.ranks[0]));

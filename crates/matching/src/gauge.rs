@@ -6,7 +6,6 @@ use roundhouse_model::Coin;
 
 use crate::audit;
 use crate::money::log2;
-use crate::prices::TEMPERATURE;
 use crate::store::{Slot, Store};
 use crate::weight::Weight;
 
@@ -44,13 +43,19 @@ impl Gauge {
 #[inline]
 pub fn plain_cost<W: Weight>(store: &Store<W>, slots: [Slot; 2], weight: u32) -> u8 {
     let [load, carrier] = store.records(slots).map(|record| record.price().amount());
-    cost_at(load + carrier, weight)
+    cost_at(store, load + carrier, weight)
 }
 
 /// The same, for an edge whose ends' prices add up to `prices`.
 #[inline]
-pub fn cost_at(prices: f32, weight: u32) -> u8 {
-    (TIGHT as f32 + (prices / weight as f32 - 1.0) * (STEPS as f32 / TEMPERATURE)) as u8
+pub fn cost_at<W>(store: &Store<W>, prices: f32, weight: u32) -> u8 {
+    (TIGHT as f32 + (prices / weight as f32 - 1.0) * (STEPS as f32 / store.temperature)) as u8
+}
+
+/// By how many steps an edge is less worth having than the heaviest that there can be, if both carry the same fraction.
+#[inline]
+pub fn lightness<W: Weight>(weight: u32) -> u16 {
+    if W::IS_STORED { ((33.0 - log2(weight as f32)) * STEPS as f32) as u16 } else { 0 }
 }
 
 /// The logarithm of an exponentially distributed number, in steps.

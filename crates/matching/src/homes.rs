@@ -25,6 +25,12 @@ impl Pending {
         self.0[usize::from(home)].push_back(slot);
     }
 
+    /// The vertex whose answer will come so many places after the next.
+    #[inline]
+    pub fn ahead(&self, home: Position, places: usize) -> Option<Slot> {
+        self.0[usize::from(home)].get(places).copied()
+    }
+
     #[inline]
     pub fn pop(&mut self, home: Position) -> Slot {
         let slots = &mut self.0[usize::from(home)];
@@ -37,7 +43,7 @@ impl Pending {
 }
 
 /// Whether a cell has a use for a record, other than as the home of other cells' copies.
-fn is_needed<W: Weight>(vertices: &Vertices<W>, slot: Slot) -> bool {
+pub fn is_needed<W: Weight>(vertices: &Vertices<W>, slot: Slot) -> bool {
     !vertices.adjacency.is_bare(slot) || vertices.record(slot).is(Flag::Fleet)
 }
 
@@ -156,22 +162,30 @@ pub fn hear_answers<W: Weight>(store: &mut Store<W>, side: Side, pending: &mut P
             // Of a pair that it has imported, this cell knows more than the home.
             let is_imported = side == Side::Left && store.mate(slot).is_some();
             let vertices = &mut store.sides[side];
-            vertices.edit(slot, |record| if is_imported { record.set(Flag::Sure, true) } else { adopt(record, state) });
+            vertices.edit(slot, |record| adopt(record, state, is_imported));
             vertices.set_group(slot, state.group());
             if state.is(Flag::Fleet) {
                 vertices.set_usage(slot, usages.next().expect("a fleet's state comes with its usage"));
             }
             if state.is(Flag::Home) {
                 vertices.queues.invited.set(slot);
+            } else {
+                vertices.queues.invited.clear(slot);
             }
         }
     }
 }
 
-fn adopt<W: Weight>(record: &mut Record<W>, state: Record<W>) {
-    [Flag::Sure, Flag::Full, Flag::Booked].into_iter().for_each(|flag| record.set(flag, state.is(flag)));
-    (record.weight, record.dual, record.pair_cost) = (state.weight, state.dual, state.pair_cost);
-    record.local_dual = record.local_dual().max(state.dual());
+fn adopt<W: Weight>(record: &mut Record<W>, state: Record<W>, keeps_pair: bool) {
+    record.set(Flag::Sure, true);
+    if !keeps_pair {
+        [Flag::Full, Flag::Booked].into_iter().for_each(|flag| record.set(flag, state.is(flag)));
+        (record.weight, record.pair_cost) = (state.weight, state.pair_cost);
+    } else if record.is(Flag::Booked) {
+        // Its prices are the owner's bytes.
+        return;
+    }
+    (record.dual, record.local_dual) = (state.dual, record.local_dual().max(state.dual()));
     if state.is_priced() {
         record.price = state.price;
     }

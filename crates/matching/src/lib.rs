@@ -27,10 +27,11 @@
 //! It is a primal-dual method, in four parts.
 //!
 //! 1. **Prices.** Every vertex has a price, kept warm by half-steps of Sinkhorn's algorithm (`prices`). An edge is *tight* if
-//!    its weight is about the sum of its ends' prices. Good matchings use tight edges.
+//!    its weight is about the sum of its ends' prices. Good matchings use tight edges. Prices begin quick and blurred,
+//!    and are annealed (`pace`).
 //! 2. **A certificate.** From the prices the cells keep a feasible solution of the dual problem (`store::duals`), whose value
-//!    bounds every matching. A free vertex with a high price is a share of the gap between the weight and that bound.
-//! 3. **A sample.** Those vertices invite their tightest neighbours, and these their partners (`search`). The best few edges
+//!    bounds every matching (`store::bound`). Free vertices with high prices, and slack pairs, make up the gap to that bound.
+//! 3. **A sample.** Their vertices invite their tightest neighbours, and these their partners (`search`). The best few edges
 //!    of all of them are sampled (`sample`), and gathered at solvers that have no vertex in common (`partition`, `relay`).
 //! 4. **Solvers.** Each finds the best matching of its share by min-cost flow (`solver`, `flow`). That compresses rounds: what
 //!    an auction would do in dozens of exchanges takes none. It also prefers tight edges, so a load with few options displaces
@@ -46,9 +47,13 @@
 //! | 4 | the solvers' changes, across to their vertices' lines | loads' prices; invitations |
 //! | 5 | the same, along those lines | invitations |
 //!
-//! Totals ride on every message (`tally`), so the cells decide alike with no coordinator. Exchanges 2 to 5 are a *pass*. It is
-//! repeated after a storm of deletions, while the solvers are full, or if the bound is not yet proved. Exchange 1 is repeated until
-//! all is announced. A claim is an edge that the solver must take if it can (`claims`).
+//! Totals ride on every message (`tally`), so the cells decide alike with no coordinator. Exchange 1 is repeated until
+//! all is announced. Exchanges 2 to 5 are a *pass*. It is repeated if a storm's first has left much and the job stays within nine
+//! exchanges, while the solvers are full, or if the bound is not yet proved. A claim is an edge that the solver must take if it can
+//! (`claims`).
+//!
+//! A storm or a great batch may free more loads than one column can take. Such a *flood* has the same four exchanges, and one more for
+//! the totals. But each load chooses a column, by bids, and all columns solve (`flood`).
 //!
 //! # What holds
 //!
@@ -64,7 +69,8 @@
 //! Round compression is from Czumaj, Łącki, Mądry, Mitrović, Onak and Sankowski (2018) and from Ghaffari, Gouleakis,
 //! Konrad, Mitrović and Rubinfeld (2018). They part all vertices at random, where we let a load choose its solver and keep a
 //! search tree together. Repairing only what a batch broke is from Nowicki and Onak (2021). The prices are those of
-//! proportional allocation, by Agrawal, Mirrokni and Zadimoghaddam (2018), with a temperature for each edge.
+//! proportional allocation, by Agrawal, Mirrokni and Zadimoghaddam (2018), with a temperature for each edge. Annealing
+//! them is from Chizat (2024), and over-relaxing them from Thibault, Chizat, Dossal and Papadakis (2021).
 //!
 //! Their bounds on rounds assume that updates do not depend on the matching, and our clients delete the very pairs that
 //! we publish. So we prove the bound at run time, and promise a number of rounds only by measurement.
@@ -72,15 +78,18 @@
 //! # Shortcuts
 //!
 //! - A graph that fits one solver is sampled whole, if it has only a few thousand edges or is largely new.
-//! - Only one column of cells solves in a pass, or two in a storm, as a row or a column could not hear of many more changes anyway.
+//! - A flood undoes no pair, and its job does not search.
 //! - A solver cuts a search short when it has used its share of the work.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod allowance;
 mod audit;
 mod budget;
 mod cell;
 mod claims;
+mod flood;
 mod flow;
+mod forecast;
 mod gauge;
 mod homes;
 mod job;
@@ -96,6 +105,7 @@ mod partition;
 pub mod planted;
 mod prices;
 mod probe;
+mod quote;
 mod relay;
 mod sample;
 mod search;

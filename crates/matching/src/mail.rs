@@ -13,6 +13,9 @@ use crate::word::Word;
 /// A run begins with its topic and side (1) and its length in bytes (4).
 const HEAD_BYTES: usize = 5;
 
+/// What a reservation leaves for the heads of runs and for the tallies, which are added last.
+const TAIL_BYTES: usize = 1024;
+
 /// A kind of record. All are listed in `messages`.
 #[derive(Clone, Copy)]
 pub struct Topic<T>(u8, PhantomData<T>);
@@ -22,8 +25,9 @@ impl<T> Topic<T> {
         Self(number, PhantomData)
     }
 
-    fn tag(self, side: Side) -> u8 {
-        2 * self.0 + side as u8
+    /// The first byte of a run that goes along one line, or along both.
+    fn tag(self, side: Option<Side>) -> u8 {
+        3 * self.0 + side.map_or(2, |side| side as u8)
     }
 }
 
@@ -58,7 +62,7 @@ impl Inbox<'_> {
             (run, rest) = after.split_at(u32::from_le_bytes(*len) as usize);
             Some((*tag, run))
         });
-        let wanted = runs.filter(move |&(tag, _)| tag == topic.tag(side));
+        let wanted = runs.filter(move |&(tag, _)| tag == topic.tag(Some(side)) || tag == topic.tag(None));
         wanted.flat_map(|(_, run)| run.chunks_exact(T::BYTES).map(bytemuck::pod_read_unaligned))
     }
 
@@ -81,11 +85,12 @@ struct Runs {
 }
 
 impl Runs {
-    #[inline]
-    fn push(&mut self, tag: u8, record: &[u8]) {
+    #[inline(always)]
+    fn push<T: Word>(&mut self, tag: u8, record: T, step_bytes: usize) {
+        let record = bytemuck::bytes_of(&record);
         if self.bytes.capacity() - self.bytes.len() < HEAD_BYTES + record.len() {
             // Doubling would waste too much of a cell's room.
-            self.bytes.reserve_exact(HEAD_BYTES + record.len() + self.bytes.len() / 8 + 64);
+            self.bytes.reserve_exact(HEAD_BYTES + record.len() + self.bytes.len() / 8 + step_bytes);
         }
         if self.bytes.get(self.last) != Some(&tag) {
             self.last = self.bytes.len();
@@ -102,16 +107,21 @@ pub struct Outbox<'a> {
     peers: &'a Peers,
     to_one: Vec<Runs>,
     to_line: [Runs; 2],
+    to_both: Runs,
+    /// The least by which a message grows.
+    step_bytes: usize,
 }
 
 impl<'a> Outbox<'a> {
-    pub fn new(peers: &'a Peers) -> Self {
-        Self { peers, to_one: (0..peers.count()).map(|_| Runs::default()).collect(), to_line: Default::default() }
+    /// One whose messages together may leave about `spare_bytes` unused, to save them from growing often.
+    pub fn new(peers: &'a Peers, spare_bytes: usize) -> Self {
+        let (to_one, to_line) = ((0..peers.count()).map(|_| Runs::default()).collect(), Default::default());
+        Self { peers, to_one, to_line, to_both: Runs::default(), step_bytes: 64.max(spare_bytes / peers.count()) }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn send<T: Word>(&mut self, side: Side, position: Position, topic: Topic<T>, record: T) {
-        self.to_one[self.peers.0[side][usize::from(position)]].push(topic.tag(side), bytemuck::bytes_of(&record));
+        self.to_one[self.peers.0[side][usize::from(position)]].push(topic.tag(Some(side)), record, self.step_bytes);
     }
 
     /// Makes room at once for records of these sizes to these cells.
@@ -119,14 +129,25 @@ impl<'a> Outbox<'a> {
         let mut sizes = vec![0; self.to_one.len()];
         records.for_each(|(side, position, bytes)| sizes[self.peers.0[side][usize::from(position)]] += bytes);
         for (runs, bytes) in self.to_one.iter_mut().zip(sizes).filter(|&(_, bytes)| bytes > 0) {
-            runs.bytes.reserve_exact(bytes + 8 * HEAD_BYTES);
+            runs.bytes.reserve_exact(bytes + TAIL_BYTES);
         }
+    }
+
+    /// The same for a broadcast of so many `bytes`.
+    pub fn reserve_broadcast(&mut self, side: Side, bytes: usize) {
+        self.to_line[side].bytes.reserve_exact(bytes + TAIL_BYTES);
     }
 
     /// Sends a record to every cell of a line, this one included.
     #[inline]
     pub fn broadcast<T: Word>(&mut self, side: Side, topic: Topic<T>, record: T) {
-        self.to_line[side].push(topic.tag(side), bytemuck::bytes_of(&record));
+        self.to_line[side].push(topic.tag(Some(side)), record, self.step_bytes);
+    }
+
+    /// Sends a record along both lines, at the price of one. This cell reads it on both sides.
+    #[inline]
+    pub fn broadcast_on_both<T: Word>(&mut self, topic: Topic<T>, record: T) {
+        self.to_both.push(topic.tag(None), record, self.step_bytes);
     }
 
     /// Sends a record to one cell of a line, or to all.
@@ -140,13 +161,14 @@ impl<'a> Outbox<'a> {
 
     /// One message for each peer. Those who get only the broadcasts share their bytes.
     pub fn finish(self) -> Vec<Bytes> {
-        let broadcasts = self.to_line.map(|runs| Bytes::from(runs.bytes));
+        let (broadcasts, both) = (self.to_line.map(|runs| Bytes::from(runs.bytes)), self.to_both.bytes);
         let message = |(peer, Runs { mut bytes, .. })| {
             let lines = || Side::BOTH.into_iter().filter(|&side| self.peers.0[side].contains(&peer));
-            if bytes.is_empty() && lines().count() == 1 {
+            if bytes.is_empty() && both.is_empty() && lines().count() == 1 {
                 return lines().map(|side| broadcasts[side].clone()).next().expect("there is one");
             }
-            bytes.reserve_exact(lines().map(|side| broadcasts[side].len()).sum());
+            bytes.reserve_exact(both.len() + lines().map(|side| broadcasts[side].len()).sum::<usize>());
+            bytes.extend_from_slice(&both);
             lines().for_each(|side| bytes.extend_from_slice(&broadcasts[side]));
             bytes.into()
         };

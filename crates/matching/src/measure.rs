@@ -9,8 +9,8 @@ use roundhouse_rounds::{Cell, EdgeSource, Key, Measure, Need, Outcome, Setup};
 use crate::budget::{Budget, Contents};
 use crate::cell::MatchingCell;
 use crate::layout::Layout;
-use crate::store::Ids;
-use crate::{Side, Summary, Table, probe};
+use crate::store::{Ids, Priced};
+use crate::{Side, Summary, Table, forecast, probe};
 
 /// The key of the jobs' coins. The layout has 0 and 1.
 const JOBS: u64 = 2;
@@ -69,6 +69,10 @@ impl Matching {
         Lane(grid.cell_count() as u16 + grid.rows + grid.columns + cell.0)
     }
 
+    fn lane_of_all(&self) -> Lane {
+        self.cross_lane(CellId(self.setup.grid.cell_count() as u16))
+    }
+
     fn row_lane(&self, cell: CellId) -> Lane {
         Lane(self.setup.grid.cell_count() as u16 + self.setup.grid.row(cell))
     }
@@ -91,12 +95,17 @@ impl Measure for Matching {
             }
             Op::DeleteLeft | Op::DeleteVertex => self.row_lane(self.home(Side::Left, update.src)),
             Op::DeleteRight | Op::Capacity => self.column_lane(self.home(Side::Right, update.src)),
+            Op::Price => Lane(self.home(Priced::of(update).side, update.src).0),
+            Op::Progress => self.lane_of_all(),
         }
     }
 
     fn lanes_of(&self, cell: CellId) -> Vec<Lane> {
         let crosses = self.peers(cell).into_iter().map(|peer| self.cross_lane(peer));
-        [Lane(cell.0), self.row_lane(cell), self.column_lane(cell)].into_iter().chain(crosses).collect()
+        [Lane(cell.0), self.row_lane(cell), self.column_lane(cell), self.lane_of_all()]
+            .into_iter()
+            .chain(crosses)
+            .collect()
     }
 
     fn home_of(&self, key: Key) -> CellId {
@@ -139,6 +148,10 @@ impl Measure for Matching {
 
     fn weighed(&self, weights: &[Bytes]) -> Option<Need> {
         probe::need(self, weights)
+    }
+
+    fn forecast_need(&self, sums: &[u64]) -> Option<Need> {
+        forecast::need(self, sums)
     }
 
     fn empty(&self) -> Outcome {

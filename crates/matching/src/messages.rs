@@ -28,7 +28,7 @@ pub const QUOTES: Topic<Quote> = Topic::new(6);
 pub const PRICES: Topic<Prices> = Topic::new(7);
 
 /// To a line: the search starts from this vertex.
-pub const ROOTS: Topic<u64> = Topic::new(8);
+pub const ROOTS: Topic<Invitation> = Topic::new(8);
 /// To a line: the search has come to this vertex over an edge that is no pair.
 pub const NEIGHBOURS: Topic<Invitation> = Topic::new(9);
 /// To a line: it has come over a pair.
@@ -58,6 +58,35 @@ pub const fn pairs<W>(has_begun: bool) -> Topic<Pair<W>> {
 /// The same for a claimed pair. To claim or to release a pair is to end one kind and begin the other.
 pub const fn claimed_pairs(has_begun: bool) -> Topic<ClaimedPair> {
     Topic::new(19 + has_begun as u8)
+}
+
+/// To the row, in a flood: what this cell's edges are worth to a free load.
+pub const BIDS: Topic<Bid> = Topic::new(21);
+/// From the highest bidder to a solver in its column: the load's best edges.
+pub const fn candidates<W>() -> Topic<Candidate<W>> {
+    Topic::new(22)
+}
+/// The answer for each load, in their order: which of its candidates it takes, if it has so many.
+pub const TAKEN: Topic<u8> = Topic::new(23);
+
+packed! {
+    Bid {
+        /// A hash of the load's id.
+        load: [u8; 5],
+        /// The cost of one edge that would carry as much as all of the load's edges in this cell.
+        cost: u8,
+    }
+}
+
+packed! {
+    Candidate<W> {
+        /// A hash of the carrier's id.
+        carrier: [u8; 5],
+        weight: W,
+        /// The carrier's spare places. A load's first candidate is marked by a minus.
+        spare: i16,
+        cost: u8,
+    }
 }
 
 packed! {

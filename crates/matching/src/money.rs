@@ -58,10 +58,11 @@ impl Money {
 /// Two to the power of `x`, within 0.4%. It levels off beyond 60 either way.
 #[inline]
 pub fn exp2(x: f32) -> f32 {
-    let shifted = x.clamp(-60.0, 60.0) + 127.0;
-    let whole = shifted as i32;
-    let rest = shifted - whole as f32;
-    f32::from_bits((whole << 23) as u32) * (1.0 + rest * (0.6565 + 0.3435 * rest))
+    let x = if x > -60.0 { x } else { -60.0 };
+    // From 256 to 512, a float's mantissa is a whole number (8) and a fraction (15). A cast would not be a vector instruction.
+    let bits = (if x < 60.0 { x } else { 60.0 } + (256.0 + 127.0)).to_bits();
+    let rest = (bits & 0x7fff) as i32 as f32 * (1.0 / 32768.0);
+    f32::from_bits((bits << 8) & (0xff << 23)) * (1.0 + rest * (0.6565 + 0.3435 * rest))
 }
 
 /// The logarithm of a positive `x` to base two, within 0.01.

@@ -9,7 +9,7 @@ use crate::Table;
 use crate::layout::{Layout, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{ClaimedPair, Pair, claimed_pairs, pairs};
-use crate::store::{Flag, Slot, Store, Usage};
+use crate::store::{Flag, Slot, Store, Sums, Usage};
 use crate::summary::digest_term;
 use crate::weight::Weight;
 use crate::word::Word;
@@ -37,6 +37,24 @@ impl News {
         }
     }
 
+    /// Counts it.
+    pub fn note(self, sums: &mut Sums) {
+        sums.pairs.note(self.weight, digest_term(self.ids[0], self.ids[1]), self.has_begun);
+        if self.owner.is_some() {
+            sums.claims.note(self.weight, 0, self.has_begun);
+        }
+    }
+
+    fn broadcast_on_both<W: Weight>(self, outbox: &mut Outbox) {
+        let Self { ids: [left, right], weight, cost, has_begun, .. } = self;
+        match self.owner {
+            None => outbox.broadcast_on_both(pairs(has_begun), Pair { left, right, weight: W::new(weight), cost }),
+            Some(owner) => {
+                outbox.broadcast_on_both(claimed_pairs(has_begun), ClaimedPair { left, right, weight, owner })
+            }
+        }
+    }
+
     fn bytes<W: Weight>(self) -> usize {
         if self.owner.is_some() { ClaimedPair::BYTES } else { Pair::<W>::BYTES }
     }
@@ -53,8 +71,10 @@ impl News {
     }
 }
 
-/// Announces what updates did to this cell's pairs, in up to `most_bytes`. Returns how many those are.
-pub fn announce<W: Weight>(store: &mut Store<W>, most_bytes: usize, outbox: &mut Outbox) -> usize {
+/// Announces what updates did to this cell's pairs, or a flood, in up to `most_bytes`.
+///
+/// Returns how many those are, and adds to `sums` what hearing them will add to the cell's.
+pub fn announce<W: Weight>(store: &mut Store<W>, most_bytes: usize, sums: &mut Sums, outbox: &mut Outbox) -> usize {
     let (mut count, mut bytes) = (0, 0);
     for load in store.sides[Side::Left].queues.changed.iter() {
         let more_bytes = changes(store, load).map(News::bytes::<W>).sum::<usize>();
@@ -67,7 +87,8 @@ pub fn announce<W: Weight>(store: &mut Store<W>, most_bytes: usize, outbox: &mut
         let loads = store.sides[Side::Left].queues.changed.iter().take(count);
         for news in loads.flat_map(|load| changes(store, load)).filter(|it| (it.has_begun, it.owner.is_some()) == kind)
         {
-            Side::BOTH.into_iter().for_each(|side| news.post::<W>(side, None, outbox));
+            news.broadcast_on_both::<W>(outbox);
+            news.note(sums);
         }
     }
     let mut from = 0;
@@ -105,10 +126,11 @@ fn changes<W: Weight>(store: &Store<W>, load: Slot) -> impl Iterator<Item = News
 /// Learns the news of both lines.
 pub fn hear<W: Weight>(store: &mut Store<W>, inbox: &Inbox, view: &mut dyn View) {
     for side in Side::BOTH {
-        store.for_each(
+        store.for_each_marking(
             side,
             News::read::<W>(side, inbox),
             |news| news.ids[side],
+            |queues| [&queues.dirty, &queues.roots],
             |store, slot, news| {
                 if store.layout.home_position(side, news.ids[side]) == store.here[side] {
                     show(side, news, view);
@@ -171,11 +193,8 @@ fn learn<W: Weight>(store: &mut Store<W>, side: Side, slot: Slot, news: News) {
 }
 
 /// Changes the pair itself, whose edge is in this cell or was.
-fn hold<W: Weight>(store: &mut Store<W>, News { ids, weight, owner, has_begun, .. }: News) {
-    store.sums.pairs.note(weight, digest_term(ids[0], ids[1]), has_begun);
-    if owner.is_some() {
-        store.sums.claims.note(weight, 0, has_begun);
-    }
+fn hold<W: Weight>(store: &mut Store<W>, news @ News { ids, owner, has_begun, .. }: News) {
+    news.note(&mut store.sums);
     if let Some(slots) = store.find(ids) {
         store.set_paired(slots, has_begun);
         if let Some(owner) = owner.filter(|_| has_begun) {

@@ -1,16 +1,13 @@
-//! Which solver a vertex belongs to in one pass.
+//! Which solver a carrier belongs to in one pass.
 //!
 //! The cells of one column are the pass's relays, one for each row, and then its solvers. A carrier's solver follows from its
 //! group. A load's is chosen by its relay. Few solvers are used if there is little to do, since each cut between them loses paths.
 //!
-//! When far more vertices are free than one column can take, half of them, by their groups, go to a second column.
-//!
-//! No totals are needed for this. It is enough that the cells of a row agree about its loads, and those of a column about
-//! its carriers. If two lines estimate the work differently, a few edges are not used in this pass.
+//! No totals are needed for this. It is enough that the cells of a column agree about its carriers.
 
 use crate::Matching;
 use crate::layout::{Position, Side};
-use crate::store::{Flag, GROUPS, Record};
+use crate::store::{GROUPS, Record};
 use crate::tally::{Heard, Tally};
 use crate::weight::Weight;
 
@@ -19,49 +16,37 @@ const EDGE_BYTES: u64 = 100;
 
 #[derive(Clone, Copy)]
 pub struct Partition {
-    /// The first column of solvers, and the second.
-    pub columns: [Position; 2],
-    /// Whether this cell's row uses the second, and whether its column does.
-    is_split: [bool; 2],
-    /// How many solvers of a column get carriers from here.
-    count: u8,
+    /// The column of the solvers, and the row of the first. The others follow it.
+    pub first: [Position; 2],
+    pub rows: Position,
+    /// How many solvers get carriers from this column.
+    pub count: u8,
 }
 
 impl Partition {
-    /// For the work that the lines have `heard` of, in a graph of so many `items`. Only a job's first pass `may_split`.
-    pub fn new(measure: &Matching, column: Position, items: u64, heard: &Heard, may_split: bool) -> Self {
-        let Matching { layout, budget, .. } = measure;
-        let [columns, rows] = Side::BOTH.map(|side| layout.line_len(side) as u64);
-        let solvers_for = |side: Side, edges: u64| {
-            let working_bytes = budget.working_bytes(items, heard.lines[side].inserted.max(heard.grid.inserted));
-            let wanted_bytes = edges * layout.line_len(side.other()) as u64 * EDGE_BYTES;
-            wanted_bytes.div_ceil(budget.quotas(working_bytes, 0).solver_bytes as u64)
-        };
+    /// For the work that this cell's column has `heard` of, in a graph of so many `items`.
+    pub fn new(Matching { layout, budget, .. }: &Matching, first: [Position; 2], items: u64, heard: &Heard) -> Self {
+        let ([columns, rows], Tally { dirty, active, inserted, .. }) =
+            (Side::BOTH.map(|side| layout.line_len(side) as u64), heard.lines[Side::Right]);
+        let quotas = budget.quotas(budget.working_bytes(items, inserted.max(heard.grid.inserted)), 0);
         // A cell sends about two edges for each dirty vertex, and one for each load that the search has reached.
-        let is_flooded = |side: Side| solvers_for(side, 2 * heard.lines[side].dirty) > 2 * rows;
-        let Tally { dirty, active, .. } = heard.lines[Side::Right];
-        Self {
-            columns: [column, ((u64::from(column) + 1) % columns) as Position],
-            is_split: Side::BOTH.map(|side| may_split && columns > 1 && is_flooded(side)),
-            // The whole grid waits for the slowest solver, so they are filled to a third if there are enough.
-            count: solvers_for(Side::Right, 3 * (2 * dirty + active)).clamp(1, rows) as u8,
-        }
+        let wanted_bytes = (2 * dirty + active) * columns * EDGE_BYTES;
+        let count = wanted_bytes.div_ceil(quotas.solver_bytes as u64).clamp(1, rows);
+        Self { first, rows: rows as Position, count: count as u8 }
     }
 
-    /// The same with all carriers of this column at the first solver.
-    pub fn with_one_solver(self) -> Self {
-        Self { is_split: [self.is_split[Side::Left], false], count: 1, ..self }
+    /// The column of the relays.
+    pub fn column(self) -> Position {
+        self.first[Side::Left]
     }
 
-    /// Which of the two columns a vertex goes to.
-    #[inline]
-    pub fn half<W: Weight>(self, side: Side, record: Record<W>) -> usize {
-        usize::from(self.is_split[side] && !record.is(Flag::Full) && record.group() % 2 == 1)
-    }
-
-    /// The number of a carrier's solver in its column.
+    /// The number of a carrier's solver.
     #[inline]
     pub fn solver<W: Weight>(self, record: Record<W>) -> u8 {
         (u16::from(record.group()) * u16::from(self.count) / u16::from(GROUPS)) as u8
+    }
+
+    pub fn row_of(self, solver: u8) -> Position {
+        (self.first[Side::Right] + solver) % self.rows
     }
 }

@@ -3,13 +3,12 @@
 //! Those are the *dirty* vertices, which may have a neighbour with room, and those that the search has reached. An edge is
 //! worth sending only if its other end has room or has been reached too, since a solver can move nobody else.
 
-use crate::gauge::{CHOICES, Gauge, STEPS, Shortlist, pack, plain_cost, unpack};
+use crate::gauge::{CHOICES, Gauge, STEPS, Shortlist, lightness, pack, plain_cost, unpack};
 use crate::layout::{Position, Side};
 use crate::mail::Outbox;
 use crate::messages::{Edge, FREE_LOADS, OPEN_CARRIERS, OpenCarrier, UNKNOWN_SPARE, edges, short_spare};
-use crate::money::log2;
 use crate::partition::Partition;
-use crate::store::{Flag, Link, Slot, Store};
+use crate::store::{AHEAD, Flag, Link, Slot, Store};
 use crate::weight::Weight;
 
 /// What an edge is sent for. When not all fit, the first kinds go first.
@@ -45,11 +44,11 @@ impl Sampler {
         claimed: impl Iterator<Item = (Slot, usize)>,
         outbox: &mut Outbox,
     ) {
-        let mut samples = [(); 2].map(|()| Shortlist::new(self.most));
+        let mut sample = Shortlist::new(self.most);
         if self.is_whole {
-            self.offer_all(store, &mut samples[0]);
+            self.offer_all(store, &mut sample);
         }
-        claimed.for_each(|(carrier, claims)| offer_evictions(store, carrier, claims, &mut samples[0]));
+        claimed.for_each(|(carrier, claims)| offer_evictions(store, carrier, claims, &mut sample));
         let mut best = [Shortlist::new(0), Shortlist::new(0)];
         for side in Side::BOTH {
             let queues = &mut store.sides[side].queues;
@@ -60,18 +59,19 @@ impl Sampler {
             slots.extend(std::iter::from_fn(|| queues.dirty.next(&mut lap)).take(4 * self.most));
             for (at, &slot) in slots.iter().enumerate() {
                 store.prefetch_ahead(side, &slots[at..]);
+                slots.get(at + AHEAD).filter(|_| side == Side::Left).inspect(|&&load| store.prefetch_mate(load));
                 if side == Side::Right && store.sides[side].usage(slot).spare() < 0 {
-                    offer_evictions(store, slot, 0, &mut samples[0]);
-                } else if !self.offer_best(store, side, slot, &mut best, &mut samples) {
+                    offer_evictions(store, slot, 0, &mut sample);
+                } else if !self.offer_best(store, side, slot, &mut best, &mut sample) {
                     store.sides[side].queues.dirty.clear(slot);
                 }
             }
         }
-        for (sample, relay) in samples.into_iter().zip(self.partition.columns) {
-            for packed in sample.into_sorted() {
-                let is_eviction = (packed >> 48) as u16 / RANKS == Purpose::Eviction as u16;
-                outbox.send(Side::Left, relay, edges(), self.edge(store, unpack(packed), is_eviction));
-            }
+        let sample = sample.into_sorted();
+        for (at, &packed) in sample.iter().enumerate() {
+            store.prefetch_edges(|ahead| sample.get(at + ahead).copied().map(unpack));
+            let is_eviction = (packed >> 48) as u16 / RANKS == Purpose::Eviction as u16;
+            outbox.send(Side::Left, self.partition.column(), edges(), self.edge(store, unpack(packed), is_eviction));
         }
     }
 
@@ -95,12 +95,11 @@ impl Sampler {
         side: Side,
         slot: Slot,
         best: &mut [Shortlist<u64>; 2],
-        samples: &mut [Shortlist<u64>; 2],
+        sample: &mut Shortlist<u64>,
     ) -> bool {
         let (near, far) = (&store.sides[side], &store.sides[side.other()]);
         let (record, is_dirty) = (near.record(slot), near.queues.dirty.has(slot));
-        let (has_room, half) = (!record.is(Flag::Full), self.partition.half(side, record));
-        let sample = &mut samples[half];
+        let has_room = !record.is(Flag::Full);
         if record.is(Flag::Booked) || !(has_room || near.queues.active.has(slot)) {
             return false;
         }
@@ -109,7 +108,9 @@ impl Sampler {
         }
         let places = if record.is(Flag::Fleet) { near.usage(slot).spare().max(1) as usize } else { 1 };
         let picks = (CHOICES + 2 * (places - 1)).div_ceil(store.layout.line_len(side));
-        best.iter_mut().for_each(|list| list.keep(picks.min(self.most)));
+        // Edges with room at both ends are few, and one that is left out may keep a load waiting for the next job.
+        let open_picks = if has_room { picks.max(CHOICES) } else { picks };
+        best.iter_mut().zip([picks, open_picks]).for_each(|(list, picks)| list.keep(picks.min(self.most)));
         // A hub's edges are all looked at only when that is needed to find a neighbour with room.
         let luck = self.gauge.coin.toss(slot.into());
         let is_thorough = is_dirty || self.gauge.is_audit;
@@ -117,15 +118,15 @@ impl Sampler {
         let mut has_match = false;
         links().for_each(|link| {
             let (other, other_record) = (link.neighbour(), far.record(link.neighbour()));
-            let (is_open, is_reached) =
-                (!other_record.is(Flag::Full), far.queues.invited.has(other) || far.queues.active.has(other));
-            has_match |= has_room && is_open;
+            // None of these can be predicted, so they are put together without a branch.
+            let (is_open, is_active) = (!other_record.is(Flag::Full), far.queues.active.has(other));
+            has_match |= has_room & is_open;
             let is_wanted = match side {
-                Side::Left => is_open || (is_reached && !other_record.is(Flag::Booked)),
+                Side::Left => is_open | ((is_active | far.queues.invited.has(other)) & !other_record.is(Flag::Booked)),
                 // Other loads speak for themselves.
-                Side::Right => is_open && !far.queues.dirty.has(other) && !far.queues.active.has(other),
+                Side::Right => is_open & !is_active & !far.queues.dirty.has(other),
             };
-            if is_wanted && !link.is_paired() && self.partition.half(side.other(), other_record) == half {
+            if is_wanted && !link.is_paired() {
                 let purpose = if has_room && is_open { Purpose::Match } else { Purpose::Path };
                 let packed = self.rank(store, side.arrange(slot, other), link, purpose);
                 packed.into_iter().for_each(|packed| best[usize::from(is_open)].offer(packed));
@@ -138,9 +139,8 @@ impl Sampler {
     /// Ranks an edge by the weight that it carries in the fractional matching.
     #[inline]
     fn rank<W: Weight>(&self, store: &Store<W>, slots: [Slot; 2], link: Link<W>, purpose: Purpose) -> Option<u64> {
-        let lightness = if W::IS_STORED { (33.0 - log2(link.weight() as f32)) * STEPS as f32 } else { 0.0 };
         let rank = self.rank_at_load(store, slots, link.weight())?;
-        Some(pack(purpose as u16 * RANKS + u16::from(rank) + lightness as u16, slots))
+        Some(pack(purpose as u16 * RANKS + u16::from(rank) + lightness::<W>(link.weight()), slots))
     }
 
     #[inline]
@@ -157,25 +157,20 @@ impl Sampler {
     /// An edge of this cell, as it travels.
     pub fn edge<W: Weight>(&self, store: &Store<W>, slots: [Slot; 2], is_pinned: bool) -> Edge<W> {
         let ([load, carrier], [left, right]) = (store.records(slots), store.ids(slots));
-        let (link, carriers) = (store.link(slots).expect("it is an edge"), &store.sides[Side::Right]);
+        let [loads, carriers] = &store.sides;
+        let link = loads.adjacency.link(slots[0], slots[1]).expect("it is an edge");
+        // A carrier with room has no need of the place that a pair takes along.
+        let is_reached = carriers.queues.invited.has(slots[1]) || carriers.queues.active.has(slots[1]);
         let flags = [
             (Edge::<W>::PAIRED, link.is_paired()),
             (Edge::<W>::FREE, load.is(Flag::Sure) && !load.is(Flag::Full)),
-            (
-                Edge::<W>::PINNED,
-                link.is_paired()
-                    && (is_pinned || carriers.queues.invited.has(slots[1]) || carriers.queues.active.has(slots[1])),
-            ),
+            (Edge::<W>::PINNED, link.is_paired() && (is_pinned || (is_reached && carrier.is(Flag::Full)))),
         ];
         Edge {
             left,
             right,
             weight: link.weight,
-            spare: match carrier.is(Flag::Sure) {
-                true if self.partition.half(Side::Left, load) != self.partition.half(Side::Right, carrier) => 0,
-                true => short_spare(carriers.usage(slots[1])),
-                false => UNKNOWN_SPARE,
-            },
+            spare: if carrier.is(Flag::Sure) { short_spare(carriers.usage(slots[1])) } else { UNKNOWN_SPARE },
             cost: plain_cost(store, slots, link.weight()),
             rank: self.rank_at_load(store, slots, link.weight()).unwrap_or(u8::MAX),
             bits: flags
@@ -194,8 +189,7 @@ impl Sampler {
         slots.dedup();
         for slot in slots.into_iter().filter(|&slot| !vertices.record(slot).is(Flag::Full)) {
             let (id, record) = (vertices.ids.id(slot), vertices.record(slot));
-            let (relay, solver) =
-                (self.partition.columns[self.partition.half(side, record)], self.partition.solver(record));
+            let (relay, solver) = (self.partition.column(), self.partition.solver(record));
             if side == Side::Left {
                 outbox.send(side, relay, FREE_LOADS, id);
             } else {

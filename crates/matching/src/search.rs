@@ -9,17 +9,16 @@
 
 use roundhouse_model::Coin;
 
-use crate::gauge::{CHOICES, Gauge, STEPS, Shortlist, TIGHT, cost_at, noise, pack, plain_cost, unpack};
+use crate::gauge::{CHOICES, Gauge, STEPS, Shortlist, TIGHT, cost_at, lightness, noise, pack, plain_cost, unpack};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{Invitation, NEIGHBOURS, PARTNERS, ROOTS};
 use crate::money::{Money, log2};
-use crate::prices::TEMPERATURE;
-use crate::store::{Flag, Slot, Store, Vertices};
+use crate::store::{Flag, GROUPS, Slot, Store, Vertices};
 use crate::weight::Weight;
 
-/// A share of the gap that is below this part of a weight may be only the blur of the prices.
-const BLUR: f32 = 3.0 * TEMPERATURE;
+/// A share of the gap that is below so many halvings may be only the blur of the prices.
+const BLUR: f32 = 2.0;
 /// How many vertices are looked at to draw one root. About one in a hundred has a share of the gap.
 const LOOKS_PER_ROOT: usize = 256;
 /// A neighbour with room counts as one whose pair is this dear, which few are.
@@ -39,37 +38,44 @@ pub fn clear<W: Weight>(store: &mut Store<W>) {
 }
 
 /// Proposes roots for a search of this `width`, drawn by their shares of the gap from a stretch of this cell's vertices.
-pub fn propose_roots<W: Weight>(store: &Store<W>, width: usize, coin: Coin, outbox: &mut Outbox) {
+///
+/// It passes over those that the last search has reached, unless that `is_stalled`. The solvers are about to move them, and a
+/// new tree would then be out of date.
+pub fn propose_roots<W: Weight>(store: &Store<W>, width: usize, is_stalled: bool, coin: Coin, outbox: &mut Outbox) {
     let mut best = Shortlist::new(width.div_ceil(2));
     for side in Side::BOTH {
         let (slots, coin) = (store.sides[side].ids.slots(), coin.with(side as u64));
         let start = coin.below(u64::MAX, slots.into()) as Slot;
         for slot in (start..slots).chain(0..start).take(width * LOOKS_PER_ROOT / 2) {
             let share = share_of_gap(store, side, slot);
-            if share > Money::LEAST.amount() {
+            if share > Money::LEAST.amount() && (is_stalled || !store.sides[side].queues.active.has(slot)) {
                 best.offer((noise(coin.toss(slot.into())) - (log2(share) * STEPS as f32) as i32, side, slot));
             }
         }
     }
     for (_, side, slot) in best.into_sorted() {
-        outbox.broadcast(side, ROOTS, store.sides[side].ids.id(slot));
+        let id = store.sides[side].ids.id(slot);
+        // Two roots that need each other must not be at different solvers every time.
+        let group = coin.below(id, GROUPS.into()) as u8;
+        outbox.broadcast(side, ROOTS, Invitation { id, group });
+        // A slack pair is bettered only if both its ends move, so their two trees must go to one solver.
         if let Some(carrier) = (side == Side::Left).then(|| store.mate(slot)).flatten() {
-            outbox.broadcast(Side::Right, ROOTS, store.sides[Side::Right].ids.id(carrier));
+            outbox.broadcast(Side::Right, ROOTS, Invitation { id: store.sides[Side::Right].ids.id(carrier), group });
         }
     }
 }
 
 /// A vertex's share of the gap, if this cell answers for it: at home if it has room, and where its pair is if not.
 ///
-/// With equal weights a slack pair can be bettered only on the way to a free vertex, so those alone are roots.
+/// Even with equal weights, slack pairs must be roots. Settled prices are zero at the free ends of many augmenting paths.
 #[inline]
 fn share_of_gap<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> f32 {
     let record = store.sides[side].record(slot);
     match (record.is(Flag::Booked), record.is(Flag::Full), side) {
         (false, false, _) if record.is(Flag::Home) => record.price().amount(),
-        (false, true, Side::Left) if W::IS_STORED => store.mate(slot).map_or(0.0, |carrier| {
+        (false, true, Side::Left) => store.mate(slot).map_or(0.0, |carrier| {
             let duals = record.dual().amount() + store.sides[Side::Right].record(carrier).dual().amount();
-            duals - record.weight.get() as f32 * (1.0 + BLUR)
+            duals - record.weight.get() as f32 * (1.0 + BLUR * store.temperature)
         }),
         _ => 0.0,
     }
@@ -78,11 +84,10 @@ fn share_of_gap<W: Weight>(store: &Store<W>, side: Side, slot: Slot) -> f32 {
 /// Starts trees at the proposed roots, and at the vertices that updates or news have just left with a share of the gap.
 pub fn plant<W: Weight>(store: &mut Store<W>, width: usize, inbox: &Inbox) {
     for side in Side::BOTH {
-        let start = |store: &mut Store<W>, slot| {
-            let queues = &mut store.sides[side].queues;
-            if !queues.active.has(slot) {
-                queues.active.set(slot);
-                queues.to_neighbours.set(slot);
+        let start = |vertices: &mut Vertices<W>, slot| {
+            if !vertices.queues.active.has(slot) {
+                vertices.queues.active.set(slot);
+                vertices.queues.to_neighbours.set(slot);
             }
         };
         // Any more would only crowd the sample. They can still be proposed later.
@@ -90,19 +95,27 @@ pub fn plant<W: Weight>(store: &mut Store<W>, width: usize, inbox: &Inbox) {
         while room > 0
             && let Some(slot) = store.sides[side].queues.roots.pop()
         {
-            if has_new_share(&store.sides[side], slot) {
-                start(store, slot);
+            if has_new_share(&store.sides[side], slot, store.temperature) {
+                start(&mut store.sides[side], slot);
                 room -= 1;
             }
         }
         store.sides[side].queues.roots.clear_all();
-        let proposed = inbox.read(side, ROOTS);
-        store.for_each(side, proposed, |&id| id, |store, slot, _| slot.into_iter().for_each(|it| start(store, it)));
+        store.for_each(
+            side,
+            inbox.read(side, ROOTS),
+            |root| root.id,
+            |store, slot, root| {
+                if let Some(slot) = slot.filter(|&slot| accept(&mut store.sides[side], slot, root.group)) {
+                    start(&mut store.sides[side], slot);
+                }
+            },
+        );
     }
 }
 
 /// Whether a vertex is free and wanted, or has a pair and a new edge that is better.
-fn has_new_share<W: Weight>(vertices: &Vertices<W>, slot: Slot) -> bool {
+fn has_new_share<W: Weight>(vertices: &Vertices<W>, slot: Slot, temperature: f32) -> bool {
     let record = vertices.record(slot);
     let share = match record.is(Flag::Full) {
         false => record.price().amount(),
@@ -110,7 +123,7 @@ fn has_new_share<W: Weight>(vertices: &Vertices<W>, slot: Slot) -> bool {
         true => 0.0,
     };
     !record.is(Flag::Booked)
-        && vertices.adjacency.links(slot).next().is_some_and(|it| share > it.weight() as f32 * BLUR)
+        && vertices.adjacency.links(slot).next().is_some_and(|it| share > it.weight() as f32 * BLUR * temperature)
 }
 
 /// Has the frontier invite up to `most` neighbours in this cell.
@@ -130,11 +143,12 @@ pub fn invite_neighbours<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: us
             let price = near.record(slot).price().amount();
             near.adjacency.some_links(slot, gauge.coin.toss(slot.into())).for_each(|link| {
                 let (other, slots) = (far.record(link.neighbour()), side.arrange(slot, link.neighbour()));
-                let cost = i32::from(cost_at(price + other.price().amount(), link.weight()));
+                let cost = i32::from(cost_at(store, price + other.price().amount(), link.weight()));
                 let relief = if other.is(Flag::Full) { other.pair_cost.into() } else { SPARE_PLACE_COST };
                 // A little noise keeps the trees from all taking the same way.
                 let luck = noise(gauge.coin.toss(pack(0, slots))) / 3;
-                let packed = pack(2 * (512 + cost - relief + luck) as u16 + side as u16, slots);
+                let rank = (512 + cost - relief + luck) as u16 + lightness::<W>(link.weight());
+                let packed = pack(2 * rank + side as u16, slots);
                 if of_vertex.would_keep(packed)
                     && !(link.is_paired() || other.is(Flag::Booked) || far.queues.invited.has(link.neighbour()))
                 {
@@ -147,6 +161,26 @@ pub fn invite_neighbours<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: us
     for packed in best.into_sorted() {
         let (side, slots) = (Side::BOTH[(packed >> 48) as usize % 2], unpack(packed));
         outbox.broadcast(side.other(), NEIGHBOURS, invitation(store, side, slots));
+    }
+}
+
+/// Has the loads at the tips of the trees invite up to `most` carriers with room, just before the sample is taken.
+///
+/// A spare place belongs to one solver. Without this, that would seldom be the one that has the path to it.
+pub fn invite_spare<W: Weight>(store: &Store<W>, gauge: Gauge, most: usize, outbox: &mut Outbox) {
+    let ([loads, carriers], mut best) = (&store.sides, Shortlist::new(most));
+    let tips = Vec::from_iter(loads.queues.to_neighbours.iter().take(2 * most));
+    for (at, &load) in tips.iter().enumerate() {
+        store.prefetch_ahead(Side::Left, &tips[at..]);
+        let edges = loads.adjacency.some_links(load, gauge.coin.toss(load.into())).filter(|link| {
+            !carriers.record(link.neighbour()).is(Flag::Full) && !carriers.queues.invited.has(link.neighbour())
+        });
+        let ranked = edges.map(|link| ([load, link.neighbour()], link.weight()));
+        let cheapest = ranked.map(|(slots, weight)| pack(plain_cost(store, slots, weight).into(), slots)).min();
+        cheapest.into_iter().for_each(|packed| best.offer(packed));
+    }
+    for packed in best.into_sorted() {
+        outbox.broadcast(Side::Right, NEIGHBOURS, invitation(store, Side::Left, unpack(packed)));
     }
 }
 
@@ -169,8 +203,9 @@ pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usiz
             false => carriers.adjacency.links(carrier),
         };
         // A large fleet has many loads to trade. All carriers' first choices go before any second one.
-        let traded = if gauge.is_audit { most } else { CHOICES + carriers.usage(carrier).pairs as usize / 64 };
-        let mut of_carrier = Shortlist::new(traded.div_ceil(store.layout.line_len(Side::Right)).min(most));
+        let traded =
+            (CHOICES + carriers.usage(carrier).pairs as usize / 64).div_ceil(store.layout.line_len(Side::Right));
+        let mut of_carrier = Shortlist::new(if gauge.is_audit { most } else { traded.min(most) });
         links.filter(|link| link.is_paired() && !loads.record(link.neighbour()).is(Flag::Booked)).for_each(|link| {
             let slots = [link.neighbour(), carrier];
             of_carrier.offer((reluctance(store, gauge, slots, link.weight()), slots));
@@ -195,22 +230,33 @@ fn invitation<W: Weight>(store: &Store<W>, side: Side, slots: [Slot; 2]) -> Invi
     Invitation { id: store.ids(slots)[side.other()], group: store.sides[side].record(slots[side]).group() }
 }
 
-/// Takes the first invitation that each vertex gets. All copies hear the same, so they agree on its group.
+/// Puts a vertex in `group` if this is its first invitation. All copies hear the same, so they agree.
+///
+/// A new copy accepts too, or its edges would go to another solver than the places that its home vouches for. The home's answer
+/// then sets it right.
+#[inline]
+fn accept<W: Weight>(vertices: &mut Vertices<W>, slot: Slot, group: u8) -> bool {
+    let is_first = !vertices.queues.invited.has(slot);
+    if is_first {
+        vertices.set_group(slot, group);
+        vertices.queues.invited.set(slot);
+    }
+    is_first
+}
+
+/// Takes the invitations.
 pub fn hear<W: Weight>(store: &mut Store<W>, inbox: &Inbox) {
     for side in Side::BOTH {
         for (topic, is_partner) in [(PARTNERS, true), (NEIGHBOURS, false)] {
-            store.for_each(
+            store.for_each_marking(
                 side,
                 inbox.read(side, topic),
                 |it| it.id,
+                |it| [&it.invited, &it.active, if is_partner { &it.to_neighbours } else { &it.to_partners }],
                 |store, slot, invitation| {
                     let vertices = &mut store.sides[side];
-                    let is_new =
-                        |&slot: &Slot| vertices.record(slot).is(Flag::Sure) && !vertices.queues.invited.has(slot);
-                    let Some(slot) = slot.filter(is_new) else { return };
-                    vertices.set_group(slot, invitation.group);
+                    let Some(slot) = slot.filter(|&slot| accept(vertices, slot, invitation.group)) else { return };
                     let (is_full, queues) = (vertices.record(slot).is(Flag::Full), &mut vertices.queues);
-                    queues.invited.set(slot);
                     if is_partner {
                         queues.to_neighbours.set(slot);
                     } else if is_full {

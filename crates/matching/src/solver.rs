@@ -4,16 +4,14 @@
 //! costs no exchange.
 
 use crate::claims;
-use crate::flow::{NONE, Offer, Problem};
+use crate::flow::{Limits, NONE, Offer, Problem};
 use crate::gauge::{STEPS, TIGHT};
-use crate::layout::{Layout, Side};
+use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{CLAIMS, Claim, ClaimedPair, Edge, OPEN_CARRIERS, UNKNOWN_SPARE, edges};
 use crate::news::{self, News};
-use crate::prices::TEMPERATURE;
 use crate::relay::collect;
-use crate::store::{Ids, Sum};
-use crate::summary::digest_term;
+use crate::store::{Ids, Store, Sums};
 use crate::weight::Weight;
 
 /// The most memory that an edge takes here: in the inbox, as an offer, and as a carrier that has no other.
@@ -23,6 +21,9 @@ pub const LOAD_BYTES: usize = 8 + 8 + 16 + 1 + CARRIER_BYTES;
 /// The same for a carrier. There is room for one with each load, and for more in what is left.
 const CARRIER_BYTES: usize = 56;
 
+/// One search may take one part in this many of a solver's memory.
+const SEARCH_SHARE: usize = 16;
+
 /// The share of its weight that a pair gets on top, so that it is not undone for a trifle. It is the one setting for churn.
 const PAIR_BONUS: f32 = 1.0 / 64.0;
 /// The factor of an offer that is worth just its weight.
@@ -31,8 +32,7 @@ const PAR: u16 = 1024;
 /// What a solver's news will add to the totals.
 #[derive(Default)]
 pub struct Solved {
-    pub pairs: Sum,
-    pub claims: Sum,
+    pub sums: Sums,
     pub excess: i64,
 }
 
@@ -40,8 +40,6 @@ pub struct Solved {
 #[derive(Default)]
 struct Share {
     loads: Vec<u64>,
-    /// Whether each load has a pair, which is then its first offer.
-    is_paired: Vec<bool>,
     carriers: Ids,
     spares: Vec<i32>,
 }
@@ -82,14 +80,14 @@ pub enum Aim {
 }
 
 impl Aim {
-    /// How often the solver may look at each edge.
-    fn looks(self) -> usize {
-        if self == Self::Optimum { 1024 } else { 16 }
+    /// The work that it is worth, for a solver that has `most_bytes`.
+    fn limits(self, most_bytes: usize) -> Limits {
+        Limits { looks: if self == Self::Optimum { 1024 } else { 16 }, search_bytes: most_bytes / SEARCH_SHARE }
     }
 
     /// What an edge is worth, for each [`PAR`] of its weight.
-    fn factor(self, cost: u8, is_paired: bool) -> u16 {
-        let slack = (i32::from(cost) - TIGHT) as f32 / STEPS as f32 * TEMPERATURE;
+    pub fn factor(self, cost: u8, is_paired: bool, temperature: f32) -> u16 {
+        let slack = (i32::from(cost) - TIGHT) as f32 / STEPS as f32 * temperature;
         // Any edge stays worth something, or a load could wait beside a spare place.
         let charge = slack.clamp(0.0, 0.875);
         let share = match (self, is_paired) {
@@ -104,7 +102,7 @@ impl Aim {
 
 /// Solves what the relays have sent, by the first of `aims` that gains weight, and sends the changes towards their lines.
 pub fn solve<W: Weight>(
-    layout: &Layout,
+    Store { layout, temperature, .. }: &Store<W>,
     aims: &[Aim],
     most_bytes: usize,
     inbox: &Inbox,
@@ -113,8 +111,7 @@ pub fn solve<W: Weight>(
     let sample = || inbox.read(Side::Right, edges::<W>());
     let load_count =
         sample().fold((0, None), |(count, last), it| (count + usize::from(last != Some(it.left)), Some(it.left))).0;
-    let (loads, is_paired) = (Vec::with_capacity(load_count), Vec::with_capacity(load_count));
-    let mut share = Share { loads, is_paired, ..Share::default() };
+    let mut share = Share { loads: Vec::with_capacity(load_count), ..Share::default() };
     let mut problem =
         Problem { starts: Vec::with_capacity(load_count + 1), offers: Vec::with_capacity(sample().count()) };
     let used_bytes = load_count * LOAD_BYTES + problem.offers.capacity() * EDGE_BYTES;
@@ -122,7 +119,6 @@ pub fn solve<W: Weight>(
     sample().for_each(|edge| {
         if share.loads.last() != Some(&{ edge.left }) {
             share.loads.push(edge.left);
-            share.is_paired.push(edge.is(Edge::<W>::PAIRED));
             problem.starts.push(problem.offers.len() as u32);
         }
         let is_crowded = share.spares.len() >= share.loads.len() + more_carriers;
@@ -130,7 +126,7 @@ pub fn solve<W: Weight>(
             return;
         }
         let carrier = share.carrier(edge.right, edge.spare);
-        problem.offers.push(Offer { carrier, weight: edge.weight.get(), factor: 0, cost: edge.cost });
+        problem.offers.push(Offer::new(carrier, edge.weight, edge.cost, edge.is(Edge::<W>::PAIRED)));
     });
     problem.starts.push(problem.offers.len() as u32);
     for open in inbox.read(Side::Right, OPEN_CARRIERS) {
@@ -140,8 +136,8 @@ pub fn solve<W: Weight>(
     granted.iter().for_each(|claim| _ = share.carrier(claim.pair.right, claim.spare));
     claims::grant(&mut granted, layout, outbox);
 
-    let starts = problem.starts.clone();
-    let old = |load: u32| share.is_paired[load as usize].then(|| starts[load as usize]);
+    // A load's pair is its first offer.
+    let old = |load: u32| problem.offers_of(load).next().filter(|&at| problem.offers[at as usize].is_paired());
     let excess = |spares: &[i32]| spares.iter().map(|&spare| i64::from(-spare.min(0))).sum::<i64>();
     let old_excess = excess(&share.spares);
     let mut is_forced = old_excess > 0;
@@ -151,19 +147,13 @@ pub fn solve<W: Weight>(
         share.spares[share.carriers.find(pair.right).expect("it was added") as usize] -= 1;
         is_forced = true;
     }
-    all_loads().filter_map(old).for_each(|at| share.spares[problem.offers[at as usize].carrier as usize] += 1);
+    all_loads().filter_map(old).for_each(|at| share.spares[problem.offers[at as usize].carrier() as usize] += 1);
 
-    let weight = |problem: &Problem, at: u32| problem.offers.get(at as usize).map_or(0, |it| u64::from(it.weight));
-    let old_weight: u64 = all_loads().filter_map(old).map(|at| weight(&problem, at)).sum();
+    let weight = |at: u32| problem.offers.get(at as usize).map_or(0, |it| u64::from(it.weight()));
+    let old_weight: u64 = all_loads().filter_map(old).map(weight).sum();
     let granted_weight: u64 = granted.iter().map(|claim| u64::from(claim.pair.weight)).sum();
     let (mut new, mut is_better) = (Vec::new(), false);
     for &aim in aims {
-        for load in all_loads() {
-            for at in problem.offers_of(load) {
-                let offer = &mut problem.offers[at as usize];
-                offer.factor = aim.factor(offer.cost, old(load) == Some(at));
-            }
-        }
         // Loads with pairs go first, and mostly keep them at once. The searches of the others then find a full market.
         let order =
             [true, false].into_iter().flat_map(|first| all_loads().filter(move |&load| old(load).is_some() == first));
@@ -171,9 +161,10 @@ pub fn solve<W: Weight>(
         new = problem.solve(
             share.spares.iter().map(|&spare| spare.max(0) as u32),
             order.filter(|&load| !is_claimed(load)),
-            aim.looks(),
+            |cost, is_paired| aim.factor(cost, is_paired, *temperature),
+            aim.limits(most_bytes),
         );
-        is_better = granted_weight + new.iter().map(|&at| weight(&problem, at)).sum::<u64>() > old_weight;
+        is_better = granted_weight + new.iter().copied().map(weight).sum::<u64>() > old_weight;
         if is_better {
             break;
         }
@@ -183,11 +174,11 @@ pub fn solve<W: Weight>(
     let mut solved = Solved { excess: excess(&share.spares) - old_excess, ..Solved::default() };
     let changed = || all_loads().filter(|&load| (is_better || is_forced) && old(load) != new(load));
     let of_load = |load: u32, at: Option<u32>, has_begun| {
-        let Offer { carrier, weight, cost, .. } = problem.offers[at? as usize];
+        let offer = problem.offers[at? as usize];
         Some(News {
-            ids: [share.loads[load as usize], share.carriers.id(carrier)],
-            weight,
-            cost,
+            ids: [share.loads[load as usize], share.carriers.id(offer.carrier())],
+            weight: offer.weight(),
+            cost: offer.cost(),
             owner: None,
             has_begun,
         })
@@ -204,10 +195,7 @@ pub fn solve<W: Weight>(
         });
         ended.chain(begun).chain(claimed)
     };
-    for news in all_news() {
-        solved.pairs.note(news.weight, digest_term(news.ids[0], news.ids[1]), news.has_begun);
-        news.owner.into_iter().for_each(|_| solved.claims.note(news.weight, 0, true));
-    }
+    all_news().for_each(|news| news.note(&mut solved.sums));
     news::send_across::<W, _>(layout, all_news, outbox);
     solved
 }

@@ -5,18 +5,18 @@ use roundhouse_rounds::{Moment, Step, View};
 
 use crate::budget::Quotas;
 use crate::cell::State;
-use crate::gauge::Gauge;
+use crate::flood::{self, Flood};
+use crate::gauge::{CHOICES, Gauge};
 use crate::homes::Pending;
 use crate::job::{Job, Stage, fits_one_solver};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{CLAIMS, Edge};
-use crate::money::PARTS;
 use crate::partition::Partition;
 use crate::relay::Relay;
 use crate::sample::Sampler;
-use crate::solver::{Aim, Solved};
-use crate::store::Slot;
+use crate::solver::{Aim, EDGE_BYTES, LOAD_BYTES, Solved};
+use crate::store::{Bound, Slot, Sums};
 use crate::tally::{Heard, Tally};
 use crate::weight::Weight;
 use crate::word::Word;
@@ -34,6 +34,9 @@ pub struct Progress {
     peak_stored_bytes: u64,
     joins: [Pending; 2],
     quotes: [Pending; 2],
+    flood: Option<Flood>,
+    /// What this cell's solver has changed, until the lines have heard it.
+    solved: Sums,
 }
 
 /// One step in the making.
@@ -53,24 +56,26 @@ impl Progress {
     pub fn new<W: Weight>(state: &State<W>) -> Self {
         let pending = || Side::BOTH.map(|side| Pending::new(state.store.layout.line_len(side)));
         let (own_claims, peak_stored_bytes) = (state.claims.own_count(), state.peak_stored_bytes());
-        Self { job: Job::new(state), backlog: 0, own_claims, peak_stored_bytes, joins: pending(), quotes: pending() }
+        let (job, (backlog, flood, solved)) = (Job::new(state), Default::default());
+        Self { job, backlog, own_claims, peak_stored_bytes, joins: pending(), quotes: pending(), flood, solved }
     }
 
     pub fn step<W: Weight>(&mut self, state: &mut State<W>, at: Moment, inbox: Inbox, view: &mut dyn View) -> Step {
-        let (heard, outbox) = (Heard::from(&inbox), Outbox::new(inbox.peers));
+        let heard = Heard::from(&inbox);
         let (quotas, totals) = (self.job.quotas(state, &heard), heard.grid);
+        let outbox = Outbox::new(inbox.peers, quotas.spare_bytes);
         let mut turn = Turn { progress: self, state, at, inbox, outbox, heard, quotas, own: Tally::default() };
         if at.round == Round(0) {
             turn.begin(view);
             return turn.send();
         }
         let joined = turn.hear(view);
-        if !turn.progress.job.advance(turn.state, at.round, &totals, quotas) {
+        if !turn.progress.job.advance(turn.state, at.round, &totals) {
             turn.state.claims.show_refusals(view);
             return Step::Done(turn.progress.job.finish(turn.state, &totals, quotas));
         }
         match turn.progress.job.stage {
-            Stage::Announce => turn.announce(quotas.news_bytes),
+            Stage::Announce | Stage::Finish => turn.announce(),
             Stage::Sample => turn.sample(&joined),
             Stage::Relay => turn.relay(),
             Stage::Solve => turn.solve(),
@@ -105,33 +110,39 @@ impl<W: Weight> Turn<'_, W> {
 
     fn begin(&mut self, view: &mut dyn View) {
         self.state.claims.erase_refusals(view);
+        self.state.store.temperature = self.state.carried.pace.temperature::<W>();
         prices::guess(&mut self.state.store);
-        // With nothing in the inbox, there is room for twice the news.
-        self.announce(2 * self.quotas.news_bytes);
-        self.own.unready += u64::from(!self.state.claims.is_ready(&self.state.store));
+        self.announce();
         if !self.state.carried.pace.is_deepening() {
-            search::propose_roots(&self.state.store, self.width(), self.gauge().coin, &mut self.outbox);
+            let is_stalled = self.state.carried.pace.is_stalled();
+            search::propose_roots(&self.state.store, self.width(), is_stalled, self.gauge().coin, &mut self.outbox);
         }
+        search::invite_spare(&self.state.store, self.gauge(), self.width(), &mut self.outbox);
         self.quote(Side::Right);
     }
 
     /// Sends joins, then news, then leaves. Each kind waits for all of the one before, whose records it relies on.
-    fn announce(&mut self, most_bytes: usize) {
-        let (progress, store, quotas, outbox) =
-            (&mut *self.progress, &mut self.state.store, self.quotas, &mut self.outbox);
+    fn announce(&mut self) {
+        let (progress, State { store, claims, .. }, quotas, outbox) =
+            (&mut *self.progress, &mut *self.state, self.quotas, &mut self.outbox);
         let joins = Side::BOTH.map(|side| homes::join(store, side, quotas.joins, &mut progress.joins[side], outbox));
         let joins = joins[0].max(joins[1]);
-        self.own.unready = u64::from(joins > quotas.vouched_joins);
+        self.own.unvouched = u64::from(joins > quotas.vouched_joins);
+        self.own.unready = u64::from(!claims.is_ready(store));
         progress.backlog = store.sides.iter().map(|side| side.queues.unasked.count()).sum();
         if progress.backlog > 0 {
             return;
         }
-        self.own.dirty = 2 * store.sides[Side::Left].queues.changed.count();
-        let left_bytes = most_bytes - most_bytes * joins / quotas.joins;
-        let left_bytes = left_bytes - news::announce(store, left_bytes, outbox);
+        let changed = store.sides[Side::Left].queues.changed.count();
+        // A freed load sends its best edges from the whole row.
+        let degree = store.sums.edges.count.div_ceil(store.sums.pairs.count.max(1)).min(CHOICES as u64);
+        (self.own.dirty, self.own.wanted_bytes) =
+            (2 * changed, changed * (LOAD_BYTES as u64 + degree * EDGE_BYTES as u64));
+        let left_bytes = quotas.news_bytes - quotas.news_bytes * joins / quotas.joins;
+        let left_bytes = left_bytes - news::announce(store, left_bytes, &mut self.own.sums, outbox);
         progress.backlog = store.sides[Side::Left].queues.changed.count();
         if progress.backlog == 0 {
-            let most = quotas.joins * left_bytes / most_bytes;
+            let most = left_bytes / size_of::<u64>();
             progress.backlog = Side::BOTH.into_iter().map(|side| homes::leave(store, side, most, outbox)).sum();
         }
     }
@@ -139,17 +150,32 @@ impl<W: Weight> Turn<'_, W> {
     fn sample(&mut self, joined: &Joined) {
         let (sampler, width, invitations, [row, column]) =
             (self.sampler(), self.width(), self.invitations(), self.heard.lines);
-        let (State { store, claims, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         let (is_first, is_audit) = (self.at.round == Round(1), sampler.gauge.is_audit);
-        let claimed = claims.regroup(store);
+        let is_flooded = self.progress.job.is_row_flooded(self.state, &row);
+        // The row's sum is passed on to the column with this step's figures.
+        (self.heard.lines[Side::Left].flooded_rows, self.progress.flood) = (is_flooded.into(), None);
+        let claimed = self.state.claims.regroup(&mut self.state.store);
         // If any cell is behind, no relay will use the sample.
-        if !is_first || row.backlog + row.unready + column.backlog + column.unready == 0 {
-            sampler.send(store, claimed.iter().copied(), outbox);
+        let is_behind = row.plus(column).is_behind(is_flooded);
+        if self.progress.backlog > 0 {
+            self.announce();
+        } else if !is_behind {
+            let (State { store, claims, .. }, outbox) = (&mut *self.state, &mut self.outbox);
+            if is_flooded {
+                let (flood, won, unsent) = Flood::bid(store, sampler.gauge.coin, self.quotas.bids, outbox);
+                (self.progress.flood, self.own.won, self.own.unmatched) = (Some(flood), won, unsent);
+            } else {
+                sampler.send(store, claimed.iter().copied(), outbox);
+                Side::BOTH.into_iter().for_each(|side| sampler.vouch(store, side, &joined[side], outbox));
+            }
             claims.send(store, &claimed, &sampler, outbox);
-            Side::BOTH.into_iter().for_each(|side| sampler.vouch(store, side, &joined[side], outbox));
         }
+        let (State { store, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         if is_audit || (is_first && !carried.pace.is_deepening()) {
             search::clear(store);
+        }
+        if is_flooded || (is_behind && !is_first) {
+            return;
         }
         if is_audit {
             self.own.audited_bound = audit::audit(store, sampler.gauge, invitations, outbox);
@@ -167,35 +193,46 @@ impl<W: Weight> Turn<'_, W> {
         // All cells of a column must agree on this, so it depends on nothing that only a row has heard.
         let inserted = heard.lines[Side::Right].inserted.max(heard.grid.inserted);
         let is_whole = job.passes == 0 && fits_one_solver(self.state, inserted);
-        let partition = Partition::new(measure, self.first_solver()[Side::Left], carried.items, heard, job.passes == 0);
+        let partition = Partition::new(measure, self.first_solver(), carried.items, heard);
         Sampler {
             gauge: self.gauge(),
-            partition: if is_whole { partition.with_one_solver() } else { partition },
+            partition: if is_whole { Partition { count: 1, ..partition } } else { partition },
             most: self.quotas.sample_bytes / Edge::<W>::BYTES,
             is_whole,
         }
     }
 
     fn relay(&mut self) {
-        let (gauge, invitations, rows) =
-            (self.gauge(), self.invitations(), usize::from(self.state.store.layout.grid.rows));
-        let (first_row, solver_bytes) = (self.first_solver()[Side::Right], self.quotas.solver_bytes / rows);
-        let relay = Relay { first_row, rows, solver_bytes, luck: gauge.coin.toss(0) };
+        let (Sampler { gauge, partition, .. }, invitations) = (self.sampler(), self.invitations());
+        let (rows, solver_bytes) = (usize::from(partition.rows), self.quotas.solver_bytes);
+        let relay = Relay { partition, solver_bytes: solver_bytes / rows, luck: gauge.coin.toss(0) };
+        let job = &self.progress.job;
         let (State { store, claims, .. }, inbox, outbox) = (&mut *self.state, &self.inbox, &mut self.outbox);
+        if job.is_flooded {
+            search::clear(store);
+            claims.regroup(store);
+        }
         claims.refuse_rest(store, outbox);
         let firsts = claims::first_of_each_load(&store.layout, inbox, outbox);
-        firsts.iter().for_each(|&claim| outbox.send(Side::Right, relay.row_of(0), CLAIMS, claim));
-        // Pairs that come from another grid are published as they are.
-        let is_first = self.progress.job.passes == 0;
-        relay.pass_on::<W>(&firsts, !is_first || self.heard.grid.imported == 0, inbox, outbox);
+        firsts.iter().for_each(|&claim| outbox.send(Side::Right, partition.row_of(0), CLAIMS, claim));
+        let is_first = job.passes == 0;
+        self.own.unmatched = relay.pass_on::<W>(&firsts, inbox, outbox);
         search::invite_partners(store, gauge, invitations, outbox);
         if is_first {
             // All copies agree now, and no answer is under way that names a slot.
             store.sides[Side::Right].dissolve_fleets();
             Side::BOTH.into_iter().for_each(|side| homes::forget_unused(store, side));
-            store.compact_if_sparse();
+            // A flood names slots until it has its answers.
+            if !job.is_flooded {
+                store.compact_if_sparse();
+            }
         }
         self.quote(Side::Left);
+        if let Some(flood) = &mut self.progress.flood {
+            let count = flood::solver_count::<W>(self.heard.lines[Side::Right].won, rows, self.quotas);
+            let (partition, store) = (Partition { count, ..partition }, &self.state.store);
+            self.own.unmatched = flood.send(store, partition, self.quotas, &self.inbox, &mut self.outbox);
+        }
     }
 
     fn solve(&mut self) {
@@ -205,9 +242,14 @@ impl<W: Weight> Turn<'_, W> {
             (false, true) => &[Aim::Optimum],
             (false, false) => &[Aim::Prospects, Aim::Gain],
         };
-        let Solved { pairs, claims, excess } =
-            solver::solve::<W>(&self.state.store.layout, aims, self.quotas.solver_bytes, &self.inbox, &mut self.outbox);
-        (self.own.sums.pairs, self.own.sums.claims, self.own.excess) = (pairs, claims, excess as u64);
+        let Solved { sums, excess } =
+            solver::solve(&self.state.store, aims, self.quotas.solver_bytes, &self.inbox, &mut self.outbox);
+        (self.progress.solved, self.own.sums, self.own.excess) = (sums, sums, excess as u64);
+        if self.progress.job.is_flooded {
+            let (pairs, loads) =
+                flood::solve(&self.state.store, self.quotas.flood_solver_bytes, &self.inbox, &mut self.outbox);
+            (self.own.sums.pairs, self.own.unmatched) = (sums.pairs.plus(pairs), loads - pairs.count);
+        }
         if !gauge.is_audit {
             search::invite_neighbours(&mut self.state.store, gauge, width, &mut self.outbox);
         }
@@ -217,10 +259,20 @@ impl<W: Weight> Turn<'_, W> {
         let (gauge, invitations) = (self.gauge(), self.invitations());
         news::spread::<W>(&self.inbox, &mut self.outbox);
         claims::spread(&self.inbox, &mut self.outbox);
+        self.own.sums = self.progress.solved;
+        if let Some(flood) = self.progress.flood.take() {
+            flood.accept(&mut self.state.store, &self.inbox);
+            self.state.store.compact_if_sparse();
+            self.announce();
+        }
         search::invite_partners(&mut self.state.store, gauge, invitations, &mut self.outbox);
     }
 
     fn quote(&mut self, side: Side) {
+        // Prices that come from another grid are still on their way to the copies.
+        if self.state.applied.is_import {
+            return;
+        }
         let (slice, pending) = (self.state.carried.pace.slice(), &mut self.progress.quotes[side]);
         prices::send_quotes(&mut self.state.store, side, slice, self.quotas.quotes, pending, &mut self.outbox);
     }
@@ -254,18 +306,21 @@ impl<W: Weight> Turn<'_, W> {
     fn send(self) -> Step {
         let Self { progress, state, mut outbox, heard, own, .. } = self;
         let (store, [loads, carriers]) = (&state.store, &state.store.sides);
-        let claimed_parts = u128::from(store.sums.claims.weight) * u128::from(PARTS);
+        let waiting = loads.queues.dirty.count().max(carriers.queues.dirty.count());
+        let bidders =
+            (store.sums.edges.count / u64::from(loads.ids.slots().max(1))).clamp(1, store.layout.grid.columns.into());
         let figures = Tally {
-            bound_parts: loads.bound_parts() + carriers.bound_parts() + claimed_parts,
+            duals: Bound::of::<W>(loads.bound(), carriers.bound()),
             sums: store.sums,
             backlog: progress.backlog,
             excess: carriers.excess(),
             active: loads.queues.active.count(),
             dirty: loads.queues.dirty.count() + carriers.queues.dirty.count(),
+            wanted_bytes: waiting * (LOAD_BYTES as u64 / bidders + EDGE_BYTES as u64),
             updates: state.applied.updates,
-            imported: state.applied.imported,
             claims: progress.own_claims,
             records: store.contents().records.iter().sum(),
+            quotes: prices::quotes_of_sweep(store),
             inserted: state.applied.inserted,
             stored_bytes: state.stored_bytes(),
             peak_stored_bytes: progress.peak_stored_bytes,

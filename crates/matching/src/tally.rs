@@ -8,48 +8,62 @@ use bytemuck::{Pod, Zeroable};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{ROW_TALLY, TALLY};
-use crate::store::Sums;
+use crate::store::{Bound, Sums};
 
 /// The figures of one cell, or of several together.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
-#[repr(C, packed(8))]
+#[repr(C)]
 pub struct Tally {
-    /// The dual values, each times its vertex's room, and the weight of the claimed pairs. Together they are the bound.
-    pub bound_parts: u128,
+    /// The dual values. With the weight of the claimed pairs they are the bound.
+    pub duals: Bound,
     pub sums: Sums,
     /// The same bound by the pairs' own weights, in the step that audits.
     pub audited_bound: u64,
     /// Announcements that did not fit.
     pub backlog: u64,
-    /// Cells that need their joins answered before a sample can be used.
+    /// Cells that need their joins answered before they can judge their claims, or before an ordinary sample can be used.
     pub unready: u64,
+    pub unvouched: u64,
     /// Pairs that carriers have too many. A solver counts those that it ends as negative.
     pub excess: u64,
     /// Loads that the search has reached.
     pub active: u64,
     /// Vertices that may have an edge with room at both ends, or will when the news has been heard.
     pub dirty: u64,
-    /// Updates in this job, and the claims and the pairs from another grid among them.
+    /// About what solvers would need for the free loads of an ordinary sample. A row that has too much is flooded.
+    pub wanted_bytes: u64,
+    /// Rows whose cells have sent bids.
+    pub flooded_rows: u64,
+    /// In three steps: bids that did not fit, free loads that solvers had no room for, and those that lost in a flood.
+    pub unmatched: u64,
+    /// Updates in this job, and the claims among them.
     pub updates: u64,
-    pub imported: u64,
     pub claims: u64,
     pub records: u64,
     /// The rest are the most of any one cell.
     pub inserted: u64,
+    /// The loads that it expects to win by its bids.
+    pub won: u64,
     pub stored_bytes: u64,
     pub peak_stored_bytes: u64,
+    /// How many quotes a cell would send each home to refresh all prices.
+    pub quotes: u64,
 }
 
-/// How many words at the end are maxima. All others but the first two are wrapping sums.
-const MAXIMA: usize = 3;
+/// How many words at the end are maxima. All others are wrapping sums.
+const MAXIMA: usize = 5;
 
 impl Tally {
+    /// Whether the next step is too early for a sample. A flood's bids need no answers from the homes.
+    pub fn is_behind(&self, is_flooded: bool) -> bool {
+        self.backlog + self.unready > 0 || (self.unvouched > 0 && !is_flooded)
+    }
+
     pub fn plus(mut self, other: Self) -> Self {
-        self.bound_parts += other.bound_parts;
         let words: &mut [u64] = bytemuck::cast_slice_mut(std::slice::from_mut(&mut self));
         let (others, first_maximum): (&[u64], _) =
             (bytemuck::cast_slice(std::slice::from_ref(&other)), words.len() - MAXIMA);
-        for (at, (word, &other)) in words.iter_mut().zip(others).enumerate().skip(2) {
+        for (at, (word, &other)) in words.iter_mut().zip(others).enumerate() {
             *word = if at < first_maximum { word.wrapping_add(other) } else { other.max(*word) };
         }
         self

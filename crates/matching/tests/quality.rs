@@ -3,7 +3,10 @@
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
+use std::collections::BTreeSet;
+
 use common::{Checked, ROOMY, inserts, setup};
+use roundhouse_model::Op;
 use roundhouse_workload::{Workload, adversarial};
 
 #[test]
@@ -57,4 +60,31 @@ fn a_great_batch_on_a_modest_graph_is_solved_whole() {
             }
         }
     }
+}
+
+/// A load that its own job passes over waits for the next, which on a slow network is most of a second.
+#[test]
+fn few_new_loads_are_passed_over_while_several_solvers_share_the_work() {
+    let mut workload = Workload::dense(500_000, 7);
+    let mut grid = Checked::new(setup(7, (4, 4), 1 << 20));
+    for _ in 0..4 {
+        let load = workload.load(125_000);
+        grid.run_for(&mut workload, &load);
+    }
+    let open = |grid: &Checked, edges: &[(u64, u64)]| {
+        let (lefts, rights): (BTreeSet<_>, BTreeSet<_>) = grid.pairs.iter().copied().unzip();
+        let open = edges.iter().filter(|(left, right)| !lefts.contains(left) && !rights.contains(right));
+        Vec::from_iter(open.copied())
+    };
+    let (mut arrived, mut passed_over) = (0, 0);
+    for _ in 0..20 {
+        let updates = workload.stream(6000);
+        let inserted = Vec::from_iter(updates.iter().filter(|it| it.op == Op::Insert).map(|it| (it.src, it.dst)));
+        let mut arrivals = open(&grid, &inserted);
+        grid.run_for(&mut workload, &updates);
+        arrivals.retain(|&(left, right)| grid.graph.contains(left, right));
+        let loads = |edges: &[(u64, u64)]| BTreeSet::from_iter(edges.iter().map(|edge| edge.0)).len();
+        (arrived, passed_over) = (arrived + loads(&arrivals), passed_over + loads(&open(&grid, &arrivals)));
+    }
+    assert!(arrived > 1000 && passed_over * 100 < arrived, "{passed_over} of {arrived}");
 }

@@ -4,7 +4,7 @@ use allocation_counter::{measure, opt_out};
 use bytes::Bytes;
 use roundhouse_matching::{Matching, Side};
 use roundhouse_model::{Batch, CellId, Grid, Op, Round, Update, mix};
-use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Setup, Step, View};
+use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Setup, Step, View, add_forecast};
 use roundhouse_workload::Workload;
 
 /// What the allocator itself spends on a block, at most.
@@ -80,6 +80,10 @@ impl Weighed {
         let reserved_bytes = rooms.iter().max().unwrap() - before.cell_bytes;
         let ramp_bytes = before.need().claim_bytes(reserved_bytes) - before.cell_bytes - reserved_bytes;
         rooms.iter_mut().for_each(|room_bytes| *room_bytes += ramp_bytes);
+        self.run_within(updates, rooms)
+    }
+
+    fn run_within(&mut self, updates: &[Update], rooms: Vec<u64>) -> u64 {
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
             let lanes = self.measure.lanes_of(id);
             let own: Vec<_> = updates.iter().copied().filter(|u| lanes.contains(&self.measure.lane(u))).collect();
@@ -118,6 +122,15 @@ impl Weighed {
             });
         }
         (!next[0].is_empty()).then_some(next)
+    }
+
+    /// Hands the graph to a `new` grid, whose cells get only the room of the forecast. Returns that.
+    fn move_to(&self, new: &mut Self) -> u64 {
+        let cells = || self.cells.iter().map(|(cell, _)| cell.as_ref().unwrap());
+        let sums = cells().map(|cell| cell.forecast(&new.measure).unwrap()).fold(Vec::new(), add_forecast);
+        let room_bytes = new.measure.forecast_need(&sums).unwrap().claim_bytes(0);
+        let contents = Vec::from_iter(cells().flat_map(|cell| cell.edges().chain(cell.results())));
+        new.run_within(&contents, vec![room_bytes; new.cells.len()])
     }
 
     fn rest(&mut self) {
@@ -227,6 +240,46 @@ fn nor_do_weights_capacities_and_as_many_claims_as_a_job_may_have() {
     }
 }
 
+/// The last two shapes are a graph of capacities, and hubs that the old grids keep apart and the new ones put in one row.
+#[test]
+fn a_moved_graph_fits_its_forecast_and_nearly_fills_it() {
+    let measure = |rows| Weighed::new(rows, 1, 0).measure;
+    let (old, new) = (measure(5), measure(3));
+    let hub = |row| (0..).find(|&id| [&old, &new].map(|it| it.home(Side::Left, id).0) == [row, 0]).unwrap();
+    let mut graphs = Vec::from(SHAPES.map(|shape| each(Update::insert, (0..60_000).map(shape))));
+    graphs.push(Vec::from_iter((0..30_000).map(|right| Update::capacity(right, 2))));
+    graphs.push(each(Update::insert, (0..60_000).map(|i| (hub(i as u16 % 2), i))));
+    for (shape, graph) in graphs.iter().enumerate() {
+        for (from, to) in [((1, 1), (2, 2)), ((1, 3), (1, 3)), ((5, 2), (3, 5)), ((5, 2), (1, 2))] {
+            let [mut old, mut new] = [from, to].map(|it| Weighed::with_weights(it.0, it.1, 1 << 20, shape % 2 == 1));
+            old.run(graph);
+            let forecast_bytes = old.move_to(&mut new);
+            let ratio = forecast_bytes as f64 / new.outcome.cell_bytes as f64;
+            assert!(ratio < 1.3, "shape {shape}, from {from:?} to {to:?}: {ratio}");
+        }
+    }
+}
+
+/// A manual batch may be open for any time, and the new cells then go through both the last result's graph and its updates.
+#[test]
+fn a_forecast_covers_an_open_batch() {
+    let (inserts, deletes) =
+        (each(Update::insert, (0..60_000).map(SHAPES[0])), each(Update::delete, (0..60_000).map(SHAPES[0])));
+    for (before, open) in [(&[][..], &inserts), (&inserts, &deletes)] {
+        let [mut old, mut new] = [(1, 3), (2, 2)].map(|(rows, columns)| Weighed::new(rows, columns, 1 << 20));
+        old.run(before);
+        old.move_to(&mut new);
+        new.run(open);
+        let mut sums = Vec::new();
+        for (id, (cell, _)) in (0..).map(CellId).zip(&mut old.cells) {
+            let cell = cell.as_mut().unwrap();
+            cell.apply(&Vec::from_iter(open.iter().copied().filter(|it| old.measure.lane(it).0 == id.0)));
+            sums = add_forecast(sums, cell.forecast(&new.measure).unwrap());
+        }
+        assert!(new.outcome.peak_bytes <= new.measure.forecast_need(&sums).unwrap().claim_bytes(0));
+    }
+}
+
 #[test]
 fn a_weighing_charges_little_more_than_their_links_for_edges_among_known_vertices() {
     for (rows, columns) in [(1, 1), (1, 3), (2, 2)] {
@@ -269,6 +322,21 @@ fn nor_do_storms_that_are_too_much_for_one_pass() {
         let pairs = |shift| (0..count).map(move |i| (i, (i + shift) % count));
         [0, 1].into_iter().for_each(|shift| _ = grid.run(&each(Update::insert, pairs(shift))));
         [0, 1].into_iter().for_each(|shift| _ = grid.run(&each(Update::delete, pairs(shift))));
+    }
+}
+
+/// New vertices come with the storm, so that their homes' answers keep the cells from sharing the bytes of their bids.
+#[test]
+fn nor_do_floods_that_fill_the_quotas_of_bids_and_of_solvers() {
+    for (rows, columns, is_weighted) in [(1, 1, true), (1, 3, false), (2, 2, true), (3, 4, false)] {
+        for (count, degree) in [(6000, 16), (12_000, 6), (30_000, 2)] {
+            let mut grid = Weighed::with_weights(rows, columns, 3 << 20, is_weighted);
+            let count = count * u64::from(rows);
+            grid.run(&each(Update::insert, (0..count).map(|i| (i, i))));
+            grid.run(&each(Update::insert, (0..count * degree).map(|i| (i % count, count + mix(i) % (2 * count)))));
+            let newcomers = each(Update::insert, (0..count / 10).map(|i| (!i, !i)));
+            grid.run(&[each(Update::delete, (0..count).map(|i| (i, i))), newcomers].concat());
+        }
     }
 }
 

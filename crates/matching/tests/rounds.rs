@@ -3,9 +3,14 @@
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
+use std::collections::BTreeSet;
+
 use common::{Checked, ROOMY, inserts, setup};
-use roundhouse_model::{Op, Update};
+use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::{Edge, Workload, adversarial};
+
+/// With the report to the log, these are the ten rounds that a result should never need more than.
+const EXCHANGES_MAX: u32 = 9;
 
 fn at_rest(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> Checked {
     let mut grid = Checked::with_weights(setup(5, shape, cell_bytes_max), workload.is_weighted());
@@ -42,13 +47,25 @@ fn every_job_of_a_stream_takes_five_exchanges_and_matches_its_new_and_its_freed_
 
 /// A batch that deletes many pairs must not set off a long chain of repairs.
 #[test]
-fn storms_take_one_pass_and_great_ones_two() {
+fn storms_take_one_pass_and_great_ones_two_at_most() {
     let mut workload = Workload::dense(200_000, 5);
     let mut grid = at_rest((3, 3), 4 << 20, &mut workload);
-    for (pairs, exchanges) in [(10, 5), (100, 5), (4000, 9), (4000, 9), (50, 5), (1000, 9), (4000, 9)] {
+    for (pairs, exchanges) in [(10, 5), (300, 5), (4000, 9), (4000, 9), (50, 5), (1000, 9), (4000, 9)] {
         let storm = workload.storm(Some(pairs));
-        assert_eq!(grid.run_for(&mut workload, &storm).exchanges, exchanges, "{pairs} pairs");
-        assert!(grid.quality() >= 0.9, "{pairs} pairs: {}", grid.quality());
+        assert!(grid.run_for(&mut workload, &storm).exchanges <= exchanges, "{pairs} pairs");
+        assert!(grid.quality() >= 0.95, "{pairs} pairs: {}", grid.quality());
+    }
+}
+
+/// Nearly all the edges of this graph are mistakes, and one column's relays could take a third of its loads.
+#[test]
+fn a_flood_takes_six_exchanges_comes_near_the_maximum_and_undoes_no_pair() {
+    for (shape, room_bytes) in [((2, 3), 3 << 20), ((3, 3), 2 << 20)] {
+        let mut grid = at_rest(shape, room_bytes, &mut Workload::dense(400_000, 2));
+        let storm = Vec::from_iter(grid.pairs.iter().skip(100).map(|&(left, right)| Update::delete(left, right)));
+        let spared = BTreeSet::from_iter(grid.pairs.iter().take(100).copied());
+        assert_eq!(grid.run(&storm).exchanges, 6, "{shape:?}");
+        assert!(grid.quality() >= 0.95 && spared.is_subset(&grid.pairs), "{shape:?}: {}", grid.quality());
     }
 }
 
@@ -66,8 +83,7 @@ fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
             assert_eq!(grid.summary.size, 2000, "the hub has a new mate at once");
             let departure = grid.run(&[Update::on_vertex(deletion, 0)]);
             let exchanges = [arrival, freeing, departure].map(|job| job.exchanges);
-            // Its 28,000 new loads take several exchanges to reach their homes, and an audit to prove the bound.
-            assert!(exchanges[0] <= 12 && exchanges[1].max(exchanges[2]) <= 7, "{exchanges:?}");
+            assert!(exchanges.iter().all(|&count| count <= 7), "{exchanges:?}");
         }
     }
 }
@@ -77,16 +93,26 @@ fn a_large_fleet_is_outbid_many_pairs_at_a_time() {
     let mut grid = Checked::with_weights(setup(7, (2, 2), ROOMY), true);
     let bids = |loads: std::ops::Range<u64>, weight| loads.map(move |load| Update::weighted(load, 0, weight));
     grid.run(&Vec::from_iter(bids(0..1000, 10).chain([Update::capacity(0, 1000)])));
-    assert!(grid.run(&Vec::from_iter(bids(1000..2000, 1000))).exchanges <= 25);
+    assert!(grid.run(&Vec::from_iter(bids(1000..2000, 1000))).exchanges <= EXCHANGES_MAX);
+
+    // One search cannot look at all the loads of this one. An audit's pass replaces as many as its column can invite.
+    grid.run(&Vec::from_iter(bids(2000..31_000, 1000).chain([Update::capacity(0, 30_000)])));
+    let exchanges = grid.run(&Vec::from_iter(bids(40_000..70_000, 100_000))).exchanges;
+    assert!(exchanges <= 25, "{exchanges}");
 }
 
 #[test]
 fn a_batch_that_is_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
     let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
     for (shape, room_mib) in shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib))) {
-        let mut grid = Checked::new(setup(7, shape, room_mib << 20));
-        grid.run(&inserts((0..30_000).map(|i| (i, i))));
-        assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}, {room_mib} MiB");
+        // After the first batch, pairs take room in a solver that is sent the whole graph.
+        for ends in [[0, 0, 30_000], [0, 20_000, 30_000], [0, 9000, 20_000]] {
+            let mut grid = Checked::new(setup(7, shape, room_mib << 20));
+            for batch in ends.windows(2) {
+                grid.run(&inserts((batch[0]..batch[1]).map(|i| (i, i))));
+                assert_eq!([grid.summary.size, grid.summary.upper_bound], [batch[1]; 2], "{shape:?}, {room_mib} MiB");
+            }
+        }
     }
 }
 
@@ -99,16 +125,15 @@ fn an_audit_ends_when_every_load_has_a_pair_and_a_better_offer_from_a_full_fleet
     };
     grid.run(&Vec::from_iter(bids(0, 10).chain((0..fleets).map(|right| Update::capacity(right, 16)))));
     grid.rest();
-    assert!(grid.run(&Vec::from_iter(bids(7, 1000))).exchanges <= 150);
+    assert!(grid.run(&Vec::from_iter(bids(7, 1000))).exchanges <= 75);
 }
 
 /// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
 ///
-/// A pass can match only as many loads as a column of solvers holds, so a grid with few rows needs many. The limits are one
-/// pass over what was measured, and are here so that it gets no worse.
+/// A line can hear of only so many pairs in an exchange, so the smallest grids need more than they should.
 #[test]
 fn deleting_pairs_again_and_again_takes_as_many_passes_as_fill_the_solvers() {
-    for (shape, limit) in [((1, 3), 62), ((2, 2), 37), ((3, 3), 27), ((4, 6), 23), ((9, 9), 18)] {
+    for (shape, limit) in [((1, 3), 22), ((2, 2), 18), ((3, 3), 11), ((4, 6), EXCHANGES_MAX), ((9, 9), EXCHANGES_MAX)] {
         for graph in [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered] {
             let mut grid = Checked::new(setup(3, shape, (44 << 20) / 50));
             graph(50_000, 3).chunks(10_000).for_each(|piece| drop(grid.run(&inserts(piece.iter().copied()))));
@@ -117,6 +142,33 @@ fn deleting_pairs_again_and_again_takes_as_many_passes_as_fill_the_solvers() {
                 let updates = Vec::from_iter(pairs.map(|&(left, right)| Update::delete(left, right)));
                 assert!(grid.run(&updates).exchanges <= limit, "{shape:?}");
             }
+        }
+    }
+}
+
+/// A manual batch may have 200,000 updates. Here the clusters of 3 to 16 nodes, and their batches, have a fiftieth of the size.
+#[test]
+fn no_manual_batch_takes_a_small_grid_over_nine_exchanges() {
+    let deletions: [fn(Edge) -> Update; 3] = [
+        |(left, right)| Update::delete(left, right),
+        |(left, _)| Update::on_vertex(Op::DeleteLeft, left),
+        |(_, right)| Update::on_vertex(Op::DeleteRight, right),
+    ];
+    let lone = |count: usize, _| Vec::from_iter((0..count as u64).map(|i| (i, i)));
+    let rich = |count: usize, _| Vec::from_iter((0..2 * count as u64).map(|i| (i / 9, mix(i) % 4500)));
+    for (shape, room_mib) in [((1, 3), 40), ((2, 2), 40), ((2, 3), 48)] {
+        // Stars free five loads for every two pairs, which is too much for the solvers of three nodes.
+        let stars = (shape != (1, 3)).then_some(adversarial::stars as _);
+        let graphs = [lone, rich, adversarial::paths, adversarial::half, adversarial::scattered];
+        for graph in graphs.into_iter().chain(stars) {
+            let (mut grid, edges) = (Checked::new(setup(4, shape, (room_mib << 20) / 50)), graph(20_000, 4));
+            let mut exchanges = Vec::new();
+            for deletion in deletions {
+                exchanges.extend(edges.chunks(4000).map(|piece| grid.run(&inserts(piece.iter().copied())).exchanges));
+                let storm = Vec::from_iter(grid.pairs.iter().copied().take(4000).map(deletion));
+                exchanges.push(grid.run(&storm).exchanges);
+            }
+            assert!(exchanges.iter().all(|&count| count <= EXCHANGES_MAX), "{shape:?}: {exchanges:?}");
         }
     }
 }

@@ -26,11 +26,15 @@ pub enum Op {
     Pair,
     /// The same for a pair that `owner` holds, whatever the capacity.
     ClaimedPair,
+    /// Say how far the work on a moved result had come, in the measure's own encoding.
+    Progress,
+    /// Give the vertex `src` of a moved result its price. `dst` has that and the vertex's side, in the measure's own encoding.
+    Price,
 }
 
 impl Op {
     /// Every operation, in the order of their codes.
-    pub const ALL: [Op; 10] = [
+    pub const ALL: [Op; 12] = [
         Op::Insert,
         Op::Delete,
         Op::DeleteLeft,
@@ -41,6 +45,8 @@ impl Op {
         Op::Release,
         Op::Pair,
         Op::ClaimedPair,
+        Op::Progress,
+        Op::Price,
     ];
 
     /// Whether it names an edge, and so has a `dst`.
@@ -62,6 +68,8 @@ impl Op {
             Op::Release => "release",
             Op::Pair => "pair",
             Op::ClaimedPair => "claimed_pair",
+            Op::Progress => "progress",
+            Op::Price => "price",
         }
     }
 }

@@ -2,14 +2,17 @@
 //!
 //! | of 64 MiB | a worker | with the log and a gateway | those two alone | the log alone |
 //! |---|--:|--:|--:|--:|
-//! | the process: code, stacks, the allocator's waste | 9 | 12 | 12 | 12 |
+//! | the process: code, stacks, the allocator's waste | 9 | 5 | 12 | 12 |
 //! | connections, and a worker's buffers | 6 | 4 | 6 | 18 |
 //! | the log | | 5 | 10 | 34 |
 //! | the gateway | | 8 | 36 | |
-//! | work | 49 | 35 | | |
+//! | work | 49 | 42 | | |
 //!
 //! A log shares its node with cells only in a small cluster, where it has few peers and few relays to feed. That node is
-//! the first to be full, so its log is given little. Out of the work, each relay takes 1, and each copy of a cell 1 for
+//! the first to be full, so its log is given little, and its code only what must be mapped at one moment. The rest of the code
+//! stays mapped while the other parts leave room, and is unmapped when they do not.
+//!
+//! Out of the work, each relay takes 1, and each copy of a cell 1 for
 //! its view and its kept messages. Beyond three of each they are those of small graphs, and take an eighth of that.
 //!
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. With more memory only
@@ -26,6 +29,7 @@ pub const MEMORY_BYTES_MIN: u64 = 24 * MIB;
 /// Most of it is the program's own file, whose pages count as resident once they are near code that has run.
 const WORKER_PROCESS_BYTES: u64 = 9 * MIB;
 const SERVER_PROCESS_BYTES: u64 = 12 * MIB;
+const CROWDED_PROCESS_BYTES: u64 = 5 * MIB;
 /// How many cells, and how many relays, are charged in full. The large buffers of the others are not all in use at once.
 const LARGE_COPIES_MAX: u64 = 3;
 const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
@@ -52,10 +56,14 @@ pub struct Budget {
 impl Budget {
     /// Divides `memory_bytes` for a node with `roles`.
     pub(crate) fn new(memory_bytes: u64, room_bytes_max: Option<u64>, roles: Roles) -> Self {
-        let process_bytes = if roles.log || roles.gateway { SERVER_PROCESS_BYTES } else { WORKER_PROCESS_BYTES };
-        // The program's file can take a few MiB more than that. At the usual size the parts' slack covers it, as they are
-        // never all full at once. But that slack shrinks with them, so a smaller node keeps some memory back.
-        let kept_bytes = USUAL_MEMORY_BYTES.saturating_sub(memory_bytes) / 8;
+        // At the usual size the parts leave slack, as they are never all full at once. But that shrinks with them, so a smaller
+        // node keeps some memory back.
+        let lacking_bytes = USUAL_MEMORY_BYTES.saturating_sub(memory_bytes);
+        let (process_bytes, kept_bytes) = match roles {
+            Roles { log: true, worker: true, .. } => (CROWDED_PROCESS_BYTES, lacking_bytes / 4),
+            Roles { log: false, gateway: false, .. } => (WORKER_PROCESS_BYTES, lacking_bytes / 8),
+            Roles { .. } => (SERVER_PROCESS_BYTES, lacking_bytes / 8),
+        };
         let heap_bytes = memory_bytes - process_bytes - kept_bytes;
         let usual_heap_bytes = USUAL_MEMORY_BYTES - process_bytes;
         let share = |usual_mib: u64| usual_mib * MIB * heap_bytes.min(usual_heap_bytes) / usual_heap_bytes;

@@ -148,7 +148,7 @@ impl Plan {
     pub fn working_room_bytes(&self, grid: Grid) -> u64 {
         let rooms_bytes = self.lone_cell_rooms_bytes();
         let room_bytes = match grid.cell_count() {
-            1 => rooms_bytes.min().map(|bytes| bytes / 3 * 2),
+            1 => rooms_bytes.min().map(|bytes| bytes / 2),
             ..=FEW_CELLS_MAX => rooms_bytes.min(),
             _ => rooms_bytes.max(),
         };

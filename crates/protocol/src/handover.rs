@@ -1,9 +1,22 @@
 //! A graph on its way from one layout to the next.
 
 use roundhouse_model::{Batch, MeasureId};
+use roundhouse_rounds::Layout;
 use serde::{Deserialize, Serialize};
 
-use crate::Board;
+use crate::{Board, Holding, LogIndex};
+
+/// Asks a copy of a cell for its [forecast](roundhouse_rounds::Cell::forecast) of another layout. `None` if it is not far enough on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Forecast {
+    /// The cell, and a job that it must have finished.
+    pub after: Holding,
+    /// A weighing of the open batch that it must have come to. It then answers only until that batch's job begins.
+    pub weighed: Option<LogIndex>,
+    /// The other layout.
+    pub layout: Layout,
+}
+call!(57, Forecast => Option<Vec<u64>>);
 
 /// The two layouts of one graph, from the entry that chose the new one until that has a stable checkpoint.
 ///

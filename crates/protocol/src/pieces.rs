@@ -23,6 +23,8 @@ pub struct Piece {
     pub bytes: Bytes,
     /// The size of the whole.
     pub file_bytes: u64,
+    /// Whether the sender is in the middle of a stream of jobs, which a fast copy would slow down.
+    pub is_busy: bool,
 }
 
 impl Piece {

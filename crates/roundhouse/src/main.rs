@@ -39,6 +39,8 @@ enum Command {
     Drain(members::Drain),
     /// Has a new node take over from a log node, which is usually lost.
     Replace(members::Replace),
+    /// Gives every node of a running cluster another cap on its memory, from its next start on, if the graphs fit.
+    Resize(members::Resize),
     /// Copies all graphs or some, as of one batch, to a folder or an object store.
     Backup(backup::Backup),
     /// Loads a backup into a cluster of any size where its graphs are empty or missing, and checks their digests.
@@ -64,6 +66,7 @@ fn main() -> ExitCode {
         Command::Add(add) => add.run(),
         Command::Drain(drain) => drain.run(),
         Command::Replace(replace) => replace.run(),
+        Command::Resize(resize) => resize.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
         Command::ForceRecovery(force) => force.run(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 
-use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, View, import_order};
+use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, View, add_forecast, import_order};
 
 /// What one job came to, and what it cost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -121,6 +121,12 @@ impl Lockstep {
     pub fn contents(&self) -> Vec<Update> {
         let cells = || self.seats.iter().map(|seat| &seat.cell);
         cells().flat_map(|cell| cell.edges()).chain(cells().flat_map(|cell| cell.results())).collect()
+    }
+
+    /// What these cells say that those of `successor` would need for their graph.
+    pub fn forecast(&self, successor: &dyn Measure) -> Option<Need> {
+        let mut forecasts = self.seats.iter().map(|seat| seat.cell.forecast(successor));
+        successor.forecast_need(&forecasts.try_fold(Vec::new(), |sums, more| Some(add_forecast(sums, more?)))?)
     }
 
     /// The cells of `successor` once they have taken over from these, whose last job was that of `batch`.

@@ -72,10 +72,24 @@ pub trait Measure: Any + Send + Sync {
     /// It covers every moment since the last job too. `None` if the weights are not this measure's.
     fn weighed(&self, weights: &[Bytes]) -> Option<Need>;
 
-    /// The most that a cell needs for a graph of up to `edges`, for which a cell of `predecessor` needs `need`. That is
+    /// About what a cell needs for a graph of up to `edges`, for which a cell of `predecessor` needs `need`. That is
     /// the same kind of measure with another layout. It covers a first job that is handed the whole graph.
+    ///
+    /// Layouts are chosen by this. Room is set aside by it only if the measure [spreads evenly](Measure::spreads_evenly).
     fn need_after(&self, predecessor: &dyn Measure, need: Need, _edges: u64) -> Need {
         crate::regrid::scaled_need(self, predecessor, need)
+    }
+
+    /// Whether a secret seed gives all cells nearly equal shares of any graph, and [`Measure::need_after`] is a true bound.
+    ///
+    /// It does not if a vertex's edges stay together, as two hubs may then meet. The old cells must then count.
+    fn spreads_evenly(&self) -> bool {
+        false
+    }
+
+    /// The most that a cell needs for a first job, by the `sums` of the [forecasts](Cell::forecast) of all cells of another layout.
+    fn forecast_need(&self, sums: &[u64]) -> Option<Need> {
+        Some(self.empty().need().after(*sums.iter().max()?))
     }
 
     /// The outcome of batch 0, the empty graph.
@@ -119,6 +133,14 @@ pub trait Cell: Send {
 
     /// Tells [`Measure::weighed`] what the updates since the last job have really added. It takes under 512 KiB.
     fn weigh(&self) -> Bytes;
+
+    /// Counts what its share of the graph will bring to each cell of `successor`, in figures that add up over the cells.
+    ///
+    /// It may be called between any two other calls, and is `None` if the cell cannot tell just now. Edges that the coming job's updates have deleted count
+    /// too, as an export would have them. That is left to a cell whose [`Cell::edges`] no longer lists them.
+    fn forecast(&self, successor: &dyn Measure) -> Option<Vec<u64>> {
+        Some(crate::charges(successor, self.edges()))
+    }
 
     /// Gives it a disk for the working data of its coming job. A cell that is given none keeps all of that in memory.
     fn use_scratch(&mut self, _scratch: Arc<dyn Scratch>) {}

@@ -1,6 +1,6 @@
 //! What a graph needs on another grid, and the order in which a new cell takes in the old ones.
 
-use roundhouse_model::{CellId, Grid};
+use roundhouse_model::{CellId, Grid, Update};
 
 use crate::{Measure, Need};
 
@@ -10,13 +10,28 @@ pub fn import_order(cell: CellId, count: usize) -> impl Iterator<Item = CellId> 
     (0..count).map(move |step| CellId(((cell.index() + step) % count) as u16))
 }
 
-/// What `successor` needs for a graph for which `predecessor` needs `need`, if both hash it to rows and columns.
+/// What `measure` would [reserve](Measure::reserve) in each of its cells for `updates`.
+pub fn charges(measure: &dyn Measure, mut updates: impl Iterator<Item = Update>) -> Vec<u64> {
+    let mut cell_bytes = vec![0; measure.setup().grid.cell_count()];
+    let requests = std::iter::repeat_with(|| Vec::from_iter(updates.by_ref().take(256)));
+    requests.take_while(|request| !request.is_empty()).for_each(|request| measure.reserve(&request, &mut cell_bytes));
+    cell_bytes
+}
+
+/// Adds one cell's `forecast` to the `sums` of others.
+pub fn add_forecast(mut sums: Vec<u64>, forecast: Vec<u64>) -> Vec<u64> {
+    sums.resize(sums.len().max(forecast.len()), 0);
+    sums.iter_mut().zip(forecast).for_each(|(sum, more)| *sum = sum.saturating_add(more));
+    sums
+}
+
+/// About what `successor` needs for a graph for which `predecessor` needs `need`, if both hash it to rows and columns.
 pub(crate) fn scaled_need(successor: &(impl Measure + ?Sized), predecessor: &dyn Measure, need: Need) -> Need {
     let stored_bytes = need.stored_bytes(predecessor.empty().need());
     successor.empty().need().after(scaled_bytes(stored_bytes, predecessor.setup().grid, successor.setup().grid))
 }
 
-/// The most that a cell of the grid `to` stores, if one of the grid `from` stores `bytes`.
+/// About what a cell of the grid `to` stores, if one of the grid `from` stores `bytes`.
 ///
 /// A cell's edges go by the number of cells. But it may have a record of every vertex of its row and of its column, and
 /// those go by the side that gains least. A vertex has a record only beside an edge, so a quarter of the bytes at least

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use roundhouse_ledger::leader::{Pace, Survey, Turn};
 use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
-use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, Heartbeats, Holders};
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{Board, BoardNews, Bulletin, FromLeader, Heartbeats, Holders};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::growth;
@@ -22,6 +23,8 @@ const FIRST_LOOKS_MS: u64 = 1_000;
 const UPKEEP_PAUSE_MS: u64 = 500;
 /// For this long after an insert needed a checkpoint, jobs get one. It spans the pause of a measure that skips batches.
 const WANTS_ROOM_MS: u64 = 2_000;
+/// The leader does not connect to more cells than this to tell them of a move. They hear of it with their next heartbeat.
+const TOLD_RUNNERS_MAX: usize = 64;
 
 pub(crate) fn start(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
@@ -96,14 +99,11 @@ async fn do_chores(log_node: Arc<LogNode>) {
 
 /// Commits `command`, and says whether it could.
 async fn carry_out(log_node: &LogNode, command: Command) -> bool {
-    let mut starters = BTreeSet::new();
+    let mut concerned = BTreeSet::new();
     match &command {
         Command::Place(moves) => {
             tracing::info!(?moves, "moving work");
-            starters.extend(moves.iter().filter_map(|step| match step {
-                Move::Give(node, duty) if duty.task != Task::Keep => Some(*node),
-                _ => None,
-            }));
+            concerned = log_node.read(|ledger| nodes_concerned(ledger.board(), moves));
         }
         Command::Stabilize(measure, batch) => tracing::debug!(%measure, %batch, "a checkpoint is stable"),
         _ => {}
@@ -116,12 +116,29 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
     }
     if frees_new_cells {
         growth::tell_all(log_node);
-    } else if !starters.is_empty() {
+    } else if !concerned.is_empty() {
         // Results may be waiting for these nodes, and their next pulses would fetch the board up to 0.7 s later.
         let news = log_node.read(|ledger| BoardNews::of(ledger.board(), ledger.board().members_version));
-        news.iter().for_each(|news| log_node.host.tell(starters.iter().copied(), news));
+        news.iter().for_each(|news| log_node.host.tell(concerned.iter().copied(), news));
     }
     true
+}
+
+/// The nodes that `moves` give a cell or a relay, and the other cells of those graphs if they are few.
+///
+/// Until those know, they send to the lost node, and each round waits for the new one to ask.
+fn nodes_concerned(board: &Board, moves: &[Move]) -> BTreeSet<NodeId> {
+    let mut nodes = BTreeSet::new();
+    for step in moves {
+        if let Move::Give(node, duty) = step
+            && duty.task != Task::Keep
+        {
+            let runners = board.measures.get(&duty.measure).map(|part| part.runners.concat());
+            nodes.extend(runners.filter(|runners| runners.len() <= TOLD_RUNNERS_MAX).into_iter().flatten());
+            nodes.insert(*node);
+        }
+    }
+    nodes
 }
 
 fn next_chore(ledger: &Ledger, tenure: &mut Tenure, limits: Limits, upkept_ms: &mut u64) -> Option<Command> {

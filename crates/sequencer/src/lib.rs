@@ -16,6 +16,7 @@
 mod admin;
 mod bundler;
 mod catalogue;
+mod cells;
 mod closes;
 mod entries;
 mod feed;

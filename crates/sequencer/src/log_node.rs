@@ -1,6 +1,6 @@
 //! What the services share: the log, and what only its leader knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,11 +8,11 @@ use parking_lot::Mutex;
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::{Roll, Waiters, Waits};
-use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
-use roundhouse_model::{Batch, NodeId};
+use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Regrid, Timestamp};
+use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{FromLeader, NotServed};
-use roundhouse_rounds::Kinds;
+use roundhouse_protocol::{FromLeader, NodeEntry, NotServed};
+use roundhouse_rounds::{Kinds, Layout};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
@@ -83,6 +83,10 @@ pub(crate) struct Tenure {
     pub asked_batch: Option<Batch>,
     /// When a change of memory was last asked for.
     pub resizing_ms: Option<u64>,
+    /// The nodes of that change, and the moves that are still to come before the graphs fit them.
+    pub fitting: (Vec<NodeEntry>, VecDeque<Regrid>),
+    /// The layouts that graphs have been found not to fit: when, and among which version of the members.
+    pub misfits: Vec<((MeasureId, Layout), (u64, u64))>,
     /// A report that contradicted a published result, in words.
     pub contradiction: Option<String>,
 }
@@ -103,6 +107,8 @@ impl Tenure {
             refused_fullness: None,
             asked_batch: None,
             resizing_ms: None,
+            fitting: Default::default(),
+            misfits: Vec::new(),
             contradiction: None,
         }
     }
@@ -249,7 +255,8 @@ impl LogNode {
     {
         let places = Arc::new(Semaphore::new(CALLS_MAX));
         self.host.serve(move |_, call| {
-            let work = places.clone().try_acquire_owned().map(|place| (place, handler(call)));
+            // Boxed, or the task of a call that is turned away would be as large as the handler's.
+            let work = places.clone().try_acquire_owned().map(|place| (place, Box::pin(handler(call))));
             async move {
                 let Ok((_place, work)) = work else { return turned_away() };
                 work.await

@@ -4,21 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
-use futures::stream::{self, FuturesUnordered, StreamExt};
+use futures::stream::{FuturesUnordered, StreamExt};
 use roundhouse_ledger::{Command, Ledger};
-use roundhouse_model::{CellId, MeasureId, NodeId};
+use roundhouse_model::MeasureId;
 use roundhouse_protocol::{LogIndex, MeasureBoard, Weigh};
 use tokio::time::{Instant, sleep};
 
 use crate::log_node::LogNode;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before cells are asked again, if one had no weight yet or could not be reached.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// How many cells are asked at once.
-const CALLS_MAX: usize = 16;
 /// How long an idle loop waits for news before it starts waiting anew.
 const IDLE_WAIT: Duration = Duration::from_secs(60);
 
@@ -62,23 +58,10 @@ async fn finish_weighings(log_node: Arc<LogNode>) {
 
 /// Tries once to finish the weighing that the entry `at` asked for.
 async fn weigh(log_node: &LogNode, id: MeasureId, at: LogIndex, part: MeasureBoard) {
-    let ask = |(cell, nodes)| weight(log_node, nodes, Weigh { measure: id, cell: CellId(cell), at });
-    let weights: Vec<_> = stream::iter((0..).zip(part.runners)).map(ask).buffered(CALLS_MAX).collect().await;
-    let weights = Option::<Vec<_>>::from_iter(weights);
+    let answers = log_node.ask_cells(&part.runners, |cell| Weigh { measure: id, cell, at });
+    let weights = Option::<Vec<_>>::from_iter(answers.collect::<Vec<_>>().await);
     match weights.and_then(|weights| part.graph.measure(&log_node.kinds)?.weighed(&weights)) {
         Some(need) if log_node.propose(Command::Weighed(id, at, need)).await.is_ok() => {}
         _ => sleep(RETRY_PAUSE).await,
     }
-}
-
-/// One cell's weight, from whichever of its copies on `nodes` has it first.
-async fn weight(log_node: &LogNode, nodes: Vec<NodeId>, call: Weigh) -> Option<Bytes> {
-    let mut answers: FuturesUnordered<_> =
-        nodes.into_iter().map(|node| log_node.host.call(node, &call, CALL_TIMEOUT)).collect();
-    while let Some(answer) = answers.next().await {
-        if let Ok(Some(weight)) = answer {
-            return Some(weight);
-        }
-    }
-    None
 }

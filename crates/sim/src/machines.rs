@@ -144,15 +144,15 @@ impl Kind for Reseeded {
     }
 
     fn is_bipartite(&self) -> bool {
-        true
+        MatchingKind.is_bipartite()
     }
 
     fn is_weighted(&self) -> Option<bool> {
-        None
+        MatchingKind.is_weighted()
     }
 
     fn is_urgent(&self) -> bool {
-        true
+        MatchingKind.is_urgent()
     }
 
     fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {

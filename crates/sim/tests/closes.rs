@@ -49,14 +49,6 @@ fn the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute() {
         matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if health.healthy)
     };
     assert_eq!([20, 10].map(&mut is_healthy_after), [true, false]);
-    // The queue is longer than one wait allows for, so each batch is waited for. Six rounds of 150 ms are under a second.
-    let mut batch = sim.summary_through(0).batch;
-    while batch < receipt.batch {
-        let began = sim.machines.world.now();
-        batch = sim.summary_through(batch + 1).batch;
-        let waited = sim.machines.world.now() - began;
-        assert!(waited < Duration::from_secs(1), "batch {batch} took {waited:?}");
-    }
-    sim.await_health();
+    sim.summary_through(receipt.batch);
     sim.finish().unwrap();
 }

@@ -77,6 +77,17 @@ fn the_leaders_zone_is_cut_off_and_no_update_waits_two_seconds() {
     }
 }
 
+/// Half of these seeds took 2.1 s while the surviving cells heard of the new ones only with their next heartbeat.
+#[test]
+fn without_replicas_the_cells_that_take_over_from_a_zone_are_sent_their_messages_at_once() {
+    for seed in 2..8 {
+        let mut sim = start(in_three_zones(6), seed);
+        let away = leaders_zone(&mut sim);
+        let longest = cut_off(&mut sim, &away, 3 * SECOND);
+        assert!(longest < 2 * SECOND, "{longest:?} with seed {seed}");
+    }
+}
+
 #[test]
 fn each_zone_in_turn_loses_its_disks_before_and_after_workers_are_added() {
     for replicas in 1..=3 {

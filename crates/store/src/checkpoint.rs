@@ -19,6 +19,8 @@ const FORMAT: &str = "roundhouse checkpoint 3";
 const SUFFIX: &str = ".checkpoint";
 const BUFFER_BYTES: usize = 96 << 10;
 const CHECKSUM_BYTES: u64 = 4;
+/// The CRC-32 of any bytes that end in their own.
+const CRC_RESIDUE: u32 = 0x2144_df1c;
 const OFFSET_BYTES: u64 = 8;
 
 /// The name of a checkpoint's file.
@@ -68,14 +70,48 @@ impl Draft {
 
 /// Checks that `file` is that checkpoint, whole and undamaged.
 pub fn verify(file: &Arc<dyn File>, which: Holding) -> io::Result<()> {
-    let (label, checksum_start) = (label(which), file.len_bytes()?.saturating_sub(CHECKSUM_BYTES));
-    let (mut found, mut expected) = (vec![0; label.len()], [0; CHECKSUM_BYTES as usize]);
-    file.read_at(0, &mut found)?;
-    file.read_at(checksum_start, &mut expected)?;
-    let mut summing = Summing::new(io::sink());
-    io::copy(&mut stretch(file, 0..checksum_start), &mut summing)?;
-    let is_sound = found == label.as_bytes() && summing.sum.finalize().to_le_bytes() == expected;
-    if is_sound { Ok(()) } else { Err(damaged(&name(which))) }
+    let mut verifier = Verifier::new(which);
+    io::copy(&mut stretch(file, 0..file.len_bytes()?), &mut verifier)?;
+    verifier.finish()
+}
+
+/// Checks a checkpoint's bytes as they go by, so that a copy need not be read back.
+pub struct Verifier {
+    which: Holding,
+    /// Its first bytes, up to the length of its label.
+    head: Vec<u8>,
+    label: String,
+    sum: crc32fast::Hasher,
+}
+
+impl Verifier {
+    /// One that has seen nothing of `which` yet.
+    pub fn new(which: Holding) -> Self {
+        Self { which, head: Vec::new(), label: label(which), sum: crc32fast::Hasher::new() }
+    }
+
+    /// Takes the next bytes.
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.head.extend(bytes.iter().take(self.label.len() - self.head.len()));
+        self.sum.update(bytes);
+    }
+
+    /// Checks that those were the whole checkpoint, undamaged.
+    pub fn finish(self) -> io::Result<()> {
+        let is_sound = self.head == self.label.as_bytes() && self.sum.finalize() == CRC_RESIDUE;
+        if is_sound { Ok(()) } else { Err(damaged(&name(self.which))) }
+    }
+}
+
+impl Write for Verifier {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// The checksum that `file` ends in. It changes if the file is shortened or written over, and costs one small read.

@@ -1,13 +1,14 @@
 //! What a worker keeps on disk for each cell that it runs.
 //!
 //! - The [`Outbox`] has the letters that the cell sent since the stable checkpoint, so that a peer can replay alone.
+//! - The [`Overflow`] has those that it was sent too early for its memory.
 //! - The [`History`] has the cell's view at every readable batch.
 //! - The [`UndoLog`] has what the cell's latest jobs did to its edges.
 //! - The [`DiskScratch`] has the working data of a job that does not fit in memory.
 //! - A [`checkpoint`] has the cell and its history between two jobs.
 //! - An [`export`] has the same, split up for the cells of another grid.
 //!
-//! The first four are never synced and do not outlive the process, because a replay makes them again. All of them check
+//! The first five are never synced and do not outlive the process, because a replay makes them again. All of them check
 //! what they read back, and give an error in place of a wrong byte.
 //!
 //! ```
@@ -36,6 +37,7 @@ mod edges;
 pub mod export;
 mod history;
 mod outbox;
+mod overflow;
 mod scratch;
 
 use std::io;
@@ -43,6 +45,7 @@ use std::io;
 pub use edges::{Found, Heaviest, UndoLog, UndoStretch, record_edge};
 pub use history::{History, Results};
 pub use outbox::Outbox;
+pub use overflow::Overflow;
 pub use scratch::DiskScratch;
 
 fn damaged(what: &str) -> io::Error {

@@ -77,7 +77,8 @@ impl Outbox {
     /// Keeps one body for each receiver, and returns them as letters. After an error the outbox must be dropped.
     pub fn append(&self, stamp: Stamp, bodies: Vec<Bytes>) -> io::Result<Vec<Letter>> {
         let (head, parts) = lay_out(stamp, &bodies);
-        let head_bytes = postcard::to_stdvec(&head).expect("a head is plain data");
+        let head_bytes = postcard::to_extend(&head, Vec::with_capacity(size_of_val(&head.slots[..]) + 32))
+            .expect("a head is plain data");
         let record_bytes = PREFIX_BYTES + head_bytes.len() as u64 + u64::from(head.bodies_bytes);
 
         let (file, is_new) = self.open_file()?;
@@ -185,7 +186,7 @@ impl Index {
 /// Gives each body a slot, and lists the bytes to store.
 fn lay_out(stamp: Stamp, bodies: &[Bytes]) -> (Head, Vec<&[u8]>) {
     let mut head = Head { stamp, bodies_bytes: 0, slots: Vec::with_capacity(bodies.len()) };
-    let mut parts = Vec::new();
+    let mut parts = Vec::with_capacity(bodies.len());
     for body in bodies {
         let earlier = bodies.iter().zip(&head.slots);
         if let Some((_, &slot)) = earlier.clone().find(|(other, _)| std::ptr::eq(&other[..], &body[..])) {

@@ -21,8 +21,8 @@ use crate::shared::Shared;
 use crate::supervisor::Lease;
 use crate::{checkpoints, handover};
 
-/// Updates are unpacked this many at a time.
-const UPDATES_PER_PIECE: usize = 4096;
+/// Updates are unpacked this many at a time, which stay in the nearest cache.
+const UPDATES_PER_PIECE: usize = 256;
 /// All cells know a job's outcome, so the copies of one report it.
 const REPORTING_CELL: CellId = CellId(0);
 
@@ -63,6 +63,7 @@ pub(crate) async fn run(
     let mut state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: after }, lease).await?;
     let has_undo = handle.definition.edge_source() == Some(EdgeSource::Cell);
     state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), after.max(handle.graph.since)));
+    tracing::info!(measure = %handle.measure, cell = %id, from = %after, "loaded");
     handle.results.send_replace(Some(state.history.results()));
     let (poster, collector) = (Poster::new(shared, handle), Collector::new(shared, handle, id));
     let mut copy =
@@ -196,11 +197,14 @@ impl RunningCell<'_> {
             let own = match stepped.await? {
                 Stepped::Done(outcome) => return Ok((outcome, round)),
                 Stepped::Sent(letters, own) => {
-                    self.poster.post(letters);
+                    self.poster.post(letters).await;
                     own
                 }
             };
             inbox = self.collector.receive(stamp, &others).await;
+            if self.handle.definition.is_urgent() {
+                self.shared.rounds.note_one();
+            }
             inbox.insert(own_place, own);
             round = round.next();
         }
@@ -223,7 +227,7 @@ impl RunningCell<'_> {
 impl State {
     fn apply(&mut self, page: &Page) {
         let mut updates = page.records.updates().peekable();
-        let mut piece: Vec<Update> = Vec::new();
+        let mut piece: Vec<Update> = Vec::with_capacity(UPDATES_PER_PIECE);
         while updates.peek().is_some() {
             piece.clear();
             piece.extend(updates.by_ref().take(UPDATES_PER_PIECE));

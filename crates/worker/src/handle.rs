@@ -57,7 +57,7 @@ impl CopyHandle {
             sender,
             receivers,
             outbox: Outbox::new(shared.host.disk().clone()),
-            inbox: Inbox::new(Stamp::first_after(start), shared.early_bytes.clone()),
+            inbox: Inbox::new(Stamp::first_after(start), shared.early_bytes.clone(), shared.host.disk().clone()),
             twin: Twin::default(),
             results: watch::Sender::new(None),
             edges: EdgeReader::default(),

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    CellEdges, ExportPart, FetchExport, FetchPiece, Holding, Lookup, Piece, Post, Posted, ReadEdges, ReadError, Resend,
-    Resent, Scan, ScanPage, Weigh,
+    CellEdges, ExportPart, FetchExport, FetchPiece, Forecast, Holding, Lookup, Piece, Post, Posted, ReadEdges,
+    ReadError, Resend, Resent, Scan, ScanPage, Weigh,
 };
 use roundhouse_rounds::EdgeSource;
 use roundhouse_store::Results;
@@ -56,6 +56,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.serve(with(&server, Server::piece));
     shared.host.serve(with(&server, Server::export_part));
     shared.host.serve(with(&server, Server::weigh));
+    shared.host.serve(with(&server, Server::forecast));
     shared.host.serve(with(&server, Server::lookup));
     shared.host.serve(with(&server, Server::scan));
     shared.host.serve(with(&server, Server::edges));
@@ -100,8 +101,8 @@ impl Server {
     }
 
     async fn piece(self: Arc<Self>, FetchPiece { checkpoint, offset }: FetchPiece) -> Option<Piece> {
-        let checkpoint_files = self.shared.checkpoint_files.clone();
-        self.bulk(move || checkpoint_files.piece(checkpoint, offset)).await?.ok()
+        let (checkpoint_files, is_busy) = (self.shared.checkpoint_files.clone(), self.shared.rounds.are_running());
+        self.bulk(move || checkpoint_files.piece(checkpoint, offset, is_busy)).await?.ok()
     }
 
     async fn export_part(self: Arc<Self>, FetchExport { export, to, start }: FetchExport) -> Option<ExportPart> {
@@ -127,6 +128,21 @@ impl Server {
         let mut news = self.shared.cell_handle(measure, cell)?.weight.subscribe();
         let reached = news.wait_for(|weight| weight.as_ref().is_some_and(|&(index, _)| index == at));
         tokio::time::timeout(READ_WAIT, reached).await.ok()?.ok()?.clone().map(|(_, weight)| weight)
+    }
+
+    async fn forecast(self: Arc<Self>, Forecast { after, weighed, layout }: Forecast) -> Option<Vec<u64>> {
+        let (handle, _) = self.reach(after).await.ok()?;
+        let successor = self.shared.kinds.build(&handle.graph.definition, &layout)?;
+        // A new cell has its view before it has imported its edges.
+        let is_in_place = move |handle: &CopyHandle| {
+            handle.reached() >= handle.graph.since && handle.weight.borrow().as_ref().map(|it| it.0) >= weighed
+        };
+        let count = move || {
+            let state = handle.edges.state.lock().upgrade()?;
+            let state = state.try_lock_for(READ_WAIT)?;
+            is_in_place(&handle).then(|| state.cell.forecast(&*successor))?
+        };
+        self.bulk(count).await?
     }
 
     async fn lookup(self: Arc<Self>, Lookup { view, starts, entries_max }: Lookup) -> Result<Vec<ScanPage>, ReadError> {

@@ -15,10 +15,10 @@ use tokio::time::sleep;
 
 use crate::Parts;
 use crate::ailments::Ailments;
-use crate::checkpoints::CheckpointFiles;
+use crate::checkpoints::{CheckpointFiles, Rounds};
 use crate::detour::Detours;
 use crate::handle::CopyHandle;
-use crate::mail::EarlyBytes;
+use crate::mail::{EarlyBytes, Hushes};
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     pub(crate) kinds: Kinds,
     pub(crate) round_delay: Duration,
     pub(crate) checkpoint_files: Arc<CheckpointFiles>,
+    pub(crate) rounds: Rounds,
     /// The copies that run here. Only the supervisor changes it.
     pub(crate) handles: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
     /// The board that the supervisor last acted on.
@@ -38,6 +39,7 @@ pub(crate) struct Shared {
     pub(crate) restart_wanted: Arc<Notify>,
     pub(crate) detours: Detours,
     pub(crate) early_bytes: EarlyBytes,
+    pub(crate) hushes: Hushes,
     pub(crate) ailments: Ailments,
 }
 
@@ -45,11 +47,13 @@ impl Shared {
     pub(crate) fn new(Parts { host, log, board, is_at_rest, kinds, round_delay }: Parts) -> Self {
         Self {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
+            rounds: Rounds::default(),
             handles: Mutex::default(),
             board_version: AtomicU64::new(0),
             restart_wanted: Arc::default(),
             detours: Detours::default(),
             early_bytes: EarlyBytes::default(),
+            hushes: Hushes::default(),
             ailments: Ailments::default(),
             host,
             log,

@@ -2,6 +2,7 @@
 
 use crate::exchange::Shape;
 use crate::lots::Lots;
+use crate::platform::{Adverts, Platform, Rides, Shifts, Tasks, Trade};
 use crate::prices::{Capacities, Tariff};
 use crate::{Edge, Workload, adversarial};
 
@@ -60,6 +61,16 @@ pub const FAMILIES: &[Family] = &[
         make: |edges, seed| Workload::exchange(Shape::fleets(edges), seed).with_capacities(Capacities::Fleets),
     },
     Family {
+        name: "shifts",
+        about: "A staffing agency: shifts that suit 1 to 300 workers, who take up to five, by region and profession",
+        make: |edges, seed| platform(Shifts::new(edges), edges, seed),
+    },
+    Family {
+        name: "tasks",
+        about: "A scheduler: tasks and the three machines that hold their input, with hot data and racks that fail",
+        make: |edges, seed| platform(Tasks::new(edges, seed), edges, seed),
+    },
+    Family {
         name: "weighted-dense",
         about: "Dense, with drifting prices and capacities",
         make: |edges, seed| Workload::dense(edges, seed).weighted(),
@@ -116,7 +127,23 @@ pub const FAMILIES: &[Family] = &[
             workload.with_tariff(Tariff::Given).with_volatility(0.0)
         },
     },
+    Family {
+        name: "rides",
+        about: "Ride hailing: six drivers near each rider, fares less the way there, rush hours and crowds",
+        make: |edges, seed| platform(Rides::new(edges), edges, seed).with_tariff(Tariff::Given).with_volatility(0.05),
+    },
+    Family {
+        name: "adverts",
+        about: "Page views and campaigns: keywords by Zipf's law, bids that move, and budgets that run down",
+        make: |edges, seed| {
+            platform(Adverts::new(edges, seed), edges, seed).with_tariff(Tariff::Given).with_volatility(0.02)
+        },
+    },
 ];
+
+fn platform(trade: impl Trade + 'static, edges: usize, seed: u64) -> Workload {
+    Workload::new(Platform::new(trade, edges, seed), edges, seed)
+}
 
 fn trap(edges_of: fn(usize, u64) -> Vec<Edge>, edges: usize, seed: u64) -> Workload {
     Workload::fixed(edges_of(edges, seed), seed)

@@ -29,6 +29,7 @@ mod hub;
 mod ids;
 mod lots;
 pub mod planted;
+mod platform;
 mod prices;
 pub mod reference;
 pub mod routes;

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep_until, timeout};
 
-use super::{RANKS, RoutesReport};
+use super::{RANKS, RecallArgs, RoutesReport};
 use crate::drive::{Background, Session};
 use crate::record::Sent;
 
@@ -46,11 +46,11 @@ impl RoutesClients {
     }
 
     /// Checks the record, off the runtime's threads.
-    pub async fn report(self, stream_start: Instant, recall_sources: Option<usize>) -> Result<RoutesReport> {
+    pub async fn report(self, stream_start: Instant, recall: RecallArgs) -> Result<RoutesReport> {
         let record = std::mem::take(&mut *self.record.lock());
         eprintln!("checking {} results of the routes", record.seen.len());
         spawn_blocking(move || {
-            RoutesReport::new(self.shape.name, &record, stream_start, recall_sources).context("WRONG ANSWER")
+            RoutesReport::new(self.shape.name, &record, stream_start, recall).context("WRONG ANSWER")
         })
         .await?
     }

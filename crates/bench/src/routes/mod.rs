@@ -34,11 +34,22 @@ pub struct RoutesArgs {
     /// Its updates a second: changing weights, closures, and depots that open and close.
     #[arg(long, default_value = "5k", value_parser = parse_count)]
     pub routes_rate: usize,
+    /// How its recall is judged.
+    #[command(flatten)]
+    pub recall: RecallArgs,
+}
+
+/// How to judge the recall of a graph that is too large for exact scores.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct RecallArgs {
     /// Judges the recall of a graph that is too large for exact scores by an estimate from this many sources.
     ///
     /// Each takes a search of the whole graph, about two seconds of one core at 3M vertices.
     #[arg(long, value_parser = parse_count)]
     pub recall_sources: Option<usize>,
+    /// The same from this many random pairs, which is the better way for a small world or a network of hubs.
+    #[arg(long, value_parser = parse_count, conflicts_with = "recall_sources")]
+    pub recall_pairs: Option<usize>,
 }
 
 fn families() -> impl TypedValueParser<Value = Family> {

@@ -9,7 +9,7 @@ use roundhouse_client::Betweenness;
 use roundhouse_workload::reference::{Network, recall};
 use serde::Serialize;
 
-use super::{RANKS, RoutesRecord};
+use super::{RANKS, RecallArgs, RoutesRecord};
 use crate::report::{Spread, line, millis};
 use crate::verify::threads;
 
@@ -43,7 +43,7 @@ pub struct RoutesReport {
 
 impl RoutesReport {
     /// Replays the record on the reference. A wrong answer is an error.
-    pub fn new(name: &str, record: &RoutesRecord, stream_start: Instant, sources: Option<usize>) -> Result<Self> {
+    pub fn new(name: &str, record: &RoutesRecord, stream_start: Instant, args: RecallArgs) -> Result<Self> {
         let (mut network, mut unapplied) = (Network::default(), record.sent.iter().peekable());
         for (_, result) in &record.seen {
             while let Some(sent) = unapplied.next_if(|sent| sent.receipt.batch <= result.batch) {
@@ -55,7 +55,11 @@ impl RoutesReport {
         }
         let (_, last) = record.seen.last().expect("the load was published");
         let exact = (last.vertices <= EXACT_VERTICES_MAX).then(|| judge_scores(last, &network)).transpose()?;
-        let estimate = sources.filter(|_| exact.is_none()).map(|sources| network.estimate(sources, 1, threads()));
+        let estimate = match (exact, args.recall_sources, args.recall_pairs) {
+            (None, Some(sources), _) => Some(network.estimate(sources, 1, threads())),
+            (None, _, Some(pairs)) => Some(network.estimate_by_pairs(pairs, 1, threads())),
+            _ => None,
+        };
         let found = last.top.iter().map(|listed| listed.vertex);
         let recall = exact.or(estimate.as_ref().map(|estimate| recall(found, &estimate.scores, RANKS)));
 

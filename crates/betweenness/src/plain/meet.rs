@@ -4,39 +4,34 @@
 //! at (Wilson, Zwick 2013). An edge's two midpoint distances add up to the path's length. So once the sides' next
 //! midpoints add up to more than the best path, one side or the other has crossed every edge of every shortest path.
 //!
+//! In a small world two searches meet when the *product* of their sizes is large enough. So one source serves several
+//! targets: its search is kept, and does as much work as all of theirs. For m targets, a pair costs 1 / √m of a lone one.
+//!
 //! Keys are twice the distance of a midpoint, which keeps them whole.
-
-use std::cmp::Reverse;
-use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::lists::{Hop, Lists};
+use super::paths::{Edge, Point};
 use super::reduced::Reduced;
-use crate::count::Count;
 use crate::paged::{Lease, Memory, Paged, Result};
+use crate::queue::Queue;
 
 /// Longer than any path, and less than half the key of a side that has run out.
 const UNREACHED: u64 = 1 << 60;
 const EXHAUSTED: u64 = 1 << 62;
 const NONE: u32 = u32::MAX;
-/// In an event, in place of a hop: the vertex's list is to be looked up.
-const OPEN: u32 = u32::MAX;
+/// How many targets a source has. With more, pairs are cheaper but tell less, and networks of hubs lose by it.
+pub(super) const TARGETS: u64 = 16;
 
-/// A vertex that either side has reached. The two ends have the first labels.
+/// A vertex that a side has reached. The side's own end has the first label.
 struct Label {
     vertex: u32,
-    distances: [u64; 2],
+    distance: u64,
     /// Where the list of those before it on shortest paths starts.
-    parents: [u32; 2],
-    /// Where its hops end, once that side has looked them up.
-    ends: [u32; 2],
-}
-
-impl Label {
-    fn unreached(vertex: u32) -> Self {
-        Self { vertex, distances: [UNREACHED; 2], parents: [NONE; 2], ends: [0; 2] }
-    }
+    parents: u32,
+    /// Where its hops are that have not been crossed. The end is zero until they are looked up.
+    hops: [u32; 2],
 }
 
 struct Parent {
@@ -44,45 +39,42 @@ struct Parent {
     /// Where the hop from there is, unless it is one of the fringe.
     hop: u32,
     next: u32,
+    /// Whether this target's paths have been found to use it.
+    is_listed: bool,
 }
 
-/// The next hop of a label that is to be crossed. It is one number, as comparing those is most of a search.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Event(u128);
-
-impl Event {
-    #[inline]
-    fn new(key: u64, label: u32, hop: u32) -> Reverse<Self> {
-        Reverse(Self(u128::from(key) << 64 | u128::from(label) << 32 | u128::from(hop)))
-    }
-
-    #[inline]
-    fn parts(self) -> (u64, u32, u32) {
-        ((self.0 >> 64) as u64, (self.0 >> 32) as u32, self.0 as u32)
-    }
-}
-
+/// The search from one end. None of its lists ever grows.
 struct Side {
-    queue: BinaryHeap<Reverse<Event>>,
+    labels: Vec<Label>,
+    known: FxHashMap<u32, u32>,
+    /// There is at most one for each step.
+    parents: Vec<Parent>,
+    /// The labels, by the key of their next hop.
+    queue: Queue,
     steps: usize,
 }
 
 impl Side {
+    fn new(room: usize) -> Self {
+        let known = FxHashMap::with_capacity_and_hasher(room, FxBuildHasher);
+        let (labels, parents) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        Self { labels, known, parents, queue: Queue::new(room), steps: 0 }
+    }
+
     /// Every edge with a lesser key has been crossed.
     fn next_key(&self) -> u64 {
-        self.queue.peek().map_or(EXHAUSTED, |event| event.0.parts().0)
+        self.queue.nearest().map_or(EXHAUSTED, |(_, key)| key)
     }
 }
 
-/// The lists of a search, kept from one pair to the next. None of them ever grows.
+/// The searches from a source, which is side 0, and from its present target.
 pub(super) struct Meeting {
     sides: [Side; 2],
-    labels: Vec<Label>,
-    known: FxHashMap<u32, u32>,
-    parents: Vec<Parent>,
     best: u64,
+    /// The vertices at which the sides' distances add up to `best`.
+    junctions: Vec<u32>,
     /// For each side.
-    steps_max: usize,
+    pub steps_max: usize,
     /// No edge weighs less.
     lightest: u64,
     /// How many hops all searches so far have crossed.
@@ -91,20 +83,19 @@ pub(super) struct Meeting {
 }
 
 impl Meeting {
-    /// What it takes for a step of each side, [`Meeting::credit`] included.
-    const STEP_BYTES: usize = 2 * 144;
+    /// What it takes for a step of each side, and for an edge of the paths with its credit.
+    const STEP_BYTES: usize = 2 * 80 + 128;
     const STEPS_MIN: usize = 64;
-    const STEPS_MAX: usize = 1 << 15;
+    /// So many fill a hash table of 2^15 places.
+    const STEPS_MAX: usize = 28_000;
 
     pub fn new(memory: &Memory, lightest: u32) -> Self {
         let lease = memory.lease(Self::STEPS_MAX * Self::STEP_BYTES, 80);
         let room = (lease.bytes / Self::STEP_BYTES).max(Self::STEPS_MIN);
         Self {
-            sides: [(); 2].map(|()| Side { queue: BinaryHeap::with_capacity(room), steps: 0 }),
-            labels: Vec::with_capacity(2 * room),
-            known: FxHashMap::with_capacity_and_hasher(2 * room, FxBuildHasher),
-            parents: Vec::with_capacity(2 * room),
+            sides: [(); 2].map(|()| Side::new(room)),
             best: UNREACHED,
+            junctions: Vec::with_capacity(room),
             steps_max: room - 1,
             lightest: lightest.into(),
             steps: 0,
@@ -112,67 +103,63 @@ impl Meeting {
         }
     }
 
-    /// Finds all shortest paths between `ends`, or that there are none. Returns false if it outgrew its memory first.
-    pub fn run(&mut self, graph: &mut Reduced, ends: [u32; 2]) -> Result<bool> {
-        self.begin(graph, ends)?;
+    pub fn set_source(&mut self, graph: &mut Reduced, source: u32) -> Result<()> {
+        self.begin(graph, 0, source)
+    }
+
+    /// Finds all shortest paths to `target`, or that there are none. Returns false if it outgrew its memory first.
+    pub fn run(&mut self, graph: &mut Reduced, target: u32) -> Result<bool> {
+        self.best = UNREACHED;
+        self.junctions.clear();
+        self.begin(graph, 1, target)?;
         while self.sides[0].next_key() + self.sides[1].next_key() <= 2 * self.best {
-            let side = usize::from(self.sides[1].steps < self.sides[0].steps);
-            if self.sides[side].steps >= self.steps_max {
+            let [source_steps, target_steps] = [0, 1].map(|side| self.sides[side].steps);
+            if target_steps >= self.steps_max {
                 return Ok(false);
             }
+            let side = usize::from(source_steps >= self.steps_max.min(target_steps * TARGETS as usize));
             self.step(&mut graph.kept, side)?;
         }
         Ok(true)
     }
 
-    fn begin(&mut self, graph: &mut Reduced, ends: [u32; 2]) -> Result<()> {
-        self.labels.clear();
-        self.known.clear();
-        self.parents.clear();
-        self.best = UNREACHED;
-        for (index, side) in self.sides.iter_mut().enumerate() {
-            side.queue.clear();
-            side.steps = 0;
-            self.labels.push(Label::unreached(ends[index]));
-            self.labels[index].distances[index] = 0;
-            self.known.insert(ends[index], index as u32);
-        }
-        for (side, end) in ends.into_iter().enumerate() {
-            match end.checked_sub(graph.kept.count() as u32) {
-                // No hop leads to the fringe, so an end that is in it must cross all its edges itself.
-                Some(end) => graph.fringe.for_each(end, |Hop { weight, to }| {
-                    self.reach(side, [side as u32, NONE], to, weight.into());
-                    Ok(())
-                })?,
-                None => self.sides[side].queue.push(Event::new(self.lightest, side as u32, OPEN)),
-            }
+    fn begin(&mut self, graph: &mut Reduced, side: usize, end: u32) -> Result<()> {
+        let own = &mut self.sides[side];
+        own.labels.clear();
+        own.known.clear();
+        own.parents.clear();
+        own.queue.clear();
+        own.steps = 0;
+        self.reach(side, [NONE; 2], end, 0);
+        // No hop leads to the fringe, so an end that is in it must cross all its edges itself.
+        if let Some(end) = end.checked_sub(graph.kept.count() as u32) {
+            self.sides[side].queue.pop();
+            graph.fringe.for_each(end, |Hop { weight, to }| {
+                self.reach(side, [0, NONE], to, weight.into());
+                Ok(())
+            })?;
         }
         Ok(())
     }
 
-    /// Takes the next event of one side.
+    /// Crosses the next hop of one side, or looks up the list that may have it.
     #[inline]
     fn step(&mut self, graph: &mut Lists, side: usize) -> Result<()> {
-        let mut first = self.sides[side].queue.peek_mut().expect("a side that has run out ends the search");
-        let (_, number, hop) = first.0.parts();
-        let label = &mut self.labels[number as usize];
-        let (distance, crossed) =
-            (label.distances[side], if hop == OPEN { None } else { Some(*graph.hops.get(hop as usize)?) });
-        let next = match hop {
-            // The vertex was reached a second time.
-            OPEN if label.ends[side] > 0 => NONE,
-            OPEN => {
-                let places = graph.places(label.vertex)?;
-                label.ends[side] = places.end as u32;
-                places.start as u32
-            }
-            _ => hop + 1,
-        };
-        if next < label.ends[side] {
-            *first = Event::new(2 * distance + u64::from(graph.hops.get(next as usize)?.weight), number, next);
-            drop(first);
+        let Side { labels, queue, .. } = &mut self.sides[side];
+        let (number, _) = queue.nearest().expect("a side that has run out ends the search");
+        let Label { vertex, distance, hops: [next, end], .. } = &mut labels[number as usize];
+        if *end == 0 {
+            let places = graph.places(*vertex)?;
+            (*next, *end) = (places.start as u32, places.end as u32);
+        }
+        // The lightest hop is crossed at once. Crossing one before its turn does no harm.
+        let (distance, hop) = (*distance, *next);
+        *next += 1;
+        let crossed = if hop < *end { Some(*graph.hops.get(hop as usize)?) } else { None };
+        if *next < *end {
+            queue.postpone_nearest(2 * distance + u64::from(graph.hops.get(*next as usize)?.weight));
         } else {
-            PeekMut::pop(first);
+            queue.pop();
         }
         if let Some(Hop { weight, to }) = crossed {
             self.reach(side, [number, hop], to, distance + u64::from(weight));
@@ -180,69 +167,59 @@ impl Meeting {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn reach(&mut self, side: usize, [from, hop]: [u32; 2], vertex: u32, distance: u64) {
-        self.sides[side].steps += 1;
+        let [own, other] = self.sides.get_disjoint_mut([side, 1 - side]).expect("there are two");
+        own.steps += 1;
         self.steps += 1;
-        let label = *self.known.entry(vertex).or_insert_with(|| {
-            self.labels.push(Label::unreached(vertex));
-            self.labels.len() as u32 - 1
+        let number = *own.known.entry(vertex).or_insert_with(|| {
+            own.labels.push(Label { vertex, distance: UNREACHED, parents: NONE, hops: [0; 2] });
+            own.labels.len() as u32 - 1
         });
-        let Label { distances, parents, .. } = &mut self.labels[label as usize];
-        if distance < distances[side] {
-            (distances[side], parents[side]) = (distance, NONE);
-            self.best = self.best.min(distances[0] + distances[1]);
-            self.sides[side].queue.push(Event::new(2 * distance + self.lightest, label, OPEN));
-        }
-        if distance == distances[side] {
-            self.parents.push(Parent { label: from, hop, next: parents[side] });
-            parents[side] = self.parents.len() as u32 - 1;
-        }
-    }
-
-    /// After the sides have met, gives each vertex between the ends its share of the shortest paths.
-    pub fn credit(&mut self, graph: &mut Reduced, mut credit: impl FnMut(u32, f64) -> Result<()>) -> Result<()> {
-        let edges = self.path_edges(&mut graph.kept.vias)?;
-        let mut paths = vec![[Count::ZERO; 2]; self.labels.len()];
-        (paths[0][0], paths[1][1]) = (Count::ONE, Count::ONE);
-        for &(_, from, to, _) in &edges {
-            paths[to as usize][0] = paths[to as usize][0] + paths[from as usize][0];
-        }
-        for &(_, from, to, _) in edges.iter().rev() {
-            paths[from as usize][1] = paths[from as usize][1] + paths[to as usize][1];
-        }
-        for &(_, from, to, via) in edges.iter().filter(|edge| edge.3 > 0) {
-            credit(via, (paths[from as usize][0] * paths[to as usize][1]).share_of(paths[1][0]))?;
-        }
-        for label in edges.chunk_by(|x, y| x.1 == y.1).map(|run| run[0].1 as usize).skip(1) {
-            credit(self.labels[label].vertex, (paths[label][0] * paths[label][1]).share_of(paths[1][0]))?;
-        }
-        Ok(())
-    }
-
-    /// The edges of the shortest paths as (how far along, from, to, via), in order. It uses up the lists of parents.
-    fn path_edges(&mut self, vias: &mut Paged<u32>) -> Result<Vec<(u64, u32, u32, u32)>> {
-        let Self { labels, parents, best, .. } = self;
-        let (mut edges, mut waiting) = (Vec::with_capacity(parents.len()), Vec::with_capacity(2 * labels.len()));
-        for side in (0..2).filter(|_| *best < UNREACHED) {
-            let is_meeting = |&label: &u32| labels[label as usize].distances.iter().sum::<u64>() == *best;
-            waiting.extend((0..labels.len() as u32).filter(is_meeting));
-            while let Some(label) = waiting.pop() {
-                let mut next = std::mem::replace(&mut labels[label as usize].parents[side], NONE);
-                while let Some(parent) = parents.get(next as usize) {
-                    let via = if parent.hop == NONE { 0 } else { *vias.get(parent.hop as usize)? };
-                    edges.push(match side {
-                        0 => (labels[parent.label as usize].distances[0], parent.label, label, via),
-                        _ => (*best - labels[label as usize].distances[1], label, parent.label, via),
-                    });
-                    waiting.push(parent.label);
-                    next = parent.next;
+        let label = &mut own.labels[number as usize];
+        if distance < label.distance {
+            (label.distance, label.parents) = (distance, NONE);
+            own.queue.offer(number, 2 * distance + self.lightest);
+            if let Some(length) = other.known.get(&vertex).map(|&it| distance + other.labels[it as usize].distance) {
+                if length < self.best {
+                    self.junctions.clear();
+                    self.best = length;
                 }
+                self.junctions.extend((length == self.best).then_some(vertex));
             }
         }
-        edges.sort_unstable();
-        edges.dedup();
-        Ok(edges)
+        if distance == label.distance && from != NONE {
+            own.parents.push(Parent { label: from, hop, next: label.parents, is_listed: false });
+            label.parents = own.parents.len() as u32 - 1;
+        }
+    }
+
+    /// After the sides have met, the edges of the shortest paths. Some may be there twice. Returns `None` if there
+    /// are more than one side has room for steps.
+    pub fn path_edges(&mut self, vias: &mut Paged<u32>) -> Result<Option<Vec<Edge>>> {
+        let mut edges = Vec::new();
+        for (side, Side { labels, known, parents, .. }) in self.sides.iter_mut().enumerate() {
+            let point = |label: u32| {
+                let Label { vertex, distance, .. } = labels[label as usize];
+                Point { along: if side == 0 { distance } else { self.best - distance }, vertex }
+            };
+            let (mut waiting, mut listed) = (Vec::from_iter(self.junctions.iter().map(|it| known[it])), Vec::new());
+            while let Some(label) = waiting.pop() {
+                let mut next = labels[label as usize].parents;
+                while let Some(parent) =
+                    parents.get_mut(next as usize).filter(|parent| !parent.is_listed && edges.len() <= self.steps_max)
+                {
+                    let via = if parent.hop == NONE { 0 } else { *vias.get(parent.hop as usize)? };
+                    let [from, to] = if side == 0 { [parent.label, label] } else { [label, parent.label] }.map(point);
+                    edges.push(Edge { from, to, via });
+                    waiting.push(parent.label);
+                    listed.push(next);
+                    (parent.is_listed, next) = (true, parent.next);
+                }
+            }
+            listed.into_iter().for_each(|at| parents[at as usize].is_listed = false);
+        }
+        Ok((edges.len() <= self.steps_max).then_some(edges))
     }
 }
 
@@ -259,6 +236,7 @@ mod tests {
     use super::*;
     use crate::paged::Access;
     use crate::plain::lists::Sorter;
+    use crate::plain::paths;
 
     const VERTICES: u32 = 60;
 
@@ -277,15 +255,19 @@ mod tests {
             let (mut graph, mut numbers) = Reduced::new(graph, true, &memory)?;
 
             let (mut meeting, mut sums) = (Meeting::new(&memory, 2), BTreeMap::new());
-            for ends in (0..VERTICES).flat_map(|first| (0..first).map(move |second| [first, second])) {
-                assert!(meeting.run(&mut graph, ends)?);
-                meeting.credit(&mut graph, |vertex, share| {
-                    *sums.entry(u64::from(*numbers.get(vertex as usize)?)).or_insert(0.0) += share;
-                    Ok(())
-                })?;
+            for source in 0..VERTICES {
+                meeting.set_source(&mut graph, source)?;
+                for target in (0..VERTICES).filter(|&target| target != source) {
+                    assert!(meeting.run(&mut graph, target)?);
+                    let edges = meeting.path_edges(&mut graph.kept.vias)?.unwrap();
+                    paths::credit(edges, &mut graph.kept, |vertex, share| {
+                        *sums.entry(u64::from(*numbers.get(vertex as usize)?)).or_insert(0.0) += share;
+                        Ok(())
+                    })?;
+                }
             }
             for (vertex, score) in network.betweenness() {
-                let found = sums.get(&vertex).unwrap_or(&0.0) / f64::from(VERTICES * (VERTICES - 1) / 2);
+                let found = sums.get(&vertex).unwrap_or(&0.0) / f64::from(VERTICES * (VERTICES - 1));
                 assert!(
                     (found - score).abs() < 1e-12,
                     "weights to {weight_max}, vertex {vertex}: {found}, not {score}"

@@ -3,18 +3,22 @@
 //! Every cell is sent all the edges, and then searches its share of the samples alone, however many hops that takes. What
 //! does not fit in its memory goes to its disk (see [`crate::paged`]), so there is no size at which the method changes.
 //!
-//! A sample is a random pair, searched from both ends ([`meet`]), or a source with all its targets ([`sources`]). A pair
+//! A sample is a source with a few targets, each pair searched from both ends ([`meet`]), or with all ([`sources`]). A pair
 //! costs about the root of what a source does in a small world, and nearly as much in a grid. No statistic of the
 //! degrees tells the two apart, so some pairs are simply tried.
 
 mod exact;
+mod frontier;
 mod lists;
 mod meet;
 mod moments;
 mod numbering;
+mod paths;
 mod reduced;
 mod sources;
+mod spread;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roundhouse_model::Coin;
@@ -22,11 +26,12 @@ use roundhouse_rounds::Scratch;
 
 pub(crate) use self::exact::Exact;
 use self::lists::{Lists, Sorter};
-use self::meet::Meeting;
+use self::meet::{Meeting, TARGETS};
 use self::moments::{Drawn, Moments, Shares};
 use self::numbering::Numbering;
 use self::reduced::Reduced;
 use self::sources::{Scaling, Search};
+use self::spread::Spread;
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::directory::Ends;
@@ -37,10 +42,10 @@ use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
 use crate::share::Share;
 use crate::store::Store;
 
-/// How many pairs are tried, on every cell alike, to choose between pairs and sources.
-const TRIAL_PAIRS: u64 = 64;
+/// From how many sources pairs are tried, on every cell alike, to choose between pairs and sources.
+const TRIAL_SOURCES: u64 = 8;
 /// A source tells about as much as this many pairs.
-const PAIRS_PER_SOURCE: u64 = 24;
+const PAIRS_PER_SOURCE: u64 = 48;
 /// Work is counted in visits, and a step of a pair's search costs this many.
 const VISITS_PER_STEP: u64 = 3;
 
@@ -107,11 +112,12 @@ impl<'a> Plain<'a> {
         outcome.and_then(|()| sorter.into_lists(self.vertices, Access::Random, memory))
     }
 
-    /// Two different vertices, each such pair being as likely. `drawer` and `at` name the draw.
-    fn pair(&self, drawer: usize, at: u64) -> [u32; 2] {
-        let (coin, vertices) = (self.coin.with(drawer as u64), self.vertices as u64);
-        let first = coin.below(2 * at, vertices);
-        [first, (first + 1 + coin.below(2 * at + 1, vertices - 1)) % vertices].map(|vertex| vertex as u32)
+    /// The source of a sample of pairs, and its targets. No vertex is a target again until all others have been.
+    fn pairs(&self, sample: u64) -> (u32, impl Iterator<Item = u32> + use<>) {
+        let source = self.coin.with(0).below(sample, self.vertices as u64) as u32;
+        let others = Spread::new(self.vertices as u64 - 1, self.coin);
+        let targets = (sample * TARGETS..(sample + 1) * TARGETS).map(move |at| others.at(at));
+        (source, targets.map(move |target| target + u32::from(target >= source)))
     }
 
     /// How many visits each cell may spend.
@@ -127,11 +133,15 @@ impl<'a> Plain<'a> {
             return Ok(false);
         }
         graph.kept.refit(60)?;
-        let (mut meeting, visits_max) =
-            (Meeting::new(memory, self.lightest), TRIAL_PAIRS * source_visits / PAIRS_PER_SOURCE);
-        for at in 0..TRIAL_PAIRS {
-            if !meeting.run(graph, self.pair(cells, at))? || meeting.steps * VISITS_PER_STEP > visits_max {
-                return Ok(false);
+        let mut meeting = Meeting::new(memory, self.lightest);
+        let visits_max = TRIAL_SOURCES * TARGETS * source_visits / PAIRS_PER_SOURCE;
+        // The samples that count have lower numbers, so that the choice does not bias them.
+        for (source, targets) in (0..TRIAL_SOURCES).map(|at| self.pairs((1 << 40) + at)) {
+            meeting.set_source(graph, source)?;
+            for target in targets {
+                if !meeting.run(graph, target)? || meeting.steps * VISITS_PER_STEP > visits_max {
+                    return Ok(false);
+                }
             }
         }
         Ok(true)
@@ -144,20 +154,29 @@ impl<'a> Plain<'a> {
         graph.fringe.refit(0)?;
         graph.kept.refit(95)?;
         let mut moments = Paged::<Moments>::new(self.vertices, Access::Random, memory, 100)?;
-        let (mut count, mut abandoned, count_max) = (0, 0, effort.pairs_max.div_ceil(cells as u64));
+        let (mut count, mut abandoned, count_max) = (0, 0, effort.pairs_max.div_ceil(cells as u64 * TARGETS));
         let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
-        let spent_max = spent(&meeting) + self.visits();
-        while count < TRIAL_PAIRS || (count < count_max && spent(&meeting) < spent_max) {
-            if meeting.run(&mut graph, self.pair(me, count))? {
-                meeting.credit(&mut graph, |vertex, share| {
-                    moments.get_mut(vertex as usize).map(|moments| moments.note(share))
+        let (spent_max, shares_max) = (spent(&meeting) + self.visits(), meeting.steps_max);
+        // The pairs of one source are not independent, so their shares are added up before they are squared.
+        let mut shares = BTreeMap::<u32, f64>::new();
+        let mut note =
+            |(vertex, share): (u32, f64)| moments.get_mut(vertex as usize).map(|moments| moments.note(share));
+        while count < TRIAL_SOURCES || (count < count_max && spent(&meeting) < spent_max) {
+            let (source, targets) = self.pairs(count * cells as u64 + me as u64);
+            meeting.set_source(&mut graph, source)?;
+            for target in targets {
+                let has_met = meeting.run(&mut graph, target)?;
+                let edges = if has_met { meeting.path_edges(&mut graph.kept.vias)? } else { None };
+                abandoned += u64::from(edges.is_none());
+                paths::credit(edges.unwrap_or_default(), &mut graph.kept, |vertex, share| {
+                    *shares.entry(vertex).or_default() += share / TARGETS as f64;
+                    if shares.len() > shares_max { shares.pop_last().map_or(Ok(()), &mut note) } else { Ok(()) }
                 })?;
-            } else {
-                abandoned += 1;
             }
+            std::mem::take(&mut shares).into_iter().try_for_each(&mut note)?;
             count += 1;
         }
-        Ok((moments, Drawn::of_pairs(count, abandoned)))
+        Ok((moments, Drawn::of_pairs(count * TARGETS, abandoned)))
     }
 
     /// Searches from this cell's sources.
@@ -172,7 +191,7 @@ impl<'a> Plain<'a> {
         let mut search = Search::new(graph, memory)?;
         let affordable = |visits: u64| (self.visits() / visits).max(1) * cells as u64;
         let is_exact = vertices <= EXACT_VERTICES_MAX || affordable(source_visits) >= vertices;
-        let mut sources = evenly_spread(vertices, self.coin).enumerate().skip(me).step_by(cells);
+        let mut sources = Spread::new(vertices, self.coin).all().enumerate().skip(me).step_by(cells);
         let mut count = vertices;
         if !is_exact {
             // Only a search shows how often it goes to the disk. The first is never left out, which would be a bias.
@@ -187,14 +206,4 @@ impl<'a> Plain<'a> {
         let own_count = count.saturating_sub(me as u64).div_ceil(cells as u64);
         Ok((search.moments, Drawn::of_sources(own_count)))
     }
-}
-
-/// Every number below `count` once, from a random start, in steps of the golden ratio. So any first few are spread evenly.
-fn evenly_spread(count: u64, coin: Coin) -> impl Iterator<Item = u32> {
-    let shares_no_factor = |&step: &u64| {
-        std::iter::successors(Some((count, step)), |&(a, b)| (b > 0).then(|| (b, a % b))).any(|(a, _)| a == 1)
-    };
-    let step = (count * 618_034 / 1_000_000..).find(shares_no_factor).expect("one less than the count shares none");
-    let start = coin.below(0, count);
-    (0..count).map(move |at| ((start + at * step) % count) as u32)
 }

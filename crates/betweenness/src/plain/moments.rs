@@ -1,10 +1,12 @@
 //! From independent samples to scores and their bound.
 //!
-//! A sample is a pair or a source. It gives each vertex a share, whose mean over all possible samples is the score.
+//! A sample is a source with some targets or with all. It gives each vertex a share, whose mean over all possible samples is the score.
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{Plain, evenly_spread};
+use super::Plain;
+use super::meet::TARGETS;
+use super::spread::Spread;
 use crate::Method;
 use crate::allowance::Allowance;
 use crate::estimate::{CONFIDENCE, Estimate};
@@ -83,6 +85,11 @@ impl Drawn {
         Self { sources, ..Self::default() }
     }
 
+    /// How many independent samples that is.
+    fn count(self) -> f64 {
+        (self.sources + self.pairs / TARGETS) as f64
+    }
+
     fn add(self, other: Self) -> Self {
         let Self { sources, pairs, abandoned } = other;
         Self { sources: self.sources + sources, pairs: self.pairs + pairs, abandoned: self.abandoned + abandoned }
@@ -104,7 +111,8 @@ pub(super) async fn conclude(
     link.set_window(allowance.window_beside_vital(allowance.free_bytes() * 3 / 8 + sums_bytes));
     link.post(drawn);
     // Neighbouring numbers have the same home, whose message would be full while all the others are empty.
-    let stretches = evenly_spread(plain.vertices.div_ceil(STRETCH) as u64, plain.coin).map(|at| at as usize * STRETCH);
+    let stretches =
+        Spread::new(plain.vertices.div_ceil(STRETCH) as u64, plain.coin).all().map(|at| at as usize * STRETCH);
     let places = stretches.flat_map(|start| start..plain.vertices.min(start + STRETCH));
     let credits = places.map_while(|at| shares.get(at).map_err(|error| outcome = Err(error)).ok());
     let records = credits.flatten().map(|credit| (plain.numbering.home(credit.vertex), credit));
@@ -116,8 +124,8 @@ pub(super) async fn conclude(
     let (mut best, samples) = (Best::new(plain.vertices as u64), drawn.sources + drawn.pairs);
     let (mut variance_max, mut variance_sum) = (0f64, 0.0);
     for (resident, moments) in plain.numbering.residents().zip(sums) {
-        let score = moments.mean(samples as f64);
-        let variance = (f64::from(moments.squares) / samples as f64 - score * score).max(0.0);
+        let score = moments.mean(drawn.count());
+        let variance = (f64::from(moments.squares) / drawn.count() - score * score).max(0.0);
         (variance_max, variance_sum) = (variance_max.max(variance), variance_sum + variance);
         // One sample's share may pass 1, which no score does.
         best.offer(resident.id, score.min(1.0));
@@ -139,11 +147,13 @@ pub(super) async fn conclude(
 /// A union bound over normal tails. Those fall so fast with the variance that all vertices together are no more likely
 /// to pass it than `variance_sum / variance_max` vertices of the largest variance, however many there are.
 fn error_bound(drawn: Drawn, vertices: usize, variance_max: f64, variance_sum: f64) -> f64 {
-    let (count, uncovered) = ((drawn.sources + drawn.pairs) as f64, 1.0 - drawn.sources as f64 / vertices as f64);
+    let (count, uncovered) = (drawn.count(), 1.0 - drawn.sources as f64 / vertices as f64);
     let tails = 2.0 * (variance_sum / variance_max).max(1.0) / (1.0 - CONFIDENCE);
     // The logarithm is taken in whole numbers, as a library's last bits may differ between machines.
     let logarithm = f64::from((tails as u64).ilog2() + 1) * std::f64::consts::LN_2;
     let deviation = (2.0 * logarithm * variance_max * uncovered / (count - 1.0).max(1.0)).sqrt();
     // Samples that make up 3 / count of all possible ones go unseen one time in twenty, and no variance shows them.
-    (deviation + (3.0 * uncovered + drawn.abandoned as f64) / count).min(1.0)
+    let unseen = 3.0 * uncovered / count;
+    // A pair may count twice.
+    (deviation + unseen + 2.0 * drawn.abandoned as f64 / drawn.pairs.max(1) as f64).min(1.0)
 }

@@ -8,17 +8,23 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 
 use super::http::{Wire, read_answer};
+use super::named::wire;
 use super::readers::pause_for;
 use super::session::{ANSWER_TIMEOUT, RETRY_PAUSE};
 use super::{Session, Shape};
 use crate::answers::Piece;
-use crate::record::{Answer, Event, Exchange, Follow, Goal, Graph, NodeId, Request};
+use crate::record::{Answer, Call, Event, Exchange, Follow, Goal, Graph, Named, NodeId, Request};
 
 const SUBSCRIBE: &str = "/v1/graphs/compat/matching/subscribe";
 
 /// Hangs up every few seconds, and resumes on any gateway: mostly at once, sometimes from far back, sometimes afresh.
 pub fn hop(session: &Session, _: Shape, rng: Rng) {
-    let mut follower = Follower { session, rng, at: None, stream: None, lines_read: 0 };
+    hop_on(session, None, rng);
+}
+
+/// The same on `compat`, or else on a named graph with its claims, where it never goes back.
+pub fn hop_on(session: &Session, graph: Option<&Named>, rng: Rng) {
+    let mut follower = Follower { session, graph, rng, at: None, stream: None, lines_read: 0 };
     while session.overtime().is_none() {
         let until = Instant::now() + Duration::from_millis(follower.rng.u64(..4000));
         while Instant::now() < until && session.overtime().is_none() {
@@ -27,7 +33,9 @@ pub fn hop(session: &Session, _: Shape, rng: Rng) {
         follower.stream = None;
         match follower.rng.u8(..8) {
             0 => follower.at = None,
-            1 => follower.at = Some(session.seen_ago(Graph::Compat, Duration::from_secs(follower.rng.u64(..70)))),
+            1 if graph.is_none() => {
+                follower.at = Some(session.seen_ago(Graph::Compat, Duration::from_secs(follower.rng.u64(..70))))
+            }
             _ => {}
         }
         session.rest(pause_for(std::mem::take(&mut follower.lines_read)) / 4);
@@ -38,7 +46,7 @@ pub fn hop(session: &Session, _: Shape, rng: Rng) {
 ///
 /// That is only fair where a dead gateway's connections are closed, which they are not if its machine loses power.
 pub fn stay(session: &Session, _: Shape, rng: Rng) {
-    let mut follower = Follower { session, rng, at: None, stream: None, lines_read: 0 };
+    let mut follower = Follower { session, graph: None, rng, at: None, stream: None, lines_read: 0 };
     while session.overtime().is_none() {
         follower.listen();
     }
@@ -51,6 +59,7 @@ pub fn stay(session: &Session, _: Shape, rng: Rng) {
 
 struct Follower<'a> {
     session: &'a Session,
+    graph: Option<&'a Named>,
     rng: Rng,
     /// The batch whose matching it has.
     at: Option<u64>,
@@ -93,9 +102,10 @@ impl Follower<'_> {
     }
 
     fn subscribe(&mut self) -> Option<Stream> {
-        let wire = match self.at {
-            Some(from) if self.rng.bool() => Wire::get(format!("{SUBSCRIBE}?from={from}")),
-            last_event_id => Wire { last_event_id, ..Wire::get(SUBSCRIBE) },
+        let wire = match (self.graph, self.at) {
+            (Some(graph), from) => wire(graph, &Call::Follow(Follow { from, is_first: true })),
+            (_, Some(from)) if self.rng.bool() => Wire::get(format!("{SUBSCRIBE}?from={from}")),
+            (_, last_event_id) => Wire { last_event_id, ..Wire::get(SUBSCRIBE) },
         };
         let (gateway, sent_us) = (self.session.any_gateway(&mut self.rng), self.session.now_us());
         let response = self.session.link.open(&gateway.address, &wire, ANSWER_TIMEOUT, None).ok()?;
@@ -111,7 +121,8 @@ impl Follower<'_> {
     }
 
     fn note(&self, gateway: NodeId, sent_us: u64, is_first: bool, answer: Answer) {
-        let (request, done_us) = (Request::Follow(Follow { from: self.at, is_first }), self.session.now_us());
+        let (follow, done_us) = (Follow { from: self.at, is_first }, self.session.now_us());
+        let request = self.graph.map_or(Request::Follow(follow), |it| Request::Named(it.clone(), Call::Follow(follow)));
         self.session.note(&Event::Exchange(Exchange { gateway, sent_us, done_us, request, outcome: Ok(answer) }));
     }
 }

@@ -229,9 +229,18 @@ impl Session {
         Content::parse(route, &self.ask(gateway, route, at).filter(|answer| answer.status == 200)?).ok()
     }
 
+    pub fn status(&self, gateway: &Gateway) -> Option<Exchange> {
+        self.exchange(gateway, Request::Status, &Wire::get("/v1/status"), ANSWER_TIMEOUT)
+    }
+
     pub fn is_healthy(&self, gateway: &Gateway) -> bool {
-        let exchange = self.exchange(gateway, Request::Status, &Wire::get("/v1/status"), ANSWER_TIMEOUT);
-        exchange.is_some_and(|it| it.says_healthy())
+        self.status(gateway).is_some_and(|it| it.says_healthy())
+    }
+
+    /// Where each graph lies.
+    pub fn grids(&self, gateway: &Gateway) -> Option<serde_json::Value> {
+        let exchange = self.exchange(gateway, Request::Nodes, &Wire::get("/v1/nodes"), ANSWER_TIMEOUT)?;
+        Some(exchange.success()?.json::<serde_json::Value>().ok()?["grids"].take())
     }
 
     pub fn has_caught_up(&self, gateway: &Gateway) -> bool {

@@ -20,7 +20,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         }
     }
     archives.sort_by_key(|(_, archive)| archive.batch);
-    for &(backup, Archive { batch, stated, held }) in &archives {
+    for &(backup, Archive { batch, stated, held, .. }) in &archives {
         verdict.count("backups");
         if stated != held {
             accuse(backup, &format!("it states {stated:x?}, but its files make {held:x?}"), verdict);

@@ -54,6 +54,8 @@ fn check_list(Ranking { head, top }: &Ranking, k: usize, graph: &Routes) -> Resu
     let vertices = graph.vertex_count();
     ensure!(head.vertices == vertices, "{} vertices, not {vertices}", head.vertices);
     ensure!((0.9..=1.0).contains(&head.confidence) && head.error_bound >= 0.0, "{head:?} promises too little");
+    let best = top.first().map_or(0.0, |entry| entry.score);
+    ensure!(head.rough == (head.error_bound > best / 2.0), "{head:?}, with a best score of {best}");
     ensure!(top.len() <= k, "{} entries", top.len());
     let mut listed = HashSet::new();
     for entry in top {

@@ -16,13 +16,15 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             (_, Follow { is_first: true, .. }) => "resumptions",
             _ => "batches followed",
         });
-        if let Err(error) = check_piece(history, *follow, piece) {
+        let after = |from: u64| history.sightings.range((Graph::Compat, from + 1)..(Graph::Routes, 0)).next();
+        if let Err(error) = check_piece(*follow, piece, |from| after(from).map(|(key, _)| key.1)) {
             verdict.breach(Rule::Subscription, format!("{exchange}: {error}"));
         }
     }
 }
 
-fn check_piece(history: &History, Follow { from, is_first }: Follow, piece: &Piece) -> Result<()> {
+/// `after` gives the next batch that anybody saw.
+pub fn check_piece(Follow { from, is_first }: Follow, piece: &Piece, after: impl Fn(u64) -> Option<u64>) -> Result<()> {
     let Piece::Batch { snapshot, summary, .. } = piece else { return Ok(()) };
     let Some(from) = from else {
         ensure!(snapshot.as_ref() == Some(summary), "{summary:?} follows the snapshot {snapshot:?}");
@@ -31,7 +33,7 @@ fn check_piece(history: &History, Follow { from, is_first }: Follow, piece: &Pie
     ensure!(snapshot.is_none(), "it was sent a snapshot");
     // A stream that is resumed may begin by confirming where the subscriber stands.
     ensure!(summary.batch > from || (is_first && summary.batch == from), "that is not the next batch");
-    let next = history.sightings.range((Graph::Compat, from + 1)..).next().map(|(&key, _)| key);
-    ensure!(next.is_none_or(|next| next >= (Graph::Compat, summary.batch)), "{next:?} was published, but left out");
+    let next = after(from);
+    ensure!(next.is_none_or(|next| next >= summary.batch), "{next:?} was published, but left out");
     Ok(())
 }

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 
 use super::{History, Rule, Verdict};
 use crate::answers::{Closed, Status};
-use crate::record::{Answer, At, Call, Follow, Request, Route, View};
+use crate::record::{Answer, At, Call, Follow, Request, Route};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     for exchange in &history.exchanges {
@@ -36,8 +36,10 @@ fn check_answer(request: &Request, answer: &Answer) -> Result<()> {
             Call::Drop => &[200, 404, 429, 503],
             Call::Write { .. } => &[200, 409, 429, 503, 507],
             Call::Claim(..) => &[200, 409, 429, 503],
-            Call::Read(View::Changes(_), _) | Call::Read(_, At::Exact(_)) => &[200, 404, 410, 503],
-            Call::Read(..) | Call::List => &[200, 503],
+            Call::Mark { .. } => &[200, 400, 404, 409, 429, 503, 507],
+            Call::Source => &[200, 404, 503],
+            Call::Read(_, At::Exact(_)) | Call::Follow(Follow { from: Some(_), .. }) => &[200, 404, 410, 503],
+            Call::Read(..) | Call::Follow(_) | Call::List => &[200, 503],
         },
         Request::Probe(probe) => &[probe.status, 429, 503],
         // Its status is a matter of access.

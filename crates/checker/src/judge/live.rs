@@ -45,7 +45,7 @@ fn check_wait(&Waited { goal, met, began_us, done_us }: &Waited, verdict: &mut V
         Goal::RoomAgain | Goal::Capacity => Rule::P7Bounded,
         Goal::Followed(_) => Rule::Subscription,
         Goal::BackedUp | Goal::Restored => Rule::Backup,
-        Goal::Noticed => Rule::Status,
+        Goal::Noticed | Goal::Warned => Rule::Status,
         Goal::Stopped => Rule::Form,
     };
     if !met {

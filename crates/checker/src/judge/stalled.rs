@@ -1,7 +1,9 @@
-//! `healthy` also says that results are being published, so it is false of a cluster whose matching has stalled.
+//! `healthy` also says that results are being published, so it is false of a cluster whose matching has stalled. And
+//! `warnings` says when a result is rough.
 
-use super::history::{RunningMax, seconds};
+use super::history::{RunningMax, Sighting, seconds};
 use super::{History, Rule, Verdict};
+use crate::answers::Content;
 use crate::record::{At, Event, Graph, SECOND_US, Step};
 
 /// The contract names no time. This is fifteen times the 2 s in which a matching should be refreshed.
@@ -24,7 +26,23 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             verdict.breach(Rule::Status, what);
         }
     }
+    check_warnings(history, verdict);
     count_long_cuts(history, verdict);
+}
+
+/// A status has a warning if one rough result was the newest from 2 s before it, which is its greatest age, until after it.
+fn check_warnings(history: &History, verdict: &mut Verdict) {
+    for status in history.exchanges.iter().filter(|exchange| exchange.says_healthy()) {
+        let shown = history.shown_before(Graph::Routes, status.sent_us.saturating_sub(2 * SECOND_US));
+        let is_rough = |read: &Sighting| matches!(&read.content, Content::Ranking(ranking) if ranking.head.rough);
+        let mut reads = history.sightings.get(&(Graph::Routes, shown)).into_iter().flatten();
+        if reads.any(|read| is_rough(read) && read.at == At::Plain && read.exchange.sent_us > status.done_us) {
+            verdict.count("statuses while rough");
+            if !status.has_warning() {
+                verdict.breach(Rule::Status, format!("{status}: no warning, though batch {shown} is rough"));
+            }
+        }
+    }
 }
 
 /// Results may go stale during a cut, so whether they did is only counted.

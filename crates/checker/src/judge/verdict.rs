@@ -35,12 +35,15 @@ pub enum Rule {
     Betweenness,
     /// A batch stays readable for 60 s, and a published one is never denied.
     Retention,
-    /// `healthy` is never claimed more than 2 s after it has stopped being true, nor while nothing is published.
+    /// `healthy` is never claimed more than 2 s after it has stopped being true, nor while nothing is published. There
+    /// is a warning while the cluster is full or a result is rough.
     Status,
     /// An open manual batch takes 200,000 updates, and other batches keep the pause between them.
     Batches,
     /// A subscriber gets every published batch, in order, and can resume on any gateway.
     Subscription,
+    /// A source's position is saved with its updates, so that no record is copied twice or left out.
+    Source,
     /// Without the right token or key, nothing is read or applied.
     Access,
     /// A backup holds both graphs as of one batch that is new enough, and can be restored.

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 
 pub use cluster::Cluster;
-pub use operator::backed_up;
+pub use operator::{archive, backed_up};
 
 use crate::clients::{Session, Witness, ask_around, await_healthy, await_lone_update, await_progress};
 use crate::record::{Damage, Event, Fault, Goal, NodeId, Step};

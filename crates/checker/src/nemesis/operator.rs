@@ -6,16 +6,16 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use flate2::read::MultiGzDecoder;
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::command::{logged, run_for, run_to_end};
-use crate::answers::digest;
+use crate::answers::{claim, digest};
 use crate::clients::Session;
-use crate::record::{Archive, Backup, Event, Graph};
-use crate::reference::{Compat, Routes, Update};
+use crate::record::{Archive, Archived, Backup, Event, Graph, Named};
+use crate::reference::{Compat, Kind, NamedGraph, Routes, Update};
 
 const KEYS: &str = "keys";
 /// How long a stranger's backup is given. One with the right keys takes well under a second.
@@ -31,12 +31,15 @@ pub struct Operator {
 #[derive(Deserialize)]
 struct Manifest {
     batch: u64,
-    /// `compat`, and then `routes`.
-    graphs: [Listed; 2],
+    /// `compat`, `routes`, and then the others.
+    graphs: Vec<Listed>,
 }
 
 #[derive(Deserialize)]
 struct Listed {
+    graph: String,
+    measure: String,
+    weighted: bool,
     edges: u64,
     #[serde(deserialize_with = "digest")]
     graph_digest: u64,
@@ -114,36 +117,71 @@ impl Operator {
         let began_us = session.now_us();
         let succeeded = run_for(self.command("backup")?.arg(&to), time)?;
         let done_us = session.now_us();
-        let archive = to.join("backup.json").exists().then(|| archive(&to).map_err(|error| format!("{error:#}")));
+        let read = || archive(&to).map(|(archive, _)| archive).map_err(|error| format!("{error:#}"));
+        let archive = to.join("backup.json").exists().then(read);
         session.note(&Event::Backup(Backup { began_us, done_us, succeeded, archive }));
         Ok(succeeded)
     }
 
     /// Restores a backup, or takes up a restore of it. The command is killed after this time.
     pub fn restore(&self, from: &Path, is_again: bool, time: Duration) -> Result<bool> {
-        run_for(self.command("restore")?.arg(from).args(is_again.then_some("--again")), time)
+        let (mut command, admin) =
+            (self.command("restore")?, self.folder.join("cluster").join(KEYS).join("admin.token"));
+        // Only creating a graph takes the admin's token.
+        if admin.exists() && manifest(from)?.graphs.len() > 2 {
+            command.env("ROUNDHOUSE_TOKEN", fs::read_to_string(admin)?.trim());
+        }
+        run_for(command.arg(from).args(is_again.then_some("--again")), time)
     }
 }
 
-fn archive(folder: &Path) -> Result<Archive> {
-    let Manifest { batch, graphs } = serde_json::from_slice(&fs::read(folder.join("backup.json"))?)?;
+fn manifest(folder: &Path) -> Result<Manifest> {
+    Ok(serde_json::from_slice(&fs::read(folder.join("backup.json"))?)?)
+}
+
+/// What is in the backup in this folder, and the definitions of its named graphs.
+pub fn archive(folder: &Path) -> Result<(Archive, Vec<Named>)> {
+    let Manifest { batch, graphs } = manifest(folder)?;
+    let (first, others) = graphs.split_first_chunk::<2>().context("it lacks compat or routes")?;
     let (mut compat, mut routes) = (Compat::default(), Routes::default());
     compat.apply(&[&backed_up(folder, Graph::Compat)?]);
     backed_up(folder, Graph::Routes)?.into_iter().for_each(|update| routes.apply(update));
     let held = [(compat.digest(), compat.edge_count()), (routes.digest(), routes.edge_count())];
-    Ok(Archive { batch, stated: graphs.map(|graph| (graph.graph_digest, graph.edges)), held })
+    let (named, definitions) = others.iter().map(|it| archived(folder, it)).collect::<Result<_>>()?;
+    let stated = first.each_ref().map(|graph| (graph.graph_digest, graph.edges));
+    Ok((Archive { batch, stated, held, named }, definitions))
 }
 
-/// The updates that make up one graph of a backup: the lines of its files, in the order of their names.
+fn archived(folder: &Path, listed: &Listed) -> Result<(Archived, Named)> {
+    let kind = match (&*listed.measure, listed.weighted) {
+        ("betweenness", _) => Kind::Undirected,
+        (_, true) => Kind::Weighted,
+        (_, false) => Kind::Unweighted,
+    };
+    let (name, mut graph) = (listed.graph.clone(), NamedGraph::new(kind));
+    parts(folder, &name, str::parse)?.into_iter().for_each(|line| graph.apply(line));
+    let held = graph.fingerprint();
+    ensure!(held == (listed.graph_digest, listed.edges), "the files of {name} make {held:x?}, which it does not state");
+    let mut claims = parts(folder, &format!("{name}.claims"), |line| claim(line.trim_start_matches("claim,")))?;
+    claims.sort_unstable();
+    Ok((Archived { name: name.clone(), held, claims }, Named { name, generation: 0, kind }))
+}
+
+/// The updates that make up one of the first two graphs of a backup.
 pub fn backed_up(folder: &Path, graph: Graph) -> Result<Vec<Update>> {
+    parts(folder, graph.name(), str::parse)
+}
+
+/// The lines of the numbered files with this stem, in the order of their names.
+fn parts<T>(folder: &Path, stem: &str, parse: fn(&str) -> Result<T>) -> Result<Vec<T>> {
     let mut names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
     names.sort();
-    let mut updates = Vec::new();
-    let is_part = |name: &str| name.starts_with(graph.name()) && name.ends_with(".csv.gz");
+    let mut items = Vec::new();
+    let is_part = |name: &str| name.ends_with(".csv.gz") && name.rsplit_once('-').is_some_and(|it| it.0 == stem);
     for name in names.iter().filter(|name| name.to_str().is_some_and(is_part)) {
         for line in BufReader::new(MultiGzDecoder::new(File::open(folder.join(name))?)).lines() {
-            updates.push(line?.parse()?);
+            items.push(parse(&line?)?);
         }
     }
-    Ok(updates)
+    Ok(items)
 }

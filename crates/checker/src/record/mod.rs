@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 
 pub use cluster::{Layout, Settings};
 pub use faults::{Change, Damage, Direction, Fault, Step, Surroundings};
-pub use named::{Call, Named, View};
+pub use named::{Call, MARKED, MARKS, MARKS_MAX, Named, TIED, View, mark_weight};
 
-use crate::reference::Update;
+use crate::reference::{Claim, Update};
 
 /// One second on the record's clock.
 pub const SECOND_US: u64 = 1_000_000;
@@ -130,7 +130,7 @@ pub enum Request {
 }
 
 /// Where a subscriber stood when a piece of its stream came. All pieces of a stream count as sent when it was opened.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Follow {
     /// The batch whose matching it had, unless it asked for a snapshot.
     pub from: Option<u64>,
@@ -275,6 +275,8 @@ pub enum Goal {
     Restored,
     /// A node's data, removed from under it, is back, or no gateway says `healthy`.
     Noticed,
+    /// A cluster that has refused inserts has a warning.
+    Warned,
     /// `down` leaves no node running.
     Stopped,
 }
@@ -324,6 +326,20 @@ pub struct Archive {
     pub stated: [Fingerprint; 2],
     /// The graphs that the files really make.
     pub held: [Fingerprint; 2],
+    /// The other graphs.
+    #[serde(default)]
+    pub named: Vec<Archived>,
+}
+
+/// One named graph of a backup, as its files make it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Archived {
+    /// Its name.
+    pub name: String,
+    /// Its digest and its number of edges.
+    pub held: Fingerprint,
+    /// Its claims, in order.
+    pub claims: Vec<Claim>,
 }
 
 /// An attempt at something that has to be refused.

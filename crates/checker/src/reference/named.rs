@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,18 @@ pub enum Line {
     Capacity(u64, u32),
     /// The end of a claim, if it is held.
     Release(Claim),
+}
+
+impl FromStr for Line {
+    type Err = anyhow::Error;
+
+    /// Reads an update of edges or a capacity, as the contract spells it in CSV.
+    fn from_str(line: &str) -> anyhow::Result<Line> {
+        Ok(match line.strip_prefix("capacity,").and_then(|rest| rest.split_once(',')) {
+            Some((right, capacity)) => Line::Capacity(right.parse()?, capacity.parse()?),
+            None => Line::Edges(line.parse()?),
+        })
+    }
 }
 
 /// The graph after some lines and grants.

@@ -7,9 +7,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::{Stage, faults};
-use crate::clients::{await_published, await_whole_matching};
-use crate::nemesis::{backed_up, plan};
-use crate::record::{Answer, At, Event, Exchange, Goal, Graph, Request, Route, Spelling, Step, Write};
+use crate::answers::claim;
+use crate::clients::{Caller, await_published, await_whole_matching};
+use crate::nemesis::{archive, backed_up, plan};
+use crate::record::{
+    Answer, Archived, At, Call, Event, Exchange, Goal, Graph, Named, Request, Route, Spelling, Step, View, Write,
+};
+use crate::reference::Kind;
 
 /// A backup that meets faults may fail or take long. It is killed after this time, and sometimes far sooner.
 const BACKUP_TIME_MAX: Duration = Duration::from_secs(20);
@@ -60,5 +64,21 @@ pub fn restore(stage: &mut Stage, from: &Path) -> Result<()> {
     if session.graphs.contains(&Graph::Routes) {
         session.ask(&session.any_gateway(&mut stage.rng), Route::Top(10_000), At::Plain);
     }
+    let ((archive, graphs), mut caller) = (archive(from)?, Caller::impatient(session, &mut stage.rng));
+    for (archived, graph) in archive.named.iter().zip(&graphs) {
+        let is_back = || is_restored(&mut caller, graph, archived) == Some(true);
+        ensure!(session.insist(Goal::Restored, session.patience, is_back), "{archived:?} was not restored");
+    }
     Ok(())
+}
+
+/// The judge has held the backup's named graphs against the first cluster's record, and here they only have to be equal.
+fn is_restored(caller: &mut Caller, graph: &Named, archived: &Archived) -> Option<bool> {
+    let mut read = |view| caller.probe("a restored graph", graph, &Call::Read(view, At::Plain), 200);
+    let summary: serde_json::Value = read(View::Summary)?.json().ok()?;
+    let listing = if graph.kind == Kind::Undirected { String::new() } else { read(View::Claims)?.body };
+    let mut claims = listing.lines().map(claim).collect::<Result<Vec<_>>>().ok()?;
+    claims.sort_unstable();
+    let (digest, edges) = archived.held;
+    Some(summary["graph_digest"] == format!("{digest:016x}") && summary["edges"] == edges && claims == archived.claims)
 }

@@ -20,6 +20,8 @@ const FIRST_INDEX: u64 = 1 << 40;
 const CAPACITY_MIN: u64 = 500_000;
 /// A cluster may use its disk and so never be full. The story then ends here, with no 507 among its figures.
 const FILL_EDGES_MAX: u64 = 5_000_000;
+/// A status is up to 2 s old, and a gateway may take 3 s to give it.
+const WARNING_PATIENCE: Duration = Duration::from_secs(5);
 const HUB_EDGES: u64 = 250_000;
 /// Enough pairs that a stream of them does not fit the kernel's socket buffers.
 const CROWD_PAIRS: u64 = 150_000;
@@ -87,6 +89,10 @@ pub fn full(stage: &mut Stage, graph: Graph, edge: fn(u64) -> Pair) -> Result<()
     let edges = send_range(&mut filler, graph, 0..FILL_EDGES_MAX, |index| insert(edge(index)))?;
     session
         .insist(Goal::Capacity, Duration::ZERO, || layout.nodes < 3 || graph == Graph::Routes || edges >= CAPACITY_MIN);
+    let is_warned = || session.gateways().iter().filter_map(|it| session.status(it)).any(|it| it.has_warning());
+    if edges < FILL_EDGES_MAX {
+        session.insist(Goal::Warned, WARNING_PATIENCE, is_warned);
+    }
     ensure!(await_published(session), "the full graph was not published");
     let loss = if layout.nodes > 1 { plan::lose_disk(&layout, &mut stage.rng) } else { Vec::new() };
     let steps = [loss, vec![Step::AwaitHealthy], plan::crash_all(&layout, &mut stage.rng)].concat();

@@ -96,6 +96,9 @@ const CAMPAIGN: &[&str] = &[
     "full-of-graphs --nodes 3",
     "outgrown --nodes 3 --loads 600",
     "stripped --nodes 3 --seconds 10 --loads 600",
+    "repeat-grown --nodes 3 --seconds 24 --loads 20000 --spread-from 100000 -- --checkpoint-every 256KiB",
+    "backups --nodes 5 --seconds 70 --loads 600 --spread-from 20000 -- --checkpoint-every 256KiB",
+    "chaos --nodes 3 --seconds 20 --loads 90 --depots 0 -- --manual-batches",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

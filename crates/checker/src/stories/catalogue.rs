@@ -65,6 +65,8 @@ pub enum Story {
     Grow,
     /// Like `repeat`, on a graph with weights, capacities and claims.
     RepeatBooked,
+    /// The same on two clusters that get three times the nodes after the same batch.
+    RepeatGrown,
     /// 32 small graphs; then fleets, capacities and weighted edges until 507, with claims, a crash and a drop.
     FullOfGraphs,
     /// A full cluster is given three times the workers, and then refuses to have its memory lowered.
@@ -121,7 +123,8 @@ impl Story {
             Story::AtRest => Alone(faults::at_rest),
             Story::GreatBatches => Manual(great::great_batches),
             Story::Repeat => Repeated(repeat::with_faults, repeat::again),
-            Story::RepeatBooked => Repeated(booked::with_faults, booked::again),
+            Story::RepeatBooked => Repeated(|stage| booked::with_faults(stage, false), booked::again),
+            Story::RepeatGrown => Repeated(|stage| booked::with_faults(stage, true), booked::again),
             Story::Queue => Repeated(queue::queue, repeat::again),
             Story::Backups => Telling::Backups,
         }

@@ -104,6 +104,8 @@ fn fill(caller: &mut Caller, graph: &Named, filling: Filling, mut index: u64) ->
     while index < LINES_MAX && caller.write(graph, (index..index + LINES_A_WRITE).map(filling).collect()).is_some() {
         index += LINES_A_WRITE;
     }
+    // The last one that was saved has to get its receipt, although there is no room for it now.
+    caller.repeat();
     index
 }
 

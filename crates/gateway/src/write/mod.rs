@@ -38,6 +38,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 /// A smaller body is packed in less time than it takes to hand it to another thread.
 const INLINE_BYTES_MAX: usize = 32 << 10;
+/// One part in this many of the memory is for requests that fit it at once.
+const EXPRESS_SHARE: usize = 16;
 
 /// No cluster comes to create this many graphs.
 const NO_GRAPH: MeasureId = MeasureId(u32::MAX);
@@ -49,11 +51,22 @@ pub(crate) struct Writer {
     graphs: Arc<Graphs>,
     memory: Semaphore,
     memory_bytes: usize,
+    /// A part of the memory that has no queue. Small requests get past a flood of large ones by it.
+    express: Semaphore,
 }
 
 impl Writer {
     pub fn new(host: Host, log: LogClient, graphs: Arc<Graphs>, memory_bytes: usize) -> Self {
-        Self { host, log, graphs, memory: Semaphore::new(memory_bytes), memory_bytes }
+        let express_bytes = memory_bytes / EXPRESS_SHARE;
+        let memory_bytes = memory_bytes - express_bytes;
+        Self {
+            host,
+            log,
+            graphs,
+            memory: Semaphore::new(memory_bytes),
+            memory_bytes,
+            express: Semaphore::new(express_bytes),
+        }
     }
 
     /// Has the log save `body`. `sender` is the producer's name and `seq`, if the client gave them,
@@ -74,7 +87,11 @@ impl Writer {
         // The body, and records of up to twice its size. The server has all of the body, so this is never held
         // while a client dawdles.
         let charge_bytes = (3 * body_bytes + overhead_bytes).min(self.memory_bytes);
-        let Ok(Ok(mut memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await else {
+        let turn = match self.express.try_acquire_many(charge_bytes as u32) {
+            Ok(memory) => Ok(Ok(memory)),
+            Err(_) => timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await,
+        };
+        let Ok(Ok(mut memory)) = turn else {
             let busy = "this gateway has too many requests in hand";
             // Only the log knows whether this repeats an applied request, and a repeat is never refused.
             let may_repeat = sender.is_some() || source.is_some();

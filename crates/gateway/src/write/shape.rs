@@ -57,6 +57,7 @@ impl Shape {
         let is_undirected = self == Self::Undirected;
         match (op, dst) {
             (Op::Claim | Op::Pair | Op::ClaimedPair, _) => Err("a pair is claimed by the route matching/claims"),
+            (Op::Progress | Op::Price, _) => Err("only the engine moves a result"),
             (Op::DeleteVertex, _) if !is_undirected => Err("this graph takes delete_left and delete_right instead"),
             (Op::DeleteLeft | Op::DeleteRight, _) if is_undirected => Err("this graph takes delete_vertex instead"),
             (Op::Capacity | Op::Release, _) if is_undirected => Err("only a matching has capacities and claims"),

@@ -3,21 +3,24 @@
 //! A graph's *capacity* on a grid is the number of cells times the memory that the tightest of them could have, given
 //! what the other graphs claim. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
 //! gains enough by it. One graph moves at a time, and none while nodes are coming and going.
+//!
+//! Layouts are chosen by an estimate of what their cells would need. That can be far off, as when two hubs meet in one row, and
+//! an acknowledged overflow is a crash loop. So before a graph moves, its cells count what each new cell would really get.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Grid, MeasureId, NodeId, Update};
+use roundhouse_model::{CellId, Grid, MeasureId, NodeId, Update, mix};
 use roundhouse_plan::budget::{Budget, MIB};
 use roundhouse_plan::{Plan, Policy};
-use roundhouse_protocol::NodeEntry;
-use roundhouse_rounds::{Kind, Kinds, Layout, Measure};
+use roundhouse_protocol::{Forecast, Holding, NodeEntry};
+use roundhouse_rounds::{Kind, Kinds, Layout, Measure, Setup, charges};
 
 use super::Survey;
 use crate::needs::Depth;
 use crate::seats::Member;
-use crate::{Duty, Regrid, Task};
+use crate::{Duty, Ledger, Regrid, Task};
 
 /// A graph is large once each cell stores this much, or a sixth of a node if that is less.
 const LARGE_BYTES: u64 = 8 * MIB;
@@ -59,13 +62,19 @@ pub struct Layouts<'a> {
     plan: Plan,
     kinds: &'a Kinds,
     /// A new layout is hashed afresh, so that no choice of ids made before it can fill one of its cells.
-    seed: u64,
+    ///
+    /// But manual batches are for runs that must agree. With those there is none, and a seed follows from the one before.
+    secret_seed: Option<u64>,
     is_drain_stuck: bool,
 }
 
 /// A layout that a graph could move to, and that has no nodes yet.
 pub struct Candidate {
     regrid: Regrid,
+    /// Its graph's name.
+    pub name: String,
+    /// Its measure, until the cells' forecast has taken the place of the estimate. `None` if the estimate is a true bound.
+    unconfirmed: Option<Arc<dyn Measure>>,
     /// The memory that each of its cells could come to have.
     allowance_bytes: u64,
     /// What workers are about to have in place of their present memory.
@@ -73,6 +82,38 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    /// What it has in common with the same choice at another time, which has another seed.
+    pub fn outline(&self) -> (MeasureId, Layout) {
+        let layout = self.regrid.layout;
+        (self.regrid.from, Layout { setup: Setup { seed: 0, ..layout.setup }, ..layout })
+    }
+
+    /// Whether it needs a [forecast](Candidate::with_forecast) before it can be placed.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.unconfirmed.is_some()
+    }
+
+    /// What to ask the first of the present cells of its graph for a forecast, and how many updates the answers will cover.
+    pub fn question(&self, ledger: &Ledger) -> Option<(Forecast, u64)> {
+        let measure = ledger.find(&self.name)?;
+        let (after, (weighed, updates)) =
+            (Holding { measure, cell: CellId(0), batch: ledger.newest(measure) }, ledger.track(measure).landmark());
+        Some((Forecast { after, weighed, layout: self.regrid.layout }, updates))
+    }
+
+    /// Whether so many updates are on their way to the cells that no forecast could vouch for it now.
+    pub fn is_outrun(&self, ledger: &Ledger) -> bool {
+        let Some(track) = ledger.find(&self.name).map(|measure| ledger.track(measure)) else { return true };
+        let later_bytes = (track.saved_updates - track.landmark().1).saturating_mul(self.regrid.update_bytes);
+        later_bytes > self.allowance_bytes.saturating_sub(self.need_bytes()).max(self.allowance_bytes / 8)
+    }
+
+    /// The same with the need that follows from the `sums` of the cells' answers, which cover `saved_updates`, if that fits.
+    pub fn with_forecast(self, sums: &[u64], saved_updates: u64) -> Option<Self> {
+        let regrid = Regrid { need: self.unconfirmed?.forecast_need(sums)?, saved_updates, ..self.regrid };
+        Some(Self { regrid, unconfirmed: None, ..self }).filter(|it| it.need_bytes() <= it.allowance_bytes)
+    }
+
     fn need_bytes(&self) -> u64 {
         self.regrid.need.claim_bytes(0)
     }
@@ -93,11 +134,12 @@ struct Subject<'a> {
 }
 
 impl<'a> Layouts<'a> {
-    /// The choices in the cluster that was founded by `plan`. New layouts get `seed`.
+    /// The choices in the cluster that was founded by `plan`. `seed` is a fresh secret.
     pub fn new(survey: &'a Survey<'a>, plan: &Plan, kinds: &'a Kinds, seed: u64) -> Self {
         let mut draining = survey.ledger.seats.members.iter().filter(|(_, member)| member.is_draining);
         let is_drain_stuck = draining.any(|(&node, _)| survey.is_drain_stuck(node));
-        Self { survey, plan: plan.for_members(survey.ledger.staying_members()), kinds, seed, is_drain_stuck }
+        let secret_seed = (!survey.ledger.is_manual).then_some(seed);
+        Self { survey, plan: plan.for_members(survey.ledger.staying_members()), kinds, secret_seed, is_drain_stuck }
     }
 
     /// The changes of layout that are due once the cluster [is settled](Survey::is_settled), each graph's best first.
@@ -125,13 +167,14 @@ impl<'a> Layouts<'a> {
             let (own, policy) = (graph.layout.setup, ledger.track(graph.id).policy);
             let on = |grid| {
                 let (layout, policy) = self.shape(&graph, grid);
-                Candidate { budgets: budgets.clone(), ..self.candidate(&graph, layout, policy, 0) }
+                let candidate = self.candidate(&graph, layout, policy, layout.setup.cell_bytes_max);
+                Candidate { budgets: budgets.clone(), ..candidate }
             };
             let mut grids = self.plan.grids(graph.kind.is_urgent());
             grids.retain(|grid| grid.cell_count() < own.grid.cell_count());
             grids.sort_by_key(|grid| grid.cell_count());
             let mut options = Vec::from_iter(grids.into_iter().chain([own.grid]).map(on));
-            options.retain(|it| it.need_bytes() <= it.regrid.layout.setup.cell_bytes_max);
+            options.retain(|it| it.need_bytes() <= it.allowance_bytes);
             let present_bytes = claims.of(graph.id) * (own.grid.cell_count() * policy.copies) as u64;
             least_bytes += options.iter().map(Candidate::total_bytes).fold(present_bytes, u64::min);
             let same_grid = on(own.grid);
@@ -204,7 +247,10 @@ impl<'a> Layouts<'a> {
             let frugal = Layout { working_room_bytes: graph.layout.working_room_bytes, ..layout };
             [layout, frugal].map(|layout| self.candidate(graph, layout, policy, allowance_bytes))
         });
-        candidates.filter(|it| it.need_bytes() <= it.allowance_bytes).take(CANDIDATES_MAX).collect()
+        let (likely, unlikely): (Vec<_>, Vec<_>) = candidates.partition(|it| it.need_bytes() <= it.allowance_bytes);
+        // For fewer cells the estimate takes each old one to be as full as the fullest. With hubs that is several times too much.
+        let unlikely = unlikely.into_iter().filter(|it| reason == Reason::Oversized && it.is_unconfirmed());
+        likely.into_iter().chain(unlikely).take(CANDIDATES_MAX).collect()
     }
 
     /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
@@ -223,7 +269,7 @@ impl<'a> Layouts<'a> {
 
     fn shape(&self, graph: &Subject, grid: Grid) -> (Layout, Policy) {
         let (mut layout, policy) = self.plan.shape(graph.kind.is_urgent(), grid);
-        layout.setup.seed = self.seed;
+        layout.setup.seed = self.secret_seed.unwrap_or(mix(graph.layout.setup.seed));
         (layout, policy)
     }
 
@@ -231,8 +277,8 @@ impl<'a> Layouts<'a> {
         let (track, successor) = (self.survey.ledger.track(graph.id), graph.kind.build(graph.is_weighted, &layout));
         let published = graph.kind.figures(track.results.newest_summary()).map_or(0, |figures| figures.edges);
         let edges = published + track.unpublished_updates();
-        let mut cell_bytes = vec![0; layout.setup.grid.cell_count()];
-        successor.reserve(&[Update::insert(0, 1)], &mut cell_bytes);
+        let dearest = [Update::insert(0, 1), Update::capacity(0, 2)];
+        let update_bytes = dearest.into_iter().flat_map(|update| charges(&*successor, [update].into_iter())).max();
         let regrid = Regrid {
             from: graph.id,
             layout,
@@ -240,25 +286,32 @@ impl<'a> Layouts<'a> {
             placement: Vec::new(),
             need: successor.need_after(&*graph.measure, track.needs.need(Depth::Reserved), edges),
             saved_updates: track.saved_updates,
-            update_bytes: cell_bytes.into_iter().max().unwrap_or(0),
+            update_bytes: update_bytes.unwrap_or(0),
         };
-        Candidate { regrid, allowance_bytes, budgets: Vec::new() }
+        let (name, unconfirmed) = (
+            self.survey.ledger.name(graph.id).into(),
+            Some(successor).filter(|it| !it.spreads_evenly() || self.secret_seed.is_none()),
+        );
+        Candidate { regrid, name, unconfirmed, allowance_bytes, budgets: Vec::new() }
     }
 }
 
 impl Survey<'_> {
     /// Finds nodes for a new layout, if there is room. It tries for those that leave each cell most of its allowance.
     pub fn place_candidate(&self, candidate: Candidate) -> Option<Regrid> {
-        let (ledger, need_bytes) = (self.ledger, candidate.need_bytes());
+        assert!(!candidate.is_unconfirmed(), "room is never set aside by an estimate");
+        let ledger = self.ledger;
         let (from, to) = (Some(candidate.regrid.from).filter(|&id| ledger.has(id))?, ledger.board().next_measure);
-        let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
+        let (need_bytes, by_now_bytes) = (candidate.need_bytes(), ledger.need_by_now(&candidate.regrid).claim_bytes(0));
+        let wanted_bytes =
+            by_now_bytes.max(if candidate.budgets.is_empty() { candidate.allowance_bytes / 5 * 4 } else { 0 });
         let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
             let claims = ledger.claims().with(from, old_bytes).with(to, new_bytes);
             self.place_among(members.clone(), claims, candidate.regrid.policy)
         };
         let without_old = ledger.members_without(from);
         // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.
-        let beside_bytes = (ledger.claims().of(from) + need_bytes).saturating_sub(wanted_bytes);
+        let beside_bytes = (ledger.claims().of(from) + by_now_bytes).saturating_sub(wanted_bytes);
         let mut resized = without_old.clone();
         for &(node, budget) in &candidate.budgets {
             resized.entry(node).and_modify(|member| member.budget = budget);

@@ -12,10 +12,10 @@
 
 use roundhouse_model::{Batch, MeasureId};
 
-use crate::limits::{ALL_RESULTS_MAX, CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
+use crate::limits::{ALL_RESULTS_MAX, CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms, diagonal_updates_max};
 use crate::results::READABLE_MS;
 use crate::track::Track;
-use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
+use crate::{Closing, Ledger};
 
 /// The least time between two closes, as every job costs each cell a few rounds of messages however small it is.
 const CLOSE_PAUSE_MS: u64 = 100;
@@ -152,10 +152,11 @@ fn free_ms(track: &Track, pause_ms: u64) -> u64 {
 ///
 /// A job gets no checkpoint while another is pending. Were long jobs run back to back, only every second one would have
 /// one, and a cell that is lost would have to do two again. Nodes that fail faster than that would hold up every round.
+/// But on a slow network a checkpoint takes as long to copy as its job ran, and waiting for that would halve the results.
 fn checkpoint_awaited_ms(track: &Track) -> u64 {
     let ran_ms = track.typical(|timing| timing.ran_ms);
     let is_long = ran_ms >= checkpoint_every_work_ms(track.needs.settled_bytes(), track.policy);
-    if is_long { track.results.newest_ms() + ran_ms.min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
+    if is_long { track.results.newest_ms() + (ran_ms / 3).min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
 }
 
 /// Whether the open batch is about to turn requests away. Only then is a job that has to queue the lesser evil.
@@ -163,5 +164,5 @@ fn checkpoint_awaited_ms(track: &Track) -> u64 {
 /// Claims do not count. A job can judge only so many, and takes no less time for having fewer updates, so closing early would
 /// judge no more of them and make every update wait behind the queue.
 fn is_filling(track: &Track) -> bool {
-    track.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
+    track.open_updates.iter().any(|&updates| updates >= diagonal_updates_max(track.policy.grid) / 8 * 7)
 }

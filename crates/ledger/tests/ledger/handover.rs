@@ -69,7 +69,7 @@ fn without_room_for_both_the_new_cells_wait_for_a_stable_export() {
 fn updates_that_overtake_the_entry_count_against_the_new_layout() {
     let mut bench = bench(MIB, false);
     (0..10).for_each(|_| drop(bench.save(insert(MATCHING, 1))));
-    assert_eq!(regrid(&mut bench, 25 * MIB), Answer::Declined);
+    assert_eq!(regrid(&mut bench, 32 * MIB), Answer::Declined);
 }
 
 #[test]

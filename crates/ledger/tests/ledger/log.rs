@@ -217,6 +217,7 @@ fn a_long_job_of_betweenness_leaves_the_matching_four_times_the_log() {
     let heavy = Request { reserve_bytes: vec![(CellId(0), 0); 1 << 20], ..delete(MATCHING) };
     let taken = |bench: &mut Bench| (0..300).take_while(|_| bench.status(heavy.clone()) == 200).count();
     assert_eq!(taken(&mut bench), 64);
+    assert_eq!(bench.status(delete(BETWEENNESS)), 200, "the graph that has filled the log is the only one to wait");
     bench.pass_ms(31_000);
     assert!((190..=192).contains(&taken(&mut bench)));
 }

@@ -148,7 +148,9 @@ fn a_long_job_waits_a_while_for_the_last_checkpoint_so_that_it_has_one_too() {
         if is_stable {
             bench.commit(Command::Stabilize(BETWEENNESS, batch));
         } else {
-            bench.pass_ms(12_000);
+            bench.pass_ms(3_900);
+            assert!(!joins(&bench));
+            bench.pass_ms(100);
         }
         assert!(joins(&bench));
     }

@@ -202,7 +202,7 @@ fn a_worker_is_added_and_another_drained_without_a_moment_short_of_copies() {
 
 #[test]
 fn a_drain_is_stuck_only_if_the_other_workers_have_no_room() {
-    for (cell_bytes, fits) in [(MIB, true), (19 * MIB, false)] {
+    for (cell_bytes, fits) in [(MIB, true), (25 * MIB, false)] {
         let mut crew = Crew::new(Cluster::of_size(4), cell_bytes);
         crew.bench.commit(Command::Enrol(Membership::Drain(NodeId(3))));
         let is_stuck = |_: &u32| {

@@ -33,12 +33,13 @@ fn a_cluster_is_not_called_full_until_it_has_given_back_the_room_of_its_deletes(
     bench.save(insert(MATCHING, 1000)).unwrap();
     bench.run(false, [1000, 0]);
     bench.save(delete(MATCHING)).unwrap();
-    let mut tidying = report(MATCHING, bench.try_close(false).unwrap(), 1000);
-    tidying.outcome.unfinished = true;
-    bench.commit(Command::Publish(tidying));
-    assert_eq!(bench.status(insert(MATCHING, 1)), 429);
-    bench.run(false, [1000, 0]);
-    assert_eq!(bench.status(insert(MATCHING, 1)), 507);
+    // The cells go on improving the result, but only the job after the deletes can still free anything.
+    for status in [429, 507] {
+        let mut searching = report(MATCHING, bench.try_close(false).unwrap(), 1000);
+        searching.outcome.unfinished = true;
+        bench.commit(Command::Publish(searching));
+        assert_eq!(bench.status(insert(MATCHING, 1)), status);
+    }
 }
 
 /// The first cell's report counts for the second too, which would then have claimed 1,200.

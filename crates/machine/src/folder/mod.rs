@@ -26,7 +26,7 @@ use self::share::Share;
 use crate::Identity;
 
 /// The version of everything under a data folder.
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 /// The most files that are kept open in case they have to be put back. Only a log with thousands of patches has more.
 const IN_USE_MAX: usize = 2_048;
 
@@ -210,6 +210,10 @@ impl Disk for Folder {
 
     fn restore_lost(&self) -> io::Result<()> {
         self.restore()
+    }
+
+    fn sharer_count(&self) -> u32 {
+        self.janitor.share.node_count
     }
 
     fn restored_count(&self) -> u64 {

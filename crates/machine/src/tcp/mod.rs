@@ -66,6 +66,10 @@ impl Net for Tcp {
         self.0.peers.lock().send(to, frame, dial);
     }
 
+    fn is_congested(&self, to: NodeId, bytes: usize) -> bool {
+        bytes > frame::SMALL_BYTES_MAX && self.0.peers.lock().is_congested(to, bytes)
+    }
+
     fn learn(&self, node: NodeId, address: &str) {
         self.0.peers.lock().learn(node, address);
     }

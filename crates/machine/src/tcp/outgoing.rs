@@ -58,8 +58,8 @@ struct Queued {
     charge: OwnedSemaphorePermit,
 }
 
-fn pool_of(body: &[u8]) -> usize {
-    usize::from(body.len() > SMALL_BYTES_MAX)
+fn pool_of(bytes: usize) -> usize {
+    usize::from(bytes > SMALL_BYTES_MAX)
 }
 
 impl Queue {
@@ -75,14 +75,19 @@ impl Queue {
         !self.is_empty() && self.moved_at.elapsed() >= STALL
     }
 
-    pub(super) fn push(&mut self, body: &Bytes, pools: &Pools) -> Result<(), Full> {
-        let (pool, held_bytes) = (&pools.0[pool_of(body)], &mut self.held_bytes[pool_of(body)]);
-        let charge_bytes = (body.len() + OVERHEAD_BYTES).min(pool.share_bytes);
-        if *held_bytes + charge_bytes > pool.share_bytes {
+    /// The memory for one more frame of `bytes`.
+    pub(super) fn charge(&self, bytes: usize, pools: &Pools) -> Result<OwnedSemaphorePermit, Full> {
+        let pool = &pools.0[pool_of(bytes)];
+        let charge_bytes = (bytes + OVERHEAD_BYTES).min(pool.share_bytes);
+        if self.held_bytes[pool_of(bytes)] + charge_bytes > pool.share_bytes {
             return Err(Full::Queue);
         }
-        let charge = pool.room.clone().try_acquire_many_owned(charge_bytes as u32).map_err(|_| Full::Pool)?;
-        *held_bytes += charge_bytes;
+        pool.room.clone().try_acquire_many_owned(charge_bytes as u32).map_err(|_| Full::Pool)
+    }
+
+    pub(super) fn push(&mut self, body: &Bytes, pools: &Pools) -> Result<(), Full> {
+        let charge = self.charge(body.len(), pools)?;
+        self.held_bytes[pool_of(body.len())] += charge.num_permits();
         if self.is_empty() {
             self.moved_at = Instant::now();
         }
@@ -112,7 +117,7 @@ impl Queue {
         while let Some(first) = self.frames.front()
             && let Some(beyond_bytes) = self.written_bytes.checked_sub(HEAD_BYTES + first.body.len())
         {
-            self.held_bytes[pool_of(&first.body)] -= first.charge.num_permits();
+            self.held_bytes[pool_of(first.body.len())] -= first.charge.num_permits();
             self.written_bytes = beyond_bytes;
             self.frames.pop_front();
         }

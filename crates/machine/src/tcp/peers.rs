@@ -125,6 +125,15 @@ impl Peers {
         }
     }
 
+    /// Whether only other frames that are on their way keep one of `bytes` out.
+    ///
+    /// Nobody should wait for a peer that is far behind by itself, nor for a stalled queue, which a send gives up.
+    pub(super) fn is_congested(&mut self, to: NodeId, bytes: usize) -> bool {
+        let link = self.peers.get_mut(&to).and_then(|peer| peer.best(self.own_id < to));
+        link.is_some_and(|link| link.queue.charge(bytes, &self.pools).err() == Some(Full::Pool))
+            && !self.peers.values_mut().flat_map(Peer::slots).flatten().any(|link| link.queue.is_stalled())
+    }
+
     fn offer(
         &mut self,
         to: NodeId,

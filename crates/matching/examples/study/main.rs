@@ -13,16 +13,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use graphs::Traffic;
 use grid::{Job, TimedGrid};
 use roundhouse_matching::{Matching, Summary};
 use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::{Change, Setup};
-use roundhouse_workload::Workload;
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
 
 #[derive(Parser)]
 struct Flags {
-    /// A family of the benchmark; stars, scattered, couples, squares, popular or coast; or a CSV file of edges.
+    /// A family of the benchmark; planted, weighted-planted, stars, scattered, couples, squares, popular or coast; or a CSV file of edges.
     graph: String,
     #[arg(long, default_value_t = 5_000_000)]
     edges: usize,
@@ -70,6 +70,9 @@ struct Row {
     exchanges: u32,
     updates: usize,
     unforced: usize,
+    /// The loads that got an edge to a carrier with room, and those of them that could still take it after the job.
+    arrivals: usize,
+    passed_over: usize,
     busy_s: [f64; 2],
     sent_bytes: usize,
     cell_bytes: u64,
@@ -77,7 +80,7 @@ struct Row {
 
 struct Study {
     flags: Flags,
-    workload: Workload,
+    workload: Traffic,
     grid: TimedGrid,
     graph: Graph,
     pairs: Pairs,
@@ -90,7 +93,12 @@ impl Study {
         let Job { outcome, exchanges, sent_bytes, busy, slowest, changes } = self.grid.run(&updates);
         let summary = Summary::decode(&outcome.summary).context("no summary")?;
         self.graph.extend(updates.iter().copied());
+        let mut arrivals = BTreeMap::new();
+        for it in updates.iter().filter(|it| it.op == Op::Insert && self.is_open((it.src, it.dst))) {
+            arrivals.entry(it.src).or_insert(it.dst);
+        }
         let unforced = self.follow(&changes)?;
+        let passed_over = arrivals.iter().filter(|&(&left, &right)| self.is_open((left, right))).count();
         ensure!((summary.matching_digest, summary.graph_digest) == (self.pairs.digest(), self.graph.digest()));
         let (busy_s, cell_bytes) = (busy.map(|time| time.as_secs_f64()), outcome.cell_bytes);
         if self.flags.trace {
@@ -98,7 +106,18 @@ impl Study {
             print!("  {weight} of at most {upper_bound}, {exchanges} exchanges, {unforced} undone, {busy_s:.3?} s");
             println!(", slowest cell {:?} ms", slowest.iter().map(Duration::as_millis).collect::<Vec<_>>());
         }
-        self.rows.push(Row { summary, exchanges, updates: updates.len(), unforced, busy_s, sent_bytes, cell_bytes });
+        let arrivals = arrivals.len();
+        self.rows.push(Row {
+            summary,
+            arrivals,
+            passed_over,
+            exchanges,
+            updates: updates.len(),
+            unforced,
+            busy_s,
+            sent_bytes,
+            cell_bytes,
+        });
         self.unfinished = outcome.unfinished;
         Ok(())
     }
@@ -111,14 +130,14 @@ impl Study {
             if self.pairs.right_of(left) == Some(right) {
                 unforced += usize::from(self.graph.contains(left, right));
                 self.pairs.remove((left, right))?;
-                self.workload.unpaired(left, right);
+                self.workload.note((left, right), false);
             }
         }
         for (&(left, right), _) in net.iter().filter(|&(_, &is_pair)| is_pair) {
             if self.pairs.right_of(left) != Some(right) {
                 ensure!(self.graph.contains(left, right), "a pair is no edge");
                 self.pairs.add_within((left, right), self.graph.capacity(right))?;
-                self.workload.paired(left, right);
+                self.workload.note((left, right), true);
             }
         }
         Ok(unforced)
@@ -145,11 +164,16 @@ impl Study {
         }
     }
 
+    /// Whether an edge is there, and has room at both ends.
+    fn is_open(&self, (left, right): (u64, u64)) -> bool {
+        self.pairs.right_of(left).is_none()
+            && self.pairs.uses(right) < self.graph.capacity(right)
+            && self.graph.contains(left, right)
+    }
+
     /// How many loads have no pair although one of their carriers has room.
     fn waiting_count(&self) -> usize {
-        let has_room = |right| self.pairs.uses(right) < self.graph.capacity(right);
-        let waiting =
-            self.graph.edges().filter(|&(left, right)| self.pairs.right_of(left).is_none() && has_room(right));
+        let waiting = self.graph.edges().filter(|&edge| self.is_open(edge));
         waiting.map(|(left, _)| left).collect::<BTreeSet<_>>().len()
     }
 
@@ -218,6 +242,8 @@ impl Study {
             print!("  greedy {:.4}", self.graph.problem().greedy().weight as f64 / maximum);
         }
         print!("  waiting {}", self.waiting_count());
+        let arrivals = sum(|row| row.arrivals as f64).max(1.0);
+        print!("  passed over {:.2}%", 100.0 * sum(|row| row.passed_over as f64) / arrivals);
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
         print!("  churn {:.3}%", 100.0 * sum(|row| row.unforced as f64) / sum(|row| row.summary.size as f64));
         print!("  {:.0} MB sent  cell {:.1} MB", sum(|row| row.sent_bytes as f64) / 1e6, last.cell_bytes as f64 / 1e6);
@@ -238,7 +264,7 @@ fn main() -> Result<()> {
     let (rows, columns) = flags.grid.split_once('x').context("a grid is written like 7x7")?;
     let grid = Grid::new(rows.parse()?, columns.parse()?);
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
-    let workload = graphs::workload(&flags.graph, flags.edges, flags.seed)?;
+    let workload = Traffic::named(&flags.graph, flags.edges, flags.seed)?;
     let grid = TimedGrid::new(Matching::new(setup).weighted(workload.is_weighted()));
     let (graph, pairs) = (Graph::new(workload.is_weighted()), Pairs::default());
     let mut study = Study { flags, workload, grid, graph, pairs, rows: Vec::new(), unfinished: false };

@@ -8,13 +8,11 @@
 use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
+use super::moving::COUNTED_CAPACITY;
 use super::{BUNCH, Flag, Link, Slot, Store, Sums, Usage};
 use crate::layout::Side;
 use crate::summary::{capacity_term, edge_term};
 use crate::weight::Weight;
-
-/// No client can set this capacity. It means 1, for a carrier that is about to be given more claimed pairs than that.
-pub const COUNTED_CAPACITY: u32 = u32::MAX;
 
 impl<W: Weight> Store<W> {
     /// Applies updates in order, claims aside, and reports each edge that changes.
@@ -65,7 +63,8 @@ impl<W: Weight> Store<W> {
             {
                 self.sides[Side::Left].queues.end_claim(load);
             }
-            (Op::Pair | Op::ClaimedPair, _) => self.import(update, found),
+            (Op::Pair | Op::ClaimedPair, _) => self.import_pair(update, found),
+            (Op::Price, _) => self.import_price(update),
             _ => {}
         }
     }
@@ -113,7 +112,7 @@ impl<W: Weight> Store<W> {
     }
 
     #[inline]
-    fn admit_both(&mut self, ids: [u64; 2], found: [Option<Slot>; 2]) -> [Slot; 2] {
+    pub(super) fn admit_both(&mut self, ids: [u64; 2], found: [Option<Slot>; 2]) -> [Slot; 2] {
         Side::BOTH.map(|side| found[side].unwrap_or_else(|| self.admit_unpriced(side, ids[side])))
     }
 
@@ -180,17 +179,6 @@ impl<W: Weight> Store<W> {
             if capacity != 1 && carriers.record(slot).is(Flag::Home) {
                 self.sums.capacities.note(0, capacity_term(id, capacity), is_present);
             }
-        }
-    }
-
-    /// Takes over a pair of another grid. Its edge may come later in the job.
-    fn import(&mut self, update: &Update, found: [Option<Slot>; 2]) {
-        let slots = self.admit_both([update.src, update.dst], found);
-        Side::BOTH.into_iter().for_each(|side| self.sides[side].queues.idle.set(slots[side]));
-        self.set_paired(slots, true);
-        self.sides[Side::Left].queues.changed.set(slots[Side::Left]);
-        if update.op == Op::ClaimedPair {
-            self.set_owner(slots[Side::Left], update.owner);
         }
     }
 }

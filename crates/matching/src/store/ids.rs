@@ -10,8 +10,10 @@ use roundhouse_model::Coin;
 use roundhouse_rounds::{Loader, Saver};
 
 use super::index::Index;
-use super::paged::Paged;
+use super::paged::{PAGE_LEN, Paged};
 use super::{BUNCH, SLOTS_MAX, Slot};
+
+const IDS_PER_CACHE_LINE: usize = 8;
 
 pub struct Ids {
     /// Secret even from those who know the cluster's seed, so that nobody can choose ids that crowd one bucket. It only
@@ -38,6 +40,30 @@ impl Ids {
     #[inline]
     pub fn id(&self, slot: Slot) -> u64 {
         self.ids[slot]
+    }
+
+    /// The first `most` slots, vacant or not, whose ids pass `test`.
+    #[inline]
+    pub fn slots_where(&self, test: impl Fn(u64) -> bool, most: usize) -> Vec<Slot> {
+        let (mut slots, mut first) = (Vec::new(), 0);
+        for page in self.ids.pages() {
+            for ids in page.chunks(u64::BITS as usize) {
+                // The processor does not fetch ahead from one page into the next.
+                let next_page = (first + PAGE_LEN as Slot..self.slots()).step_by(IDS_PER_CACHE_LINE);
+                next_page.take(ids.len() / IDS_PER_CACHE_LINE).for_each(|slot| self.ids.prefetch(slot));
+                // A branch for each id could not be predicted.
+                let mut passed = ids.iter().rfold(0, |passed, &id| 2 * passed + u64::from(test(id)));
+                while passed != 0 {
+                    slots.push(first + passed.trailing_zeros());
+                    passed &= passed - 1;
+                }
+                first += ids.len() as Slot;
+            }
+            if slots.len() >= most {
+                break;
+            }
+        }
+        slots
     }
 
     #[inline]
@@ -67,7 +93,7 @@ impl Ids {
     }
 
     #[inline]
-    pub(super) fn prefetch(&self, slot: Slot) {
+    pub fn prefetch(&self, slot: Slot) {
         self.ids.prefetch(slot);
     }
 

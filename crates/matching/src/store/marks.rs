@@ -4,9 +4,11 @@
 
 use std::io;
 
+use prefetch_index::prefetch_index;
 use roundhouse_rounds::{Loader, Saver};
+use smallvec::SmallVec;
 
-use super::Slot;
+use super::{BUNCH, Slot};
 
 #[derive(Default)]
 pub struct Marks {
@@ -61,6 +63,12 @@ impl Marks {
         (self.words[slot as usize / 64] >> (slot % 64)) & 1 == 1
     }
 
+    /// Starts fetching the bit of `slot`.
+    #[inline]
+    pub(super) fn prefetch(&self, slot: Slot) {
+        prefetch_index(&self.words, slot as usize / 64);
+    }
+
     #[inline]
     pub fn set(&mut self, slot: Slot) {
         self.count += u32::from(!self.has(slot));
@@ -99,6 +107,12 @@ impl Marks {
         let slot = found.filter(|&slot| !lap.wrapped || slot < lap.start)?;
         self.cursor = slot + 1;
         Some(slot)
+    }
+
+    /// The next few, if there are any, so that what is needed of them can be fetched together.
+    #[inline]
+    pub fn next_bunch(&mut self, lap: &mut Lap) -> Option<SmallVec<[Slot; BUNCH]>> {
+        Some(SmallVec::from_iter(std::iter::from_fn(|| self.next(lap)).take(BUNCH))).filter(|bunch| !bunch.is_empty())
     }
 
     /// Every marked slot, in order.

@@ -5,10 +5,13 @@
 
 mod adjacency;
 mod apply;
+mod bound;
 mod duals;
+mod fleets;
 mod ids;
 mod index;
 mod marks;
+mod moving;
 mod paged;
 mod queues;
 mod record;
@@ -16,14 +19,17 @@ mod vertices;
 
 use std::io;
 
-use roundhouse_model::{CellId, Update};
+use roundhouse_model::CellId;
 use roundhouse_rounds::{Loader, Saver, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use adjacency::{Adjacency, Link};
-pub use apply::COUNTED_CAPACITY;
+pub use adjacency::{Adjacency, Link, RUN_LEN_MAX};
+pub use bound::{Bound, level_of};
 pub use ids::Ids;
+use marks::Marks;
+pub use moving::Priced;
 use paged::Paged;
+use queues::Queues;
 use record::Mate;
 pub use record::{Flag, GROUPS, Record, Usage};
 pub use vertices::Vertices;
@@ -38,6 +44,8 @@ pub type Slot = u32;
 pub const SLOTS_MAX: Slot = (1 << 24) - 1;
 /// How many lookups are begun together: enough that the first has arrived by the time the last is begun.
 const BUNCH: usize = 32;
+/// How far ahead a walk over a list of slots fetches what it needs of each.
+pub const AHEAD: usize = 16;
 
 /// A number of edges, capacities or pairs, with their weight and their digest. All wrap, so it also holds a difference.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, bytemuck::Pod, bytemuck::Zeroable)]
@@ -85,13 +93,22 @@ pub struct Store<W> {
     pub here: [Position; 2],
     pub sides: [Vertices<W>; 2],
     pub sums: Sums,
+    /// The share of an edge's weight by which prices must rise to halve its fraction. Each job sets it.
+    pub temperature: f32,
     mates: Paged<Mate>,
 }
 
 impl<W: Weight> Store<W> {
     pub fn new(layout: Layout, cell: CellId) -> Self {
         let sides = Side::BOTH.map(|side| Vertices::new(layout.coin(side)));
-        Self { layout, here: layout.positions(cell), sides, sums: Sums::default(), mates: Paged::default() }
+        Self {
+            layout,
+            here: layout.positions(cell),
+            sides,
+            sums: Sums::default(),
+            temperature: 1.0,
+            mates: Paged::default(),
+        }
     }
 
     #[inline]
@@ -118,16 +135,51 @@ impl<W: Weight> Store<W> {
         id: impl Fn(&T) -> u64,
         visit: impl FnMut(&mut Self, Option<Slot>, T),
     ) {
-        vertices::for_each_found(self, |store| &store.sides[side], items, id, visit);
+        self.for_each_marking(side, items, id, |_| [], visit);
+    }
+
+    /// The same for a `visit` that uses some `queues`, whose bits are then fetched ahead too.
+    #[inline]
+    pub fn for_each_marking<T, const N: usize>(
+        &mut self,
+        side: Side,
+        items: impl Iterator<Item = T>,
+        id: impl Fn(&T) -> u64,
+        queues: impl Fn(&Queues) -> [&Marks; N],
+        visit: impl FnMut(&mut Self, Option<Slot>, T),
+    ) {
+        let prefetch = |vertices: &Vertices<W>, slot| {
+            vertices.prefetch_record(slot);
+            queues(&vertices.queues).into_iter().for_each(|queue| queue.prefetch(slot));
+        };
+        vertices::for_each_found(self, |store| &store.sides[side], items, id, prefetch, visit);
     }
 
     /// Starts fetching what it takes to walk the edges of the next few `slots`, each a stage further than the one after it.
     #[inline]
     pub fn prefetch_ahead(&self, side: Side, slots: &[Slot]) {
         let (near, far) = (&self.sides[side], &self.sides[side.other()]);
-        slots.get(8).inspect(|&&slot| near.prefetch(slot));
-        slots.get(4).inspect(|&&slot| near.adjacency.prefetch_links(slot, 0));
-        slots.get(1).inspect(|&&slot| far.prefetch_records(near.adjacency.links(slot)));
+        slots.get(AHEAD).inspect(|&&slot| near.prefetch(slot));
+        slots.get(AHEAD / 2).inspect(|&&slot| near.adjacency.prefetch_links(slot, 0));
+        slots.get(AHEAD / 4).inspect(|&&slot| far.prefetch_records(near.adjacency.links(slot)));
+    }
+
+    /// Starts fetching what [`Store::mate`] reads.
+    #[inline]
+    pub fn prefetch_mate(&self, load: Slot) {
+        self.mates.prefetch(load);
+    }
+
+    /// Starts fetching the ends of the edges that are so many places ahead, and then their loads' links.
+    #[inline]
+    pub fn prefetch_edges(&self, ahead: impl Fn(usize) -> Option<[Slot; 2]>) {
+        let [loads, carriers] = &self.sides;
+        if let Some([load, carrier]) = ahead(AHEAD) {
+            loads.prefetch_with_id(load);
+            carriers.prefetch_record(carrier);
+            carriers.ids.prefetch(carrier);
+        }
+        ahead(AHEAD / 2).inspect(|&[load, carrier]| loads.adjacency.prefetch_links(load, carrier));
     }
 
     /// An edge, as the end with fewer links has it.
@@ -223,35 +275,6 @@ impl<W: Weight> Store<W> {
                 mate.slot_plus_one = Mate::at(carriers.lower(slot)).slot_plus_one;
             }
         }
-    }
-
-    /// The updates that would make this cell's share of the graph again.
-    pub fn graph_updates(&self) -> impl Iterator<Item = Update> {
-        let loads = &self.sides[Side::Left];
-        let insert = |load, link: Link<W>| {
-            let [left, right] = self.ids([load, link.neighbour()]);
-            Update::weighted(left, right, link.weight())
-        };
-        let inserts =
-            loads.occupied().flat_map(move |load| loads.adjacency.links(load).map(move |it| insert(load, it)));
-        inserts.chain(self.capacities().filter(|update| update.weight != 1))
-    }
-
-    /// The same for its share of the matching.
-    pub fn pair_updates(&self) -> impl Iterator<Item = Update> {
-        let pairs = self.sides[Side::Left].occupied().filter_map(|load| {
-            let [left, right] = self.ids([load, self.mate(load)?]);
-            Some(self.owner(load).map_or(Update::pair(left, right), |owner| Update::claimed_pair(left, right, owner)))
-        });
-        let overbooked = self.capacities().filter(|update| update.weight == 1);
-        overbooked.map(|update| Update::capacity(update.src, COUNTED_CAPACITY)).chain(pairs)
-    }
-
-    /// The capacities of the fleets whose home this is.
-    fn capacities(&self) -> impl Iterator<Item = Update> {
-        let carriers = &self.sides[Side::Right];
-        let at_home = carriers.fleets().iter().filter(|&(&slot, _)| carriers.record(slot).is(Flag::Home));
-        at_home.map(|(&slot, usage)| Update::capacity(carriers.ids.id(slot), usage.capacity))
     }
 
     /// Writes the store between two jobs.

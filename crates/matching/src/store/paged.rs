@@ -8,7 +8,7 @@ use roundhouse_rounds::{Loader, Saver};
 
 use crate::word::Word;
 
-const PAGE_LEN: usize = 512;
+pub const PAGE_LEN: usize = 512;
 
 #[derive(Default)]
 pub struct Paged<T> {
@@ -37,6 +37,11 @@ impl<T: Word + Default> Paged<T> {
     }
 
     /// Every value, in stretches.
+    pub fn pages(&self) -> impl Iterator<Item = &[T]> {
+        self.pages.iter().zip(page_lens(self.len)).map(|(page, len)| &page[..len])
+    }
+
+    /// The same, to be changed.
     pub fn pages_mut(&mut self) -> impl Iterator<Item = &mut [T]> {
         self.pages.iter_mut().zip(page_lens(self.len)).map(|(page, len)| &mut page[..len])
     }
@@ -63,7 +68,7 @@ impl<T: Word + Default> Paged<T> {
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         saver.record(self.len)?;
-        self.pages.iter().zip(page_lens(self.len)).try_for_each(|(page, len)| saver.records(&page[..len]))
+        self.pages().try_for_each(|page| saver.records(page))
     }
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {

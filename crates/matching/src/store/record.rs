@@ -93,13 +93,6 @@ impl<W: Weight> Record<W> {
     pub fn count_copies(&mut self, change: i16) {
         self.bits = self.bits.wrapping_add_signed(change << COPIES_SHIFT);
     }
-
-    /// What this copy adds to the bound for each unit of capacity. All copies together add no less than any relies on.
-    #[inline]
-    pub fn bound_parts(self) -> u64 {
-        let (dual, local) = (self.dual().parts(), self.local_dual().parts());
-        if self.is(Flag::Home) { dual.max(local) } else { local.saturating_sub(dual) }
-    }
 }
 
 packed! {

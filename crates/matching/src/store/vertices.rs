@@ -1,16 +1,17 @@
 //! The vertices of one side that a cell has a record of: the ends of its edges, those whose home it is, and fleets.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use roundhouse_model::Coin;
 use roundhouse_rounds::{Loader, Saver, ensure};
 use smallvec::SmallVec;
 
+use super::fleets::Fleets;
 use super::marks::{Gaps, Marks};
 use super::paged::Paged;
 use super::queues::Queues;
-use super::{Adjacency, BUNCH, Flag, GROUPS, Ids, Link, Record, SLOTS_MAX, Slot, Usage};
+use super::{Adjacency, BUNCH, Bound, Flag, GROUPS, Ids, Link, Record, SLOTS_MAX, Slot, Usage};
+use crate::money::Money;
 use crate::weight::Weight;
 
 /// The marks grow by this many slots at a time.
@@ -22,20 +23,18 @@ pub struct Vertices<W> {
     pub queues: Queues,
     coin: Coin,
     records: Paged<Record<W>>,
-    fleets: BTreeMap<Slot, Usage>,
+    fleets: Fleets,
     vacant: Marks,
     /// What these records add to the bound.
-    bound_parts: u128,
+    bound: Bound,
     /// How many pairs too many those vertices have whose home this is.
     excess: u64,
-    /// How many fleets have a capacity of 1.
-    fleets_of_one: u64,
 }
 
 impl<W: Weight> Vertices<W> {
     pub fn new(coin: Coin) -> Self {
-        let (ids, adjacency, queues, records, fleets, vacant) = Default::default();
-        Self { ids, adjacency, queues, coin, records, fleets, vacant, bound_parts: 0, excess: 0, fleets_of_one: 0 }
+        let (ids, adjacency, queues, records, fleets, vacant, bound) = Default::default();
+        Self { ids, adjacency, queues, coin, records, fleets, vacant, bound, excess: 0 }
     }
 
     /// Every slot that is in use.
@@ -52,8 +51,8 @@ impl<W: Weight> Vertices<W> {
         self.vacant.count()
     }
 
-    pub fn bound_parts(&self) -> u128 {
-        self.bound_parts
+    pub fn bound(&self) -> Bound {
+        self.bound
     }
 
     pub fn excess(&self) -> u64 {
@@ -79,6 +78,21 @@ impl<W: Weight> Vertices<W> {
     }
 
     #[inline]
+    pub fn set_price(&mut self, slot: Slot, price: Money, pair_cost: u8) {
+        let record = &mut self.records[slot];
+        (record.price, record.pair_cost) = (price, pair_cost);
+    }
+
+    /// Sets a vertex's dual value as its home has it, and the one that this cell relies on.
+    #[inline]
+    pub fn set_duals(&mut self, slot: Slot, dual: Money, local_dual: Money) {
+        let (room, record) = (i64::from(self.usage(slot).room()), &mut self.records[slot]);
+        self.bound.count(*record, -room);
+        (record.dual, record.local_dual) = (dual, local_dual);
+        self.bound.count(*record, room);
+    }
+
+    #[inline]
     pub fn set_pair_cost(&mut self, slot: Slot, cost: u8) {
         self.records[slot].pair_cost = cost;
     }
@@ -93,7 +107,7 @@ impl<W: Weight> Vertices<W> {
     pub fn usage(&self, slot: Slot) -> Usage {
         let record = self.records[slot];
         if record.is(Flag::Fleet) {
-            return self.fleets[&slot];
+            return self.fleets[slot];
         }
         let [pairs, claims] = [Flag::Full, Flag::Booked].map(|flag| u32::from(record.is(flag)));
         Usage { capacity: 1, pairs, claims, weight: u64::from(pairs.saturating_sub(claims) * record.weight.get()) }
@@ -125,19 +139,16 @@ impl<W: Weight> Vertices<W> {
 
     /// Makes ordinary carriers of the fleets whose usage fits a record again.
     pub fn dissolve_fleets(&mut self) {
-        let mut from = 0;
-        while self.fleets_of_one > 0
-            && let Some((&slot, &usage)) = self.fleets.range(from..).find(|(_, it)| it.is_ordinary())
-        {
+        while let Some(slot) = self.fleets.first_ordinary() {
+            let usage = self.fleets[slot];
             self.edit(slot, |record| record.set(Flag::Fleet, false));
-            self.fleets.remove(&slot);
+            self.fleets.remove(slot);
             self.set_usage(slot, usage);
             self.queues.idle.set(slot);
-            from = slot;
         }
     }
 
-    pub fn fleets(&self) -> &BTreeMap<Slot, Usage> {
+    pub fn fleets(&self) -> &Fleets {
         &self.fleets
     }
 
@@ -146,13 +157,11 @@ impl<W: Weight> Vertices<W> {
         let record = self.records[slot];
         let mut room = u32::from(!record.is(Flag::Booked));
         if record.is(Flag::Fleet) {
-            let usage = self.fleets[&slot];
+            let usage = self.fleets[slot];
             let excess = if record.is(Flag::Home) { (-usage.spare()).max(0) } else { 0 };
             (room, self.excess) = (usage.room(), self.excess.wrapping_add_signed(times * excess));
-            self.fleets_of_one = self.fleets_of_one.wrapping_add_signed(times * i64::from(usage.capacity == 1));
         }
-        let parts = i128::from(times * i64::from(room)) * i128::from(record.bound_parts());
-        self.bound_parts = self.bound_parts.wrapping_add_signed(parts);
+        self.bound.count(record, times * i64::from(room));
     }
 
     /// Starts fetching the record and the degree of `slot`.
@@ -160,6 +169,17 @@ impl<W: Weight> Vertices<W> {
     pub fn prefetch(&self, slot: Slot) {
         self.records.prefetch(slot);
         self.adjacency.prefetch_head(slot);
+    }
+
+    #[inline]
+    pub fn prefetch_with_id(&self, slot: Slot) {
+        self.prefetch(slot);
+        self.ids.prefetch(slot);
+    }
+
+    #[inline]
+    pub fn prefetch_record(&self, slot: Slot) {
+        self.records.prefetch(slot);
     }
 
     /// Starts fetching the records of a vertex's neighbours, which are these vertices.
@@ -208,9 +228,7 @@ impl<W: Weight> Vertices<W> {
         self.records.retain(|slot, _| !own.has(slot));
         self.adjacency.renumber(|slot| own.has(slot), |slot| own.lower(slot), |slot| other.lower(slot));
         self.queues.all_mut().for_each(|queue| queue.renumber(|slot| own.lower(slot)));
-        for (slot, usage) in std::mem::take(&mut self.fleets) {
-            self.fleets.insert(own.lower(slot), usage);
-        }
+        self.fleets = std::mem::take(&mut self.fleets).renumbered(|slot| own.lower(slot));
         self.fit_marks();
     }
 
@@ -234,8 +252,8 @@ impl<W: Weight> Vertices<W> {
         self.records.save(saver)?;
         self.adjacency.save(saver)?;
         self.queues.all().chain([&self.vacant]).try_for_each(|marks| marks.save(saver))?;
-        saver.small(&(self.bound_parts, self.fleets_of_one, self.fleets.len()))?;
-        self.fleets.iter().try_for_each(|(&slot, &usage)| saver.record(slot).and_then(|()| saver.record(usage)))
+        saver.small(&(self.bound, self.fleets.len()))?;
+        self.fleets.iter().try_for_each(|(slot, usage)| saver.record(slot).and_then(|()| saver.record(usage)))
     }
 
     /// Reads what [`Vertices::save`] wrote into these, which must be new.
@@ -247,9 +265,11 @@ impl<W: Weight> Vertices<W> {
         self.queues.all_mut().chain([&mut self.vacant]).try_for_each(|marks| marks.load(loader))?;
         self.ids.restore_index(|slot| self.vacant.has(slot));
         let fleet_count: usize;
-        (self.bound_parts, self.fleets_of_one, fleet_count) = loader.small()?;
+        (self.bound, fleet_count) = loader.small()?;
         for _ in 0..fleet_count {
-            self.fleets.insert(loader.record()?, loader.record()?);
+            let slot = loader.record()?;
+            ensure(slot < slots, "a fleet has no record")?;
+            self.fleets.insert(slot, loader.record()?);
         }
         Ok(())
     }
@@ -264,11 +284,12 @@ pub fn for_each_found<S, W: Weight, T>(
     vertices: impl Fn(&S) -> &Vertices<W>,
     items: impl Iterator<Item = T>,
     id: impl Fn(&T) -> u64,
+    prefetch: impl Fn(&Vertices<W>, Slot),
     mut visit: impl FnMut(&mut S, Option<Slot>, T),
 ) {
     let mut bunch = SmallVec::new();
     let mut visit_bunch = |bunch: &mut SmallVec<[T; BUNCH]>| {
-        let guesses = vertices(state).ids.guess_bunch(bunch.iter().map(&id), |slot| vertices(state).prefetch(slot));
+        let guesses = vertices(state).ids.guess_bunch(bunch.iter().map(&id), |slot| prefetch(vertices(state), slot));
         for (item, guess) in bunch.drain(..).zip(guesses) {
             visit(state, vertices(state).ids.find_guessed(id(&item), guess), item);
         }
@@ -280,5 +301,7 @@ pub fn for_each_found<S, W: Weight, T>(
             visit_bunch(&mut bunch);
         }
     });
-    visit_bunch(&mut bunch);
+    if !bunch.is_empty() {
+        visit_bunch(&mut bunch);
+    }
 }

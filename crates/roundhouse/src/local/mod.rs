@@ -26,6 +26,7 @@ use roundhouse_model::NodeId;
 use rustix::fs::{FlockOperation, flock};
 
 pub use down::Down;
+pub use resize::with_memory;
 pub use up::Up;
 
 /// Where the cluster in `dir` has its configuration.

@@ -15,7 +15,7 @@ const ASK_PAUSE: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(600);
 
 /// `cluster`, with the same cap on every node.
-pub(super) fn with_memory(mut cluster: Cluster, memory_bytes: u64) -> Cluster {
+pub fn with_memory(mut cluster: Cluster, memory_bytes: u64) -> Cluster {
     cluster.nodes.iter_mut().for_each(|node| node.memory_bytes = None);
     Cluster { memory_bytes, ..cluster }
 }

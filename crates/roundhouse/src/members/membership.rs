@@ -105,6 +105,9 @@ impl Membership {
             while since.elapsed() < self.patience {
                 let words = match log.ask(change, ASK_TIMEOUT.min(self.patience)).await {
                     Ok(Ok(Progress::Done)) => return Ok(()),
+                    Ok(Ok(Progress::Moving(count))) if matches!(change, Admin::Resize(_)) => {
+                        format!("{count} changes of layout are left to make")
+                    }
                     Ok(Ok(Progress::Moving(count))) => {
                         format!("{count} cells, relays and checkpoints are left to move")
                     }

@@ -1,4 +1,4 @@
-//! `roundhouse add`, `drain` and `replace`, and `force-recovery` for when those cannot reach a leader.
+//! `roundhouse add`, `drain`, `replace` and `resize`, and `force-recovery` for when those cannot reach a leader.
 //!
 //! Each changes the running cluster through its log, and writes the change into the configuration. Running nodes learn
 //! of it from the log; the file matters to the new node, and to nodes that start while the log's first nodes are gone.
@@ -7,11 +7,14 @@ mod force;
 mod membership;
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use roundhouse_model::NodeId;
+use roundhouse_plan::Plan;
 use roundhouse_protocol::{Admin, Roles};
 
 use self::membership::Membership;
 use crate::connect::Target;
+use crate::local::with_memory;
 pub use force::ForceRecovery;
 
 /// Where a new node runs.
@@ -62,6 +65,16 @@ pub struct Replace {
     place: Place,
 }
 
+/// The flags of `roundhouse resize`.
+#[derive(clap::Args)]
+pub struct Resize {
+    #[command(flatten)]
+    target: Target,
+    /// The cap, such as 256MiB.
+    #[arg(long, value_name = "SIZE")]
+    memory: ByteSize,
+}
+
 impl Add {
     /// Returns once the workers are members, and run if they are on this machine.
     pub fn run(self) -> Result<()> {
@@ -105,6 +118,24 @@ impl Replace {
         members.change(&Admin::ReplaceLogNode { old, new: new.clone() })?;
         members.remove(old)?;
         say!("node {} has taken the place of node {old}", new.id);
+        Ok(())
+    }
+}
+
+impl Resize {
+    /// Returns once the graphs fit the cap, and the configuration has it.
+    pub fn run(self) -> Result<()> {
+        let (mut members, bytes) = (Membership::open(self.target)?, self.memory.as_u64());
+        let old = members.plan.cluster();
+        let new = Plan::new(&with_memory(old.clone(), bytes))?;
+        // Cells may need their old memory to move to a layout that takes less. More is of use only once a node has started with it.
+        let shrinking = old.present().filter(|node| old.memory_bytes_of(node.id) > bytes);
+        members.change(&Admin::Resize(shrinking.filter_map(|node| new.entry(node.id)).collect()))?;
+        members.edit(|cluster| {
+            *cluster = with_memory(cluster.clone(), bytes);
+            Ok(())
+        })?;
+        say!("the graphs fit: restart the nodes one by one with {}", members.path.display());
         Ok(())
     }
 }

@@ -3,23 +3,42 @@
 //! Freed blocks in the middle of the heap stay resident, and a block that fits none of those holes takes new pages. One
 //! step of a cell can free most of its room and take it again in other sizes, long before any timer looks. So the
 //! allocator itself looks, whenever it has given out a small part of the cap.
+//!
+//! The pages of the program's own file are resident too. How many depends on the build and on how the file came into the page
+//! cache, so no budget can count them. But they are a cache, and near the cap they are unmapped, as the kernel would do itself
+//! in a control group. Nearly all code allocates, so the allocator sees to that as well.
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::OnceLock;
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Once, OnceLock};
 
-/// Smaller blocks fit almost any hole, and are too many to count.
+use roundhouse_machine::resident_bytes;
+use roundhouse_plan::budget::MIB;
+
+/// Smaller blocks fit almost any hole, and are too many to add up across threads.
 const COUNTED_BYTES_MIN: usize = 4 << 10;
 /// It looks this often while it gives out as much as the cap.
 const LOOKS_PER_CAP: u64 = 32;
+/// A thread also looks at the code after this many small blocks, which is about a millisecond of work.
+const SMALL_BLOCKS_PER_LOOK: u32 = 2048;
+/// The code is unmapped if less than this is left of the cap. It covers what heap and code can add between two looks.
+const HEADROOM_BYTES: u64 = 5 * MIB;
 
 #[global_allocator]
 static ALLOCATOR: Watched = Watched;
 static WATCH: OnceLock<Watch> = OnceLock::new();
+thread_local!(static SMALL_BLOCKS: Cell<u32> = const { Cell::new(0) });
 
-/// From now on, free pages are handed back at once while the process is in the last quarter of `cap_bytes`.
+/// From now on, free pages are handed back at once while the process is in the last quarter of `cap_bytes`, and the
+/// program's own pages if that is not enough.
 pub fn stay_under(cap_bytes: u64) {
     WATCH.get_or_init(|| Watch { cap_bytes, unseen_bytes: AtomicU64::new(0) });
+}
+
+/// Up to this much resident memory, free pages may stay.
+pub fn loose_bytes_max(cap_bytes: u64) -> u64 {
+    cap_bytes / 4 * 3
 }
 
 struct Watch {
@@ -36,7 +55,7 @@ impl Watch {
             return false;
         }
         self.unseen_bytes.store(0, Ordering::Relaxed);
-        resident_bytes().saturating_add(bytes) > self.cap_bytes / 4 * 3
+        resident_bytes().saturating_add(bytes) > loose_bytes_max(self.cap_bytes)
     }
 }
 
@@ -44,9 +63,25 @@ impl Watch {
 #[inline]
 fn make_room(bytes: usize) {
     if bytes >= COUNTED_BYTES_MIN
-        && WATCH.get().is_some_and(|watch| watch.is_tight(bytes as u64, roundhouse_machine::resident_bytes))
+        || SMALL_BLOCKS.replace(SMALL_BLOCKS.get().wrapping_add(1)).is_multiple_of(SMALL_BLOCKS_PER_LOOK)
     {
+        look(bytes);
+    }
+}
+
+fn look(bytes: usize) {
+    let Some(watch) = WATCH.get() else { return };
+    if bytes >= COUNTED_BYTES_MIN {
+        if !watch.is_tight(bytes as u64, resident_bytes) {
+            return;
+        }
         super::release_free_memory();
+    }
+    if resident_bytes().saturating_add(bytes as u64) > watch.cap_bytes.saturating_sub(HEADROOM_BYTES) {
+        // That costs the kernel half a MiB, which a node that stays far from its cap is spared.
+        static SMALL_PIECES: Once = Once::new();
+        SMALL_PIECES.call_once(super::map_code_in_small_pieces);
+        super::release_code();
     }
 }
 
@@ -76,8 +111,6 @@ unsafe impl GlobalAlloc for Watched {
 
 #[cfg(test)]
 mod tests {
-    use roundhouse_plan::budget::MIB;
-
     use super::*;
 
     #[test]

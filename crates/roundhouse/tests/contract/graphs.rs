@@ -4,8 +4,10 @@ use std::fmt::Write;
 
 use serde_json::{Value, json};
 
+use crate::bounds::lone_edges;
 use crate::cluster::Cluster;
 use crate::http::{Answer, Gateway, eventually};
+use crate::model::lines;
 
 pub const MATCHING: &str = r#"{"measure": "matching"}"#;
 pub const BETWEENNESS: &str = r#"{"measure": "betweenness"}"#;
@@ -151,4 +153,28 @@ fn three_nodes_take_32_graphs_of_a_thousand_edges_and_keep_them_through_a_restar
     assert_eq!(digests(&cluster), before);
     cluster.await_health();
     cluster.check_memory();
+}
+
+#[test]
+fn a_graph_that_fills_the_cluster_leaves_room_for_a_small_one_and_gives_all_back_when_it_is_dropped() {
+    let mut cluster = Cluster::new(3, "");
+    let gateway = cluster.gateway(0).clone();
+    let fill = |name: &str| {
+        let mut edges = (0..).flat_map(lone_edges);
+        let mut offer = |count| write(&gateway, name, "", &lines(&Vec::from_iter(edges.by_ref().take(count)))).status;
+        create(&gateway, name, MATCHING);
+        [10_000, 1_000, 100]
+            .map(|count| count * (0..).take_while(|_| offer(count) == 200).count())
+            .iter()
+            .sum::<usize>()
+    };
+    create(&gateway, "small", MATCHING);
+    let edge_count = fill("greedy");
+    let save = |request| write(&gateway, "small", "", &lines(request)).number("batch");
+    let batch = lone_edges(0)[..1_000].chunks(100).map(save).max().unwrap();
+    assert_eq!(read(&gateway, "small/matching", batch).number("size"), 1_000);
+    cluster.check_memory();
+    drop_graph(&gateway, "greedy");
+    assert!(fill("next") > edge_count / 10 * 9);
+    cluster.down();
 }

@@ -3,6 +3,9 @@
 use std::collections::BTreeSet;
 
 use roundhouse_client::Update;
+use roundhouse_matching::{Matching, Side};
+use roundhouse_model::{CellId, Grid, mix};
+use roundhouse_rounds::Setup;
 use roundhouse_workload::Workload;
 use roundhouse_workload::reference::Graph;
 
@@ -130,6 +133,24 @@ fn memory_is_raised_and_lowered_on_a_restart_unless_the_graph_would_not_fit() {
     cluster.down();
 }
 
+/// Each cell has more working memory than the new cap leaves, so a node that merely came back with that could run none.
+#[test]
+fn memory_is_lowered_node_by_node_once_the_running_cluster_has_been_fitted_to_it() {
+    let (mut cluster, mut model) = (Cluster::new(3, "--memory 128MiB"), Model::default());
+    (0..15).for_each(|request| model.save(cluster.gateway(0), &lone_edges(request)));
+    model.check(cluster.gateway(0));
+    assert!(!roundhouse("resize --memory 24MiB", cluster.dir.path()).status.success());
+    operate(&mut cluster, "resize --memory 32MiB");
+    for node in 0..3 {
+        cluster.kill(node..node + 1);
+        operate(&mut cluster, "up");
+        model.save(cluster.gateway(node), &lone_edges(15 + node as u64));
+        model.check(cluster.gateway(node));
+    }
+    assert!(cluster.check_memory() <= 32 << 10);
+    cluster.down();
+}
+
 #[test]
 fn a_node_that_returns_with_too_little_memory_hands_its_cells_to_a_larger_one() {
     let (mut cluster, mut model) = (Cluster::new(4, ""), Model::default());
@@ -156,7 +177,8 @@ fn a_node_that_returns_with_too_little_memory_hands_its_cells_to_a_larger_one() 
 fn spreading_changes_no_pair_and_ends_no_claim() {
     let (mut cluster, mut model) = (Cluster::new(3, "--memory 32MiB --manual-batches"), Model::default());
     let gateway = cluster.gateway(0).clone();
-    model.save(&gateway, &Workload::wide(250_000, 1).load(usize::MAX));
+    // Its augmenting paths are long, so the search ends short of the bound.
+    model.save(&gateway, &Workload::named("sparse", 250_000, 1).unwrap().load(usize::MAX));
     model.close(&gateway);
     model.check(&gateway);
     let (left, right) = model.graph.edges().next().unwrap();
@@ -167,37 +189,66 @@ fn spreading_changes_no_pair_and_ends_no_claim() {
         claiming.join().unwrap().json()
     });
     assert_eq!(granted["granted"], true);
-    // Until a batch brings no more gain, the pairs would change on the old grid too.
-    let mut before = gateway.await_batch(gateway.close_batch()).json();
-    eventually("the matching to settle", || {
-        let next = gateway.await_batch(gateway.close_batch()).json();
-        (std::mem::replace(&mut before, next)["weight"] == before["weight"]).then_some(())
+    // Until the search has ended, the pairs would change on the old grid too. After that no solver runs, which saves two rounds.
+    let before = eventually("the matching to come to rest", || {
+        (0..20).map(|_| gateway.await_batch(gateway.close_batch())).find(|result| result.number("rounds") <= 4)
     });
+    assert!(before.number("weight") < before.number("upper_bound"), "there may be something to find: {before:?}");
+    let pairs = sorted_lines(&gateway, "/pairs");
 
     operate(&mut cluster, "add --count 6");
     eventually("the graph to spread", || (cell_count(&gateway, "compat") > 3).then_some(()));
-    let after = gateway.await_batch(gateway.close_batch());
-    let has_gained = after.number("weight") > before["weight"].as_u64().unwrap();
-    assert!(has_gained || after.json()["matching_digest"] == before["matching_digest"], "{after:?} after {before}");
+    for _ in 0..10 {
+        let after = gateway.await_batch(gateway.close_batch()).json();
+        let is_same = |field: &&str| after[field] == before.json()[field];
+        assert!(["matching_digest", "weight", "upper_bound"].iter().all(is_same), "{after} after {before:?}");
+    }
+    assert!(sorted_lines(&gateway, "/pairs") == pairs);
     assert_eq!(sorted_lines(&gateway, "/claims"), [format!("{left},{right},7")]);
     cluster.down();
 }
 
+/// With manual batches the next layout's seed follows from the last. These ids all go to the first cell of any small grid.
 #[test]
-fn graphs_go_back_to_fewer_cells_if_that_lets_memory_be_lowered() {
-    let mut cluster = Cluster::new(4, "--manual-batches");
-    let gateway = cluster.gateway(0).clone();
-    let graphs = ["compat", "second", "third"];
-    graphs[1..].iter().for_each(|name| assert_eq!(create(&gateway, name, MATCHING), 0));
-    for (name, request) in graphs.into_iter().flat_map(|name| (0..4).map(move |request| (name, request))) {
-        write(&gateway, name, "", &lines(&lone_edges(request))).text();
-    }
-    let batch = gateway.close_batch();
-    graphs.iter().for_each(|name| drop(read(&gateway, &format!("{name}/matching"), batch)));
+fn a_graph_does_not_move_to_a_grid_that_would_put_all_of_it_in_one_cell() {
+    let (mut cluster, mut model) = (Cluster::new(3, "--memory 32MiB --manual-batches"), Model::default());
+    let setup = Setup { seed: mix(1), grid: Grid::new(4, 4), cell_bytes_max: 0, epsilon_thousandths: 100 };
+    let next = &Matching::new(setup);
+    let aimed = |side| (0..).filter(move |&id| next.home(side, id) == CellId(0));
+    let mut edges = aimed(Side::Left).zip(aimed(Side::Right)).map(|(left, right)| Update::insert(left, right));
+    let mut fill = |cluster: &Cluster, model: &mut Model| {
+        while model.offer(cluster.gateway(0), &Vec::from_iter(edges.by_ref().take(10_000))).status == 200 {}
+        model.save(cluster.gateway(0), &[Update::delete(u64::MAX, u64::MAX)]);
+        model.close(cluster.gateway(0));
+        model.check(cluster.gateway(1));
+    };
+    fill(&cluster, &mut model);
+    operate(&mut cluster, "add --count 6");
+    fill(&cluster, &mut model);
+    cluster.check_memory();
+    assert_eq!(cell_count(cluster.gateway(0), "compat"), 3);
     cluster.down();
-    operate(&mut cluster, "up --memory 28MiB");
-    let gateway = cluster.gateway(1);
-    assert!(graphs.iter().any(|name| cell_count(gateway, name) < 4));
-    let batch = gateway.close_batch();
-    assert!(graphs.iter().all(|name| read(gateway, &format!("{name}/matching"), batch).number("edges") == 40_000));
+}
+
+#[test]
+fn graphs_go_back_to_fewer_cells_if_that_lets_memory_be_lowered_and_stay_as_they_are_if_not() {
+    for (request_count, fits) in [(4, true), (11, false)] {
+        let mut cluster = Cluster::new(4, "--manual-batches");
+        let gateway = cluster.gateway(0).clone();
+        let graphs = ["compat", "second", "third"];
+        graphs[1..].iter().for_each(|name| assert_eq!(create(&gateway, name, MATCHING), 0));
+        for (name, request) in graphs.into_iter().flat_map(|name| (0..request_count).map(move |at| (name, at))) {
+            write(&gateway, name, "", &lines(&lone_edges(request))).text();
+        }
+        let batch = gateway.close_batch();
+        graphs.iter().for_each(|name| drop(read(&gateway, &format!("{name}/matching"), batch)));
+        cluster.down();
+        assert_eq!(roundhouse("up --memory 28MiB", cluster.dir.path()).status.success(), fits);
+        operate(&mut cluster, "up");
+        let gateway = cluster.gateway(1);
+        assert_eq!(graphs.iter().chain(&["routes"]).any(|name| cell_count(gateway, name) < 4), fits);
+        assert_eq!(gateway.close_batch(), batch + 1);
+        let edge_count = |name| read(gateway, &format!("{name}/matching"), batch + 1).number("edges");
+        assert_eq!(graphs.map(edge_count), [request_count * 10_000; 3]);
+    }
 }

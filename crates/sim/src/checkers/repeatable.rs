@@ -1,6 +1,7 @@
 //! P6: a result depends only on the batches, the seed and the configuration.
 //!
 //! Every result must equal, to the bit, what the same cells make of the same batches in one process with no faults.
+//! So it is enough to see here that spreading changes no pair and ends no claim.
 
 use std::collections::BTreeSet;
 
@@ -19,15 +20,20 @@ pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Verdict {
     let (kinds, mut layouts) = (kinds(plan.cluster()), layouts.of_compat().peekable());
     let [matching, _] = plan.first_measures(&kinds);
     let (mut calm, mut outcome) = (Lockstep::new(matching.clone()), matching.empty());
-    let mut matchings: Vec<BTreeSet<Edge>> = Vec::new();
+    let (mut matchings, mut has_just_moved): (Vec<BTreeSet<Edge>>, _) = (Vec::new(), false);
     for batch in &truth.batches {
         while let Some(next) = layouts.next_if(|next| next.since.0 < batch.number) {
-            let successor = next.measure(&kinds).expect("it is a matching");
+            let (successor, before) = (next.measure(&kinds).expect("it is a matching"), pairs_and_claims(&calm));
             calm =
                 if next.since == next.created { Lockstep::new(successor) } else { calm.regrid(successor, next.since) };
+            require!(pairs_and_claims(&calm) == before, "the move after batch {} changed the result", next.since);
+            has_just_moved = true;
         }
         if batch.number > 0 {
+            let (before, was_at_rest) = (outcome.summary.clone(), !outcome.unfinished);
             outcome = calm.run(Batch(batch.number), &batch.updates).outcome;
+            let must_stay = std::mem::take(&mut has_just_moved) && was_at_rest && batch.updates.is_empty();
+            require!(!must_stay || outcome.summary == before, "a move changed the result of batch {}", batch.number);
         }
         matchings.push(calm.entries(Table::PairsByLeft as u8).map(|(left, right, _)| (left, right)).collect());
         let figures = roundhouse_matching::Summary::decode(&outcome.summary).expect("a summary decodes");
@@ -48,6 +54,10 @@ pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Verdict {
         }
     }
     Ok(())
+}
+
+fn pairs_and_claims(calm: &Lockstep) -> [BTreeSet<(u64, u64, u64)>; 2] {
+    [Table::PairsByLeft, Table::Claims].map(|table| calm.entries(table as u8).collect())
 }
 
 /// One part of the last of `matchings`, which is what `calm` has now.

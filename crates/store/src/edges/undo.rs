@@ -28,6 +28,8 @@ pub struct UndoLog {
     job_count: u32,
     next: Stamp,
     unwritten: Vec<u8>,
+    /// The next block is probably about as large, and need not grow to that size by copying.
+    last_block_bytes: usize,
     /// A cell cannot be told of an error, so one waits here for the end of the piece.
     failure: Option<io::Error>,
 }
@@ -43,13 +45,17 @@ impl UndoLog {
     /// The log of a cell that has just finished the job of `batch`.
     pub fn new(disk: Arc<dyn Disk>, batch: Batch) -> Self {
         let (blocks, next) = (Arc::new(Outbox::new(disk)), Stamp::first_after(batch));
-        Self { blocks, horizons: [batch; 2], job_count: 0, next, unwritten: Vec::new(), failure: None }
+        let (job_count, unwritten, last_block_bytes, failure) = Default::default();
+        Self { blocks, horizons: [batch; 2], job_count, next, unwritten, last_block_bytes, failure }
     }
 
     /// Notes a change in the job that is under way.
     #[inline]
     pub fn record(&mut self, EdgeChange { src, dst, old, new }: EdgeChange) {
         let words = [src, dst, u64::from(old) << 32 | u64::from(new)];
+        if self.unwritten.is_empty() {
+            self.unwritten.reserve_exact(self.last_block_bytes);
+        }
         self.unwritten.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
         if self.unwritten.len() == BLOCK_BYTES {
             self.flush();
@@ -59,6 +65,7 @@ impl UndoLog {
     /// Makes the changes so far readable.
     pub fn flush(&mut self) {
         let block = std::mem::take(&mut self.unwritten);
+        self.last_block_bytes = block.len().next_power_of_two();
         // An outbox cannot be read from before its first stamp, so each job writes a block, even an empty one.
         if self.failure.is_none() && (!block.is_empty() || self.next == Stamp::first_after(self.next.after)) {
             self.failure = self.blocks.append(self.next, vec![block.into()]).err();

@@ -10,15 +10,16 @@ use tokio::time::sleep;
 use super::Claim;
 use crate::shared::Shared;
 
-/// All cells checkpoint together, and may share a machine's cores and disk. So they take turns to begin, at about this
-/// much of the grid in a millisecond. Slower is not gentler: outboxes grow until the last has synced.
-const SYNC_BYTES_PER_MS: u64 = 100_000;
+/// All cells checkpoint together, and may share a machine's cores and disk. So its nodes take turns to begin, at about this
+/// much of their files in a millisecond. Slower is not gentler: outboxes grow until the last has synced.
+const SYNC_BYTES_PER_MS: u64 = 200_000;
 const SYNC_SPREAD_MS_MAX: u64 = 6_000;
 
 /// Finishes and syncs a checkpoint that a copy has just begun, when this node's turn comes.
 pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Draft) {
-    let cell_count = shared.with_board(claim.which.measure, |board| board.runners.len() as u64);
-    let spread_ms = (draft.expected_bytes() * cell_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
+    let replica_count = shared.with_board(claim.which.measure, |board| board.runners.iter().flatten().count() as u64);
+    let writer_count = replica_count.min(shared.host.disk().sharer_count().into());
+    let spread_ms = (draft.expected_bytes() * writer_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
     // Multiples of the golden ratio fall more evenly than random turns do.
     let turn = shared.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;

@@ -63,12 +63,12 @@ impl CheckpointFiles {
         })
     }
 
-    pub(crate) fn piece(&self, which: Holding, offset: u64) -> io::Result<Piece> {
+    pub(crate) fn piece(&self, which: Holding, offset: u64, is_busy: bool) -> io::Result<Piece> {
         let file = self.open(which)?;
         let file_bytes = file.len_bytes()?;
         let mut bytes = vec![0; file_bytes.saturating_sub(offset).min(Piece::BYTES_MAX) as usize];
         file.read_at(offset, &mut bytes)?;
-        Ok(Piece { bytes: bytes.into(), file_bytes })
+        Ok(Piece { bytes: bytes.into(), file_bytes, is_busy })
     }
 
     pub(crate) fn open(&self, which: Holding) -> io::Result<Arc<dyn File>> {

@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::RETRY_PAUSE;
 use super::fetch::{fetch_pending, fetch_stable};
+use super::pace::KEEPER_SPAN;
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
@@ -27,11 +28,13 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
             shared.host.blocking(move || files.discard(which)).await;
         }
         let wanted = wanted(&board, shared.host.id());
-        for &which in wanted.iter().filter(|&&which| !files.has(which)) {
+        let missing = || wanted.iter().filter(|&&which| !files.has(which));
+        let span = KEEPER_SPAN / missing().count().max(1) as u32;
+        for &which in missing() {
             if Some(which.batch) == stable(&board, which.measure) {
-                fetch_stable(shared, which).await;
+                fetch_stable(shared, which, span).await;
             } else {
-                seek_pending(shared, which).await;
+                seek_pending(shared, which, span).await;
             }
         }
         if wanted.iter().all(|&which| files.is_held(which)) {
@@ -43,9 +46,9 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
 }
 
 /// Fetches a pending checkpoint, unless a copy on this node is to make it.
-async fn seek_pending(shared: &Arc<Shared>, which: Holding) {
+async fn seek_pending(shared: &Arc<Shared>, which: Holding, span: Duration) {
     let copy = shared.cell_handle(which.measure, which.cell);
-    if copy.as_ref().is_some_and(|copy| will_make(shared, copy, which)) || fetch_pending(shared, which).await {
+    if copy.as_ref().is_some_and(|copy| will_make(shared, copy, which)) || fetch_pending(shared, which, span).await {
         return;
     }
     // This copy lost the file, or had gone past before it was ordered. If no other has it, a replay must make it.

@@ -1,12 +1,14 @@
 //! The checkpoints on this node: making, fetching, checking and dropping them.
 //!
 //! A copy writes its own after the job that the log names ([`commit`]). The cell's other keepers [`fetch`] that, as the
-//! board tells them to ([`keeper`]). [`files`] knows which are synced, and the pulse tells the leader.
+//! board tells them to ([`keeper`]), at a [`pace`] that spares the rounds. [`files`] knows which are synced, and the pulse
+//! tells the leader.
 
 mod commit;
 mod fetch;
 mod files;
 mod keeper;
+mod pace;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use crate::shared::Shared;
 pub(crate) use commit::{commit_gently, finish_in_turn};
 pub(crate) use files::{CheckpointFiles, Claim};
 pub(crate) use keeper::keep;
+pub(crate) use pace::Rounds;
 
 /// The time between two tries for a checkpoint that could not be had.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -44,7 +47,7 @@ pub(crate) async fn obtain(shared: &Arc<Shared>, which: Holding) -> Arc<dyn File
         recheck(shared, which).await;
         if shared.checkpoint_files.has(which) {
             sleep(RETRY_PAUSE / 10).await;
-        } else if !fetch::fetch_stable(shared, which).await {
+        } else if !fetch::fetch_stable(shared, which, pace::REPLICA_SPAN).await {
             sleep(RETRY_PAUSE).await;
         }
     }

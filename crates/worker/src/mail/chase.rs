@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::mailbox::Mailbox;
 
 /// How long a letter may simply be late, while nothing shows that it was sent.
-const PATIENCE: Duration = Duration::from_millis(150);
+pub(super) const PATIENCE: Duration = Duration::from_millis(150);
 /// The same for a page, which is usually missing because no batch has closed.
 const PAGE_PATIENCE: Duration = Duration::from_millis(300);
 const RETRY_FIRST: Duration = Duration::from_millis(40);

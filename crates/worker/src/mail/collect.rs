@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use roundhouse_host::Disk;
 use roundhouse_model::{CellId, NodeId};
 use roundhouse_protocol::{Letter, Resend, Resent, Route, Sender, Stage, Stamp};
+use roundhouse_store::Overflow;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -29,15 +31,18 @@ const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// The letters that have reached one copy of a cell.
 pub(crate) struct Inbox {
     mailbox: Mutex<Mailbox>,
+    /// What the mailbox had no room for, with the time when it may be opened. It is locked only under the mailbox's lock.
+    overflow: Mutex<Overflow<Instant>>,
     /// The awaited letter has come, or another has turned out to be lost.
     news: Notify,
     round_trip: Mutex<RoundTrip>,
 }
 
 impl Inbox {
-    pub(crate) fn new(first: Stamp, node_early_bytes: EarlyBytes) -> Self {
+    pub(crate) fn new(first: Stamp, node_early_bytes: EarlyBytes, disk: Arc<dyn Disk>) -> Self {
         Self {
             mailbox: Mutex::new(Mailbox::new(first, node_early_bytes)),
+            overflow: Mutex::new(Overflow::new(disk)),
             news: Notify::new(),
             round_trip: Mutex::default(),
         }
@@ -54,9 +59,21 @@ impl Inbox {
         let mut mailbox = self.mailbox.lock();
         let awaited = mailbox.awaited();
         newest.inspect(|&stamp| mailbox.hear(from, stamp));
-        letters.into_iter().for_each(|letter| mailbox.put(from, letter, ready_at));
+        for (from, letter, ready_at) in letters.into_iter().flat_map(|letter| mailbox.put(from, letter, ready_at)) {
+            self.overflow.lock().put(from, letter, ready_at);
+        }
         if mailbox.awaited() != awaited || mailbox.has_lost(from) {
             self.news.notify_one();
+        }
+    }
+
+    /// Begins to wait for the letters that `senders` sent at `stamp`.
+    fn want(&self, stamp: Stamp, senders: &[Sender]) {
+        let mut mailbox = self.mailbox.lock();
+        mailbox.want(stamp, senders);
+        let mut overflow = self.overflow.lock();
+        while let Some((from, letter, ready_at)) = overflow.take(stamp) {
+            mailbox.put(from, letter, ready_at).into_iter().for_each(|(from, it, at)| overflow.put(from, it, at));
         }
     }
 
@@ -101,7 +118,7 @@ impl<'a> Collector<'a> {
     /// The bodies of the letters that `senders` sent at `stamp`, however long that takes.
     pub(crate) async fn receive(&mut self, stamp: Stamp, senders: &[Sender]) -> Vec<Bytes> {
         let inbox = &self.handle.inbox;
-        inbox.mailbox.lock().want(stamp, senders);
+        inbox.want(stamp, senders);
         self.chase.begin(Instant::now());
         self.stocks.tidy();
         self.plane.refresh(self.shared, self.handle);
@@ -161,7 +178,8 @@ impl<'a> Collector<'a> {
         if !hushed.clone().eq(self.hushed.iter().copied()) {
             self.hushed.clear();
             self.hushed.extend(hushed);
-            self.shared.host.net().hush(&self.hushed);
+            let rank = (!self.handle.definition.is_urgent(), self.handle.measure);
+            self.shared.hushes.set(rank, &self.hushed, |nodes| self.shared.host.net().hush(nodes));
         }
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roundhouse_protocol::{Letter, Sender, Stamp};
 use tokio::time::Instant;
 
-/// The room for letters that are not wanted yet. At the cap the latest are dropped, to be asked for in their turn.
+/// The room for letters that are not wanted yet. At the cap the latest must leave memory.
 ///
 /// The wanted ones do not count: they are the cell's inbox, which the log has reserved room for.
 pub(super) const EARLY_BYTES_MAX: usize = 3 << 19;
@@ -83,11 +83,11 @@ impl Mailbox {
         self.heard.get(&from).copied()
     }
 
-    /// Keeps the first copy of a letter.
+    /// Keeps the first copy of a letter, and returns those that there is now no room for.
     ///
     /// # Panics
     /// If two copies differ. A cell is then not deterministic, and going on could mix two computations.
-    pub(super) fn put(&mut self, from: Sender, letter: Letter, ready_at: Instant) {
+    pub(super) fn put(&mut self, from: Sender, letter: Letter, ready_at: Instant) -> Vec<(Sender, Letter, Instant)> {
         let stamp = letter.stamp;
         self.hear(from, stamp);
         let is_opened = stamp < self.wanted || (stamp == self.wanted && self.is_taken);
@@ -100,7 +100,7 @@ impl Mailbox {
             "copies of {from:?} disagree at {stamp:?}"
         );
         if is_opened || first_checksum.is_some() {
-            return;
+            return Vec::new();
         }
         if stamp > self.wanted {
             self.early_bytes += cost(&letter);
@@ -109,10 +109,13 @@ impl Mailbox {
             self.missing.retain(|&sender| sender != from);
         }
         self.letters.insert((stamp, from), Waiting { letter, ready_at });
+        let mut evicted = Vec::new();
         while self.early_bytes > self.early_bytes_max() {
-            let (_, latest) = self.letters.pop_last().expect("early bytes belong to letters");
+            let ((_, from), latest) = self.letters.pop_last().expect("early bytes belong to letters");
             self.release(cost(&latest.letter));
+            evicted.push((from, latest.letter, latest.ready_at));
         }
+        evicted
     }
 
     /// The room for its early letters, beside those of the node's other cells.

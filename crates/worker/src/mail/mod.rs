@@ -2,6 +2,7 @@
 
 mod chase;
 mod collect;
+mod hush;
 mod mailbox;
 mod plane;
 mod post;
@@ -9,5 +10,6 @@ mod round_trip;
 mod stock;
 
 pub(crate) use collect::{Collector, Inbox};
+pub(crate) use hush::Hushes;
 pub(crate) use mailbox::EarlyBytes;
 pub(crate) use post::{Poster, Twin};

@@ -1,5 +1,7 @@
 //! The nodes that one copy exchanges letters with, worked out once for each board.
 
+use std::ops::RangeInclusive;
+
 use roundhouse_model::{CellId, MeasureId, NodeId};
 use roundhouse_protocol::{Board, Sender};
 
@@ -58,7 +60,9 @@ impl Plane {
         let partners = ways.iter().flat_map(|way| way.partners.iter().map(|&node| (node, Sender::Cell(way.to))));
         let nodes =
             partners.filter(|&(_, cell)| cell != handle.sender).chain(twins.iter().map(|&it| (it, handle.sender)));
-        let may_doze = is_first_cell(board, here, handle.measure);
+        // A long job would hush its peers for minutes, and one of them may be the relay of a graph that cannot wait.
+        let first_rival = if handle.definition.is_urgent() { handle.measure } else { MeasureId(0) };
+        let may_doze = is_only_cell(board, here, first_rival..=handle.measure);
         let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(board, node)).collect();
         Self { board_version: board.version, twins, is_paired: place.is_some(), ways, quiet }
     }
@@ -70,9 +74,9 @@ fn is_only_worker(board: &Board, node: NodeId) -> bool {
     entry.is_ok_and(|entry| entry.roles.is_only_worker())
 }
 
-/// Whether `node` runs no other cell of `measure` or of an earlier one. Only one cell can say when a node sleeps, and
-/// with two of one grid it could sleep through a letter without which the awaited one is never sent.
-fn is_first_cell(board: &Board, node: NodeId, measure: MeasureId) -> bool {
-    let runners = board.measures.range(..=measure).flat_map(|(_, part)| &part.runners);
+/// Whether `node` runs just one cell of `measures`. With two of one grid it could sleep through a letter without which the
+/// awaited one is never sent.
+fn is_only_cell(board: &Board, node: NodeId, measures: RangeInclusive<MeasureId>) -> bool {
+    let runners = board.measures.range(measures).flat_map(|(_, part)| &part.runners);
     runners.filter(|runners| runners.contains(&node)).count() == 1
 }

@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 use roundhouse_model::{CellId, NodeId, mix};
 use roundhouse_protocol::{Letter, Post, Posted, Route, Sender, Stamp};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use super::chase::PATIENCE;
 use super::plane::Plane;
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
@@ -76,7 +78,7 @@ impl<'a> Poster<'a> {
     }
 
     /// Posts one stamp's letters, one for each of the copy's receivers.
-    pub(crate) fn post(&mut self, letters: Vec<Letter>) {
+    pub(crate) async fn post(&mut self, letters: Vec<Letter>) {
         let Self { shared, handle, plane } = self;
         let (measure, from, stamp) = (handle.measure, handle.sender, letters[0].stamp);
         let digest = letters.iter().fold(0, |digest, letter| mix(digest ^ u64::from(letter.checksum)));
@@ -90,11 +92,13 @@ impl<'a> Poster<'a> {
         plane.refresh(shared, handle);
         let is_twin_ahead = have_posted(&handle.twin.posted.borrow(), &plane.twins, stamp);
         let is_twin_trusted = is_twin_ahead || !handle.twin.is_late.load(Ordering::Relaxed);
-        let mut withheld = Vec::new();
+        // Beyond that, it is no slower to let the receivers ask.
+        let (mut withheld, deadline) = (Vec::new(), Instant::now() + PATIENCE);
         for (way, letter) in plane.ways.iter().zip(letters).filter(|(way, _)| is_wanted(handle, way.to, stamp)) {
             let post = Post(Route { measure, from, to: way.to }, letter);
             let others = way.others.iter().copied();
-            shared.host.tell(way.partners.iter().copied().chain(others.clone().filter(|_| !is_twin_trusted)), &post);
+            let at_once = way.partners.iter().copied().chain(others.clone().filter(|_| !is_twin_trusted));
+            shared.host.tell_in_turn(at_once, &post, deadline).await;
             withheld.extend(others.filter(|_| is_twin_trusted && !is_twin_ahead).map(|node| (node, post.clone())));
         }
         shared.host.tell(plane.twins.iter().copied(), &posted);
@@ -121,6 +125,9 @@ async fn stand_in(
     let is_late = !handle.twin.keep_up_with(&twins, stamp).await;
     handle.twin.is_late.store(is_late, Ordering::Relaxed);
     if is_late {
-        withheld.iter().for_each(|(node, post)| shared.host.tell([*node], post));
+        let deadline = Instant::now() + PATIENCE;
+        for (node, post) in withheld {
+            shared.host.tell_in_turn([node], &post, deadline).await;
+        }
     }
 }

@@ -130,7 +130,8 @@ mod tests {
     /// The fetching began at job 1, posted letters have since taken the copy to job 5, and the sender has dropped the rest.
     #[tokio::test(start_paused = true)]
     async fn a_replay_that_overtakes_its_own_fetching_gets_the_letters_that_it_wants_now() {
-        let (stock, inbox) = (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5), Default::default()));
+        let disk = SimDisk::new(0).mount();
+        let (stock, inbox) = (Outbox::new(disk.clone()), Inbox::new(stamp(5), Default::default(), disk));
         inbox.put(PEERS[0], Some(stamp(9)), [], Instant::now());
         let sender = |ask: Ask| async move {
             let letter = |after| Letter { stamp: stamp(after), checksum: 0, body: Bytes::new() };

@@ -14,7 +14,7 @@ use crate::shared::Shared;
 
 /// After this much silence the next log node is asked as well. A paused node looks just like a quiet log.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
-/// The same for a new relay. A job may be waiting for it, because the very node that it would ask first has failed.
+/// The same for a node that has not answered yet, or not since it last failed to. It may well be down, and a job waiting.
 const FIRST_HEDGE_AFTER: Duration = Duration::from_millis(40);
 const STAND_IN_FOR: Duration = Duration::from_secs(3);
 
@@ -23,7 +23,7 @@ pub(super) struct Follower<'a> {
     call: Follow,
     /// The line that brought the last feed.
     line: Option<Line<'a>>,
-    /// A log node that answered when this relay's own did not, and until when it is asked first.
+    /// A log node that answered when this relay's own did not, and until when it is asked first. Then it is second.
     stand_in: Option<(NodeId, Instant)>,
 }
 
@@ -36,9 +36,9 @@ impl<'a> Follower<'a> {
     /// It is safe to cancel.
     pub(super) async fn next(&mut self) -> Vec<FeedItem> {
         let first_choice = self.preferences().next();
-        let mut patience = if self.line.is_some() { HEDGE_AFTER } else { FIRST_HEDGE_AFTER };
         let mut lines = Vec::from_iter(self.line.take().filter(|line| Some(line.node) == first_choice));
         let mut wants_another = lines.is_empty();
+        let mut patience = if wants_another { FIRST_HEDGE_AFTER } else { HEDGE_AFTER };
         let (line, feed) = loop {
             let unasked = self.preferences().find(|&node| lines.iter().all(|line| line.node != node));
             lines.extend(unasked.filter(|_| wants_another).map(|node| self.open_line(node)));
@@ -79,11 +79,13 @@ impl<'a> Follower<'a> {
             self.shared.log.log_nodes().into_iter().partition(|&node| Some(node) != leader);
         let own_place = self.shared.host.id().index() % followers.len().max(1);
         followers.rotate_left(own_place);
-        let stand_in = self.stand_in.filter(|&(_, until)| Instant::now() < until).map(|(node, _)| node);
-        stand_in
-            .filter(|node| followers.contains(node) || leader.contains(node))
-            .into_iter()
-            .chain(followers)
-            .chain(leader)
+        followers.extend(leader);
+        if let Some((node, until)) = self.stand_in
+            && let Some(place) = followers.iter().position(|&other| other == node)
+        {
+            let new_place = place.min(usize::from(Instant::now() >= until));
+            followers[new_place..=place].rotate_right(1);
+        }
+        followers.into_iter()
     }
 }

@@ -42,7 +42,7 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
             for Pages { stamp, bodies } in pager.take(item) {
                 let letters = handle.outbox.append(stamp, bodies)?;
                 if stamp.after >= published {
-                    poster.post(letters);
+                    poster.post(letters).await;
                 }
             }
             if let Some(job) = close {

@@ -17,9 +17,9 @@ use crate::dice::Dice;
 /// One source is spent on finding the order for so many others.
 const SOURCES_PER_PILOT: usize = 8;
 
-/// Estimated scores, and those from each half of the sources alone.
+/// Estimated scores, and those from each half of the samples alone.
 pub struct Estimate {
-    /// From all the sources.
+    /// From all the samples.
     pub scores: BTreeMap<u64, f64>,
     halves: [BTreeMap<u64, f64>; 2],
 }
@@ -38,26 +38,25 @@ impl Estimate {
         let (lists, count, each) =
             (&Lists::new(vertices.len(), edges.iter().copied()), vertices.len(), sources.div_ceil(2));
         let sum = |purpose: &str, sources: usize, heights: &[Height]| {
-            let sum_from = move |first: usize| {
+            sum_on_threads(threads, |first| {
                 let mut sums = vec![0; count];
                 for sample in (first..sources).step_by(threads).filter(|_| count > 0) {
                     let mut dice = Dice::new(seed, &format!("{purpose} {sample}"));
                     Tree::new(lists, count, dice.below(count) as u32, &mut dice).add_descents(heights, &mut sums);
                 }
                 sums
-            };
-            #[allow(clippy::disallowed_methods, reason = "the parts are summed as integers, so threads change nothing")]
-            let parts: Vec<Vec<u64>> = std::thread::scope(|scope| {
-                let threads: Vec<_> = (0..threads).map(|first| scope.spawn(move || sum_from(first))).collect();
-                threads.into_iter().map(|thread| thread.join().expect("a search does not panic")).collect()
-            });
-            Vec::<u64>::from_iter((0..count).map(|at| parts.iter().map(|sums| sums[at]).sum()))
+            })
         };
         let by_degree = heights(count, |at| lists.of(at).len() as u64);
         let pilot = sum("pilot", sources.div_ceil(SOURCES_PER_PILOT), &by_degree);
         let by_pilot = heights(count, |at| pilot[at as usize]);
+        Self::of_halves(vertices, each * count.saturating_sub(1), |half| sum(half, each, &by_pilot))
+    }
+
+    /// `sums` counts the paths through each of the `vertices`, out of so many `pairs`, for the half that it is named.
+    pub(super) fn of_halves(vertices: &[u64], pairs: usize, sums: impl Fn(&str) -> Vec<u64>) -> Self {
         let halves = ["first half", "second half"].map(|half| {
-            let scores = sum(half, each, &by_pilot).into_iter().map(|sum| sum as f64 / (each * (count - 1)) as f64);
+            let scores = sums(half).into_iter().map(|sum| sum as f64 / pairs as f64);
             BTreeMap::from_iter(vertices.iter().copied().zip(scores))
         });
         let scores = halves[0].iter().zip(halves[1].values()).map(|((&id, a), b)| (id, (a + b) / 2.0)).collect();
@@ -70,6 +69,17 @@ impl Estimate {
         ranked.sort_by(|a, b| b.1.total_cmp(a.1));
         recall(ranked.into_iter().map(|(&id, _)| id), &self.halves[1], count)
     }
+}
+
+/// Adds up what `sums` returns on each of the `threads`, which it is told the number of.
+pub(super) fn sum_on_threads(threads: usize, sums: impl Fn(usize) -> Vec<u64> + Sync) -> Vec<u64> {
+    let sums = &sums;
+    #[allow(clippy::disallowed_methods, reason = "the parts are summed as integers, so threads change nothing")]
+    let parts: Vec<Vec<u64>> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads).map(|thread| scope.spawn(move || sums(thread))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a search does not panic")).collect()
+    });
+    Vec::from_iter((0..parts[0].len()).map(|at| parts.iter().map(|sums| sums[at]).sum()))
 }
 
 /// A vertex's place in the order, from 0.

@@ -102,9 +102,9 @@ impl Network {
     }
 
     /// Every vertex's score, estimated from so many random `pairs`. It is the better way for a small world.
-    pub fn estimate_by_pairs(&self, pairs: usize, seed: u64) -> BTreeMap<u64, f64> {
+    pub fn estimate_by_pairs(&self, pairs: usize, seed: u64, threads: usize) -> Estimate {
         let edges = self.weights.iter().map(|(&(a, b), &weight)| (a, b, weight));
-        super::random_paths::scores(&self.vertices(), edges, pairs, seed)
+        super::random_paths::scores(&self.vertices(), edges, pairs, seed, threads)
     }
 
     /// Every vertex's score, as the mean over the paths from `sources` alone.

@@ -4,8 +4,9 @@
 //! tells far more than a second of sources.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 
+use super::estimate::{Estimate, sum_on_threads};
 use super::lists::Lists;
 use crate::WeightedEdge;
 use crate::dice::Dice;
@@ -18,23 +19,28 @@ pub(super) fn scores(
     edges: impl Iterator<Item = WeightedEdge>,
     pairs: usize,
     seed: u64,
-) -> BTreeMap<u64, f64> {
+    threads: usize,
+) -> Estimate {
     let (number, count) = (|id: u64| vertices.binary_search(&id).expect("it is a vertex") as u32, vertices.len());
     let edges: Vec<_> = edges.map(|(a, b, weight)| (number(a), number(b), weight)).collect();
     let all = Lists::new(count, edges.iter().copied());
     // No path passes through a leaf, so the searches leave them out, and start from their neighbours.
     let is_leaf = |vertex: u32| all.of(vertex).len() == 1;
     let inner = Lists::new(count, edges.iter().copied().filter(|edge| !is_leaf(edge.1)));
-    let (mut sides, mut dice) = ([(); 2].map(|()| Side::new(count)), Dice::new(seed, "pairs"));
-    let mut hits = vec![0u32; count];
-    for _ in 0..pairs {
-        let first = dice.below(count);
-        let ends = [first, (first + 1 + dice.below(count - 1)) % count].map(|end| end as u32);
-        let starts = ends.map(|end| if is_leaf(end) { all.of(end)[0].0 } else { end });
-        let path = random_path(&inner, starts, &mut sides, &mut dice);
-        path.into_iter().filter(|vertex| !ends.contains(vertex)).for_each(|vertex| hits[vertex as usize] += 1);
-    }
-    vertices.iter().zip(hits).map(|(&id, hits)| (id, f64::from(hits) / pairs as f64)).collect()
+    let each = pairs.div_ceil(2);
+    let hits_from = |half: &str, first_pair: usize| {
+        let (mut sides, mut hits) = ([(); 2].map(|()| Side::new(count)), vec![0; count]);
+        for pair in (first_pair..each).step_by(threads) {
+            let mut dice = Dice::new(seed, &format!("{half} {pair}"));
+            let first = dice.below(count);
+            let ends = [first, (first + 1 + dice.below(count - 1)) % count].map(|end| end as u32);
+            let starts = ends.map(|end| if is_leaf(end) { all.of(end)[0].0 } else { end });
+            let path = random_path(&inner, starts, &mut sides, &mut dice);
+            path.into_iter().filter(|vertex| !ends.contains(vertex)).for_each(|vertex| hits[vertex as usize] += 1);
+        }
+        hits
+    };
+    Estimate::of_halves(vertices, each, |half| sum_on_threads(threads, |thread| hits_from(half, thread)))
 }
 
 /// The vertices of a shortest path, its ends included, each such path being as likely.
@@ -135,7 +141,7 @@ mod tests {
             let routes = small_world(60, 2, weight_max, 1).into_iter().chain(leaves);
             let mut network = Network::default();
             network.extend(routes.map(|(a, b, weight)| Update { weight, ..Update::insert(a, b) }));
-            let found = network.estimate_by_pairs(400_000, 1);
+            let found = network.estimate_by_pairs(400_000, 1, 2).scores;
             for (vertex, score) in network.betweenness() {
                 assert!((found[&vertex] - score).abs() < 0.003, "{vertex}: {} is not {score}", found[&vertex]);
             }

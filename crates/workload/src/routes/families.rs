@@ -1,8 +1,8 @@
 //! Every route graph with its traffic, by name.
 
 use super::{
-    Tiers, Traffic, alliances, grid, hub_and_spoke, islands, nearest_neighbours, ring, roads, roads_and_airports,
-    small_world, tiered,
+    Tiers, Traffic, alliances, bridged, grid, hub_and_spoke, islands, nearest_neighbours, ring, roads,
+    roads_and_airports, small_world, tiered,
 };
 
 /// A kind of route graph that can be made at any size from 100 vertices up.
@@ -80,6 +80,11 @@ pub const FAMILIES: &[Family] = &[
         name: "islands",
         about: "Random graphs of very different sizes, with a few ferries between them",
         make: |vertices, seed| Traffic::new(islands(vertices, seed), seed),
+    },
+    Family {
+        name: "bridged",
+        about: "Three small worlds that meet only at a crossing",
+        make: |vertices, seed| Traffic::new(bridged(vertices, seed), seed),
     },
     Family {
         name: "alliances",

@@ -102,6 +102,19 @@ pub fn islands(vertices: usize, seed: u64) -> Vec<Route> {
     simple(routes)
 }
 
+/// Three small worlds of sizes 1 to 2 to 4, each with one bridge to vertex 0. Weights are 1 to 3, so there are many ties.
+pub fn bridged(vertices: usize, seed: u64) -> Vec<Route> {
+    let (mut dice, mut routes, mut start) = (Dice::new(seed, "bridged"), Vec::new(), 1);
+    for size in [1, 2, 4].map(|sevenths| vertices * sevenths / 7) {
+        routes.push((0, start as u64, 1));
+        for newer in (1..size).flat_map(|newer| [newer; 3]) {
+            routes.push(((start + newer) as u64, (start + dice.below(newer)) as u64, 1 + dice.below(3) as u32));
+        }
+        start += size;
+    }
+    simple(routes)
+}
+
 /// Depots in alliances of 8 to 40, within which all have routes to each other, and of which a fifth serve two. Most
 /// vertices are customers on rounds of up to 60 stops, which end at their own depot or, one in five, at any other.
 pub fn alliances(vertices: usize, seed: u64) -> Vec<Route> {

@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use roundhouse_model::{Coin, Op, Update};
 
 pub use families::{FAMILIES, Family, ROADS};
-pub use freight::{Tiers, alliances, islands, nearest_neighbours, tiered};
+pub use freight::{Tiers, alliances, bridged, islands, nearest_neighbours, tiered};
 pub use shapes::{grid, hub_and_spoke, ring, roads, roads_and_airports, small_world};
 
 use crate::dice::{Dice, Tour};

@@ -9,7 +9,7 @@ use super::wire::wire;
 use crate::answers::{Outcome, Receipt};
 use crate::clients::session::{ANSWER_TIMEOUT, RETRY_PAUSE};
 use crate::clients::{Gateway, Session};
-use crate::record::{Answer, At, Call, Exchange, Goal, Named, Probe, Request, View};
+use crate::record::{Answer, At, Call, Event, Exchange, Goal, Named, Probe, Request, View};
 use crate::reference::{Claim, Line};
 
 pub struct Caller<'a> {
@@ -63,6 +63,18 @@ impl<'a> Caller<'a> {
         self.deliver(graph, Call::Claim((self.name.clone(), self.seq + 1), claim))?.json().ok()
     }
 
+    /// The same, but the first answer is lost on its way, and the repeat comes only after this pause or with the load's end.
+    pub fn claim_unheard(&mut self, graph: &Named, claim: Claim, pause: Duration) -> Option<Outcome> {
+        let (session, call) = (self.session, Call::Claim((self.name.clone(), self.seq + 1), claim));
+        let (gateway, sent_us) = (session.any_gateway(&mut self.rng), session.now_us());
+        session.link.round_trip(&gateway.address, &wire(graph, &call), ANSWER_TIMEOUT);
+        let (request, outcome) = (Request::Named(graph.clone(), call), Err("not listened to".to_owned()));
+        let (gateway, done_us) = (gateway.node, session.now_us());
+        session.note(&Event::Exchange(Exchange { gateway, sent_us, done_us, request, outcome }));
+        session.rest(pause);
+        self.claim(graph, claim)
+    }
+
     /// Sends the latest request again, which has to change nothing.
     pub fn repeat(&mut self) {
         if let Some((graph, call)) = self.latest.clone().filter(|_| !self.is_stuck) {
@@ -80,12 +92,12 @@ impl<'a> Caller<'a> {
         send(self.session, &gateway, graph, call, ANSWER_TIMEOUT)?.success().cloned()
     }
 
-    /// Makes a request that deserves this status, and says whether it got it.
-    pub fn probe(&mut self, name: &str, graph: &Named, call: &Call, status: u16) -> bool {
+    /// Makes a request that deserves this status, and gives the answer if it got it.
+    pub fn probe(&mut self, name: &str, graph: &Named, call: &Call, status: u16) -> Option<Answer> {
         let probe = Request::Probe(Probe { name: format!("{name} ({})", graph.name), status, mention: None });
         let gateway = self.session.any_gateway(&mut self.rng);
         let exchange = self.session.exchange(&gateway, probe, &wire(graph, call), ANSWER_TIMEOUT);
-        exchange.is_some_and(|exchange| exchange.status() == Some(status))
+        exchange?.outcome.ok().filter(|answer| answer.status == status)
     }
 
     /// Waits until a plain read on every gateway shows this batch or a later one.
@@ -138,15 +150,16 @@ impl<'a> Caller<'a> {
         let session = self.session;
         let [one, other] = [(); 2].map(|()| session.any_gateway(&mut self.rng));
         let send = |gateway, timeout| send(session, gateway, graph, call, timeout);
+        // A write in doubt that then meets 507 has to be repeated until there is room, which its story would never make.
+        let has_to_know = self.is_awaited && matches!(call, Call::Write { .. });
+        let timeout = if has_to_know { session.patience } else { ANSWER_TIMEOUT };
         match self.rng.u8(..16) {
-            // A write in doubt that then meets 507 has to be repeated until there is room, which its story would never make.
-            _ if self.is_awaited && matches!(call, Call::Write { .. }) => Vec::from_iter(send(&one, session.patience)),
-            0 => Vec::from_iter(send(&one, Duration::from_millis(self.rng.u64(1..60)))),
+            0 if !has_to_know => Vec::from_iter(send(&one, Duration::from_millis(self.rng.u64(1..60)))),
             1 => thread::scope(|scope| {
-                let twin = scope.spawn(|| send(&other, ANSWER_TIMEOUT));
-                send(&one, ANSWER_TIMEOUT).into_iter().chain(twin.join().expect("a request does not panic")).collect()
+                let twin = scope.spawn(|| send(&other, timeout));
+                send(&one, timeout).into_iter().chain(twin.join().expect("a request does not panic")).collect()
             }),
-            _ => Vec::from_iter(send(&one, ANSWER_TIMEOUT)),
+            _ => Vec::from_iter(send(&one, timeout)),
         }
     }
 }

@@ -1,10 +1,13 @@
 //! The load on graphs that the checker creates itself.
 //!
 //! Two are busy, one of them with weights: a writer changes edges and capacities while dispatchers race for a few
-//! trucks. A third is quiet, so that its pairs have no reason to change. Tenants create and drop graphs of their own.
+//! trucks. Two are quiet, so that their pairs have no reason to change, and in one all claims come in rushes. Tenants
+//! create and drop graphs of their own, and [`marks`] has two more clients.
 
 mod caller;
 mod lockstep;
+mod marks;
+mod rush;
 mod tenant;
 mod wire;
 mod workload;
@@ -15,20 +18,32 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::http::Wire;
-use super::session::ANSWER_TIMEOUT;
+use super::followers::hop_on;
 use super::{Session, Shape, vertex};
 use crate::answers::pair;
-use crate::record::{At, Call, Named, Request, View};
+use crate::record::{At, Call, Named, TIED, View};
 use crate::reference::{Claim, Kind, Line, Side, Update};
 pub use caller::Caller;
 pub use lockstep::{Lockstep, saved_calls};
-use workload::{Market, OWNERS};
+pub(super) use wire::wire;
+use workload::{BLOCK, Market, OWNERS, blocks};
 
 /// How many there are in all.
 pub const DISPATCHERS: usize = 12;
 const TENANTS: usize = 2;
 const LINES_A_WRITE: usize = 10_000;
+/// The judge goes through all pairs of every batch that a subscriber gets, so larger graphs have none.
+const FOLLOWED_LOADS_MAX: u64 = 3000;
+const TIED_LOADS_MAX: u64 = 20_000;
+
+/// What goes on in a graph that lasts.
+#[derive(Clone, Copy)]
+enum Role {
+    Busy,
+    Quiet,
+    Tied,
+    Rushed,
+}
 
 /// A graph that lasts, as its clients share it.
 struct Shared {
@@ -46,37 +61,43 @@ pub fn serve(session: &Session, _: Shape, mut rng: Rng) {
         let mut own = rng.fork();
         scope.spawn(move || {
             while session.rest(Duration::from_secs(1)) {
-                session.exchange(
-                    &session.any_gateway(&mut own),
-                    Request::Nodes,
-                    &Wire::get("/v1/nodes"),
-                    ANSWER_TIMEOUT,
-                );
+                session.grids(&session.any_gateway(&mut own));
             }
         });
         for tenant in 0..TENANTS {
             let caller = Caller::new(session, &mut rng);
             scope.spawn(move || tenant::come_and_go(caller, tenant));
         }
-        for (name, kind, dispatchers) in [
-            ("bids", Kind::Weighted, DISPATCHERS / 2),
-            ("loads", Kind::Unweighted, DISPATCHERS / 2),
-            ("quiet", Kind::Weighted, 0),
+        for (name, kind, loads, role) in [
+            ("bids", Kind::Weighted, session.loads, Role::Busy),
+            ("loads", Kind::Unweighted, session.loads, Role::Busy),
+            ("quiet", Kind::Weighted, session.loads, Role::Quiet),
+            (TIED, Kind::Weighted, session.loads.min(TIED_LOADS_MAX).next_multiple_of(BLOCK), Role::Tied),
+            ("rushed", Kind::Weighted, rush::LOADS, Role::Rushed),
         ] {
             let (graph, caller) =
                 (Named { name: name.to_owned(), generation: 0, kind }, Caller::new(session, &mut rng));
-            let shared = Shared { graph, market: Market { kind, loads: session.loads }, saved: AtomicU64::new(0) };
-            scope.spawn(move || shared.run(caller, dispatchers));
+            let shared = Shared { graph, market: Market { kind, loads }, saved: AtomicU64::new(0) };
+            scope.spawn(move || shared.run(caller, role));
+        }
+        for client in [marks::race_drops, marks::copy_twice] {
+            let caller = Caller::new(session, &mut rng);
+            scope.spawn(move || client(caller));
         }
     });
 }
 
 impl Shared {
-    fn run(&self, mut caller: Caller, dispatchers: usize) {
+    fn run(&self, mut caller: Caller, role: Role) {
         if caller.administer(&self.graph, &Call::Create).is_none_or(|(answer, _)| answer.status > 201) {
             return;
         }
-        for lines in self.market.opening(&mut caller.rng).chunks(LINES_A_WRITE) {
+        let opening = match role {
+            Role::Busy | Role::Quiet => self.market.opening(&mut caller.rng),
+            Role::Tied | Role::Rushed => blocks(0..self.market.loads).collect(),
+        };
+        let dispatchers = if matches!(role, Role::Busy) { DISPATCHERS / 2 } else { 0 };
+        for lines in opening.chunks(LINES_A_WRITE) {
             self.write(&mut caller, lines.to_vec());
         }
         thread::scope(|scope| {
@@ -86,7 +107,15 @@ impl Shared {
             }
             let reader = Caller::new(caller.session, &mut caller.rng);
             scope.spawn(|| self.read(reader));
-            if dispatchers == 0 { self.keep_quiet(&mut caller) } else { self.churn(&mut caller) }
+            if !caller.session.followers.is_empty() && self.market.loads <= FOLLOWED_LOADS_MAX {
+                let (session, rng) = (caller.session, caller.rng.fork());
+                scope.spawn(move || hop_on(session, Some(&self.graph), rng));
+            }
+            match role {
+                Role::Busy => self.churn(&mut caller),
+                Role::Quiet | Role::Tied => self.keep_quiet(&mut caller),
+                Role::Rushed => self.rush(&mut caller),
+            }
         });
         let saved = self.saved.load(Ordering::Relaxed);
         caller.await_published(&self.graph, saved);
@@ -161,6 +190,8 @@ impl Shared {
                 [rng.usize(..3)];
             let (is_whole, earlier) = (rng.u64(..3 + self.market.loads / 1000) == 0, rng.choice(seen.iter().copied()));
             caller.read(graph, View::Edges(side, id, limit), at);
+            let explained = caller.read(graph, View::Explained(side, id), at).and_then(|answer| answer.batch);
+            explained.filter(|_| is_whole).and_then(|batch| caller.read(graph, View::Pairs, At::Exact(batch)));
             let Some(batch) = caller.read(graph, View::Summary, at).and_then(|answer| answer.batch) else { continue };
             caller.read(graph, View::Partners(side, id), At::Exact(batch));
             if is_whole {
@@ -168,6 +199,7 @@ impl Shared {
                 if let Some(earlier) = earlier.filter(|&earlier| earlier <= batch) {
                     caller.read(graph, View::Summary, At::Exact(earlier));
                     caller.read(graph, View::Changes(earlier), At::Exact(batch));
+                    caller.read(graph, View::ClaimChanges(earlier), At::Exact(batch));
                 }
                 seen.push(batch);
             }

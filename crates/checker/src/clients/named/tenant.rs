@@ -45,7 +45,9 @@ fn live_once(caller: &mut Caller, graph: &Named) -> Option<bool> {
         caller.read(graph, View::Edges(Side::Left, claim.left, 100), at);
         caller.read(graph, View::Edges(Side::Right, claim.right, 5), At::Plain);
     }
-    let is_refused = caller.probe("another definition", &other, &Call::Create, 409);
+    caller.probe("a bad name", &Named { name: graph.name.to_uppercase(), ..other.clone() }, &Call::Create, 400);
+    caller.probe("edges by batch", graph, &Call::Read(View::Edges(Side::Left, 1, 1), At::Exact(saved)), 400);
+    let is_refused = caller.probe("another definition", &other, &Call::Create, 409).is_some();
     let (_, drop_in_doubt) = caller.administer(graph, &Call::Drop)?;
     let is_in_doubt = creation_in_doubt || drop_in_doubt || !is_refused;
     if !is_in_doubt {

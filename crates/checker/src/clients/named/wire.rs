@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::clients::http::{CSV, JSON, Method, Wire, csv_line, json_object, with_query};
-use crate::record::{Call, Named, View};
+use crate::record::{Call, Follow, MARKED, Named, View, mark_weight};
 use crate::reference::{Claim, Kind, Line, Side};
 
 pub fn wire(graph: &Named, call: &Call) -> Wire {
@@ -37,6 +37,15 @@ pub fn wire(graph: &Named, call: &Call) -> Wire {
             let path = format!("{root}/matching/claims?producer={producer}&seq={seq}");
             Wire::post(path, JSON, json!({"left": left, "right": right, "owner": owner}).to_string())
         }
+        Call::Mark { id, version } => {
+            let source = version.map(|version| format!("?source=s&source_version={version}&source_position={id}"));
+            let line = format!("insert,{MARKED},{id},{}", mark_weight(*id));
+            Wire::post(format!("{root}/updates{}", source.unwrap_or_default()), CSV, line)
+        }
+        Call::Source => Wire::get(format!("{root}/sources/s")),
+        &Call::Follow(Follow { from, .. }) => {
+            Wire { last_event_id: from, ..Wire::get(format!("{root}/matching/subscribe?claims=true")) }
+        }
         Call::Read(view, at) => {
             let (route, parameter) = route(graph.kind, *view);
             Wire::get(with_query(&format!("{root}/{route}"), parameter, *at))
@@ -56,6 +65,8 @@ fn route(kind: Kind, view: View) -> (String, Option<String>) {
         View::Pairs => ("matching/pairs".to_owned(), None),
         View::Claims => ("matching/claims".to_owned(), None),
         View::Changes(from) => ("matching/changes".to_owned(), Some(format!("from={from}"))),
+        View::ClaimChanges(from) => ("matching/claims/changes".to_owned(), Some(format!("from={from}"))),
+        View::Explained(side, id) => (format!("matching/{}/{id}", name(side)), Some("explain=true".to_owned())),
         View::Partners(side, id) => (format!("matching/{}/{id}", name(side)), None),
         // The default is left unsaid, so that it is tested too.
         View::Edges(side, id, 100) => ("edges".to_owned(), Some(format!("{}={id}", name(side)))),

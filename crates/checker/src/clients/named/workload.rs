@@ -1,5 +1,7 @@
 //! Seeded updates for named graphs: a few loads and trucks that everybody fights over, joined to a larger graph.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 
 use crate::clients::vertex;
@@ -16,6 +18,15 @@ pub const OWNERS: u64 = 5;
 pub struct Market {
     pub kind: Kind,
     pub loads: u64,
+}
+
+/// Loads and trucks in blocks, in which each can go with each at one price. Any maximal matching is a best one.
+pub const BLOCK: u64 = 4;
+
+/// All the edges of these loads, in such blocks.
+pub fn blocks(loads: Range<u64>) -> impl Iterator<Item = Line> {
+    let trucks = |load| load / BLOCK * BLOCK..(load / BLOCK + 1) * BLOCK;
+    loads.flat_map(move |load| trucks(load).map(move |it| Line::Edges(Update::Insert(vertex(load), vertex(it), 7))))
 }
 
 impl Market {

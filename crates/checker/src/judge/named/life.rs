@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, ensure};
 
+use super::followed::Subscriber;
 use super::shown::Shown;
 use crate::answers::{Outcome, Receipt, pair};
 use crate::judge::history::RunningMax;
@@ -43,10 +44,18 @@ impl<'a> Life<'a> {
     /// A 200 that cannot be parsed is a breach, and is otherwise left out.
     pub fn read(graph: &'a Named, calls: Vec<(&'a Exchange, &'a Call)>, verdict: &mut Verdict) -> Self {
         let (mut entries, mut places, mut reads) = (Vec::new(), HashMap::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut subscriber = Subscriber::default();
         for &(exchange, call) in &calls {
             let parsed = match (call, exchange.success()) {
                 (&Call::Read(view, at), Some(answer)) => Shown::parse(graph.kind, view, answer)
                     .map(|(batch, shown)| reads.entry(batch).or_default().push(Read { exchange, view, at, shown })),
+                (&Call::Follow(follow), Some(answer)) => {
+                    match subscriber.take(exchange, follow, &answer.body) {
+                        Ok(shown) => shown.into_iter().for_each(|(batch, it)| reads.entry(batch).or_default().push(it)),
+                        Err(error) => verdict.breach(Rule::Subscription, format!("{exchange}: {error:#}")),
+                    }
+                    Ok(())
+                }
                 (Call::Write { .. } | Call::Claim(..), _) => {
                     let place = *places.entry(call).or_insert_with(|| {
                         entries.push(Entry { call, attempts: Vec::new(), receipts: Vec::new(), outcomes: Vec::new() });
@@ -75,6 +84,19 @@ impl<'a> Life<'a> {
             _ => None,
         };
         saved.into_iter().filter_map(content).collect()
+    }
+
+    /// The batches that are known to be published, each with an exchange that showed it.
+    pub fn published(&self) -> BTreeMap<u64, &'a Exchange> {
+        let by_claims = self.entries.iter().flat_map(|entry| &entry.outcomes).map(|&(it, outcome)| (outcome.batch, it));
+        by_claims.chain(self.reads.iter().map(|(&batch, reads)| (batch, reads[0].exchange))).collect()
+    }
+
+    /// Whether it surely existed from one moment to another.
+    pub fn spans(&self, from_us: u64, to_us: u64) -> bool {
+        let is_creation = |it: &Exchange, call: &Call| *call == Call::Create && matches!(it.status(), Some(200 | 201));
+        self.calls.iter().any(|(it, call)| is_creation(it, call) && it.done_us < from_us)
+            && self.calls.iter().all(|(it, call)| **call != Call::Drop || it.sent_us > to_us)
     }
 
     /// The last batch whose graph can be known: that shown before the first request that stayed undecided.

@@ -1,7 +1,9 @@
 //! The graphs that the checker creates itself. Each is replayed from its receipts and from the outcomes of its claims.
 
 mod claims;
+mod followed;
 mod life;
+mod marks;
 mod order;
 mod results;
 mod shown;
@@ -12,7 +14,7 @@ use rayon::prelude::*;
 
 use super::{History, Rule, Verdict};
 use crate::answers::Outcome;
-use crate::record::{Call, Exchange, Request};
+use crate::record::{Archive, Archived, Backup, Call, Event, Exchange, Graph, Named, Request, TIED};
 use crate::reference::{Claim, Line, NamedGraph};
 use life::Life;
 use results::Batch;
@@ -25,24 +27,30 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     let judge = |life: &Life| {
         let mut verdict = Verdict::default();
         order::check(life, &mut verdict);
-        replay(life, history.settings.epsilon_thousandths, &mut verdict);
+        followed::check(life, &mut verdict);
+        replay(life, &backups(history, life, &mut verdict), history.settings.epsilon_thousandths, &mut verdict);
         verdict
     };
     let verdicts: Vec<_> = lives(history, verdict).par_iter().map(judge).collect();
     verdicts.into_iter().for_each(|other| verdict.add(other));
+    names(history).values().filter(|calls| is_marked(calls)).for_each(|calls| marks::check(calls, verdict));
     count_moves(history, verdict);
 }
 
 /// P6: graphs that were given the same batches show the same.
 pub fn compare(histories: &[History; 2], verdict: &mut Verdict) {
     let [ours, theirs] = histories.each_ref().map(|history| lives(history, &mut Verdict::default()));
+    // Where graphs lie is configuration, and two clusters may move theirs at different batches.
+    let [here, there] = histories.each_ref().map(grids);
+    let apart = here.symmetric_difference(&there).map(|grid| grid.0).min().unwrap_or(u64::MAX);
+    let moved = here.iter().map(|grid| grid.0).min().unwrap_or(u64::MAX);
     for (one, other) in ours.iter().zip(&theirs) {
         if one.log() != other.log() {
             return verdict.breach(Rule::P6Repeatable, format!("the clusters gave {:?} different batches", one.graph));
         }
-        for (&batch, reads) in &one.reads {
+        for (&batch, reads) in one.reads.range(..=apart) {
             for (read, twin) in reads.iter().filter_map(|read| Some((read, other.shown_at(batch, read.view)?))) {
-                verdict.count("named reads compared");
+                verdict.count(if batch > moved { "compared after a move" } else { "named reads compared" });
                 if read.shown != twin.shown {
                     verdict.breach(Rule::P6Repeatable, format!("{} differs from {}", read.exchange, twin.exchange));
                 }
@@ -51,34 +59,70 @@ pub fn compare(histories: &[History; 2], verdict: &mut Verdict) {
     }
 }
 
-fn lives<'a>(history: &History<'a>, verdict: &mut Verdict) -> Vec<Life<'a>> {
-    let mut graphs = BTreeMap::<_, Vec<_>>::new();
+fn names<'a>(history: &History<'a>) -> BTreeMap<&'a str, Vec<(&'a Exchange, &'a Named, &'a Call)>> {
+    let mut names = BTreeMap::<_, Vec<_>>::new();
     for &exchange in &history.exchanges {
         if let Request::Named(graph, call) = &exchange.request {
-            graphs.entry(graph).or_default().push((exchange, call));
+            names.entry(&*graph.name).or_default().push((exchange, graph, call));
         }
+    }
+    names
+}
+
+/// Such a name has rules of its own.
+fn is_marked(calls: &marks::Calls) -> bool {
+    calls.iter().any(|(.., call)| matches!(call, Call::Mark { .. }))
+}
+
+fn lives<'a>(history: &History<'a>, verdict: &mut Verdict) -> Vec<Life<'a>> {
+    let mut graphs = BTreeMap::<_, Vec<_>>::new();
+    for (exchange, graph, call) in names(history).into_values().filter(|calls| !is_marked(calls)).flatten() {
+        graphs.entry(graph).or_default().push((exchange, call));
     }
     graphs.into_iter().map(|(graph, calls)| Life::read(graph, calls, verdict)).collect()
 }
 
-/// Shows whether the rules were tried on graphs that moved to other grids.
-fn count_moves(history: &History, verdict: &mut Verdict) {
-    let mut shapes = BTreeMap::new();
+/// Each grid that a graph was seen to have moved to, with the newest batch that `compat` had shown by then.
+fn grids(history: &History) -> BTreeSet<(u64, String, [usize; 2])> {
+    let (mut shapes, mut grids) = (BTreeMap::new(), BTreeSet::new());
     for exchange in history.exchanges.iter().filter(|exchange| matches!(exchange.request, Request::Nodes)) {
         let Some(Ok(nodes)) = exchange.success().map(|answer| answer.json::<serde_json::Value>()) else { continue };
         for (name, grid) in nodes["grids"].as_object().into_iter().flatten() {
             let shape = [grid, &grid[0]].map(|list| list.as_array().map_or(0, Vec::len));
             if shapes.insert(name.clone(), shape).is_some_and(|old| old != shape) {
-                verdict.count("changes of grid");
+                grids.insert((history.shown_before(Graph::Compat, exchange.sent_us), name.clone(), shape));
             }
         }
     }
+    grids
 }
 
-fn replay(life: &Life, epsilon_thousandths: u64, verdict: &mut Verdict) {
+/// Shows whether the rules were tried on graphs that moved to other grids.
+fn count_moves(history: &History, verdict: &mut Verdict) {
+    for (_, name, _) in grids(history) {
+        verdict.count(if name == TIED { "moves of the tied graph" } else { "changes of grid" });
+    }
+}
+
+/// What the backups that were taken within a graph's life hold of it, by their batches.
+fn backups<'a>(history: &History<'a>, life: &Life, verdict: &mut Verdict) -> Vec<(u64, &'a Archived)> {
+    let archived = |event: &'a Event| {
+        let Event::Backup(Backup { began_us, done_us, archive: Some(Ok(archive)), .. }) = event else { return None };
+        let Archive { batch, named, .. } = life.spans(*began_us, *done_us).then_some(archive)?;
+        let own = named.iter().find(|it| it.name == life.graph.name);
+        if own.is_none() || life.shown.before(*began_us) > Some(*batch) {
+            verdict.breach(Rule::Backup, format!("the backup of batch {batch} lacks {:?}, or is too old", life.graph));
+        }
+        Some((*batch, own?))
+    };
+    history.events.iter().filter_map(archived).collect()
+}
+
+fn replay(life: &Life, backups: &[(u64, &Archived)], epsilon_thousandths: u64, verdict: &mut Verdict) {
     let mut writes = life.log().into_iter().peekable();
     let (bids, repeats) = (claims::bids(life), repeats(life));
-    let batches = BTreeSet::from_iter(life.reads.keys().chain(repeats.keys()).copied());
+    let batches =
+        BTreeSet::from_iter(life.reads.keys().chain(repeats.keys()).chain(backups.iter().map(|it| &it.0)).copied());
     let (mut graph, mut bids, mut open) = (NamedGraph::new(life.graph.kind), bids.iter().peekable(), Vec::new());
     // Each right vertex's earlier capacities, with the batches that replaced them.
     let mut replaced = BTreeMap::<u64, Vec<(u64, usize)>>::new();
@@ -108,8 +152,9 @@ fn replay(life: &Life, epsilon_thousandths: u64, verdict: &mut Verdict) {
         }
         let result = Batch { life, number: batch, graph: &graph, uncertain: &uncertain };
         result.check(epsilon_thousandths, verdict);
+        backups.iter().filter(|it| it.0 == batch).for_each(|(_, archived)| result.check_backup(archived, verdict));
         since_optimum += OPTIMA_COST / batches.len() as u64;
-        if (since_optimum >= graph.fingerprint().1.pow(2) || batches.last() == Some(&batch))
+        if (since_optimum >= graph.fingerprint().1.pow(2) || life.reads.keys().next_back() == Some(&batch))
             && result.check_optimum(verdict)
         {
             since_optimum = 0;

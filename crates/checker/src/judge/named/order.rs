@@ -8,7 +8,7 @@ use super::life::{Entry, Life};
 use crate::answers::Closed;
 use crate::judge::history::RunningMax;
 use crate::judge::{Rule, Verdict};
-use crate::record::{At, Call, Exchange, SECOND_US, View};
+use crate::record::{At, Call, Follow, SECOND_US, View};
 use crate::reference::{Kind, Line, Update};
 
 const RETENTION_US: u64 = 60 * SECOND_US;
@@ -61,7 +61,9 @@ fn check_refusals(life: &Life, entry: &Entry, verdict: &mut Verdict) {
     let adds = |line: &Line| matches!(line, Line::Edges(Update::Insert(..)) | Line::Capacity(_, 0 | 2..));
     for attempt in entry.attempts.iter().filter(|attempt| matches!(attempt.status(), Some(409 | 429 | 507))) {
         let next = sender(entry.call).map(|(producer, seq)| (producer, seq + 1));
-        let is_latest = !life.calls.iter().any(|(other, call)| other.sent_us < attempt.done_us && sender(call) == next);
+        // A refusal does not use up `seq`.
+        let mut others = life.calls.iter().filter(|(other, _)| other.success().is_some() || other.is_in_doubt());
+        let is_latest = !others.any(|(other, call)| other.sent_us < attempt.done_us && sender(call) == next);
         let is_repeat = entry.acknowledged_us().is_some_and(|acknowledged_us| acknowledged_us < attempt.sent_us);
         if is_latest && (is_repeat || attempt.status() == Some(409)) {
             verdict.breach(Rule::P1Saved, format!("{attempt}: the producer's latest request was refused"));
@@ -91,21 +93,22 @@ fn check_labels(life: &Life, verdict: &mut Verdict) {
 
 /// A batch that was shown is not denied, nor gone within a minute of when a newer one can first have been published.
 fn check_retention(life: &Life, verdict: &mut Verdict) {
-    let by_claims = life.entries.iter().flat_map(|entry| &entry.outcomes).map(|&(it, outcome)| (outcome.batch, it));
-    let by_reads = life.reads.iter().map(|(&batch, reads)| (batch, reads[0].exchange));
-    let published: BTreeMap<u64, &Exchange> = by_claims.chain(by_reads).collect();
+    let published = life.published();
     let filled_us =
         RunningMax::new(life.entries.iter().filter_map(|it| Some((it.receipt()?.batch, it.attempts[0].sent_us))));
     for &(exchange, call) in &life.calls {
-        let (&Call::Read(view, At::Exact(batch)), Some(status @ (404 | 410))) = (call, exchange.status()) else {
-            continue;
+        let Some(status @ (404 | 410)) = exchange.status() else { continue };
+        let batches = match *call {
+            Call::Read(View::Changes(from) | View::ClaimChanges(from), At::Exact(batch)) => [from, batch],
+            Call::Read(_, At::Exact(batch)) | Call::Follow(Follow { from: Some(batch), .. }) => [batch; 2],
+            _ => continue,
         };
         let is_deserved = |batch: u64| match published.get(&batch).filter(|shown| shown.done_us < exchange.sent_us) {
             None => true,
             Some(_) if status == 404 => false,
             Some(_) => filled_us.before(batch + 2).is_none_or(|since_us| exchange.done_us >= since_us + RETENTION_US),
         };
-        if !is_deserved(batch) && !matches!(view, View::Changes(from) if is_deserved(from)) {
+        if !batches.into_iter().any(is_deserved) {
             verdict.breach(Rule::Retention, format!("{exchange}: that batch was published, and is recent"));
         }
     }

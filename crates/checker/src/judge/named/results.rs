@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::life::{Life, Read};
-use super::shown::{OfLeft, OfRight, Shown, Weighed};
+use super::shown::{Explanation, OfLeft, OfRight, Shown, Weighed};
+use crate::answers::Changes;
 use crate::judge::{Rule, Verdict};
-use crate::record::{Exchange, View};
-use crate::reference::{Claim, NamedGraph, Pair, pairs_digest};
+use crate::record::{Archived, Exchange, View};
+use crate::reference::{Claim, NamedGraph, Pair, Side, pairs_digest};
 
 /// One batch of one graph.
 pub struct Batch<'a> {
@@ -37,6 +38,10 @@ impl Life<'_> {
     fn pairs_at(&self, batch: u64) -> Option<&[Pair]> {
         if let Shown::Pairs(pairs) = &self.shown_at(batch, View::Pairs)?.shown { Some(pairs) } else { None }
     }
+
+    fn claims_at(&self, batch: u64) -> Option<&[Claim]> {
+        if let Shown::Claims(claims) = &self.shown_at(batch, View::Claims)?.shown { Some(claims) } else { None }
+    }
 }
 
 impl Batch<'_> {
@@ -45,12 +50,24 @@ impl Batch<'_> {
         for read in self.life.reads.get(&self.number).into_iter().flatten() {
             let first: &Read = firsts.entry(read.view).or_insert(read);
             let finding = if std::ptr::eq(first, read) {
-                self.check_read(read, epsilon_thousandths)
+                self.check_read(&read.shown, read.view, epsilon_thousandths)
             } else {
                 require(first.shown == read.shown, Rule::P2Labelled, || format!("{} showed otherwise", first.exchange))
             };
-            verdict.count(if matches!(read.view, View::Edges(..)) { "reads of edges" } else { "named reads" });
+            verdict.count(match read.view {
+                View::Edges(..) => "reads of edges",
+                View::Explained(..) => "explanations",
+                _ => "named reads",
+            });
             finding.unwrap_or_else(|(rule, what)| verdict.breach(rule, format!("{}: {what:.600}", read.exchange)));
+        }
+    }
+
+    /// A backup of this batch has exactly its graph and its claims.
+    pub fn check_backup(&self, Archived { name, held, claims }: &Archived, verdict: &mut Verdict) {
+        verdict.count("named graphs backed up");
+        if let Err((_, what)) = self.check_fingerprint(*held).and_then(|()| self.check_claims(claims)) {
+            verdict.breach(Rule::Backup, format!("{name} in the backup of batch {}: {what}", self.number));
         }
     }
 
@@ -69,24 +86,25 @@ impl Batch<'_> {
 
     /// The batch's claims, if they are known.
     fn claims(&self) -> Option<Vec<Claim>> {
-        match self.life.shown_at(self.number, View::Claims).map(|read| &read.shown) {
-            Some(Shown::Claims(claims)) => Some(claims.clone()),
-            _ => self.uncertain.is_empty().then(|| self.graph.claims().collect()),
-        }
+        let replayed = || self.uncertain.is_empty().then(|| self.graph.claims().collect());
+        self.life.claims_at(self.number).map(Vec::from).or_else(replayed)
     }
 
-    fn check_read(&self, read: &Read, epsilon_thousandths: u64) -> Finding {
-        match (&read.shown, read.view) {
+    fn check_read(&self, shown: &Shown, view: View, epsilon_thousandths: u64) -> Finding {
+        match (shown, view) {
             (Shown::Summary(summary), _) => self.check_summary(summary, epsilon_thousandths),
             (Shown::Ranked(ranked), _) => self.check_fingerprint((ranked.graph_digest, ranked.edges)),
             (Shown::Pairs(pairs), _) => self.check_pairs(pairs),
             (Shown::Claims(claims), _) => self.check_claims(claims),
             (Shown::Changes(changes), View::Changes(from)) => {
-                let (Some(old), Some(new)) = (self.life.pairs_at(from), self.life.pairs_at(self.number)) else {
-                    return Ok(());
-                };
-                let is_true = changes.removed == missing(old, new) && changes.added == missing(new, old);
-                require(is_true, Rule::P2Labelled, || "that is not the net change of the pairs".to_owned())
+                check_changes(changes, self.life.pairs_at(from), self.life.pairs_at(self.number))
+            }
+            (Shown::ClaimChanges(changes), View::ClaimChanges(from)) => {
+                check_changes(changes, self.life.claims_at(from), self.life.claims_at(self.number))
+            }
+            (Shown::Explained(usual, explanation), View::Explained(side, id)) => {
+                self.check_read(usual, View::Partners(side, id), epsilon_thousandths)?;
+                self.check_explanation(side, id, explanation)
             }
             (Shown::Left(found), View::Partners(_, id)) => self.check_left(id, found),
             (Shown::Right(found), View::Partners(_, id)) => self.check_right(id, found),
@@ -174,6 +192,27 @@ impl Batch<'_> {
         require(found.right == right, Rule::P2Labelled, || format!("{found:?}, but the pairs say {right:?}"))
     }
 
+    /// Among edges of equal weight it may choose any.
+    fn check_explanation(&self, side: Side, id: u64, found: &Explanation) -> Finding {
+        let edges = self.graph.edges_of(side, id);
+        let options = BTreeSet::from_iter(found.options.iter().map(|it| (it.left, it.right, it.weight)));
+        let is_true = (found.known, found.degree) == (!edges.is_empty(), edges.len())
+            && found.options.iter().map(|it| it.weight).eq(edges.iter().take(8).map(|edge| edge.2))
+            && edges.iter().filter(|edge| options.contains(edge)).count() == found.options.len();
+        require(is_true, Rule::Edges, || format!("{found:?}, but its edges are {edges:?}"))?;
+        let (Some(pairs), Some(claims)) = (self.life.pairs_at(self.number), self.claims()) else { return Ok(()) };
+        found.options.iter().try_for_each(|option| {
+            let is_there = |it: &&Pair| if side == Side::Left { it.1 == option.right } else { it.0 == option.left };
+            let owner = |pair| claims.iter().find(|it| (it.left, it.right) == pair).map(|it| it.owner);
+            let held = Vec::from_iter(pairs.iter().filter(is_there).map(|&pair| (pair, owner(pair))));
+            let listed = BTreeSet::from_iter(option.held_by.iter().map(|it| ((it.left, it.right), it.owner)));
+            let is_true = (option.held_by.len(), option.held_by_more) == (held.len().min(4), held.len() > 4)
+                && held.iter().filter(|it| listed.contains(it)).count() == option.held_by.len()
+                && option.held_by.iter().all(|it| it.claimed == it.owner.is_some());
+            require(is_true, Rule::P2Labelled, || format!("{option:?}, but its pairs are {held:?}"))
+        })
+    }
+
     fn check_right(&self, id: u64, found: &OfRight) -> Finding {
         let is_in_order =
             found.right == id && found.left == found.lefts.first().copied() && found.lefts.is_sorted_by(|a, b| a < b);
@@ -189,7 +228,12 @@ impl Batch<'_> {
     }
 }
 
-/// Those of `these` that are not in `others`, which is sorted.
-fn missing(these: &[Pair], others: &[Pair]) -> Vec<Pair> {
-    these.iter().copied().filter(|pair| others.binary_search(pair).is_err()).collect()
+/// `old` and `new` are sorted, if they are known.
+fn check_changes<T: Ord>(changes: &Changes<T>, old: Option<&[T]>, new: Option<&[T]>) -> Finding {
+    let (Some(old), Some(new)) = (old, new) else { return Ok(()) };
+    let are_missing = |listed: &[T], these: &[T], others: &[T]| {
+        these.iter().filter(|item| others.binary_search(item).is_err()).eq(listed)
+    };
+    let is_true = are_missing(&changes.removed, old, new) && are_missing(&changes.added, new, old);
+    require(is_true, Rule::P2Labelled, || "that is not the net change".to_owned())
 }

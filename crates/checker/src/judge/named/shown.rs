@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::answers::{Changes, Summary, changes, digest, pair};
+use crate::answers::{Changes, Summary, changes_of, claim, digest, pair};
 use crate::record::{Answer, View};
 use crate::reference::{Claim, Kind, Pair, Side};
 
@@ -51,6 +51,31 @@ pub struct Edge {
     pub weight: u32,
 }
 
+/// What `explain` adds, but for prices and capacities, which may be of a later batch.
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Explanation {
+    pub known: bool,
+    pub degree: usize,
+    pub options: Vec<Alternative>,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Alternative {
+    pub left: u64,
+    pub right: u64,
+    pub weight: u32,
+    pub held_by: Vec<Holder>,
+    pub held_by_more: bool,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Holder {
+    pub left: u64,
+    pub right: u64,
+    pub claimed: bool,
+    pub owner: Option<u64>,
+}
+
 /// What a read showed. Lists that may come in any order are sorted.
 #[derive(Debug, PartialEq)]
 pub enum Shown {
@@ -59,6 +84,8 @@ pub enum Shown {
     Pairs(Vec<Pair>),
     Claims(Vec<Claim>),
     Changes(Changes),
+    ClaimChanges(Changes<Claim>),
+    Explained(Box<Shown>, Explanation),
     Left(OfLeft),
     Right(OfRight),
     Edges(Edges),
@@ -67,7 +94,7 @@ pub enum Shown {
 impl Shown {
     pub fn parse(kind: Kind, view: View, answer: &Answer) -> Result<(u64, Shown)> {
         let (batch, lines) = (answer.batch.context("no Roundhouse-Batch header")?, answer.body.lines());
-        if !matches!(view, View::Pairs | View::Claims | View::Changes(_)) {
+        if !matches!(view, View::Pairs | View::Claims | View::Changes(_) | View::ClaimChanges(_)) {
             let stated = answer.json::<serde_json::Value>()?["batch"].as_u64();
             ensure!(stated == Some(batch), "the header says batch {batch} and the body {stated:?}");
         }
@@ -76,9 +103,10 @@ impl Shown {
             View::Summary => Shown::Summary(answer.json()?),
             View::Pairs => Shown::Pairs(sorted(lines.map(pair).collect::<Result<_>>()?)),
             View::Claims => Shown::Claims(sorted(lines.map(claim).collect::<Result<_>>()?)),
-            View::Changes(_) => {
-                let Changes { removed, added } = changes(lines)?;
-                Shown::Changes(Changes { removed: sorted(removed), added: sorted(added) })
+            View::Changes(_) => Shown::Changes(in_order(changes_of(lines, pair)?)),
+            View::ClaimChanges(_) => Shown::ClaimChanges(in_order(changes_of(lines, claim)?)),
+            View::Explained(side, id) => {
+                Shown::Explained(Shown::parse(kind, View::Partners(side, id), answer)?.1.into(), answer.json()?)
             }
             View::Partners(Side::Left, _) => Shown::Left(answer.json()?),
             View::Partners(Side::Right, _) => Shown::Right(answer.json()?),
@@ -88,13 +116,11 @@ impl Shown {
     }
 }
 
+fn in_order<T: Ord>(Changes { removed, added }: Changes<T>) -> Changes<T> {
+    Changes { removed: sorted(removed), added: sorted(added) }
+}
+
 fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items.sort_unstable();
     items
-}
-
-fn claim(line: &str) -> Result<Claim> {
-    let (ends, owner) = line.rsplit_once(',').with_context(|| format!("line {line:?} is no claim"))?;
-    let (left, right) = pair(ends)?;
-    Ok(Claim { left, right, owner: owner.parse()? })
 }

@@ -39,7 +39,7 @@ fn a_cluster_that_publishes_nothing_is_not_healthy() {
     let story = |status_second, closes: &[Event]| {
         let events = [
             at(10, write(None, &[Delete(8, 8)]), receipt(3, 30)),
-            at(status_second, Request::Status, ok(None, json!({"healthy": true}))),
+            at(status_second, Request::Status, ok(None, json!({"healthy": true, "warnings": []}))),
             shows(50, Route::Summary, At::Plain, summary(2, &SECOND_EDGES, &SECOND_EDGES)),
             shows(60, Route::Summary, At::Plain, summary(3, &SECOND_EDGES, &SECOND_EDGES)),
         ];

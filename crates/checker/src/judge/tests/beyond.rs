@@ -74,13 +74,11 @@ fn an_intruder_has_to_be_refused() {
 
 #[test]
 fn a_backup_has_to_be_whole_new_and_of_one_batch() {
-    let mut path = Routes::default();
-    [Insert(1, 2, 5), Insert(2, 3, 5)].into_iter().for_each(|update| path.apply(update));
-    let graphs = |edges: &[Pair]| [(pairs_digest(edges), edges.len() as u64), (path.digest(), 2)];
+    let graphs = |edges: &[Pair]| [(pairs_digest(edges), edges.len() as u64), path_fingerprint()];
     let backup = |succeeded, archive| {
         Event::Backup(Taken { began_us: 20 * SECOND_US, done_us: 21 * SECOND_US, succeeded, archive })
     };
-    let of = |batch, stated, held| backup(true, Some(Ok(Archive { batch, stated, held })));
+    let of = |batch, stated, held| backup(true, Some(Ok(Archive { batch, stated, held, named: Vec::new() })));
     let (old, new) = (graphs(&FIRST_EDGES), graphs(&SECOND_EDGES));
     let (doubt, landed) = (at(10, write(None, &[Insert(9, 9, 1)]), error(503)), graphs(&[(2, 1), (3, 3), (9, 9)]));
     assert_breaks(&[], &[of(2, new, new), backup(false, None), doubt, of(3, landed, landed)]);

@@ -2,6 +2,7 @@
 
 mod batches;
 mod beyond;
+mod marks;
 mod named;
 
 use serde_json::{Value, json};
@@ -53,9 +54,16 @@ fn summary(batch: u64, edges: &[Pair], pairs: &[Pair]) -> Value {
 /// The path 1 - 2 - 3.
 fn ranking(batch: u64) -> Value {
     let edge = |u: u64, v| mix(mix(mix(u).wrapping_add(v)).wrapping_add(5));
-    json!({"batch": batch, "vertices": 3, "edges": 2, "samples": 3, "error_bound": 0.0, "confidence": 1.0, "rounds": 2,
+    json!({"batch": batch, "vertices": 3, "edges": 2, "samples": 3, "error_bound": 0.0, "rough": false,
+           "confidence": 1.0, "rounds": 2,
            "graph_digest": format!("{:016x}", edge(1, 2).wrapping_add(edge(2, 3))),
            "top": [{"vertex": 2, "score": 1.0 / 3.0}, {"vertex": "1", "score": 0.0}]})
+}
+
+fn path_fingerprint() -> Fingerprint {
+    let mut path = Routes::default();
+    [Insert(1, 2, 5), Insert(2, 3, 5)].into_iter().for_each(|update| path.apply(update));
+    (path.digest(), 2)
 }
 
 fn with(mut body: Value, field: &str, value: Value) -> Value {
@@ -270,7 +278,7 @@ fn wrong_scores_are_caught_on_a_graph_too_large_for_brandes() {
     let events = |vertex: u64, score: f64| {
         let body = json!({"batch": 3, "vertices": 20_000, "edges": 19_999, "samples": 9, "error_bound": 0.01,
                           "confidence": 0.9, "rounds": 2, "graph_digest": format!("{:016x}", star.digest()),
-                          "top": [{"vertex": vertex, "score": score}]});
+                          "rough": false, "top": [{"vertex": vertex, "score": score}]});
         [at(10, Request::Write(grow.clone()), receipt(3, 30)), shows(20, Route::Top(1), At::Plain, body)]
     };
     assert_breaks(&[], &events(2, 0.99));
@@ -288,7 +296,7 @@ fn early_expiry_and_denial_are_caught() {
 
 #[test]
 fn a_stale_healthy_is_caught() {
-    let healthy = |second| at(second, Request::Status, ok(None, json!({"healthy": true})));
+    let healthy = |second| at(second, Request::Status, ok(None, json!({"healthy": true, "warnings": []})));
     let wiped = [fault(10, Step::Kill(vec![1])), fault(10, Step::Damage(1, Damage::Wipe))];
     assert_breaks(&[], &[fault(10, Step::Pause(vec![1, 2])), healthy(11)]);
     assert_breaks(&[Status], &[fault(10, Step::Pause(vec![1, 2])), healthy(13)]);
@@ -322,4 +330,16 @@ fn answers_out_of_form_are_caught() {
     ] {
         assert_breaks(&[Form], &[at(20, request, outcome)]);
     }
+}
+
+#[test]
+fn a_rough_result_has_to_say_so_and_to_have_a_warning() {
+    let loose = |rough: bool| with(with(ranking(3), "error_bound", 0.2.into()), "rough", rough.into());
+    let status = |warnings: &[&str]| at(40, Request::Status, ok(None, json!({"healthy": true, "warnings": warnings})));
+    let read = |second, rough| shows(second, Route::Top(2), At::Plain, loose(rough));
+    assert_breaks(&[], &[read(30, true), status(&["more memory would help"]), read(50, true)]);
+    assert_breaks(&[Status], &[read(30, true), status(&[]), read(50, true)]);
+    assert_breaks(&[Betweenness], &[read(30, false)]);
+    assert_breaks(&[Betweenness], &[shows(30, Route::Top(2), At::Plain, with(ranking(3), "rough", true.into()))]);
+    assert_breaks(&[Status], &[waited_in_vain(Goal::Warned)]);
 }

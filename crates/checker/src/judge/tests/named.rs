@@ -213,6 +213,11 @@ fn a_named_graph_keeps_the_older_promises() {
         |line| call(10, Call::Write { sender: ("w".to_owned(), 1), is_json: false, lines: [line].into() }, error(507));
     assert_breaks(&[], &[full(Line::Capacity(9, 2))]);
     assert_breaks(&[P7Bounded], &[full(Line::Release(BOOKED))]);
+    let write = |second, seq, outcome| {
+        let lines = [Line::Capacity(8, 2)].into();
+        call(second, Call::Write { sender: ("w".to_owned(), seq), is_json: false, lines }, outcome)
+    };
+    assert_breaks(&[P1Saved], &[write(2, 1, receipt(2, 9)), write(10, 2, error(507)), write(11, 1, error(507))]);
     assert_breaks(&[Form], &[call(10, bid(11, [3, 8, 6]), error(507))]);
 }
 
@@ -234,6 +239,85 @@ fn p6_catches_named_graphs_that_differ() {
     let record = |pairs| [honest(), opening(), vec![sums_up(result(3, pairs, 1))]].concat();
     assert!(compare(&record(&PAIRS), &record(&PAIRS)).is_clean());
     assert!(compare(&record(&PAIRS), &record(&PAIRS[..2])).breaches.contains_key(&P6Repeatable));
+}
+
+#[test]
+fn p6_holds_until_two_clusters_move_a_graph_at_different_batches() {
+    let grid = |second, cells| at(second, Request::Nodes, ok(None, json!({"grids": {"bids": [vec![[0]; cells]]}})));
+    let record =
+        |moved, pairs| [honest(), opening(), vec![grid(0, 1), grid(moved, 2), sums_up(result(3, pairs, 1))]].concat();
+    assert!(compare(&record(4, &PAIRS), &record(5, &PAIRS[..2])).breaches.contains_key(&P6Repeatable));
+    assert!(compare(&record(4, &PAIRS), &record(8, &PAIRS[..2])).is_clean());
+}
+
+#[test]
+fn what_a_subscriber_to_claims_is_sent_is_judged_like_reads() {
+    let piece = |from: Option<u64>, batch, claimed, events: &str| {
+        let summary = result(batch, &PAIRS, claimed);
+        let snapshot = if from.is_none() { format!("event: snapshot\ndata: {summary}\n\n") } else { String::new() };
+        let body = format!("{snapshot}{events}\n\nevent: batch\nid: {batch}\ndata: {summary}\n\n");
+        call(9 + batch, Call::Follow(Follow { from, is_first: true }), ok(Some(batch), body))
+    };
+    let pairs = "event: changes\ndata: +,2,7\ndata: +,3,8\ndata: +,4,8";
+    let first = piece(None, 2, 1, &format!("{pairs}\n\nevent: claims\ndata: +,2,7,5"));
+    let granted = |next: Event| [first.clone(), call(12, bid(11, [3, 8, 6]), outcome(3, 11, 3, "")), next];
+    assert_breaks(&[], &granted(piece(Some(2), 3, 2, "event: claims\ndata: +,3,8,6")));
+    assert_breaks(&[P9Exclusive], &granted(piece(Some(2), 3, 1, "")));
+    assert_breaks(&[P2Labelled], &[first.clone(), piece(Some(2), 3, 1, "event: changes\ndata: -,3,8")]);
+    assert_breaks(&[Subscription], &[first.clone(), piece(Some(2), 3, 1, "event: claims\ndata: -,2,7,6")]);
+    assert_breaks(&[Subscription], &[first.clone(), sums_up(result(3, &PAIRS, 1)), piece(Some(2), 4, 1, "")]);
+    assert_breaks(&[Retention], &[call(30, Call::Follow(Follow { from: Some(2), is_first: true }), error(410))]);
+    let changes = |lines| [view(View::Claims, 3, "2,7,5\n"), view(View::ClaimChanges(2), 3, lines)];
+    assert_breaks(&[], &changes(""));
+    assert_breaks(&[P2Labelled], &changes("+,2,7,5\n"));
+}
+
+#[test]
+fn an_explanation_is_that_of_its_batch() {
+    let holder = json!({"left": 2, "right": 7, "claimed": true, "owner": 5});
+    let option = json!({"left": 1, "right": 7, "weight": 10, "held_by": [holder], "held_by_more": false});
+    let honest = json!({"batch": 2, "left": 1, "right": null, "known": true, "degree": 1, "options": [option]});
+    let explain = |field: &str, value: Value| {
+        let mut body = honest.clone();
+        *body.pointer_mut(field).unwrap() = value;
+        [view(View::Explained(Side::Left, 1), 2, body)]
+    };
+    assert_breaks(&[], &explain("/degree", 1.into()));
+    for (rule, field, value) in [
+        (Edges, "/degree", json!(2)),
+        (Edges, "/known", json!(false)),
+        (Edges, "/options", json!([])),
+        (Edges, "/options/0/right", json!(8)),
+        (P2Labelled, "/options/0/held_by", json!([])),
+        (P2Labelled, "/options/0/held_by_more", json!(true)),
+        (P2Labelled, "/options/0/held_by/0/owner", json!(6)),
+        (P2Labelled, "/options/0/held_by/0/claimed", json!(false)),
+        (P4Good, "/right", json!(8)),
+    ] {
+        assert_breaks(&[rule], &explain(field, value));
+    }
+}
+
+#[test]
+fn a_backup_has_a_named_graph_and_its_claims_as_of_its_batch() {
+    let digest = u64::from_str_radix(result(2, &PAIRS, 1)["graph_digest"].as_str().unwrap(), 16).unwrap();
+    let backup = |name: &str, edges, claims: &[Claim]| {
+        let held = [(pairs_digest(&SECOND_EDGES), 2), path_fingerprint()];
+        let named = vec![Archived { name: name.to_owned(), held: (digest, edges), claims: claims.into() }];
+        let archive = Some(Ok(Archive { batch: 2, stated: held, held, named }));
+        Event::Backup(crate::record::Backup {
+            began_us: 30 * SECOND_US,
+            done_us: 31 * SECOND_US,
+            succeeded: true,
+            archive,
+        })
+    };
+    assert_breaks(&[], &[backup("bids", 5, &[BOOKED])]);
+    assert_breaks(&[], &[call(30, Call::Drop, ok(None, "{}")), backup("other", 5, &[])]);
+    for event in [backup("bids", 5, &[]), backup("bids", 4, &[BOOKED]), backup("other", 5, &[BOOKED])] {
+        assert_breaks(&[Rule::Backup], &[event]);
+    }
+    assert_breaks(&[Rule::Backup], &[sums_up(result(3, &PAIRS, 1)), backup("bids", 5, &[BOOKED])]);
 }
 
 #[test]

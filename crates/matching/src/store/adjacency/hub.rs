@@ -10,7 +10,7 @@ use super::Link;
 use crate::store::Slot;
 use crate::weight::Weight;
 
-const LEAF_LEN_MAX: usize = 400;
+pub(super) const LEAF_LEN_MAX: usize = 400;
 /// The shortest leaf, unless it is the only one.
 const LEAF_LEN_MIN: usize = 160;
 /// A leaf grows by this many links, and shrinks when twice as many are spare.

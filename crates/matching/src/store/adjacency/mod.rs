@@ -31,6 +31,8 @@ use crate::weight::Weight;
 
 /// A smaller hub becomes a list again. The gap up to the longest list keeps a vertex from changing at every update.
 const HUB_LEN_MIN: usize = 192;
+/// The most links that lie side by side.
+pub const RUN_LEN_MAX: usize = hub::LEAF_LEN_MAX;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// What a head says. Its top byte is a list's length, and the rest is a list's or a hub's number.
@@ -136,6 +138,13 @@ impl<W: Weight> Adjacency<W> {
             Place::Hub { at } => (&[], self.hubs[at].leaves()),
         };
         Links { run: run.iter(), leaves: leaves.iter() }
+    }
+
+    /// The same, in the stretches in which they lie.
+    #[inline]
+    pub fn runs(&self, slot: Slot) -> impl Iterator<Item = &[Link<W>]> + Clone {
+        let Links { run, leaves } = self.links(slot);
+        Some(run.as_slice()).filter(|run| !run.is_empty()).into_iter().chain(leaves.map(|leaf| &leaf.links[..]))
     }
 
     /// The same, but of a hub only one leaf's, which `luck` chooses.
