@@ -26,7 +26,7 @@ use self::share::Share;
 use crate::Identity;
 
 /// The version of everything under a data folder.
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 10;
 /// The most files that are kept open in case they have to be put back. Only a log with thousands of patches has more.
 const IN_USE_MAX: usize = 2_048;
 
@@ -52,7 +52,7 @@ pub enum FolderError {
     Locked,
     /// Another version of Roundhouse wrote it.
     #[error(
-        "it has format {0}, and this program reads format {FORMAT}. Back the cluster up with the program that wrote it, and restore that into a new one"
+        "it has format {0}, and this program reads format {FORMAT}. Back the cluster up with the program that wrote it, and restore that into a new cluster with this one"
     )]
     Format(u32),
     /// It holds another node's data.
@@ -126,7 +126,9 @@ const IDENTITY_BYTES_MAX: u64 = 256;
 fn claim(path: &Path, wanted: Identity) -> Result<(), FolderError> {
     let mut bytes = Vec::new();
     let read = fs::File::open(path).and_then(|file| file.take(IDENTITY_BYTES_MAX).read_to_end(&mut bytes));
-    match read.ok().and_then(|_| parse_identity(&bytes)) {
+    // A read that fails says nothing of the file, which may be all that tells of another format.
+    read.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(0) } else { Err(error) })?;
+    match parse_identity(&bytes) {
         Some((FORMAT, found)) if found == wanted => Ok(()),
         Some((FORMAT, found)) => Err(FolderError::Foreign { found, wanted }),
         Some((format, _)) => Err(FolderError::Format(format)),
@@ -234,6 +236,16 @@ mod tests {
         assert!(matches!(open(Identity { node: NodeId(2), ..OURS }), Err(FolderError::Foreign { found: OURS, .. })));
         fs::write(root.path().join("identity"), identity_line(FORMAT + 1, OURS)).unwrap();
         assert!(matches!(open(OURS), Err(FolderError::Format(_))));
+    }
+
+    #[test]
+    fn a_folder_of_an_earlier_release_is_refused_with_advice_and_left_as_it_is() {
+        let root = tempfile::tempdir().unwrap();
+        let (path, line) = (root.path().join("identity"), identity_line(8, OURS));
+        fs::write(&path, &line).unwrap();
+        let words = Folder::open(root.path(), OURS).err().unwrap().to_string();
+        assert!(words.contains("has format 8") && words.contains("Back the cluster up with the program that wrote it"));
+        assert_eq!((fs::read_to_string(path).unwrap(), fs::read_dir(root.path()).unwrap().count()), (line, 1));
     }
 
     #[test]
