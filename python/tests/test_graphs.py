@@ -1,6 +1,7 @@
 """Graphs by name, from Python and from the command line, and their backups."""
 
 import json
+from collections.abc import Callable
 from pathlib import Path
 
 import networkx as nx
@@ -105,3 +106,22 @@ def test_a_backup_from_before_there_was_a_catalogue_restores(cluster: Cluster, c
     for contents in json.loads((backup / "backup.json").read_text())["graphs"]:
         assert client.result(contents["graph"])["graph_digest"] == contents["graph_digest"]
         assert contents["edges"] == 2
+
+
+@pytest.mark.parametrize("name", ["acme-x/../compat", "compat/", "", "compat\n"])
+def test_a_bad_name_reaches_no_other_graph(client: Client, name: str) -> None:
+    client.insert("compat", [(12, 40)])
+    attempts: list[Callable[[], object]] = [
+        lambda: client.delete_vertices("left", [12], graph=name),
+        lambda: client.edges("left", 12, graph=name),
+        lambda: client.pairs(graph=name),
+        lambda: next(client.subscribe(graph=name)),
+        lambda: client.insert(name, [(1, 2)]),
+        lambda: client.claim(12, 40, 7, graph=name),
+        lambda: client.create_graph(name),
+        lambda: client.drop_graph(name),
+    ]
+    for attempt in attempts:
+        with pytest.raises(ValueError, match="a graph's name is"):
+            attempt()
+    assert set(client.pairs(after=client.insert("compat", [(13, 41)]))) == {(12, 40), (13, 41)}

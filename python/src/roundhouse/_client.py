@@ -13,7 +13,7 @@ from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
-from urllib.parse import quote, urlencode
+from urllib.parse import urlencode
 
 import pyarrow as pa
 from urllib3 import BaseHTTPResponse
@@ -22,7 +22,7 @@ from urllib3.exceptions import HTTPError
 from ._edges import Explanation, VertexEdges
 from ._errors import Refused
 from ._events import changes_of, claims_of, whole_batches
-from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways
+from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
 from ._names import Names, Vertex
 from ._producer import Claim, Producer
 from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
@@ -183,7 +183,8 @@ class Client:
         if kind not in ("left", "right", "routes"):
             raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
         usual, op = ("routes", "delete_vertex") if kind == "routes" else ("compat", f"delete_{kind}")
-        return self._producer.send(graph or usual, vertex_updates(op, self._names[graph or usual], vertices))
+        graph = usual if graph is None else graph
+        return self._producer.send(graph, vertex_updates(op, self._names[graph], vertices))
 
     def apply(self, graph: Graph, updates: ArrowStream | pandas.DataFrame) -> Receipt:
         """Saves a mix of updates: a table of `op`, `src` and, where needed, `dst`, `weight`, `capacity` and `owner`."""
@@ -288,9 +289,10 @@ class Client:
         if kind not in ("left", "right", "routes"):
             raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
         usual, name = ("routes", "vertex") if kind == "routes" else ("compat", kind)
-        names = self._names[graph or usual]
+        graph = usual if graph is None else graph
+        names = self._names[graph]
         query = {name: names.id("right" if kind == "right" else "left", vertex), "limit": limit}
-        return names.restore(VertexEdges._of(json.loads(self._read(graph or usual, "edges", at, query)[1])))
+        return names.restore(VertexEdges._of(json.loads(self._read(graph, "edges", at, query)[1])))
 
     def pairs(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Pairs:
         """The whole matching. A stream that is cut off is fetched again."""
@@ -330,7 +332,7 @@ class Client:
             query = urlencode(({} if since is None else {"from": since}) | ({"claims": "true"} if claims else {}))
             try:
                 stream = self._gateways.call(
-                    f"/v1/graphs/{quote(graph)}/matching/subscribe?{query}".rstrip("?"),
+                    f"{graph_path(graph)}/matching/subscribe?{query}".rstrip("?"),
                     lambda response: response,
                     timeout_s=_SILENCE_MAX_S,
                 )
@@ -354,7 +356,7 @@ class Client:
 
     def _change_catalogue(self, method: str, graph: Graph, body: bytes | None) -> Any:
         self._definitions.pop(graph, None)
-        target = f"/v1/graphs/{quote(graph)}"
+        target = graph_path(graph)
         return self._gateways.call(
             target, BaseHTTPResponse.json, method=method, body=body, timeout_s=_CATALOGUE_TIMEOUT_S
         )
@@ -362,7 +364,7 @@ class Client:
     def _definition(self, graph: Graph) -> Definition:
         known = self._definitions.get(graph)
         if known is None or time.monotonic() - known[0] > _DEFINITION_AGE_MAX_S:
-            answer = self._gateways.call(f"/v1/graphs/{quote(graph)}", BaseHTTPResponse.json)
+            answer = self._gateways.call(graph_path(graph), BaseHTTPResponse.json)
             known = self._definitions[graph] = time.monotonic(), Definition._of(answer)
         return known[1]
 
@@ -380,7 +382,7 @@ class Client:
             wanted = at["after"].batch if "after" in at else at["min_batch"]
             query |= {"min_batch": max(wanted, self._newest_seen[graph]), "wait_ms": _WAIT_MS}
         batch, body = self._gateways.call(
-            f"/v1/graphs/{quote(graph)}/{route}?{urlencode(query)}".rstrip("?"),
+            f"{graph_path(graph)}/{route}?{urlencode(query)}".rstrip("?"),
             lambda response: (int(response.headers["Roundhouse-Batch"]), response.data),
             headers={"Accept": accept},
         )

@@ -7,6 +7,7 @@ doubles the next. The client stays with a gateway for as long as it answers.
 import json
 import os
 import random
+import re
 import time
 from collections.abc import Callable, Iterable, Mapping
 from typing import TypeVar
@@ -115,6 +116,14 @@ class Gateways:
                 break
             time.sleep(min(pause_s, left_s))
         raise Unavailable(f"no gateway answered in time; the last attempt ended with: {last_word}")
+
+
+def graph_path(graph: str) -> str:
+    """Where a graph's routes are. A name is checked and not escaped, since `..` in it would lead to another graph."""
+    if not re.fullmatch("[a-z0-9_-]{1,64}", graph):
+        raise ValueError(f"a graph's name is 1 to 64 of a-z0-9_-, not {graph!r}")
+    # Not by formatting, which gives the member's name for an enumeration of texts.
+    return "/v1/graphs/" + graph
 
 
 def _is_final(status: int, is_write_in_doubt: bool) -> bool:

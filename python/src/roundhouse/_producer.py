@@ -10,7 +10,7 @@ from urllib.parse import quote
 import pyarrow as pa
 
 from ._errors import Refused, RoundhouseError, Unreachable
-from ._gateways import ARROW, Gateways
+from ._gateways import ARROW, Gateways, graph_path
 from ._results import ClaimOutcome, Receipt
 
 REQUEST_ROWS_MAX = 20_000
@@ -63,6 +63,7 @@ class Producer:
 
     def send(self, graph: str, updates: pa.Table) -> Receipt:
         """Saves the updates in order, and returns the last request's receipt."""
+        graph_path(graph)  # A bad name must not leave a write to be resumed.
         with self._lock:
             self._begin()
             if len(updates) == 0:
@@ -72,6 +73,7 @@ class Producer:
 
     def claim(self, claim: Claim) -> ClaimOutcome:
         """Has a claim judged until it is not contended. If its outcome was left unknown, this learns that first."""
+        graph_path(claim.graph)
         with self._lock:
             for _ in range(_JUDGEMENTS_MAX):
                 if not (in_doubt := self.place.unanswered == claim):
@@ -102,7 +104,7 @@ class Producer:
             self.place = _fresh()
 
     def _target(self, graph: str, route: str) -> str:
-        return f"/v1/graphs/{quote(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq}"
+        return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq}"
 
     def _post_claim(self, in_doubt: bool) -> ClaimOutcome:
         place, claim, started_at = self.place, self.place.unanswered, time.time()
