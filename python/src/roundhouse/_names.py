@@ -11,6 +11,8 @@ from typing import Any, Literal, TypeAlias, TypeVar
 
 import pyarrow as pa
 
+from ._spelling import plain, spelling
+
 Vertex: TypeAlias = Any
 """An id from 0 to 2**64 - 1, or a name: any other node of NetworkX that the client has been shown."""
 
@@ -46,6 +48,9 @@ class Names:
             return int(vertex)
         if (known := self._ids[side].get(vertex)) is not None:
             return known
+        # pandas makes floats of ids easily, and to NetworkX 17.0 and 17 are one node.
+        if _is_id(number := plain(vertex)):
+            return self._ids[side].setdefault(vertex, number)
         number = _id_of(vertex)
         if (other := self._names[side].setdefault(number, vertex)) != vertex:
             raise ValueError(f"{vertex!r} and {other!r} would have the same id; rename one")
@@ -69,7 +74,9 @@ class Names:
     def ids(self, side: Side, values: Iterable[Any]) -> list[Any]:
         """`values`, with the known names among them replaced by their ids."""
         known = self._ids[side]
-        return [known.get(value, value) if isinstance(value, Hashable) else value for value in values]
+        return [
+            value if _is_id(value) or not isinstance(value, Hashable) else known.get(value, value) for value in values
+        ]
 
     def restore(self, result: T) -> T:
         """`result`, with the names in place of their ids."""
@@ -103,17 +110,9 @@ def _is_id(vertex: Vertex) -> bool:
 
 def _id_of(name: Hashable) -> int:
     # NetworkX reads the numbers in a file as text. They are the vertices that `roundhouse load` would find there.
-    if isinstance(name, str) and name.isascii() and name.isdecimal() and name == str(int(name)) and _is_id(int(name)):
+    if isinstance(name, str) and name.isascii() and name.isdecimal() and _is_id(int(name)):
         return int(name)
-    return int.from_bytes(hashlib.blake2b(_spelling(name).encode(), digest_size=8).digest())
-
-
-def _spelling(name: object) -> str:
-    """Its `repr`, except that NumPy's scalars are spelt as the plain values that they equal."""
-    if isinstance(name, tuple):
-        return f"({','.join(map(_spelling, name))})"
-    item = getattr(name, "item", None) if type(name).__module__ == "numpy" else None
-    return repr(item() if item else name)
+    return int.from_bytes(hashlib.blake2b(spelling(name).encode(), digest_size=8).digest())
 
 
 def _with_columns(table: pa.Table, columns: dict[str, list[Vertex]]) -> pa.Table:

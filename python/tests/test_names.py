@@ -1,0 +1,95 @@
+"""Every process gives a name the same id."""
+
+import hashlib
+import os
+import subprocess
+import sys
+from dataclasses import dataclass, field
+from datetime import UTC, date, datetime, timedelta, timezone
+from decimal import Decimal
+from enum import Enum, StrEnum
+from fractions import Fraction
+from typing import Any
+from uuid import UUID
+
+import networkx as nx
+import numpy as np
+import pandas as pd
+import pytest
+from conftest import Cluster
+
+from roundhouse import Client
+from roundhouse._names import Names
+
+DISPATCHER = """
+import sys, networkx, roundhouse
+load, owner = ("mixed", frozenset({"steel", "grain", "timber", "coal"})), int(sys.argv[2])
+client = roundhouse.Client.from_dir(sys.argv[1])
+client.insert("compat", networkx.DiGraph([(load, 41), (load, 42)]))
+print(client.claim(load, 40 + owner, owner).reason)
+"""
+
+
+class Cargo(StrEnum):
+    STEEL = "steel"
+
+
+class Port(Enum):
+    KIEL = 1
+
+
+@dataclass(frozen=True)
+class Load:
+    cargo: Any
+    note: str = field(default="", compare=False, repr=False)
+
+
+@dataclass(eq=False)
+class Truck:
+    axles: int
+
+
+def id_of(name: Any) -> int:
+    return Names().learn("left", name)
+
+
+def test_two_processes_cannot_book_one_load(cluster: Cluster) -> None:
+    def book(owner: str) -> bytes:
+        words = [sys.executable, "-c", DISPATCHER, str(cluster.folder), owner]
+        return subprocess.check_output(words, env={**os.environ, "PYTHONHASHSEED": owner}).strip()
+
+    assert [book("1"), book("2")] == [b"None", b"left_taken"]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        [17, 17.0, np.float32(17), Decimal("17.0"), "17", "017"],
+        [(1, -2), (1.0, -2.0), (True, np.int8(-2))],
+        [2.5, Fraction(5, 2), Decimal("2.50")],
+        ["steel", Cargo.STEEL, np.str_("steel")],
+        [frozenset([0, 8]), frozenset([8, 0])],
+        [Load(frozenset([0, 8]), "urgent"), Load(frozenset([8, 0]))],
+        [datetime(2020, 1, 1, 1, tzinfo=timezone(timedelta(hours=1))), pd.Timestamp(2020, 1, 1, tzinfo=UTC)],
+    ],
+)
+def test_equal_names_have_one_id(names: list[Any]) -> None:
+    assert len(set(map(id_of, names))) == 1
+
+
+@pytest.mark.parametrize("name", ["steel", b"x", -1, 2.5, date(2020, 1, 1), UUID(int=5), Port.KIEL, Load("steel")])
+def test_the_usual_names_keep_the_ids_that_backups_have(name: Any) -> None:
+    assert id_of(name) == int.from_bytes(hashlib.blake2b(repr(name).encode(), digest_size=8).digest())
+
+
+@pytest.mark.parametrize("name", [object(), (1, object()), Load(len), Truck(2), (float("nan"),), 2.0**60])
+def test_a_name_without_a_stable_spelling_is_refused(name: Any) -> None:
+    with pytest.raises((TypeError, ValueError)):
+        id_of(name)
+
+
+def test_whole_numbers_stay_ids_once_floats_have_been_seen(cluster: Cluster, client: Client) -> None:
+    client.insert("compat", nx.DiGraph([(17.0, 44.0), (18.0, 45.0)]))
+    client.delete_vertices("left", [18])
+    assert list(cluster.client().pairs(after=client.insert("compat", [(17, 44)]))) == [(17, 44)]
+    assert client.claim(17, 44, owner=7)
