@@ -1,7 +1,9 @@
 """Tables in and out."""
 
+from contextlib import suppress
 from typing import Any
 
+import networkx as nx
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -86,3 +88,45 @@ def test_a_refusal_says_how_much_is_saved(cluster: Cluster, client: Client) -> N
     assert (caught.value.status, caught.value.saved_rows) == (400, 20_000)
     assert cluster.status()["saved_updates"]["routes"] == 20_000
     assert client.matching(after=client.insert("compat", [(1, 2)])).size == 1
+
+
+FRAME = pd.DataFrame({"src": [17, 18], "dst": [44, 40]})
+
+
+@pytest.mark.parametrize("knows_names", [False, True])
+def test_input_is_saved_exactly_or_not_at_all(cluster: Cluster, client: Client, knows_names: bool) -> None:
+    client.create_graph("bids", weighted=True)
+    client.learn_names("bids", ["steel"] * knows_names)
+    refused: dict[str, Any] = {
+        "dicts for columns": FRAME.to_dict(),
+        "sets for columns": {"src": {17, 18}, "dst": {44, 40}},
+        "weights by edge": {(17, 44): 950},
+        "rows with an index": FRAME.set_axis(["load", "carrier"], axis=1).itertuples(),
+        "one name for two columns": pd.DataFrame([[17, 18, 44]], columns=["src", "src", "dst"]),
+        "ends in the other order": {"dst": [44], "load": [17]},
+        "weights for an end": {"load": [17], "weight": [950]},
+        "deletions": FRAME.assign(op=["insert", "delete"]),
+        "deletions in Arrow": pa.table(FRAME.assign(op=["insert", "delete"])),
+        "a name that looks like hex": [("0x10", 44)],
+        "parallel edges": nx.MultiDiGraph([(17, 44, {"weight": 950}), (17, 44, {"weight": 5})]),
+        "two nodes with one id": nx.DiGraph([(17, 44), ("17", 40)]),
+    }
+    saved = []
+    for what, edges in refused.items():
+        with suppress(TypeError, ValueError):
+            client.insert("bids", edges)
+            saved.append(what)
+    assert saved == [] and client.next_seq == 1
+    with pytest.raises(TypeError):
+        client.delete_vertices("left", pd.DataFrame([[17]]), graph="bids")
+    with pytest.raises(Refused, match="weight"):
+        client.insert("compat", nx.DiGraph([(17, 44, {"price": 950})]), weight="price")
+
+    taken: list[Any] = [
+        FRAME.itertuples(),
+        FRAME[["dst", "src"]].itertuples(index=False),
+        nx.DiGraph(FRAME.values.tolist()).edges,
+    ]
+    for rows in taken:
+        assert set(cluster.client().pairs(graph="bids", after=client.insert("bids", rows))) == {(17, 44), (18, 40)}
+        assert client.matching(graph="bids", after=client.delete("bids", FRAME)).edges == 0

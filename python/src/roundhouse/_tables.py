@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import sys
-from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set, Sized
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, cast
 
 import pyarrow as pa
@@ -35,6 +35,13 @@ Capacities: TypeAlias = "Mapping[Any, int] | pandas.Series[int] | Edges"
 
 _EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
 
+_TEXTS = {pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary(), pa.binary_view()}
+
+_NAMED_TWICE = object()
+"""Stands for the columns that share a name, which matters only if that one is chosen."""
+
+_NO_END = {"op", "weight", "capacity", "owner"}
+
 
 def edge_updates(
     op: str,
@@ -47,7 +54,9 @@ def edge_updates(
 ) -> pa.Table:
     """The same `op` for every edge. The graph's `definition` is asked for only if it matters."""
     if _is_a(edges, "networkx", "Graph"):
-        edges, weight = _graph_edges(edges, definition(), names, weight if op == "insert" else None), None
+        columns = _graph_columns(edges, definition(), names, op, weight)
+        table = pa.table({role: _ids(columns, role) for role in columns})
+        return table if op == "insert" else _with_op(op, table)
     columns = _columns(edges, may_have_weights=lambda: definition().weighted)
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
@@ -56,6 +65,10 @@ def edge_updates(
         if len(columns) != 2 and not {"src", "dst"} <= columns.keys():
             raise ValueError(f"choose src and dst among the columns {list(columns)}")
         src, dst = ("src", "dst") if {"src", "dst"} <= columns.keys() else columns
+        if src in {"dst", "right", *_NO_END} or dst in {"src", "left", *_NO_END}:
+            raise ValueError(f"choose src and dst: the columns {list(columns)} do not seem to be those, in that order")
+    if op == "insert" and "op" in columns.keys() - {src, dst, weight} and _has_other_ops(columns):
+        raise ValueError("the column 'op' says that not all rows are inserts: give the table to `apply`")
     if weight is None and op == "insert" and "weight" in columns and definition().weighted:
         weight = "weight"
     columns = _without_names(columns, names, {src: "left", dst: "right"})
@@ -66,7 +79,8 @@ def edge_updates(
 
 def vertex_updates(op: str, names: Names, vertices: Iterable[Vertex]) -> pa.Table:
     """The same `op` for every vertex."""
-    if isinstance(vertices, str | bytes):
+    # A table would give the labels of its columns.
+    if isinstance(vertices, str | bytes | bytearray) or _is_a(vertices, "pandas", "DataFrame"):
         raise TypeError("the vertices are a list of ids")
     ids = names.ids("right" if op == "delete_right" else "left", vertices)
     return _with_op(op, pa.table({"src": _ids({"vertices": ids}, "vertices")}))
@@ -109,11 +123,16 @@ def mixed_updates(updates: ArrowStream | pandas.DataFrame) -> pa.Table:
 def _without_names(columns: dict[str, Any], names: Names, sides: Mapping[str | None, Side]) -> dict[str, Any]:
     """`columns`, with ids for the known names in those that have `sides`."""
     for name in columns.keys() & sides.keys() if names else ():
-        values = columns[name]
-        if not isinstance(values, str | bytes):
-            listed = values.to_pylist() if hasattr(values, "to_pylist") else values
-            columns = columns | {name: names.ids(sides[name], listed)}
+        values = _sequence(columns, name)
+        listed = values.to_pylist() if hasattr(values, "to_pylist") else values
+        columns = columns | {name: names.ids(sides[name], listed)}
     return columns
+
+
+def _has_other_ops(columns: Mapping[str, Any]) -> bool:
+    values = _sequence(columns, "op")
+    found = set(map(str, pc.unique(values).to_pylist() if hasattr(values, "to_pylist") else values))
+    return any(op.startswith("delete") or op in ("capacity", "release") for op in found)
 
 
 def _with_op(op: str, table: pa.Table) -> pa.Table:
@@ -128,33 +147,65 @@ def _is_a(value: object, module: str, kind: str) -> bool:
 def _columns(data: Any, may_have_weights: Callable[[], bool] = lambda: True) -> dict[str, Any]:
     """Columns by name. They are converted only if they are chosen."""
     if _is_a(data, "pandas", "DataFrame"):
-        return {str(name): column for name, column in data.items()}
+        return _by_name(data.items())
     if hasattr(data, "__arrow_c_stream__"):
         table = pa.table(data)
-        return dict(zip(table.column_names, table.columns, strict=True))
+        return _by_name(zip(table.column_names, table.columns, strict=True))
     if isinstance(data, str | os.PathLike):
         raise TypeError("the edges are a table or tuples: read the file first, or give it to `roundhouse load`")
     if isinstance(data, Mapping) and all(isinstance(name, str) for name in data):
         return dict(data)
-    rows = list(data)
+    # Its values would be lost. NetworkX's view of edges is a set of them as well.
+    if isinstance(data, Mapping) and not isinstance(data, Set):
+        raise TypeError("a dict holds columns by their names: give other edges as tuples, (src, dst, weight)")
+    return _columns_of_rows(list(data), may_have_weights)
+
+
+def _by_name(columns: Iterable[tuple[object, Any]]) -> dict[str, Any]:
+    found: dict[str, Any] = {}
+    for name, column in columns:
+        found[str(name)] = _NAMED_TWICE if str(name) in found else column
+    return found
+
+
+def _columns_of_rows(rows: list[Any], may_have_weights: Callable[[], bool]) -> dict[str, Any]:
+    kinds = set(map(type, rows))
     # Text has a length and items too, so that "12" would pass for the edge (1, 2).
-    if any(issubclass(kind, str | bytes) or not issubclass(kind, Sized) for kind in set(map(type, rows))):
+    if any(issubclass(kind, str | bytes) or not issubclass(kind, Sized) for kind in kinds):
         raise TypeError("each edge must be a tuple: (src, dst), or (src, dst, weight)")
+    labels = {getattr(kind, "_fields", ()) for kind in kinds}
+    if telling := [fields for fields in labels if {"src", "dst", "capacity"} & set(fields)]:
+        if len(labels) > 1:
+            raise ValueError(f"some rows have the fields {telling[0]}, and others do not")
+        return {name: [row[at] for row in rows] for at, name in enumerate(telling[0])}
     widths = {len(row) for row in rows} or {2}
     if widths not in ({2}, {3}):
         raise ValueError("the edges must all be (src, dst), or all be (src, dst, weight)")
     # They may be the rows of `itertuples()`, which begin with the table's index.
     if widths == {3} and not may_have_weights():
         raise ValueError("the graph has no weights, so its edges are (src, dst)")
+    if widths == {3} and any(fields[:1] == ("Index",) for fields in labels):
+        raise ValueError("the rows begin with a table's index: give the table itself, or `itertuples(index=False)`")
     return {name: [row[at] for row in rows] for at, name in enumerate(["src", "dst", "weight"][: max(widths)])}
 
 
-def _column(columns: Mapping[str, Any], name: str) -> Any:
+def _sequence(columns: Mapping[str, Any], name: str) -> Any:
+    """A column as it was given, if going through it gives one value for each row, in order."""
     if name not in columns:
         raise ValueError(f"there is no column {name!r} among {list(columns)}")
     values = columns[name]
-    if isinstance(values, str | bytes):
+    if values is _NAMED_TWICE:
+        raise ValueError(f"several columns are named {name!r}")
+    if isinstance(values, str | bytes | bytearray):
         raise TypeError(f"{name!r} must be a column, not one value")
+    # A dict gives its keys, and a set has no order. Those of a dict's `keys()` are in order.
+    if isinstance(values, Mapping | set | frozenset) or _is_a(values, "pandas", "DataFrame"):
+        raise TypeError(f"{name!r} must be a list and not a {type(values).__name__}, as `to_dict('list')` makes it")
+    return values
+
+
+def _column(columns: Mapping[str, Any], name: str) -> Any:
+    values = _sequence(columns, name)
     if not isinstance(values, pa.ChunkedArray):
         try:
             values = pa.array(values)
@@ -175,30 +226,54 @@ def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> An
     if values.type in _EXACT_BITS and (pc.max(values).as_py() or 0) >= 2 ** _EXACT_BITS[values.type]:
         raise ValueError(f"{name!r} holds floats that are too large to be exact; use an integer type")
     try:
+        if values.type in _TEXTS:
+            # Arrow would read "0x10" as 16, which is not the id that it has as a name.
+            values = values.cast(pa.large_string())
+            if (at := pc.index(pc.ascii_is_decimal(values), False).as_py()) >= 0:
+                raise pa.ArrowInvalid(f"{values[at].as_py()!r} is none, nor a name that this client has been shown")
         return values.cast(pa.uint64())
     except pa.ArrowException as error:
         raise ValueError(f"{name!r} must hold whole numbers from 0 to 2**64 - 1: {error}") from None
 
 
-def _graph_edges(network: Any, definition: Definition, names: Names, weight: str | None) -> list[tuple[int, ...]]:
-    weighted_edges = network.edges(data=weight or "weight", default=None if weight else 1)
-    if definition.measure != "matching":
-        if network.is_directed() or network.is_multigraph():
-            raise ValueError("the graph has one weight between two vertices, so it takes a plain networkx.Graph")
+def _graph_columns(network: Any, definition: Definition, names: Names, op: str, weight: str | None) -> dict[str, Any]:
+    given = network.edges(data=weight or "weight", default=None if weight else 1)
+    if definition.measure == "matching":
+        edges = _bipartite_edges(network, given, names)
+    elif network.is_directed() or network.is_multigraph():
+        raise ValueError("the graph has one weight between two vertices, so it takes a plain networkx.Graph")
+    else:
         ids = {node: names.learn_undirected(node) for node in network}
-        if len(set(ids.values())) < len(ids):
-            raise ValueError("two nodes would have the same id, as a number and its digits as text do")
-        return [(ids[one], ids[other], edge_weight) for one, other, edge_weight in weighted_edges]
+        _ensure_distinct(ids)
+        edges = [(ids[one], ids[other], edge_weight) for one, other, edge_weight in given]
+    # Weights that the caller asked for go to a graph without weights too, which refuses them.
+    has_weights = op == "insert" and (definition.weighted or weight is not None)
+    if has_weights and (network.is_multigraph() or network.is_directed()):
+        weights: dict[tuple[int, int], Any] = {}
+        if any(weights.setdefault((left, right), each) not in (each, None) for left, right, each in edges):
+            raise ValueError("two edges between the same nodes differ in weight, and the graph can hold only one")
+    return {role: [edge[at] for edge in edges] for at, role in enumerate(["src", "dst", "weight"][: 2 + has_weights])}
+
+
+def _bipartite_edges(network: Any, given: Iterable[Any], names: Names) -> list[tuple[int, int, Any]]:
     sides = dict(network.nodes(data="bipartite"))
-    edges: list[tuple[int, ...]] = []
-    for one, other, edge_weight in weighted_edges:
+    edges, lefts, rights = [], {}, {}
+    for one, other, weight in given:
         ends = (sides[one], sides[other])
         if ends not in ((0, 1), (1, 0)) and not (network.is_directed() and ends == (None, None)):
             raise ValueError(f"{one!r} and {other!r} need bipartite=0 (left) and 1 (right), or a directed graph")
         left, right = (other, one) if ends == (1, 0) else (one, other)
-        edge = (names.learn("left", _bare(left, "left")), names.learn("right", _bare(right, "right")))
-        edges.append((*edge, edge_weight) if definition.weighted else edge)
+        lefts[left] = names.learn("left", _bare(left, "left"))
+        rights[right] = names.learn("right", _bare(right, "right"))
+        edges.append((lefts[left], rights[right], weight))
+    _ensure_distinct(lefts)
+    _ensure_distinct(rights)
     return edges
+
+
+def _ensure_distinct(ids: Mapping[Vertex, int]) -> None:
+    if len(set(ids.values())) < len(ids):
+        raise ValueError("two nodes would have the same id, as a number and its digits as text do")
 
 
 def _bare(node: Any, side: str) -> Any:
