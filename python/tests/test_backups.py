@@ -1,14 +1,18 @@
 """Backups against rclone's S3 server, which checks signatures, over HTTPS."""
 
+import itertools
 import json
 import re
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAM, Cluster, Start
+import urllib3
+from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
 
 from roundhouse import Client
 
@@ -69,3 +73,38 @@ def test_a_backup_goes_to_s3_and_back(start: Start, bucket: Path, monkeypatch: p
 
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "another")
     assert b"403" in source.run("backup", "s3://bucket/tuesday", fails=True).stderr
+
+
+@pytest.mark.parametrize("flags", [(), ("--manual-batches",)])
+def test_a_source_comes_back_at_the_position_that_goes_with_the_edges(
+    start: Start, tmp_path: Path, flags: tuple[str, ...]
+) -> None:
+    """A source inserts one edge with each step, all through the backup. Its position counts them."""
+    cluster, done = start(1, *flags), threading.Event()
+    graph = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat"
+
+    def feed() -> None:
+        version = 0
+        for count in itertools.takewhile(lambda _: not done.is_set(), itertools.count(1)):
+            url = f"{graph}/updates?source=offers&source_version={version}&source_position={count}"
+            body, headers = f"insert,{count},{count}", {"Content-Type": "text/csv"}
+            while (
+                answer := urllib3.request("POST", url, body=body, headers=headers, timeout=PATIENCE_S)
+            ).status != 200:
+                assert answer.status in (429, 503), answer.data
+            version = answer.json()["position"]
+
+    with ThreadPoolExecutor(1) as pool:
+        feeding = pool.submit(feed)
+        try:
+            eventually("some edges", lambda: cluster.saved_updates() > 10)
+            if flags:
+                cluster.client().close_batch()
+            cluster.run("backup", tmp_path / "backup")
+        finally:
+            done.set()
+        feeding.result()
+    cluster.run("drop", "compat")
+    cluster.run("restore", tmp_path / "backup", "--graph", "compat")
+    restored = urllib3.request("GET", f"{graph}/sources/offers", timeout=PATIENCE_S).json()
+    assert restored.get("position") == str(cluster.client().matching().edges)

@@ -55,6 +55,9 @@ pub struct Contents {
     /// How many claims those are.
     #[serde(default)]
     pub claims: u64,
+    /// How many further parts each hold the position of one of its sources.
+    #[serde(default)]
+    pub sources: u64,
     /// How many edges the cluster said that it had.
     pub edges: u64,
     /// The digest that the cluster gave for it, in hex.
@@ -74,6 +77,8 @@ pub(crate) enum Series {
     Updates(Graph),
     /// Its claims, as lines `claim,left,right,owner`.
     Claims(Graph),
+    /// Its sources, each as JSON: its name and its position.
+    Sources(Graph),
 }
 
 /// A folder, or a prefix in a bucket.
@@ -140,11 +145,18 @@ impl Archive {
         Ok(Body::of_csv(csv.into()))
     }
 
+    pub(crate) async fn write(&self, series: Series, number: u64, bytes: &[u8]) -> Result<()> {
+        let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
+        packer.write_all(bytes)?;
+        Ok(self.store.put(&self.part_path(series, number), packer.finish()?.into()).await.map(drop)?)
+    }
+
     fn part_path(&self, series: Series, number: u64) -> Path {
         self.path(&match series {
             Series::Updates(graph) => format!("{graph}-{number:08}.csv.gz"),
             // No graph has a dot in its name.
             Series::Claims(graph) => format!("{graph}.claims-{number:08}.csv.gz"),
+            Series::Sources(graph) => format!("{graph}.sources-{number:08}.json.gz"),
         })
     }
 
@@ -185,9 +197,7 @@ impl<'a> Parts<'a> {
     }
 
     async fn write(&mut self) -> Result<()> {
-        let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
-        packer.write_all(Body::new(&self.unwritten).as_ref())?;
-        self.archive.store.put(&self.archive.part_path(self.series, self.count), packer.finish()?.into()).await?;
+        self.archive.write(self.series, self.count, Body::new(&self.unwritten).as_ref()).await?;
         self.unwritten.clear();
         self.count += 1;
         Ok(())

@@ -21,6 +21,7 @@ mod graph;
 mod net;
 mod restore;
 mod runs;
+mod sources;
 mod tail;
 mod take;
 

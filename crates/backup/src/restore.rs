@@ -6,7 +6,7 @@ use roundhouse_client::{At, Body, Client, Definition, Error, Graph, Producer};
 use roundhouse_protocol::RESTORE_PREFIX;
 
 use crate::claims::Reclaim;
-use crate::{Archive, Contents, Manifest};
+use crate::{Archive, Contents, Manifest, sources};
 
 const PARTS_AHEAD: usize = 8;
 /// This many parts always fit the open batch.
@@ -72,6 +72,9 @@ impl Restore {
             let found = (result.edges, format!("{:016x}", result.graph_digest));
             let expected = (contents.edges, contents.graph_digest.clone());
             ensure!(found == expected, "the edges and the digest of {} are {found:?}, not {expected:?}", graph.name());
+        }
+        for contents in &manifest.graphs {
+            sources::restore(archive, contents, client).await?;
         }
         Ok(manifest)
     }

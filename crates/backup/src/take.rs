@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::archive::{Parts, Series};
 use crate::graph::Makings;
 use crate::tail::Tail;
-use crate::{Archive, Contents, Manifest, Missed};
+use crate::{Archive, Contents, Manifest, Missed, sources};
 
 /// A race that is lost is run again this often at least, and then for as long as the patience lasts.
 const ATTEMPTS_MIN: usize = 5;
@@ -83,7 +83,10 @@ impl Source {
         let chosen = Vec::from_iter(board.measures.iter().filter(|(_, part)| is_chosen(&part.graph)));
         ensure!(!chosen.is_empty(), "there is no graph to back up");
         // The first two graphs come to a common batch by themselves. With others, each has jobs only as it needs them.
-        let needs_close = board.measures.values().any(|part| part.graph.created > Batch(0));
+        // And the positions of sources are kept only for a batch that is closed for all.
+        let ids = Vec::from_iter(chosen.iter().map(|&(&id, _)| id));
+        let needs_close =
+            board.measures.values().any(|part| part.graph.created > Batch(0)) || self.has_sources(&ids).await?;
         let wanted = match named {
             Some(batch) => batch,
             None if needs_close => self.close_for_all().await?,
@@ -92,6 +95,7 @@ impl Source {
                 status.measures.values().map(|measure| measure.published).max().unwrap_or_default()
             }
         };
+        let mut positions = self.positions_at(&ids, wanted).await?;
         let oldest = chosen.iter().map(|(_, part)| part.stable.batch).max().unwrap_or_default();
         ensure!(wanted >= oldest, "batch {wanted} is before the newest checkpoint, which is at batch {oldest}");
 
@@ -100,6 +104,10 @@ impl Source {
         let copying = copies.buffered(GRAPHS_AT_ONCE).try_collect::<Vec<_>>();
         let following = async {
             let (batch, jobs) = self.follow(&mut tails, wanted, named).await?;
+            if batch != wanted || positions.contains(&None) {
+                positions = self.positions_at(&ids, batch).await?;
+                ensure!(named.is_some() || !positions.contains(&None), Missed("the sources' positions".into()));
+            }
             let each = chosen.iter().zip(jobs).map(|(&(&id, part), job)| self.describe(id, part, job));
             anyhow::Ok((batch, try_join_all(each).await?))
         };
@@ -120,7 +128,8 @@ impl Source {
             Makings { measure, is_undirected, checkpoints, updates }.write(&mut parts, self.host.disk()).await?;
             graphs[index].parts = parts.finish().await?;
         }
-        for (contents, claims) in graphs.iter_mut().zip(claims) {
+        for ((contents, claims), positions) in graphs.iter_mut().zip(claims).zip(positions) {
+            contents.sources = sources::store(archive, contents, positions.unwrap_or_default()).await?;
             let mut parts = Parts::new(archive, Series::Claims(contents.graph));
             parts.extend(claims.into_iter()).await?;
             contents.claim_parts = parts.finish().await?;
@@ -195,6 +204,7 @@ impl Source {
             }),
             parts: 0,
             claim_parts: 0,
+            sources: 0,
             claims: claims.len() as u64,
             edges,
             graph_digest: format!("{graph_digest:016x}"),

@@ -33,6 +33,11 @@ impl Graph {
         Ok(client.on(self.id).headline(&self.definition.measure, At::Latest).await?.edges)
     }
 
+    #[cfg(feature = "kafka")]
+    pub async fn has_claims(&self, client: &Client) -> Result<bool> {
+        Ok(self.definition.is_matching() && client.on(self.id).matching(At::Latest).await?.claimed > 0)
+    }
+
     /// Checks an update by the gateway's own rules, so that one bad record never has a whole request refused.
     pub fn update(&self, op: Op, src: u64, fields: Fields) -> Result<Update, String> {
         Ok(Shape::of(self.definition.is_matching(), self.is_weighted()).update_of(op, src, fields)?)

@@ -49,6 +49,9 @@ impl Ledger {
         let (batch, bound, index, now_ms) = (self.open_batch, self.bound(), self.end.index, self.now_ms);
         self.open_batch = batch.next();
         for measure in self.graphs() {
+            if closing.is_for_backup || self.is_manual {
+                self.track_mut(measure).sources.note(batch);
+            }
             let track = self.track(measure);
             let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
             if !bound.contains(&measure) && !is_joining {

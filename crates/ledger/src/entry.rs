@@ -73,6 +73,8 @@ pub struct Closing {
     pub joining: Vec<MeasureId>,
     /// Whether a job also ends in a checkpoint if that would free room.
     pub frees_room: bool,
+    /// Whether a backup will ask where the sources stood. It may do so of any manual batch.
+    pub is_for_backup: bool,
 }
 
 /// What a command came to.

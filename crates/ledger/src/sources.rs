@@ -5,15 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::MeasureId;
-use roundhouse_protocol::{Receipt, SourceState, SourceStep};
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::{Positions, Receipt, SourceState, SourceStep};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::SOURCES_MAX;
 use crate::{Ledger, Obstacle, Verdict};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Sources(BTreeMap<String, Latest>);
+pub(crate) struct Sources {
+    latest: BTreeMap<String, Latest>,
+    /// Where they stood at the end of the last batch that a backup may ask about.
+    noted: Option<(Batch, Positions)>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Latest {
@@ -35,27 +39,45 @@ impl Sources {
     pub fn take(&mut self, step: &SourceStep, receipt: Receipt) {
         let SourceStep { name, version: version_before, position, fingerprint } = step.clone();
         match position.map(|position| SourceState { position, receipt }) {
-            Some(state) => self.0.insert(name, Latest { state, version_before, fingerprint }),
-            None => self.0.remove(&name),
+            Some(state) => self.latest.insert(name, Latest { state, version_before, fingerprint }),
+            None => self.latest.remove(&name),
         };
+    }
+
+    /// Remembers the positions at the close of `batch`, since they move on before a backup can ask for them.
+    pub fn note(&mut self, batch: Batch) {
+        self.noted = Some((batch, self.positions()));
+    }
+
+    fn positions(&self) -> Positions {
+        self.latest.iter().map(|(name, latest)| (name.clone(), latest.state.position.clone())).collect()
     }
 }
 
 impl Ledger {
     /// Where the source `name` of a graph has got to.
     pub fn source(&self, measure: MeasureId, name: &str) -> Option<&SourceState> {
-        self.sources(measure)?.0.get(name).map(|latest| &latest.state)
+        self.sources(measure)?.latest.get(name).map(|latest| &latest.state)
     }
 
     /// The names of a graph's sources.
     pub fn source_names(&self, measure: MeasureId) -> Vec<String> {
-        self.sources(measure).into_iter().flat_map(|sources| sources.0.keys().cloned()).collect()
+        self.sources(measure).into_iter().flat_map(|sources| sources.latest.keys().cloned()).collect()
+    }
+
+    /// Where a graph's sources stood at the end of `batch`, if that is closed and they are still known.
+    pub fn positions_at(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
+        let sources = self.sources(measure).filter(|_| batch < self.open_batch)?;
+        match &sources.noted {
+            Some((noted, positions)) if *noted == batch => Some(positions.clone()),
+            _ => sources.latest.values().all(|it| it.state.receipt.batch <= batch).then(|| sources.positions()),
+        }
     }
 
     /// What the source's history alone says of a request.
     pub(crate) fn judge_source(&self, measure: MeasureId, step: &SourceStep) -> Verdict {
-        let count = || self.measures().map(|measure| self.track(measure).sources.0.len()).sum::<usize>();
-        match self.sources(measure).and_then(|sources| sources.0.get(&step.name)) {
+        let count = || self.measures().map(|measure| self.track(measure).sources.latest.len()).sum::<usize>();
+        match self.sources(measure).and_then(|sources| sources.latest.get(&step.name)) {
             Some(latest) if latest.state.version() == step.version => Verdict::Accept,
             Some(latest) if latest.is_repeated_by(step) => Verdict::Repeat(latest.state.receipt),
             Some(latest) => Verdict::Refuse(Obstacle::SourceMoved { version: latest.state.version() }),

@@ -67,7 +67,7 @@ pub use news::{Amendment, BoardNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, Piece};
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage};
 pub use roundhouse_host::Vitals;
-pub use sources::{GetSource, ListSources, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
+pub use sources::{GetSource, ListSources, Positions, PositionsAt, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
 pub use status::{GetStatus, GetVitals, MeasureStatus, Status};
 pub use write::{CloseBatch, CloseForAll, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, Submit};
 pub use zones::zones_in_turn;

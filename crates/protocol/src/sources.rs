@@ -1,6 +1,8 @@
 //! A source's position: how far a client has read something else, such as a Kafka topic, saved with the updates that it read.
 
-use roundhouse_model::MeasureId;
+use std::collections::BTreeMap;
+
+use roundhouse_model::{Batch, MeasureId};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Receipt};
@@ -46,3 +48,13 @@ call!(38, GetSource => FromLeader<Option<SourceState>>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSources(pub MeasureId);
 call!(39, ListSources => FromLeader<Vec<String>>);
+
+/// The positions of a graph's sources, by their names.
+pub type Positions = BTreeMap<String, String>;
+
+/// Asks the leader where a graph's sources stood at the end of a batch.
+///
+/// It knows that of the batch of the latest [`CloseForAll`](crate::CloseForAll), and of any since which none has moved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PositionsAt(pub MeasureId, pub Batch);
+call!(73, PositionsAt => FromLeader<Option<Positions>>);

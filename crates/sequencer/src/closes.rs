@@ -43,7 +43,7 @@ async fn close_for_all(log_node: Arc<LogNode>) -> Closed {
         return log_node.lead(|ledger, _| Ok(Batch(ledger.open_batch().0 - 1)));
     }
     let joining = log_node.lead(|ledger, _| ledger.measures().collect())?;
-    propose(&log_node, Closing { joining, ..Closing::default() }).await
+    propose(&log_node, Closing { joining, is_for_backup: true, ..Closing::default() }).await
 }
 
 /// Has the leader's own loop close the open batch.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roundhouse_ledger::Ledger;
-use roundhouse_protocol::{FromLeader, GetSource, ListSources};
+use roundhouse_protocol::{FromLeader, GetSource, ListSources, PositionsAt};
 
 use crate::log_node::{LogNode, ask_again};
 
@@ -15,6 +15,10 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node.serve(ask_again, move |ListSources(measure)| {
         read_confirmed(server.clone(), move |ledger| ledger.source_names(measure))
+    });
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |PositionsAt(measure, batch)| {
+        read_confirmed(server.clone(), move |ledger| ledger.positions_at(measure, batch))
     });
 }
 

@@ -212,6 +212,29 @@ def test_it_stops_at_a_topic_that_was_made_anew(cluster: Cluster, kafka: Kafka, 
         assert "made anew" in connect(cluster, "from-kafka", *on(other, "offers")).failure()
 
 
+def test_old_deletes_end_no_claim_of_a_restored_graph(
+    cluster: Cluster, client: Client, kafka: Kafka, connect: Connect, tmp_path: Path
+) -> None:
+    kafka.create("offers")
+    kafka.write("offers", [(None, f"{op},12,40") for op in ("insert", "delete", "insert")] + [(None, "insert,12,41")])
+    words = ("from-kafka", *on(kafka, "offers"), "--format", "csv")
+    first = connect(cluster, *words)
+    eventually("the records", lambda: client.matching().edges == 2)
+    assert client.claim(12, 40, owner=7).granted
+    cluster.run("backup", tmp_path / "backup")
+    first.kill()
+    cluster.run("drop", "compat")
+    cluster.run("restore", tmp_path / "backup", "--graph", "compat")
+
+    kafka.write("offers", [(None, "insert,13,42")])
+    connect(cluster, *words)
+    eventually("the next record", lambda: client.matching().edges == 3)
+    assert not client.claim(12, 41, owner=8).granted
+    assert "--replay" in connect(cluster, *words, "--source", "other").failure()
+    connect(cluster, *words, "--source", "other", "--replay")
+    eventually("the replay", lambda: client.matching().claimed == 0)
+
+
 def test_it_notices_new_partitions(
     cluster: Cluster, kafka: Kafka, front: Front, front_port: int, connect: Connect
 ) -> None:

@@ -42,6 +42,9 @@ pub struct FromKafka {
     /// The name under which the cluster keeps the offsets. [default: the topic's]
     #[arg(long, value_name = "NAME")]
     source: Option<String>,
+    /// Begins at the oldest records even if a graph has claims already. A delete or a release among them may end one.
+    #[arg(long)]
+    replay: bool,
     #[command(flatten)]
     rejects: RejectFlags,
     #[command(flatten)]
@@ -89,10 +92,22 @@ impl FromKafka {
         let source = self.source.unwrap_or_else(|| topic.clone());
         let mut reader = Reader { brokers: self.brokers, decoder, rejects, metrics: context.metrics.clone() };
 
-        let first = block_in_place(|| reader.beginning())?;
+        let (first, has_records) = block_in_place(|| reader.beginning())?;
         for graph in &graphs {
-            let other = Feed::<Position>::peek(&context, graph, &source).await?.filter(|saved| saved.topic != topic);
-            ensure!(other.is_none(), "the source {source} has the offsets of another topic; choose another --source");
+            // The claims are counted first, so that none is on an edge from a second connector that has begun meanwhile.
+            let is_at_risk = has_records && !self.replay && graph.has_claims(&context.client).await?;
+            match Feed::<Position>::peek(&context, graph, &source).await? {
+                Some(saved) => ensure!(
+                    saved.topic == topic,
+                    "the source {source} has the offsets of another topic; choose another --source"
+                ),
+                None => ensure!(
+                    !is_at_risk,
+                    "{} has claims, and no offsets under the name {source}. If it has had the records of {topic} before, \
+                     their deletes would end claims that were made since. To apply them all the same, give --replay",
+                    graph.name()
+                ),
+            }
         }
         let mut feeds = Feed::take_over(&context, &graphs, &source, Some(first)).await?;
         let mut retries = Retries::new(&context.metrics);
@@ -135,12 +150,13 @@ async fn save(
 }
 
 impl Reader {
-    /// The oldest records that the topic has.
-    fn beginning(&self) -> Result<Position> {
+    /// The oldest records that the topic has, and whether it has any.
+    fn beginning(&self) -> Result<(Position, bool)> {
         let (consumer, topic) = (self.brokers.consumer(&[])?, &self.brokers.topic);
         let count = first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
-        let offsets = watermarks(&consumer, topic, count)?.into_iter().map(|(low, _)| low).collect();
-        Ok(Position { topic: topic.clone(), offsets })
+        let (offsets, ends): (Vec<i64>, Vec<i64>) = watermarks(&consumer, topic, count)?.into_iter().unzip();
+        let has_records = offsets != ends;
+        Ok((Position { topic: topic.clone(), offsets }, has_records))
     }
 
     /// Reads until something fails, the topic gains partitions, or nobody takes the chunks. `saved` is for each graph.

@@ -47,7 +47,7 @@ impl Bench {
     }
 
     pub fn try_close(&mut self, frees_room: bool) -> Result<Batch, Refusal> {
-        let closing = Closing { joining: vec![BETWEENNESS], frees_room };
+        let closing = Closing { joining: vec![BETWEENNESS], frees_room, ..Closing::default() };
         let Answer::Closed(closed) = self.commit(Command::Close(closing)) else { panic!() };
         closed
     }

@@ -1,0 +1,48 @@
+//! The positions of the graphs' sources.
+//!
+//! They must be those of the backup's own batch. From a later one, a connector would skip records. From an earlier one, it
+//! would apply some twice, and a repeated delete ends a claim that was made since.
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use roundhouse_client::{Body, Client};
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::{ListSources, Positions, PositionsAt};
+
+use crate::archive::Series;
+use crate::{Archive, Contents, Source};
+
+impl Source {
+    pub(crate) async fn has_sources(&self, graphs: &[MeasureId]) -> Result<bool> {
+        let lists = graphs.iter().map(async |&graph| self.log.ask(&ListSources(graph), self.patience).await);
+        Ok(try_join_all(lists).await?.iter().any(|names| !names.is_empty()))
+    }
+
+    /// For each graph, where its sources stood at the end of `batch`, if the cluster knows that.
+    pub(crate) async fn positions_at(&self, graphs: &[MeasureId], batch: Batch) -> Result<Vec<Option<Positions>>> {
+        let each = graphs.iter().map(async |&graph| self.log.ask(&PositionsAt(graph, batch), self.patience).await);
+        Ok(try_join_all(each).await?)
+    }
+}
+
+/// Stores each source as a part, and says how many there are. Together they could be too long for the manifest.
+pub(crate) async fn store(archive: &Archive, contents: &Contents, positions: Positions) -> Result<u64> {
+    for (number, source) in (0..).zip(&positions) {
+        archive.write(Series::Sources(contents.graph), number, &serde_json::to_vec(&source)?).await?;
+    }
+    Ok(positions.len() as u64)
+}
+
+/// Gives a restored graph its sources. That comes last, since a connector may go on from them at once.
+pub(crate) async fn restore(archive: &Archive, contents: &Contents, client: &Client) -> Result<()> {
+    let graph = contents.graph;
+    for number in 0..contents.sources {
+        let part = archive.read(Series::Sources(graph), number).await?;
+        let (name, position): (String, String) =
+            serde_json::from_slice(part.as_ref()).with_context(|| format!("a source of {graph} is damaged"))?;
+        let version = client.source(graph, &name).await?.map_or(0, |found| found.version);
+        let saved = client.advance_source(graph, &name, version, &position, Body::new(&[])).await;
+        saved.with_context(|| format!("cannot restore the source {name} of {graph}"))?;
+    }
+    Ok(())
+}
