@@ -23,7 +23,8 @@
 //!
 //! let (mut world, node) = (World::new(1), NodeId(0));
 //! for expected in [5, 10] {
-//!     let settings = Settings { first_voters: vec![node], generation: Default::default(), buffer_bytes: 2 << 20 };
+//!     let (first_voters, later_nodes) = (vec![node], Vec::new());
+//!     let settings = Settings { first_voters, later_nodes, generation: Default::default(), buffer_bytes: 2 << 20 };
 //!     let log = world.start(node, |host| Log::start(host, settings, Sum(0)));
 //!     let sum = world.run(node, |_| async move {
 //!         log.status().wait_for(|status| status.is_leading).await.unwrap();

@@ -28,6 +28,8 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Settings {
     /// The voters that the group began with, the same on every node for ever. A node not among them waits to be added.
     pub first_voters: Vec<NodeId>,
+    /// The log nodes that were listed after this one. They may have joined it, whatever its disk says.
+    pub later_nodes: Vec<NodeId>,
     /// The latest forced recovery. A node must hear from no node that has another.
     pub generation: Generation,
     /// How much of the newest entries is kept in memory, and may be on its way to this disk or to all followers together.
@@ -147,10 +149,27 @@ impl<M: StateMachine> Log<M> {
     /// It is safe to repeat, and must be repeated after a failure. It answers `false`, and replaces no one, if
     /// both nodes are voters or neither is.
     pub async fn replace_voter(&self, old: NodeId, new: NodeId) -> Result<bool, Failure> {
+        self.change_members(async |replacer| replacer.replace_voter(old, new).await).await
+    }
+
+    /// Makes the running node `new` one more voter, and says how many there are then. Only the leader can.
+    ///
+    /// It is safe to repeat, and must be repeated after a failure.
+    pub async fn add_voter(&self, new: NodeId) -> Result<usize, Failure> {
+        self.change_members(async |replacer| replacer.add_voter(new).await).await
+    }
+
+    /// The nodes that vote by this node's newest entry. Those of its status may be a moment old.
+    pub fn voters(&self) -> Result<Vec<NodeId>, Failure> {
+        let copy = self.0.node.life().copy.ok_or(Failure::NotLeader(None))?;
+        Ok(copy.outline(|outline| outline.members().voter_ids().map(NodeId).collect()))
+    }
+
+    async fn change_members<T>(&self, change: impl AsyncFnOnce(Replacer) -> Result<T, Failure>) -> Result<T, Failure> {
         self.confirm().await?;
         let (raft, copy) = (self.raft()?, self.0.node.life().copy.ok_or(Failure::NotLeader(None))?);
         let replacer = Replacer { node: &self.0.node, copy: &copy, raft: &raft };
-        timeout(REPLACEMENT_TIMEOUT, replacer.replace_voter(old, new)).await.unwrap_or(Err(Failure::Unsure))
+        timeout(REPLACEMENT_TIMEOUT, change(replacer)).await.unwrap_or(Err(Failure::Unsure))
     }
 
     async fn confirm_alone(&self) -> Result<u64, Failure> {

@@ -1,4 +1,4 @@
-//! Replacing a voter.
+//! Adding and replacing a voter.
 //!
 //! A node that recovers asks only the members that the longest log names. So a voter must stay a member for as long as
 //! it could win an election: otherwise the recovering node could forget a vote that it gave it, and help to commit an
@@ -45,6 +45,19 @@ impl Replacer<'_> {
             self.change(voters.into()).await?;
         }
         self.dismiss(|learner| is_replaced && learner == old).await.map(|()| is_replaced)
+    }
+
+    /// The same for a node that takes no other's place. Returns the number of voters.
+    pub async fn add_voter(&self, new: NodeId) -> Result<usize, Failure> {
+        if !self.voters().contains(&new.0) {
+            self.raft.add_learner(new.0, (), false).await.map_err(|_| Failure::Unsure)?;
+            self.wait_until_recovered(new).await?;
+        }
+        let _alone = self.node.changing_members.lock().await;
+        let mut voters = self.voters();
+        voters.insert(new.0);
+        let count = voters.len();
+        self.change(voters.into()).await.map(|()| count)
     }
 
     /// Takes this node out of the group whenever it leads without a vote, as it does if its own replacement is

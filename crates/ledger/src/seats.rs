@@ -57,6 +57,8 @@ pub enum Membership {
     Drain(NodeId),
     /// Notes that a node no longer votes or serves clients, and drains it if the cluster can spare it.
     LeaveLog(NodeId),
+    /// Notes that the log has grown to this many voters, so that every checkpoint gets as many copies.
+    Replicate(usize),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -369,7 +371,7 @@ impl Seats {
                     Ok(())
                 }
             }
-            Membership::LeaveLog(_) => Ok(()),
+            Membership::LeaveLog(_) | Membership::Replicate(_) => Ok(()),
         }
     }
 
@@ -386,6 +388,7 @@ impl Seats {
                 self.members.entry(node).and_modify(|member| member.is_draining = true);
             }
             Membership::Drain(_) => {}
+            &Membership::Replicate(count) => self.replicas = self.replicas.max(count),
             &Membership::LeaveLog(node) => {
                 self.drop_role(node, |roles| (roles.log, roles.gateway) = (false, false));
                 // With too few workers it stays one, and the cluster is unhealthy until it returns or one is added.

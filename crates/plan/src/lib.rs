@@ -24,4 +24,4 @@ mod shape;
 mod zones;
 
 pub use cluster::{Cluster, NodeConfig, PlanError};
-pub use plan::{BETWEENNESS, MATCHING, Plan, Policy};
+pub use plan::{BETWEENNESS, MATCHING, Plan, Policy, REPLICAS};

@@ -20,7 +20,8 @@ pub const BETWEENNESS: MeasureId = MeasureId(1);
 const FIRST_GRAPHS: [(&str, &str, bool); 2] = [("compat", "matching", false), ("routes", "betweenness", true)];
 
 const ONLY_WORKER: Roles = Roles { log: false, gateway: false, worker: true };
-const REPLICAS: usize = 3;
+/// The fewest copies of all saved data, in a cluster that has as many nodes.
+pub const REPLICAS: usize = 3;
 /// A matching with no more cells than three nodes have gets no more working memory than they do.
 const FEW_CELLS_MAX: usize = 3;
 
@@ -106,6 +107,12 @@ impl Plan {
     /// The nodes that hold the log now, as far as the configuration knows. Any of them can point to the leader.
     pub fn log_contacts(&self) -> Vec<NodeId> {
         self.cluster.present().map(|node| node.id).filter(|&node| self.roles(node).log).collect()
+    }
+
+    /// The roles of the next node to be added. A cluster that began with one node first makes up its log and its gateways.
+    pub fn roles_to_add(&self) -> Roles {
+        let is_short = self.log_contacts().len() < REPLICAS;
+        Roles { log: is_short, gateway: is_short, worker: true }
     }
 
     /// On how many nodes a checkpoint must be before the log behind it is cut.

@@ -9,6 +9,8 @@ use crate::{FromLeader, NodeEntry};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Admin {
     /// Adds a worker or a gateway. Work moves to a worker from nodes that have more than their share.
+    ///
+    /// While the log has fewer than three voters, the node may be another. It must then be running.
     Add(NodeEntry),
     /// Moves all cells, relays and checkpoints off a worker, and then forgets it.
     Drain(NodeId),
@@ -41,7 +43,7 @@ pub enum AdminError {
     #[error("there is already another node {0}")]
     Taken(NodeId),
     /// The node's roles do not suit the change.
-    #[error("a node has the role log exactly when it replaces a log node, and must have some role")]
+    #[error("a node has the role log only to replace a log node or to make up three, and must have some role")]
     Roles,
     /// The node to be replaced is no voter.
     #[error("node {0} does not hold the log")]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use roundhouse_ledger::leader::Survey;
 use roundhouse_ledger::{Answer, Command, Membership};
 use roundhouse_model::NodeId;
+use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{
     Admin, AdminError, FromLeader, GetStatus, GetVitals, Leadership, NodeEntry, Progress, Status, WhoLeads,
 };
@@ -54,7 +55,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
 async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
     log_node.confirm().await?;
     match call {
-        Admin::Add(new) if new.roles.log => Ok(Err(AdminError::Roles)),
+        Admin::Add(new) if new.roles.log => add_voter(&log_node, new).await,
         Admin::Add(new) => Ok(join(&log_node, new).await?.map(|()| Progress::Done)),
         Admin::Resize(nodes) => growth::resize(&log_node, &nodes).await,
         Admin::Drain(node) => drain(&log_node, node).await,
@@ -66,6 +67,20 @@ async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
 async fn join(log_node: &LogNode, new: NodeEntry) -> Changed<()> {
     let budget = log_node.plan.budget_for(&new);
     enrol(log_node, Membership::Join(new, budget)).await
+}
+
+/// Gives the log of a cluster that began with one node another copy, and then its checkpoints too.
+async fn add_voter(log_node: &LogNode, new: NodeEntry) -> Changed<Progress> {
+    let (id, address, voters) = (new.id, new.address.clone(), log_node.log.voters().map_err(not_served)?);
+    if voters.len() >= REPLICAS && !voters.contains(&id) {
+        return Ok(Err(AdminError::Roles));
+    }
+    if let Err(error) = join(log_node, new).await? {
+        return Ok(Err(error));
+    }
+    log_node.host.net().learn(id, &address);
+    let voter_count = log_node.log.add_voter(id).await.map_err(not_served)?;
+    Ok(enrol(log_node, Membership::Replicate(voter_count.min(REPLICAS))).await?.map(|()| Progress::Done))
 }
 
 async fn drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
@@ -104,9 +119,7 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
     if !holds_log(old) {
         return if holds_log(new_id) { progress(log_node, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
     }
-    let log_count = log_node.read(|ledger| ledger.board().nodes.iter().filter(|node| node.roles.log).count());
-    // Replacing a voter by another voter would leave the group one short. One more than usual means that this is a repeat.
-    if old == new_id || (holds_log(new_id) && log_count == log_node.plan.log_nodes().len()) {
+    if old == new_id {
         return Ok(Err(AdminError::Taken(new_id)));
     }
     // The board also lists a node whose own joining was given up, and that never voted.

@@ -65,8 +65,13 @@ impl Sequencer {
         let ledger = planted::plant(ledger);
         // Frames that the network has no room for are lost, and it sends from less than half of its share.
         let buffer_bytes = plan.budget(host.id()).network_bytes as usize / 3;
-        let settings =
-            Settings { first_voters: plan.log_nodes(), generation: plan.cluster().generation.clone(), buffer_bytes };
+        let later_nodes = plan.log_contacts().into_iter().filter(|&node| node > host.id()).collect();
+        let settings = Settings {
+            first_voters: plan.log_nodes(),
+            later_nodes,
+            generation: plan.cluster().generation.clone(),
+            buffer_bytes,
+        };
         let log = Log::start(host.clone(), settings, Replicated(ledger));
         let log_node = Arc::new(LogNode::new(host, plan, kinds, log));
         writes::serve(&log_node);

@@ -16,7 +16,7 @@ const ASK_PAUSE: Duration = Duration::from_millis(300);
 /// A change of members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// A new worker joins.
+    /// A new worker joins. It also holds the log if that has fewer than three nodes.
     AddWorker,
     /// A worker's work is moved, and then its machine is destroyed.
     Drain(NodeId),
@@ -37,7 +37,7 @@ impl Operation {
         let call = match change {
             Change::AddWorker => Admin::Add({
                 let zone = machines.plan.cluster().smallest_zone().map(String::from);
-                start_new(Roles { worker: true, ..Roles::default() }, zone, machines)
+                start_new(machines.plan.roles_to_add(), zone, machines)
             }),
             Change::Drain(node) => Admin::Drain(node),
             Change::ReplaceLogNode(old) => {

@@ -86,6 +86,16 @@ impl Simulation {
         self.operation.get_or_insert_with(|| Operation::begin(change, &mut self.machines));
     }
 
+    /// Has an operator make `change`, and waits until that is over. Panics if it never is.
+    pub fn make(&mut self, change: Change) {
+        self.begin(change);
+        let has_time = self.patience();
+        while self.operation.is_some() {
+            assert!(has_time(self), "{change:?} never ends");
+            self.step();
+        }
+    }
+
     /// Runs the nodes and the clients for at least `duration`.
     pub fn run_for(&mut self, duration: Duration) {
         let end = self.machines.world.now() + duration;

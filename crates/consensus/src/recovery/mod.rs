@@ -29,9 +29,13 @@ const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
 /// What this node tells one that asks.
 pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
-    let (entry, members) =
+    let (entry, mut members): (_, BTreeSet<_>) =
         copy.outline(|outline| (outline.last(), outline.members().nodes().map(|(&id, ())| NodeId(id)).collect()));
     let (vote, own_id) = (copy.vote(), node.host.id());
+    // An empty or old disk of a node that was once alone says that it still is. It would ask nobody, and start a second log.
+    if members.iter().eq([&own_id]) {
+        members.extend(&node.settings.later_nodes);
+    }
     let leads = vote.committed && vote.leader_id.node_id == own_id.0;
     let can_lead = leads || copy.outline(|outline| outline.can_lead(own_id));
     let holds = Floor { term: vote.leader_id, entry };

@@ -36,6 +36,7 @@ impl Group {
     pub fn boot(&mut self, node: NodeId) {
         let settings = Settings {
             first_voters: self.first_voters.clone(),
+            later_nodes: Vec::new(),
             generation: self.generation.clone(),
             buffer_bytes: 2 << 20,
         };

@@ -61,7 +61,12 @@ impl StateMachine for Applied {
 
 /// Starts a log of one node, and says whether it saves a command within a few seconds.
 fn saves(world: &mut World) -> bool {
-    let settings = Settings { first_voters: vec![NODE], generation: Default::default(), buffer_bytes: 2 << 20 };
+    let settings = Settings {
+        first_voters: vec![NODE],
+        later_nodes: Vec::new(),
+        generation: Default::default(),
+        buffer_bytes: 2 << 20,
+    };
     let log = world.start(NODE, |host| Log::start(host, settings, Applied(0)));
     let mut saving = world.spawn(NODE, |_| async move {
         log.status().wait_for(|status| status.is_leading).await.is_ok() && log.propose(5).await.is_ok()

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{MeasureStatus, Vitals};
 
 use super::Survey;
@@ -30,7 +31,7 @@ impl Survey<'_> {
         });
         let shortfalls =
             self.ledger.seats.duties().filter(|&duty| !self.is_new(duty)).filter_map(|duty| self.shortfall(duty));
-        let mut all = self.strangers().into_iter().chain(stalls).chain(shortfalls);
+        let mut all = self.strangers().into_iter().chain(self.short_log()).chain(stalls).chain(shortfalls);
         let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
         problems.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
         problems
@@ -73,6 +74,17 @@ impl Survey<'_> {
     fn is_new(&self, duty: Duty) -> bool {
         self.ledger.track(duty.measure).created_ms.is_some_and(|created_ms| self.now_ms < created_ms + NEW_FOR_MS)
             && !self.ledger.board().measures[&duty.measure].has_checkpoint()
+    }
+
+    /// A cluster that began with one node is promised three replicas from its third node on, and has them a little later.
+    fn short_log(&self) -> Option<String> {
+        let seats = &self.ledger.seats;
+        (seats.members.len() >= REPLICAS && seats.replicas < REPLICAS).then(|| {
+            format!(
+                "the log has {} of its {REPLICAS} replicas: if that lasts, run `roundhouse add` again",
+                seats.replicas
+            )
+        })
     }
 
     fn strangers(&self) -> Option<String> {

@@ -1,11 +1,13 @@
 //! What the status says of long waits, and of a cluster that is nearly full.
 
-use roundhouse_ledger::Command;
 use roundhouse_ledger::leader::{Roll, Survey, Waits};
+use roundhouse_ledger::{Command, Membership};
+use roundhouse_model::NodeId;
 use roundhouse_plan::budget::MIB;
-use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
 
 use crate::bench::{Bench, delete, report};
+use crate::crew::Crew;
 
 /// The log's clock stands still all the while, as it does without a leader.
 #[test]
@@ -47,4 +49,19 @@ fn a_cluster_warns_above_nine_tenths_of_its_room() {
         bench.run(false, [cell_mib * MIB, 0]);
         assert_eq!(Survey::new(&bench.ledger, &Roll::new(1, None, 0), 0).warnings(None).len(), warning_count);
     }
+}
+
+#[test]
+fn three_nodes_are_not_healthy_until_the_log_and_the_checkpoints_are_on_all_of_them() {
+    let mut crew = Crew::new(Cluster::of_size(1), 0);
+    for id in [1, 2] {
+        let new = Plan::new(&Cluster::of_size(3)).unwrap().entry(NodeId(id)).unwrap();
+        crew.bench.commit(Command::Enrol(Membership::Join(new.clone(), crew.bench.plan.budget_for(&new))));
+    }
+    crew.run_ms(10_000);
+    assert!(crew.problems().concat().contains("the log has 1 of its 3 replicas"));
+    crew.bench.commit(Command::Enrol(Membership::Replicate(3)));
+    assert!(crew.problems().concat().contains("checkpoint"));
+    crew.run_ms(10_000);
+    assert!(crew.problems().is_empty() && crew.holders().values().all(|nodes| nodes.len() == 3));
 }

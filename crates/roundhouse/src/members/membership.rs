@@ -37,14 +37,19 @@ impl Membership {
     }
 
     /// Lists a new node, or finds the one that an interrupted change listed, and sees that it is started.
-    pub fn enlist(&mut self, Place { address, machine, zone }: Place, roles: Roles) -> Result<NodeEntry> {
+    pub fn enlist(
+        &mut self,
+        Place { address, machine, zone }: Place,
+        roles: impl FnOnce(&Plan) -> Roles,
+    ) -> Result<NodeEntry> {
         let node = self.edit(|cluster| {
+            let roles = roles(&Plan::new(cluster)?);
             let id = cluster.nodes.iter().map(|node| node.id.next()).max().unwrap_or_default();
             let zone = zone.or_else(|| cluster.smallest_zone().filter(|_| address.is_none()).map(String::from));
             let address = address.map_or_else(|| local::members::address(cluster, id), Ok)?;
             let listed = cluster.present().find(|node| node.address == address).cloned();
             match listed {
-                Some(node) if node.joined && node.roles == Some(roles) => Ok(node),
+                Some(node) if node.joined && node.roles.is_some_and(|it| it.worker == roles.worker) => Ok(node),
                 Some(node) => bail!("node {} has the address {address}", node.id),
                 None => {
                     let mut node =

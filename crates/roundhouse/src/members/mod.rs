@@ -8,7 +8,8 @@ mod membership;
 
 use anyhow::{Result, ensure};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Admin, Roles};
+use roundhouse_plan::Plan;
+use roundhouse_protocol::Admin;
 
 use self::membership::Membership;
 use crate::connect::Target;
@@ -66,13 +67,25 @@ impl Add {
     /// Returns once the workers are members, and run if they are on this machine.
     pub fn run(self) -> Result<()> {
         let mut members = Membership::open(self.target)?;
-        let enlist = |_| members.enlist(self.place.clone(), Roles { worker: true, ..Roles::default() });
-        let workers = (0..self.count).map(enlist).collect::<Result<Vec<_>>>()?;
-        for new in &workers {
+        let mut workers = Vec::new();
+        for _ in 0..self.count {
+            let new = members.enlist(self.place.clone(), Plan::roles_to_add)?;
+            // No third node is listed before the log knows of the second, or its status could not tell what is missing.
+            if new.roles.log {
+                members.change(&Admin::Add(new.clone()))?;
+            }
+            workers.push(new);
+        }
+        for new in workers.iter().filter(|new| !new.roles.log) {
             members.change(&Admin::Add(new.clone()))?;
         }
         members.await_heartbeats(&workers)?;
-        workers.iter().for_each(|new| say!("node {} is a worker", new.id));
+        for new in &workers {
+            say!("node {} is a worker{}", new.id, if new.roles.log { ", and holds the log" } else { "" });
+        }
+        if members.plan.roles_to_add().log {
+            remark!("warning: a cluster of two nodes stops while either is down: add a third");
+        }
         Ok(())
     }
 }
@@ -101,7 +114,7 @@ impl Replace {
         let roles = members.roles(old)?;
         ensure!(roles.log, "node {old} does not hold the log");
         let old_zone = members.plan.entry(old).and_then(|old| old.zone).filter(|_| self.place.address.is_none());
-        let new = members.enlist(Place { zone: self.place.zone.or(old_zone), ..self.place }, roles)?;
+        let new = members.enlist(Place { zone: self.place.zone.or(old_zone), ..self.place }, |_| roles)?;
         members.change(&Admin::ReplaceLogNode { old, new: new.clone() })?;
         members.remove(old)?;
         say!("node {} has taken the place of node {old}", new.id);

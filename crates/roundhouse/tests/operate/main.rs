@@ -1,6 +1,7 @@
 //! `up`, `down`, `node` and the changes of members, on real processes.
 
 mod backup;
+mod members;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -1,0 +1,39 @@
+//! Changes of members that begin with one node or are interrupted, and changes of addresses.
+
+use std::fs;
+
+use roundhouse_client::{At, Client, Graph, Update};
+use serde_json::Value;
+
+use crate::{Dir, kill};
+
+fn succeeds(dir: &Dir, words: &str) {
+    let output = dir.run(words);
+    assert!(output.status.success(), "{words}: {output:?}");
+}
+
+/// Starts the nodes that do not run, and returns all. On a busy machine `up` may warn that health is slow to come.
+fn up(dir: &Dir) -> Vec<Value> {
+    succeeds(dir, "up");
+    let manifest: Value = serde_json::from_slice(&fs::read(dir.0.path().join("cluster.json")).unwrap()).unwrap();
+    manifest["nodes"].as_array().unwrap().clone()
+}
+
+/// Inserts the edge `id`, and returns how many there are then.
+async fn insert(nodes: &[Value], id: u64) -> u64 {
+    let client = Client::new(nodes.iter().filter_map(|node| node["http"].as_str())).unwrap();
+    let receipt = client.producer().send(Graph::Compat, &[Update::insert(id, id)]).await.unwrap();
+    client.matching(At::showing(receipt)).await.unwrap().edges
+}
+
+#[tokio::test]
+async fn the_first_two_nodes_that_join_a_lone_one_hold_the_log_and_serve_clients() {
+    let dir = Dir::new();
+    assert_eq!(insert(&dir.up("--nodes 1"), 1).await, 1);
+    succeeds(&dir, "add --count 3");
+    let nodes = up(&dir);
+    assert_eq!(Vec::from_iter(nodes.iter().map(|node| node["roles"].as_array().unwrap().len())), [3, 3, 3, 1]);
+    kill(&nodes[0]);
+    fs::remove_dir_all(nodes[0]["data_dir"].as_str().unwrap()).unwrap();
+    assert_eq!(insert(&up(&dir)[..1], 2).await, 2);
+}
