@@ -29,7 +29,7 @@ def scripted(*answers: bytes) -> Iterator[tuple[Client, list[tuple[str, bytes]]]
             requests.append((self.path, self.rfile.read(int(self.headers.get("Content-Length", 0)))))
             self.wfile.write(script.pop(0))
 
-        do_POST = do_GET
+        do_POST = do_PUT = do_DELETE = do_GET
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
@@ -110,3 +110,9 @@ def test_a_booking_is_released_only_if_its_block_fails() -> None:
         with pytest.raises(KeyError), client.booking(13, 41, 7):
             raise KeyError
     assert routes(requests) == [("claims", "1"), ("claims", "2"), ("updates", "3")]
+
+
+def test_every_attempt_of_a_drop_names_the_graph_that_it_found() -> None:
+    with scripted(answer(200, b'{"id": 5}'), HANG_UP, answer(404)) as (client, requests):
+        client.drop_graph("berlin")
+    assert [path for path, _ in requests[1:]] == ["/v1/graphs/berlin?graph_id=5"] * 2

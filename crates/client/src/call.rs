@@ -34,7 +34,7 @@ pub enum Repeat {
     Safe,
     /// It may, and such an attempt has been made already.
     Owed,
-    /// It may, but not while that attempt could still be served: a late one would undo what has been done since.
+    /// It may, but the answer can take seconds, so attempts are not made side by side.
     InTurn,
     Unsafe,
 }

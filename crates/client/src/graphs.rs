@@ -143,6 +143,22 @@ pub struct Listed {
     pub definition: Definition,
 }
 
+/// What the log holds of a graph, whether or not a result shows it yet.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct GraphState {
+    /// Tells it from every other graph that ever has its name.
+    pub id: u64,
+    /// What it is.
+    #[serde(flatten)]
+    pub definition: Definition,
+    /// How many updates and claims it has been given since its creation.
+    pub saved_updates: u64,
+    /// How many of them its newest result lacks.
+    pub unpublished_updates: u64,
+    /// How many sources it has.
+    pub sources: u32,
+}
+
 impl Client {
     /// The same client, whose reads are of `graph`. Without this, they are of `compat` or of `routes`.
     #[must_use]
@@ -164,6 +180,11 @@ impl Client {
         unless_missing(self.json(Call::get(format!("/v1/graphs/{graph}"))).await)
     }
 
+    /// The state of `graph` after every request that was acknowledged before, if there is such a graph.
+    pub async fn graph_state(&self, graph: Graph) -> Result<Option<GraphState>, Error> {
+        unless_missing(self.json(Call::get(format!("/v1/graphs/{graph}/state"))).await)
+    }
+
     /// Creates `graph`, unless it exists with that definition. Returns the batch at which it was empty.
     pub async fn create_graph(&self, graph: Graph, definition: &Definition) -> Result<Batch, Error> {
         #[derive(Deserialize)]
@@ -175,10 +196,22 @@ impl Client {
         Ok(self.json::<Creation>(call).await?.batch)
     }
 
-    /// Drops `graph` with all that it holds. Says whether it was there, which it is not after an attempt that got no answer
-    /// has dropped it.
+    /// Drops `graph` with all that it holds, and says whether it was there. No attempt, however late, drops a later graph
+    /// of that name.
     pub async fn drop_graph(&self, graph: Graph) -> Result<bool, Error> {
-        let call = Call { method: Method::DELETE, repeat: Repeat::InTurn, ..Call::get(format!("/v1/graphs/{graph}")) };
+        let Some(GraphState { id, .. }) = self.graph_state(graph).await? else { return Ok(false) };
+        self.delete(format!("/v1/graphs/{graph}?graph_id={id}")).await.map(|_| true)
+    }
+
+    /// Drops the graph that had `state`. It is refused with 409 if that has been written to since, or has a source.
+    ///
+    /// Says whether it was still there, which it is not after an attempt that got no answer has dropped it.
+    pub async fn drop_unchanged(&self, graph: Graph, state: &GraphState) -> Result<bool, Error> {
+        self.delete(format!("/v1/graphs/{graph}?graph_id={}&saved_updates={}", state.id, state.saved_updates)).await
+    }
+
+    async fn delete(&self, target: String) -> Result<bool, Error> {
+        let call = Call { method: Method::DELETE, repeat: Repeat::InTurn, ..Call::get(target) };
         Ok(unless_missing(self.json::<serde_json::Value>(call).await)?.is_some())
     }
 }

@@ -40,7 +40,7 @@ pub use client::{Client, Options};
 pub use cluster_file::{ClusterFile, NodeEntry};
 pub use edges::{Alternative, Edge, Edges, Explanation, Holder, Vertex};
 pub use error::Error;
-pub use graphs::{Definition, Graph, Listed, Name};
+pub use graphs::{Definition, Graph, GraphState, Listed, Name};
 pub use producer::{Body, Producer};
 pub use reads::At;
 pub use roundhouse_model::{Batch, Op, Update};

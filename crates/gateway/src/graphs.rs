@@ -140,11 +140,15 @@ impl Graphs {
 
     /// The graph called `name`. Only the leader can say that there is none.
     pub async fn find(&self, name: &str) -> Result<Option<Arc<Graph>>, Error> {
-        let known = || self.heard.lock().by_id.values().find(|graph| graph.entry.name == name).cloned();
-        match known() {
+        match self.known(name) {
             Some(graph) => Ok(Some(graph)),
-            None => self.confirm().await.map(|()| known()),
+            None => self.confirm().await.map(|()| self.known(name)),
         }
+    }
+
+    /// The graph that was last heard to have `name`.
+    pub fn known(&self, name: &str) -> Option<Arc<Graph>> {
+        self.heard.lock().by_id.values().find(|graph| graph.entry.name == name).cloned()
     }
 
     /// The same, with the contract's answer if there is none.

@@ -8,7 +8,10 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
 use roundhouse_plan::{Plan, Policy};
-use roundhouse_protocol::{Checkpoint, CreateError, Created, GraphEntry, LogIndex, MeasureBoard, Watch, Watched};
+use roundhouse_protocol::{
+    Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphState, LogIndex, MeasureBoard, Watch,
+    Watched,
+};
 use roundhouse_rounds::{Definition, Layout, Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +58,19 @@ impl Ledger {
         &self.board().measures[&measure].graph.name
     }
 
+    /// What the log holds of the graph called `name`.
+    pub fn graph_state(&self, name: &str) -> Option<GraphState> {
+        let measure = self.find(name)?;
+        let (graph, track) = (&self.board().measures[&measure].graph, self.track(measure));
+        Some(GraphState {
+            id: graph.id,
+            definition: graph.definition.clone(),
+            saved_updates: track.saved_updates,
+            unpublished_updates: track.unpublished_updates(),
+            sources: self.source_names(measure).len() as u32,
+        })
+    }
+
     /// The answer to a request for `new`, if the catalogue as it is settles that.
     pub fn forestall(&self, new: &NewGraph) -> Option<Result<Created, CreateError>> {
         match self.find(&new.name).map(|measure| &self.board().measures[&measure].graph) {
@@ -96,7 +112,7 @@ impl Ledger {
         }
         let (NewGraph { name, definition, layout, policy, empty }, index) = (new.clone(), self.end.index);
         let created = Batch(self.open_batch.0 - 1);
-        let graph = Arc::new(GraphEntry::new(name, definition, layout, created));
+        let graph = Arc::new(GraphEntry { id: measure.0.into(), ..GraphEntry::new(name, definition, layout, created) });
         let part = MeasureBoard::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
         self.tracks.insert(measure, Track::new(policy, &empty, created, index));
         self.track_mut(measure).created_ms = Some(self.now_ms);
@@ -118,12 +134,17 @@ impl Ledger {
         })
     }
 
-    /// Drops the graph called `name`, and says whether there was one.
-    pub(crate) fn drop_graph(&mut self, name: &str) -> bool {
-        let Some(measure) = self.find(name) else { return false };
+    /// Drops the graph that `call` means, unless it has changed.
+    pub(crate) fn drop_graph(&mut self, call: &DropGraph) -> Result<(), DropError> {
+        let found = self.find(&call.name).zip(self.graph_state(&call.name));
+        let meant = found.filter(|(_, state)| call.id.is_none_or(|id| id == state.id));
+        let (measure, state) = meant.ok_or(DropError::Missing)?;
+        if call.saved_updates.is_some_and(|count| count != state.saved_updates || state.sources > 0) {
+            return Err(DropError::Changed);
+        }
         let old_layout = self.board().handover_to(measure).map(|handover| handover.from);
         old_layout.into_iter().chain([measure]).for_each(|layout| self.remove_track(layout));
-        true
+        Ok(())
     }
 
     /// Whether a gateway that asks `call` lacks a result, or the catalogue.

@@ -1,7 +1,9 @@
 //! What the log holds.
 
 use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{AdminError, CreateError, Created, Finished, LogIndex, Receipt, Refusal, Request};
+use roundhouse_protocol::{
+    AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, Receipt, Refusal, Request,
+};
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
@@ -56,8 +58,8 @@ pub enum Command {
     Checkpoint(MeasureId),
     /// Adds a graph to the catalogue.
     Create(Box<NewGraph>, FirstPlacement),
-    /// Takes the graph of this name out of it.
-    Drop(String),
+    /// Takes a graph out of it.
+    Drop(DropGraph),
     /// Begins to move a graph to another layout.
     Regrid(Box<Regrid>),
     /// Changes how much memory some nodes have.
@@ -88,8 +90,8 @@ pub enum Answer {
     Enrolled(Result<(), AdminError>),
     /// What became of a [`Command::Create`].
     Created(Result<Created, CreateError>),
-    /// Whether a [`Command::Drop`] found its graph.
-    Dropped(bool),
+    /// What became of a [`Command::Drop`].
+    Dropped(Result<(), DropError>),
     /// A [`Command::Regrid`] or a [`Command::Resize`] no longer fitted, and did nothing.
     Declined,
     /// Any other command was carried out, as far as it still made sense.

@@ -129,7 +129,7 @@ impl Ledger {
         match &entry.command {
             command if command.measure().is_some_and(|measure| !self.has(measure)) => {}
             Command::Create(new, placement) => answer = Answer::Created(self.create(new, placement)),
-            Command::Drop(name) => answer = Answer::Dropped(self.drop_graph(name)),
+            Command::Drop(call) => answer = Answer::Dropped(self.drop_graph(call)),
             Command::Close(closing) => answer = Answer::Closed(self.close(closing).map_err(Into::into)),
             Command::Enrol(change) => answer = Answer::Enrolled(self.seats.enrol(change)),
             Command::Publish(report) => self.publish(report),

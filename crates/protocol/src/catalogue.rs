@@ -14,6 +14,8 @@ use crate::{FromLeader, LogIndex, Publishing};
 pub struct GraphEntry {
     /// What clients call it.
     pub name: String,
+    /// Tells it from every other graph that ever has that name. Unlike its measure's number, it stays when the graph moves.
+    pub id: u64,
     /// What its creator asked for.
     pub definition: Definition,
     /// What the cluster chose.
@@ -27,9 +29,9 @@ pub struct GraphEntry {
 }
 
 impl GraphEntry {
-    /// A graph on its first layout.
+    /// The first graph of its name, on its first layout.
     pub fn new(name: String, definition: Definition, layout: Layout, created: Batch) -> Self {
-        Self { name, definition, layout, created, since: created, former_ids: Vec::new() }
+        Self { name, id: 0, definition, layout, created, since: created, former_ids: Vec::new() }
     }
 
     /// Its measure, unless this program lacks its kind.
@@ -74,10 +76,46 @@ pub enum CreateError {
     TooMany(u32),
 }
 
-/// Asks the leader to drop the graph of this name. The answer is whether there was one.
+/// Asks the leader to drop a graph.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DropGraph {
+    /// Its name.
+    pub name: String,
+    /// Its [`GraphEntry::id`]. Without it, the request means whichever graph has the name when it reaches the log.
+    pub id: Option<u64>,
+    /// Only if it has no source, and its [`GraphState::saved_updates`] is still this.
+    pub saved_updates: Option<u64>,
+}
+call!(31, DropGraph => FromLeader<Result<(), DropError>>);
+
+/// Why no graph was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DropError {
+    /// There is no such graph.
+    Missing,
+    /// It has been written to.
+    Changed,
+}
+
+/// Asks the leader what the log holds of the graph of this name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DropGraph(pub String);
-call!(31, DropGraph => FromLeader<bool>);
+pub struct GetGraph(pub String);
+call!(37, GetGraph => FromLeader<Option<GraphState>>);
+
+/// What the log holds of a graph, whether or not a result shows it yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GraphState {
+    /// See [`GraphEntry::id`].
+    pub id: u64,
+    /// What its creator asked for.
+    pub definition: Definition,
+    /// How many updates and claims it has been given since its creation.
+    pub saved_updates: u64,
+    /// How many of them its newest result lacks.
+    pub unpublished_updates: u64,
+    /// How many sources it has.
+    pub sources: u32,
+}
 
 /// Asks the leader what is new in the catalogue and in the results of all graphs. So an idle graph costs no calls.
 ///

@@ -54,7 +54,9 @@ mod zones;
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use board::{Board, Checkpoint, Holding, MeasureBoard, NodeEntry, Roles};
-pub use catalogue::{CreateError, CreateGraph, Created, DropGraph, GraphEntry, Watch, Watched};
+pub use catalogue::{
+    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Watch, Watched,
+};
 pub use changes::PackedChanges;
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};

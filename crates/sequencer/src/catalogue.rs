@@ -7,11 +7,14 @@ use std::time::Duration;
 use roundhouse_ledger::leader::Survey;
 use roundhouse_ledger::{Answer, Command, Ledger, NewGraph};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{BoardNews, CreateError, CreateGraph, Created, DropGraph, FromLeader, Watch, Watched};
+use roundhouse_protocol::{
+    BoardNews, CreateError, CreateGraph, Created, DropError, DropGraph, FromLeader, GetGraph, Watch, Watched,
+};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::log_node::{LogNode, Tenure, ask_again};
+use crate::sources::read_confirmed;
 
 const WATCH_WAIT_MAX: Duration = Duration::from_secs(30);
 /// How long a new graph waits for room, which a job or a drop may be about to give back.
@@ -26,7 +29,9 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let (server, turn) = (log_node.clone(), Arc::new(Mutex::new(())));
     log_node.serve(ask_again, move |call| create(server.clone(), turn.clone(), call));
     let server = log_node.clone();
-    log_node.serve(ask_again, move |DropGraph(name)| drop_graph(server.clone(), name));
+    log_node.serve(ask_again, move |call| drop_graph(server.clone(), call));
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |GetGraph(name)| read_confirmed(server.clone(), move |it| it.graph_state(&name)));
     let server = log_node.clone();
     log_node.serve(ask_again, move |call| watch(server.clone(), call));
 }
@@ -76,10 +81,12 @@ async fn try_create(log_node: &LogNode, turn: &Mutex<()>, new: &NewGraph) -> Fro
     Ok(created)
 }
 
-async fn drop_graph(log_node: Arc<LogNode>, name: String) -> FromLeader<bool> {
-    let answer = log_node.propose(Command::Drop(name)).await?;
+async fn drop_graph(log_node: Arc<LogNode>, call: DropGraph) -> FromLeader<Result<(), DropError>> {
+    let Answer::Dropped(answer) = log_node.propose(Command::Drop(call)).await? else {
+        unreachable!("a graph is dropped or not");
+    };
     await_gateways(&log_node).await;
-    Ok(answer == Answer::Dropped(true))
+    Ok(answer)
 }
 
 /// Waits until every gateway that is in touch has the catalogue as it is now.

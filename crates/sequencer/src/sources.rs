@@ -23,7 +23,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 }
 
 /// A deposed leader would name an old position, whose records the source may have discarded since.
-async fn read_confirmed<T>(log_node: Arc<LogNode>, look: impl FnOnce(&Ledger) -> T) -> FromLeader<T> {
+pub(crate) async fn read_confirmed<T>(log_node: Arc<LogNode>, look: impl FnOnce(&Ledger) -> T) -> FromLeader<T> {
     log_node.confirm().await?;
     log_node.lead(|ledger, _| look(ledger))
 }

@@ -48,7 +48,7 @@ _SILENCE_MAX_S = 15.0
 """A gateway sends a subscriber something every 10 s."""
 
 _CATALOGUE_TIMEOUT_S = 10.0
-"""Longer than a gateway works on a change of the catalogue. A late attempt would undo what has been done since."""
+"""Longer than a gateway works on a change of the catalogue."""
 
 _DEFINITION_AGE_MAX_S = 5.0
 """Someone else may drop a graph, and make another of its name."""
@@ -135,7 +135,9 @@ class Client:
     def drop_graph(self, graph: Graph) -> None:
         """Drops a graph, if there is one of that name, with all its edges, results and claims."""
         try:
-            self._change_catalogue("DELETE", graph, None)
+            # An attempt that a paused gateway serves much later must not drop the next graph of that name.
+            state = self._gateways.call(f"{graph_path(graph)}/state", BaseHTTPResponse.json)
+            self._change_catalogue("DELETE", graph, None, f"?graph_id={state['id']}")
         except Refused as refusal:
             if refusal.status != 404:
                 raise
@@ -354,9 +356,9 @@ class Client:
         """The result of any graph's measure, as the cluster gives it, with up to `k` vertices if it ranks them."""
         return dict(json.loads(self._read(graph, self._definition(graph).measure, at, {"k": k})[1]))
 
-    def _change_catalogue(self, method: str, graph: Graph, body: bytes | None) -> Any:
+    def _change_catalogue(self, method: str, graph: Graph, body: bytes | None, query: str = "") -> Any:
         self._definitions.pop(graph, None)
-        target = graph_path(graph)
+        target = graph_path(graph) + query
         return self._gateways.call(
             target, BaseHTTPResponse.json, method=method, body=body, timeout_s=_CATALOGUE_TIMEOUT_S
         )

@@ -197,8 +197,7 @@ async fn recall(
     absence: Error,
 ) -> Result<roundhouse_protocol::Receipt, Error> {
     let Some(sender) = sender.filter(|_| absence.status() == StatusCode::NOT_FOUND) else { return Err(absence) };
-    let recalled = gateway.writer.recall(name, sender, claim_lines(claims).into()).await;
-    recalled.map_err(|error| if error.status() == StatusCode::NOT_FOUND { absence } else { error })
+    gateway.writer.recall(name, sender, claim_lines(claims).into()).await?.ok_or(absence)
 }
 
 /// What the result that judged `claim` says of it, or else, if that has expired, what the newest says.

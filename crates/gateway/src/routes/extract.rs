@@ -72,6 +72,33 @@ pub(super) struct GraphName {
     graph: String,
 }
 
+/// Which of the graphs that have had a name is meant.
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Meant {
+    /// The `id` of the graph's state. If the name has another graph, the answer is 404 and nothing is done.
+    pub graph_id: Option<u64>,
+}
+
+impl Meant {
+    /// The graph called `name`, if that is the one. Only the leader can say that it is not.
+    pub async fn find(self, gateway: &Gateway, name: &str) -> Result<Option<Arc<Graph>>, Error> {
+        let is_meant = |graph: &Arc<Graph>| self.graph_id.is_none_or(|id| id == graph.entry.id);
+        if gateway.graphs.find(name).await?.is_some_and(|graph| !is_meant(&graph)) {
+            gateway.graphs.confirm().await?;
+        }
+        Ok(gateway.graphs.known(name).filter(is_meant))
+    }
+
+    /// The answer if there is no such graph.
+    pub fn absence(self, name: &str) -> Error {
+        match self.graph_id {
+            Some(id) => Error::not_found(format!("there is no graph {name} with the id {id}: it has been dropped")),
+            None => Error::no_graph(name),
+        }
+    }
+}
+
 /// With none of these, the answer is at least as new as any that has been shown to anyone.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -5,14 +5,15 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use roundhouse_keys::Grant;
-use roundhouse_protocol::{CreateError, CreateGraph, DropGraph, GraphEntry};
+use roundhouse_protocol::{CreateError, CreateGraph, DropError, DropGraph, GetGraph, GraphEntry, GraphState};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::Segment;
+use super::extract::{Meant, Params, Segment};
 use crate::error::{Error, ErrorBody};
 
 const NAME_BYTES_MAX: usize = 64;
@@ -84,18 +85,41 @@ pub(super) struct Dropped {
     name: String,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Unchanged {
+    /// Drop it only if it has no source, and its state still has this `saved_updates`.
+    saved_updates: Option<u64>,
+}
+
 /// Drop a graph, with all its edges and results.
 #[utoipa::path(
-    delete, path = "/v1/graphs/{graph}", tag = "graphs", params(("graph" = String, Path)),
+    delete, path = "/v1/graphs/{graph}", tag = "graphs", params(("graph" = String, Path), Meant, Unchanged),
     responses(
         (status = 200, description = "It is dropped. Its room comes back within two minutes.", body = Dropped),
         (status = 404, description = "There is no such graph.", body = ErrorBody),
+        (status = 409, description = "It has been written to since `saved_updates`, or has a source.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
     ),
 )]
-pub(super) async fn drop_graph(State(gateway): Shared, Segment(name): Segment) -> Result<Json<Dropped>, Error> {
-    let was_there = is_graph_name(&name) && gateway.log.ask_once(&DropGraph(name.clone()), LOG_TIMEOUT).await?;
-    if was_there { Ok(Json(Dropped { name })) } else { Err(Error::no_graph(&name)) }
+pub(super) async fn drop_graph(
+    State(gateway): Shared,
+    Segment(name): Segment,
+    Params(meant): Params<Meant>,
+    Params(Unchanged { saved_updates }): Params<Unchanged>,
+) -> Result<Json<Dropped>, Error> {
+    if !is_graph_name(&name) {
+        return Err(Error::no_graph(&name));
+    }
+    let call = DropGraph { name: name.clone(), id: meant.graph_id, saved_updates };
+    match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
+        Ok(()) => Ok(Json(Dropped { name })),
+        Err(DropError::Missing) => Err(meant.absence(&name)),
+        Err(DropError::Changed) => {
+            let message = format!("the graph {name} is not dropped: it has been written to, or has a source");
+            Err(Error::new(StatusCode::CONFLICT, "conflict", message))
+        }
+    }
 }
 
 /// The catalogue.
@@ -139,6 +163,8 @@ pub(super) async fn list_graphs(
 }
 
 /// One graph's definition.
+///
+/// The header `Roundhouse-Graph-Id` has the `id` of its state.
 #[utoipa::path(
     get, path = "/v1/graphs/{graph}", tag = "graphs", params(("graph" = String, Path)),
     responses(
@@ -147,6 +173,41 @@ pub(super) async fn list_graphs(
         (status = 503, description = "No quorum is within reach.", body = ErrorBody),
     ),
 )]
-pub(super) async fn get_graph(State(gateway): Shared, Segment(name): Segment) -> Result<Json<Listed>, Error> {
-    Ok(Json(Listed::from(&*gateway.graphs.get(&name).await?.entry)))
+pub(super) async fn get_graph(State(gateway): Shared, Segment(name): Segment) -> Result<impl IntoResponse, Error> {
+    let graph = gateway.graphs.get(&name).await?;
+    Ok(([("roundhouse-graph-id", graph.entry.id.to_string())], Json(Listed::from(&*graph.entry))))
+}
+
+/// What the log holds of a graph, whether or not a result shows it yet.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Held {
+    /// Tells it from every other graph that ever has its name.
+    id: u64,
+    measure: String,
+    weighted: bool,
+    /// How many updates and claims it has been given since its creation.
+    saved_updates: u64,
+    /// How many of them its newest result lacks.
+    unpublished_updates: u64,
+    /// How many sources it has.
+    sources: u32,
+}
+
+/// One graph's state in the log.
+#[utoipa::path(
+    get, path = "/v1/graphs/{graph}/state", tag = "graphs", params(("graph" = String, Path)),
+    responses(
+        (status = 200, description = "It reflects every request that was acknowledged before.", body = Held),
+        (status = 404, description = "There is no such graph.", body = ErrorBody),
+        (status = 503, description = "No quorum is within reach.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn graph_state(State(gateway): Shared, Segment(name): Segment) -> Result<Json<Held>, Error> {
+    if !is_graph_name(&name) {
+        return Err(Error::no_graph(&name));
+    }
+    let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(&name))?;
+    let GraphState { id, definition, saved_updates, unpublished_updates, sources } = state;
+    let (measure, weighted) = (definition.measure, definition.is_weighted);
+    Ok(Json(Held { id, measure, weighted, saved_updates, unpublished_updates, sources }))
 }

@@ -52,6 +52,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
     let (router, api) = OpenApiRouter::with_openapi(Api::openapi())
         .routes(routes!(graphs::list_graphs))
         .routes(routes!(graphs::get_graph, graphs::create_graph, graphs::drop_graph))
+        .routes(routes!(graphs::graph_state))
         .routes(routes!(updates::post_updates))
         .routes(routes!(updates::close_batch))
         .routes(routes!(sources::list_sources))

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{GraphName, Params, Segment};
+use super::extract::{GraphName, Meant, Params, Segment};
 use super::sources::Step;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
@@ -92,7 +92,7 @@ impl From<roundhouse_protocol::Receipt> for Receipt {
 /// `delete_left`, `delete_right`, `capacity` and `release` on that of a matching, and `delete_vertex` on an undirected one.
 #[utoipa::path(
     post, path = "/v1/graphs/{graph}/updates", tag = "write",
-    params(GraphName, Sender, Step),
+    params(GraphName, Meant, Sender, Step),
     request_body(description = "Up to 1 MiB of updates", content(
         (String = "text/csv", example = "insert,12,40\ndelete_left,7\n"),
         (Object = "application/json", example = json!({"updates": [{"op": "insert", "src": 12, "dst": 40}]})),
@@ -113,19 +113,21 @@ impl From<roundhouse_protocol::Receipt> for Receipt {
 pub(super) async fn post_updates(
     State(gateway): Shared,
     Segment(name): Segment,
+    Params(meant): Params<Meant>,
     Params(sender): Params<Sender>,
     Params(step): Params<Step>,
     Declared(format): Declared,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let graph = gateway.graphs.find(&name).await?;
+    let graph = meant.find(&gateway, &name).await?;
     let (sender, source) = (sender.checked()?, step.checked()?);
     if sender.is_some() && source.is_some() {
         return Err(Error::bad_request("give a producer or a source, not both"));
     }
     let Some(graph) = graph else {
-        let sender = sender.ok_or_else(|| Error::no_graph(&name))?;
-        return Ok(Json(gateway.writer.recall(&name, sender, body).await?.into()));
+        let sender = sender.ok_or_else(|| meant.absence(&name))?;
+        let receipt = gateway.writer.recall(&name, sender, body).await?;
+        return Ok(Json(receipt.ok_or_else(|| meant.absence(&name))?.into()));
     };
     let format = format.ok_or_else(|| {
         let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";

@@ -98,16 +98,18 @@ impl Writer {
     /// The receipt, if `body` repeats the latest request of a producer to the graph `name`, which has been dropped since.
     ///
     /// Without it the producer could not tell whether that request had used up its `seq`.
-    pub async fn recall(&self, name: &str, (producer, seq): (String, u64), body: Body) -> Result<Receipt, Error> {
+    pub async fn recall(
+        &self,
+        name: &str,
+        (producer, seq): (String, u64),
+        body: Body,
+    ) -> Result<Option<Receipt>, Error> {
         let turn = timeout(TURN_TIMEOUT, self.memory.acquire_many(BODY_BYTES_MAX.min(self.memory_bytes) as u32)).await;
         let memory = turn.map_err(|_| Error::unavailable("this gateway has too many requests in hand"))?;
         let fingerprint = pack::fingerprint(name, &collect(body, 0).await?);
         drop(memory);
         let producer = Some(Producer { name: producer, seq, fingerprint });
-        match self.log.ask(&Submit(Request { producer, ..Request::empty(NO_GRAPH) }), LOG_TIMEOUT).await? {
-            Ok(receipt) => Ok(receipt),
-            Err(_) => Err(Error::no_graph(name)),
-        }
+        Ok(self.log.ask(&Submit(Request { producer, ..Request::empty(NO_GRAPH) }), LOG_TIMEOUT).await?.ok())
     }
 
     /// Has the log save a request that is packed already.

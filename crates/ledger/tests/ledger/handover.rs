@@ -87,7 +87,8 @@ fn an_open_manual_batch_goes_to_the_new_layout_and_stays_open() {
 fn a_drop_in_the_middle_takes_both_layouts() {
     let mut bench = bench(20 * MIB, false);
     regrid(&mut bench, 20 * MIB);
-    assert_eq!(bench.commit(Command::Drop("compat".into())), Answer::Dropped(true));
+    let call = roundhouse_protocol::DropGraph { name: "compat".into(), ..Default::default() };
+    assert_eq!(bench.commit(Command::Drop(call)), Answer::Dropped(Ok(())));
     assert_eq!((bench.ledger.find("compat"), bench.ledger.measures().count(), handover(&bench)), (None, 1, None));
 }
 

@@ -8,6 +8,7 @@ mod edges;
 mod graphs;
 mod growth;
 mod http;
+mod late;
 mod model;
 mod reading;
 mod routes;

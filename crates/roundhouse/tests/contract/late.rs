@@ -1,0 +1,118 @@
+//! Requests that reach a gateway long after their client has moved on, and with no sign that it has hung up.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+
+use roundhouse_client::{Client, Definition, Error, Graph, Update};
+
+use crate::cluster::Cluster;
+
+/// Stands before a gateway, and keeps a copy of every request, as a paused gateway would have one of each attempt.
+struct Tap {
+    address: String,
+    gateway: String,
+    copies: Arc<Mutex<Vec<Vec<u8>>>>,
+}
+
+impl Tap {
+    fn before(cluster: &Cluster) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, gateway) = (listener.local_addr().unwrap().to_string(), cluster.nodes[0].http.clone().unwrap());
+        let tap = Self { address, gateway: gateway.clone(), copies: Arc::default() };
+        let copies = tap.copies.clone();
+        std::thread::spawn(move || {
+            for mut socket in listener.incoming().flatten() {
+                let (gateway, copies) = (gateway.clone(), copies.clone());
+                std::thread::spawn(move || {
+                    let request = read_request(&socket)?;
+                    copies.lock().unwrap().push(request.clone());
+                    socket.write_all(&deliver(&gateway, &request)).ok()
+                });
+            }
+        });
+        tap
+    }
+
+    fn client(&self) -> Client {
+        Client::new([&self.address]).unwrap()
+    }
+
+    /// The requests that have passed since the last call.
+    fn take(&self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.copies.lock().unwrap())
+    }
+
+    /// Has the gateway serve `requests` now.
+    fn replay(&self, requests: &[Vec<u8>]) {
+        assert!(!requests.is_empty());
+        requests.iter().for_each(|request| assert!(deliver(&self.gateway, request).starts_with(b"HTTP/1.1")));
+    }
+}
+
+/// One request, changed so that the gateway closes the connection after its answer.
+fn read_request(socket: &TcpStream) -> Option<Vec<u8>> {
+    let (mut reader, mut head) = (BufReader::new(socket), String::new());
+    while !head.ends_with("\r\n\r\n") {
+        reader.read_line(&mut head).ok().filter(|&count| count > 0)?;
+    }
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let mut body = vec![0; length.unwrap_or(0)];
+    reader.read_exact(&mut body).ok()?;
+    Some([head.trim_end().as_bytes(), b"\r\nconnection: close\r\n\r\n", &body].concat())
+}
+
+fn deliver(gateway: &str, request: &[u8]) -> Vec<u8> {
+    let mut answer = Vec::new();
+    if let Ok(mut socket) = TcpStream::connect(gateway) {
+        let _a_test_may_have_ended = socket.write_all(request).and_then(|()| socket.read_to_end(&mut answer));
+    }
+    answer
+}
+
+fn berlin() -> Graph {
+    "berlin".parse().unwrap()
+}
+
+async fn saved_updates(client: &Client) -> Option<u64> {
+    client.graph_state(berlin()).await.unwrap().map(|state| state.saved_updates)
+}
+
+#[tokio::test]
+async fn a_late_drop_spares_the_next_graph_of_that_name() {
+    // Under manual batches both graphs are created at the same batch.
+    let cluster = Cluster::new(1, "--manual-batches");
+    let tap = Tap::before(&cluster);
+    let client = tap.client();
+    client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
+    tap.take();
+    assert!(client.drop_graph(berlin()).await.unwrap());
+    let late = tap.take();
+    assert!(!client.drop_graph(berlin()).await.unwrap());
+    client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
+    client.producer().send(berlin(), &[Update::insert(1, 2)]).await.unwrap();
+    tap.replay(&late);
+    assert_eq!(saved_updates(&client).await, Some(1));
+}
+
+#[tokio::test]
+async fn a_drop_or_a_write_can_depend_on_the_state_of_its_graph() {
+    let cluster = Cluster::new(1, "--manual-batches");
+    let client = Tap::before(&cluster).client();
+    client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
+    let empty = client.graph_state(berlin()).await.unwrap().unwrap();
+    let write = || {
+        cluster
+            .gateway(0)
+            .post(&format!("/v1/graphs/berlin/updates?graph_id={}", empty.id), "text/csv", "insert,1,2")
+            .status
+    };
+    assert_eq!(write(), 200);
+    assert!(matches!(client.drop_unchanged(berlin(), &empty).await, Err(Error::Refused { status: 409, .. })));
+    let written = client.graph_state(berlin()).await.unwrap().unwrap();
+    assert_eq!((written.id, written.saved_updates, written.unpublished_updates), (empty.id, 1, 1));
+    assert!(client.drop_unchanged(berlin(), &written).await.unwrap());
+    client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
+    assert!(!client.drop_unchanged(berlin(), &empty).await.unwrap());
+    assert_eq!((write(), saved_updates(&client).await), (404, Some(0)));
+}
