@@ -66,6 +66,8 @@ pub enum Command {
     Resize(Vec<Resized>),
     /// Replaces a [provisional](Ledger::provisional) ledger by the first leader's.
     Found(Box<Ledger>),
+    /// Gives up on the cells of a new layout, whose import did not come to the graph that the old ones had.
+    Reimport(MeasureId),
 }
 
 /// What goes with the end of a batch.
@@ -105,6 +107,7 @@ impl Command {
             Self::Publish(Finished { measure, .. })
             | Self::Precede(Precedence { measure, .. })
             | Self::Stabilize(measure, _)
+            | Self::Reimport(measure)
             | Self::Weigh(measure)
             | Self::Weighed(measure, ..)
             | Self::Checkpoint(measure) => Some(measure),

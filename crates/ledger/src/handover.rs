@@ -4,6 +4,8 @@
 //! gives all later updates to the new one. That begins with a job of the same batch as the old one's last, whose input
 //! is the old cells' export, and which is never published. So the new cells are a function of the log like any others.
 //!
+//! The leader accepts that job only if it comes to the edges, the digest and the claims of the old track's last result.
+//!
 //! The old track stays until the new one has a stable checkpoint, because until then a new cell that is lost needs the
 //! export again, and an export that is lost needs a replay of its old cell.
 
@@ -17,7 +19,7 @@ use roundhouse_rounds::{Layout, Need};
 use serde::{Deserialize, Serialize};
 
 use crate::seats::Member;
-use crate::{Closing, Duty, FirstPlacement, Ledger};
+use crate::{Closing, Duty, FirstPlacement, Ledger, Standing};
 
 /// All that the ledger needs to give a graph another layout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +101,35 @@ impl Ledger {
             self.remove_track(from);
         }
         true
+    }
+
+    /// Has new cells import the graph in place of those of `refused`, in the entry that has just been counted.
+    ///
+    /// They have the same layout and nodes, but another number. So no message or checkpoint of the refused ones reaches them.
+    pub(crate) fn reimport(&mut self, refused: MeasureId) {
+        if !self.is_importing(refused) {
+            return;
+        }
+        let (to, old_part) = (self.board().next_measure, self.board().measures[&refused].clone());
+        let mut track = self.track(refused).clone();
+        track.trail.inherit((refused, self.end.index));
+        let former_ids = [&old_part.graph.former_ids[..], &[refused]].concat();
+        let graph = Arc::new(GraphEntry { former_ids, ..GraphEntry::clone(&old_part.graph) });
+        let part = MeasureBoard { pending: old_part.pending, ..MeasureBoard::unplaced(graph, old_part.stable) };
+        let duties = self.seats.members.iter().flat_map(|(&node, member)| {
+            member.duties.iter().filter(|it| it.measure == refused).map(move |&it| (node, Duty { measure: to, ..it }))
+        });
+        let duties = Vec::from_iter(duties);
+        self.remove_track(refused);
+        self.tracks.insert(to, track);
+        self.seats.add_graph(to, part, duties.into_iter());
+        self.seats.edit_handovers().iter_mut().filter(|it| it.to == refused).for_each(|handover| handover.to = to);
+    }
+
+    /// The summary of the old layout's last result, if `report` is that of the import which must come to the same graph.
+    pub fn imported_summary(&self, report: &Finished) -> Option<&[u8]> {
+        let is_import = self.is_importing(report.measure) && self.standing(report) == Standing::Next;
+        is_import.then(|| self.track(report.measure).results.newest_summary())
     }
 
     /// The members as they would be without the duties of `measure`.

@@ -134,6 +134,7 @@ impl Ledger {
             Command::Enrol(change) => answer = Answer::Enrolled(self.seats.enrol(change)),
             Command::Publish(report) => self.publish(report),
             Command::Regrid(regrid) => answer = if self.regrid(regrid) { Answer::Noted } else { Answer::Declined },
+            Command::Reimport(measure) => self.reimport(*measure),
             Command::Resize(nodes) => answer = if self.resize(nodes) { Answer::Noted } else { Answer::Declined },
             Command::Found(first) if !self.is_founded => {
                 *self = Self { is_founded: true, end: self.end, cuts: self.cuts.clone(), ..Self::clone(first) };

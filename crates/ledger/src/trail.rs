@@ -114,6 +114,11 @@ impl Trail {
         (Self { start, runs, closes: closes.into_iter().collect(), formers, ..Self::default() }, LogIndex(start))
     }
 
+    /// Has the requests before an entry that name `former` count as its own.
+    pub fn inherit(&mut self, former: (MeasureId, u64)) {
+        self.formers.push(former);
+    }
+
     pub fn jobs_mut(&mut self) -> impl Iterator<Item = &mut Job> {
         self.closes.iter_mut().map(|(_, job)| job)
     }

@@ -38,15 +38,26 @@ pub struct FetchExport {
     /// The new cell.
     pub to: CellId,
     /// One of the [`ExportPart::starts`], or `None` to ask for those.
-    pub start: Option<u64>,
+    pub start: Option<PartStart>,
 }
 call!(55, FetchExport => Option<ExportPart>);
+
+/// Where a part begins. An offset means something only in the very file that it was listed from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartStart {
+    /// That of the whole export.
+    pub checksum: u32,
+    /// The place in it.
+    pub offset: u64,
+}
 
 /// Up to about twice [`Piece::BYTES_MAX`] of an export, or the list of such parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExportPart {
+    /// That of the holder's export. If a part was asked for under another, nothing else is sent.
+    pub checksum: u32,
     /// Updates, and the past of a view, in the export's own encoding.
     pub slices: Vec<Bytes>,
-    /// Where each of the new cell's parts starts, in order. That is the same in every copy of the export.
-    pub starts: Vec<u64>,
+    /// Where each of the new cell's parts starts, in order.
+    pub starts: Vec<PartStart>,
 }

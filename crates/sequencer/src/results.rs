@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::{Command, Standing};
+use roundhouse_ledger::{Command, Ledger, Standing};
 use roundhouse_model::MeasureId;
 use roundhouse_protocol::{Finished, FromLeader, Newest, Publishing};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use crate::growth;
 use crate::log_node::{LogNode, ask_again};
 
 /// How long a report waits for the one before it, or for its twin's to commit.
@@ -42,7 +43,13 @@ async fn publish(log_node: Arc<LogNode>, turns: Arc<Turns>, report: Finished) ->
     let deadline = Instant::now() + REPORT_WAIT;
     log_node.lead_until(deadline, |ledger, _| ledger.standing(&report) != Standing::Early).await?;
     let Ok(_turn) = tokio::time::timeout_at(deadline, turn.lock()).await else { return Ok(false) };
-    if log_node.lead(|ledger, _| ledger.standing(&report))? == Standing::Next {
+    let judge = |ledger: &Ledger, _: &mut _| (ledger.standing(&report), is_false_import(&log_node, ledger, &report));
+    let (standing, is_false_import) = log_node.lead(judge)?;
+    if is_false_import {
+        tracing::error!(measure = %report.measure, "BUG: a graph's new cells lack what the old ones had, and import again");
+        log_node.propose(Command::Reimport(report.measure)).await?;
+        growth::tell_all(&log_node);
+    } else if standing == Standing::Next {
         log_node.propose(Command::Publish(report.clone())).await?;
     }
     log_node.lead(|ledger, tenure| match ledger.standing(&report) {
@@ -56,6 +63,16 @@ async fn publish(log_node: Arc<LogNode>, turns: Arc<Turns>, report: Finished) ->
             true
         }
     })
+}
+
+/// Whether `report` ends an import with another graph than the old cells had. Accepting it would lose theirs for good.
+fn is_false_import(log_node: &LogNode, ledger: &Ledger, report: &Finished) -> bool {
+    let Some(expected) = ledger.imported_summary(report) else { return false };
+    let Some(kind) = log_node.kinds.get(&ledger.board().measures[&report.measure].graph.definition.measure) else {
+        return false;
+    };
+    let contents = |summary| (kind.figures(summary).map(|it| (it.edges, it.graph_digest)), kind.claims(summary));
+    contents(&report.outcome.summary) != contents(expected)
 }
 
 async fn newest(log_node: Arc<LogNode>, Newest { measure, after, wait_ms }: Newest) -> FromLeader<Option<Publishing>> {

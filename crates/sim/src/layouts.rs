@@ -35,6 +35,11 @@ impl Layouts {
         }
     }
 
+    /// The newest board that any node has.
+    pub fn board(&self) -> Option<Arc<Board>> {
+        self.boards.values().filter_map(|board| board.borrow().clone()).max_by_key(|board| board.version)
+    }
+
     /// The layouts that `compat` has had after its first, in order.
     pub fn of_compat(&self) -> impl Iterator<Item = &GraphEntry> {
         self.graphs.values().map(|graph| &**graph).filter(|graph| graph.former_ids.contains(&MATCHING))

@@ -9,7 +9,7 @@ use roundhouse_betweenness::Effort;
 use roundhouse_model::{Generation, NodeId};
 use roundhouse_node::{BetweennessKind, MatchingKind, Node, kinds};
 use roundhouse_plan::{Cluster, Plan};
-use roundhouse_rounds::{Figures, Kind, Layout, Measure, Setup};
+use roundhouse_rounds::{Figures, Kind, Kinds, Layout, Measure, Setup};
 use roundhouse_sim_machine::{Task, Weather, World};
 
 use crate::{Answer, Ask, Layouts, Record, Reply, http};
@@ -26,6 +26,8 @@ pub struct Machines {
     lost: BTreeSet<NodeId>,
     /// A planted bug: nodes that start from now on compute with this other plan's seed.
     pub replay_plan: Option<Plan>,
+    /// If set, nodes that start from now on have these in place of the program's kinds of measure.
+    pub kinds: Option<Kinds>,
     /// How slow syncs and computations usually are, for [`World::set_slowness`].
     pub(crate) slowness_ms: u64,
     /// What the nodes' betweenness may spend.
@@ -42,6 +44,7 @@ impl Machines {
             layouts: Layouts::default(),
             lost: BTreeSet::new(),
             replay_plan: None,
+            kinds: None,
             slowness_ms: 1,
             effort,
             routes: BTreeMap::new(),
@@ -84,7 +87,8 @@ impl Machines {
         if self.world.is_up(node) || self.lost.contains(&node) {
             return;
         }
-        let (plan, mut kinds) = (self.plan.clone(), kinds(self.plan.cluster()).with(BetweennessKind(self.effort)));
+        let usual = || kinds(self.plan.cluster()).with(BetweennessKind(self.effort));
+        let (plan, mut kinds) = (self.plan.clone(), self.kinds.clone().unwrap_or_else(usual));
         if let Some(other) = &self.replay_plan {
             kinds = kinds.with(Reseeded(other.cluster().seed.unwrap_or_default()));
         }

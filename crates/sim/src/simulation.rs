@@ -96,6 +96,11 @@ impl Simulation {
         }
     }
 
+    /// Whether a change is under way.
+    pub fn is_operating(&self) -> bool {
+        self.operation.is_some()
+    }
+
     /// Runs the nodes and the clients for at least `duration`.
     pub fn run_for(&mut self, duration: Duration) {
         let end = self.machines.world.now() + duration;

@@ -13,11 +13,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roundhouse_host::{File, FileWriter};
 use roundhouse_model::{CellId, Lane, Records, RecordsBuilder, Update};
-use roundhouse_protocol::{ExportPart, Holding};
+use roundhouse_protocol::{ExportPart, Holding, PartStart};
 use roundhouse_rounds::{Cell, Measure};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::{Summing, label};
+use crate::checkpoint::{Summing, checksum, label};
 use crate::history::PackedVersions;
 use crate::{History, damaged};
 
@@ -82,12 +82,17 @@ pub fn write(
 }
 
 /// The part for the cell `to` that begins at `start`, or without one the list of its parts.
-pub fn read_part(file: &dyn File, which: Holding, to: CellId, start: Option<u64>) -> io::Result<ExportPart> {
-    let (mut at, mut part, mut part_bytes) = (start.unwrap_or(label(which).len() as u64), ExportPart::default(), 0);
+pub fn read_part(file: &dyn File, which: Holding, to: CellId, start: Option<PartStart>) -> io::Result<ExportPart> {
+    let checksum = checksum(file)?;
+    let mut part = ExportPart { checksum, ..ExportPart::default() };
+    if start.is_some_and(|start| start.checksum != checksum) {
+        return Ok(part);
+    }
+    let (mut at, mut part_bytes) = (start.map_or(label(which).len() as u64, |start| start.offset), 0);
     while let Some(Stripe { offset, own, end }) = Stripe::read(file, at, to)? {
         match start {
             Some(_) if own.0 > 0 => part.slices.push(own.read(file, offset)?),
-            None if own.0 > 0 && part_bytes == 0 => part.starts.push(at),
+            None if own.0 > 0 && part_bytes == 0 => part.starts.push(PartStart { checksum, offset: at }),
             _ => {}
         }
         (at, part_bytes) = (end, part_bytes + own.0 as usize);

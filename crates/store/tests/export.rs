@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roundhouse_host::Disk;
 use roundhouse_matching::{Matching, Table};
 use roundhouse_model::{Batch, CellId, Grid, MeasureId, Round, Update, mix};
-use roundhouse_protocol::Holding;
+use roundhouse_protocol::{Holding, PartStart};
 use roundhouse_rounds::{Cell, Change, Key, Measure, Moment, Setup, Step, View};
 use roundhouse_sim_machine::SimDisk;
 use roundhouse_store::{History, Results, checkpoint, export};
@@ -89,11 +89,12 @@ fn a_damaged_export_gives_an_error_and_never_less_data() {
     let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     let first_stripe = bytes.iter().position(|&byte| byte == b'\n').unwrap() + 1;
+    let start = PartStart { checksum: checkpoint::checksum(&*file).unwrap(), offset: first_stripe as u64 };
     for place in first_stripe..first_stripe + 40 {
         let damaged = disk.scratch().unwrap();
         bytes[place] ^= 1;
         damaged.append(&bytes).unwrap();
         bytes[place] ^= 1;
-        assert!(export::read_part(&*damaged, EXPORT, CellId(0), Some(first_stripe as u64)).is_err(), "{place}");
+        assert!(export::read_part(&*damaged, EXPORT, CellId(0), Some(start)).is_err(), "{place}");
     }
 }

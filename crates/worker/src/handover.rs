@@ -1,6 +1,8 @@
 //! A graph's way from the cells of one layout to those of the next: the old ones export, and the new ones import.
 //!
 //! An export's bytes follow from its name, like a message's. So a new cell may read each part from any node that has it.
+//! It does not rest on that, though: two files that differ are cut into parts at other records, and a mix of their parts
+//! would lack some. So each part is asked for under the checksum of the file that it was listed from.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -27,6 +29,9 @@ const PARTS_AT_ONCE: RangeInclusive<usize> = 3..=16;
 const ROUND_TRIP_PER_PART: Duration = Duration::from_millis(15);
 const PART_TIMEOUT: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// An import that the log has refused is tried again after this long, and twice as long each further time, up to some minutes.
+const REFUSED_PAUSE: Duration = Duration::from_millis(250);
+const REFUSED_DOUBLINGS_MAX: u32 = 10;
 
 /// Returns once the board says that the job of `batch` was the last of `measure`.
 pub(crate) async fn ordered(shared: &Shared, measure: MeasureId, batch: Batch) -> Handover {
@@ -74,6 +79,10 @@ impl RunningCell<'_> {
             // It has been dropped, or has a stable checkpoint by now. Either way this copy is about to be stopped.
             return std::future::pending().await;
         };
+        let refused_count = self.handle.graph.former_ids.iter().filter(|&&id| id > handover.from).count() as u32;
+        if let Some(doublings) = refused_count.checked_sub(1) {
+            sleep(REFUSED_PAUSE * (1 << doublings.min(REFUSED_DOUBLINGS_MAX))).await;
+        }
         let source_count = shared.with_board(handover.from, |part| part.keepers.len());
         // New cells begin with different holders of each export, to share out the work.
         let turns = &Vec::from_iter((0..source_count).map(|_| AtomicUsize::new(shared.host.id().index())));
@@ -90,9 +99,15 @@ impl RunningCell<'_> {
             let wanted_count = wanted_count.clamp(*PARTS_AT_ONCE.start(), *PARTS_AT_ONCE.end());
             fetching.extend(calls.by_ref().take(wanted_count.saturating_sub(fetching.len())).map(|call| async move {
                 let asked_at = Instant::now();
-                (fetch(shared, call, turns).await, asked_at.elapsed())
+                (call, fetch(shared, call, turns).await, asked_at.elapsed())
             }));
-            let Some((part, took)) = fetching.next().await else { break };
+            let Some((call, part, took)) = fetching.next().await else { break };
+            if call.start.is_some_and(|start| start.checksum != part.checksum) {
+                // The holder of the listed file may never come back. No disk is to blame.
+                tracing::error!(export = ?call.export, "two copies of an export differ, so the import begins afresh");
+                self.handle.ask_for_restart();
+                return std::future::pending().await;
+            }
             quickest = Some(took.min(quickest.unwrap_or(took)));
             self.compute(move |state| export::import(&part, &mut *state.cell, &mut state.history)).await?;
         }

@@ -16,7 +16,8 @@ pub use undo::{UndoLog, UndoStretch};
 
 use crate::Results;
 
-/// Stands for an edge's old weight in a view. Nobody follows that table's changes, so it need only be no real weight.
+/// Stands for an edge's old weight in a view, which a cell need not remember. Nobody follows that table's changes, so it need
+/// only be no real weight. It reaches no checkpoint or export: those take the true one from the edge's past.
 const SOME_WEIGHT: u64 = 0;
 
 /// Records under both its ends that an undirected edge now has `weight`, or with 0 that it is gone.

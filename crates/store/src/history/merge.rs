@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use roundhouse_model::Batch;
-use roundhouse_rounds::Key;
+use roundhouse_rounds::{Change, Key};
 
 use super::block::Unpacker;
 use super::run::Run;
@@ -104,8 +104,10 @@ impl<'a> Merge<'a> {
 /// Hands on the versions of `runs`, having netted out the changes that no reader can tell apart: a key's changes in one
 /// batch, or in all through the `horizon`.
 ///
-/// `is_whole` says that no older run has more of them. What is left from before the horizon is then dated batch 0, so
-/// that the outcome is the same however often it was condensed on the way.
+/// `is_whole` says that no older run has more of them. The outcome then follows from each key's value at each batch alone,
+/// however often it was condensed on the way: what is left from before the horizon is dated batch 0, and each old value is
+/// taken from the version before. An edge's recorded old value is only a stand-in. Were changes netted by that, a copy that
+/// has run on and one that was reloaded could keep different ones, and write different checkpoints and exports.
 #[inline]
 pub(super) fn condense(
     runs: &[Arc<Run>],
@@ -113,7 +115,7 @@ pub(super) fn condense(
     is_whole: bool,
     mut keep: impl FnMut(&Version) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut merge = Merge::new(runs, Key::default())?;
+    let (mut merge, mut before) = (Merge::new(runs, Key::default())?, Change::default());
     while let Some(mut net) = merge.peek().copied() {
         merge.advance()?;
         while let Some(later) = merge.peek()
@@ -123,8 +125,12 @@ pub(super) fn condense(
             (net.batch, net.change.new) = (later.batch, later.change.new);
             merge.advance()?;
         }
-        if is_whole && net.batch <= horizon {
-            net.batch = Batch(0);
+        if is_whole {
+            net.change.old = before.new.filter(|_| before.key == net.change.key);
+            before = net.change;
+            if net.batch <= horizon {
+                net.batch = Batch(0);
+            }
         }
         if net.change.old != net.change.new {
             keep(&net)?;
