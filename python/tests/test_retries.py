@@ -10,8 +10,8 @@ import pytest
 from roundhouse import Client, Refused, RoundhouseError, Unavailable
 
 
-def answer(status: int, body: bytes = b"{}") -> bytes:
-    head = f"HTTP/1.1 {status} -\r\nConnection: close\r\nRetry-After: 0\r\nRoundhouse-Batch: 7\r\n"
+def answer(status: int, body: bytes = b"{}", more: str = "") -> bytes:
+    head = f"HTTP/1.1 {status} -\r\n{more}Connection: close\r\nRetry-After: 0\r\nRoundhouse-Batch: 7\r\n"
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
 
@@ -20,13 +20,15 @@ RECEIPT = answer(200, b'{"batch": 7, "position": 1}')
 
 
 @contextmanager
-def scripted(*answers: bytes) -> Iterator[tuple[Client, list[tuple[str, bytes]]]]:
-    """A client of a gateway that gives these answers, and the requests that it has got."""
+def scripted(*answers: bytes, tickets: list[str] | None = None) -> Iterator[tuple[Client, list[tuple[str, bytes]]]]:
+    """A client of a gateway that gives these answers, and the requests that it has got. It notes their `tickets`."""
     script, requests = list(answers), []
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             requests.append((self.path, self.rfile.read(int(self.headers.get("Content-Length", 0)))))
+            if tickets is not None:
+                tickets.append(self.headers["Roundhouse-Ticket"])
             self.wfile.write(script.pop(0))
 
         do_POST = do_PUT = do_DELETE = do_GET
@@ -116,3 +118,16 @@ def test_every_attempt_of_a_drop_names_the_graph_that_it_found() -> None:
     with scripted(answer(200, b'{"id": 5}'), HANG_UP, answer(404)) as (client, requests):
         client.drop_graph("berlin")
     assert [path for path, _ in requests[1:]] == ["/v1/graphs/berlin?graph_id=5"] * 2
+
+
+def void(next_ticket: int) -> bytes:
+    return answer(412, more=f"Roundhouse-Ticket: {next_ticket}\r\n")
+
+
+def test_every_write_shows_the_last_ticket_that_the_client_was_given() -> None:
+    tickets: list[str] = []
+    with scripted(void(5), RECEIPT, GRANTED, void(9), RECEIPT, tickets=tickets) as (client, _):
+        client.insert("compat", [(1, 2)])
+        client.claim(1, 2, 7)
+        client.create_graph("berlin")
+    assert tickets == ["0", "5", "5", "5", "9"]

@@ -2,6 +2,9 @@
 //!
 //! A paused gateway and a slow cluster look alike, and a timeout short enough for the first would starve the second.
 //! So a slow attempt is not cancelled: another starts beside it, on another gateway, and the first answer wins.
+//!
+//! The others may still be served at any time. So every write shows a ticket, which the log honours only for as long as a late
+//! copy can do no harm. When it says that the ticket is void, no attempt that showed it is in doubt any more.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, Response, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +30,7 @@ const BACKOFF_STEP: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
 /// Longer than a gateway works on a change of the catalogue.
 const TURN: Duration = Duration::from_secs(10);
+const TICKET: &str = "roundhouse-ticket";
 
 /// Whether a request may be sent again after an attempt whose outcome is unknown.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +38,8 @@ pub enum Repeat {
     Safe,
     /// It may, and such an attempt has been made already.
     Owed,
+    /// It may, and no request that is on its way to the same graph, from any client, is to be applied after it.
+    TakingOver,
     /// It may, but the answer can take seconds, so attempts are not made side by side.
     InTurn,
     Unsafe,
@@ -58,6 +64,35 @@ impl Call {
     }
 }
 
+/// What the attempts of one call show, and whether one of them may yet be applied.
+struct Standing {
+    /// `None` if the call takes no ticket.
+    ticket: Option<u64>,
+    /// The attempts ask for all tickets to be made void, and show none.
+    is_renewing: bool,
+    in_doubt: bool,
+    /// An attempt of an earlier call is in doubt, whose ticket may be any.
+    is_owed: bool,
+}
+
+impl Standing {
+    fn at_first(call: &Call, ticket: u64) -> Self {
+        let ticket = (call.body.is_some() && call.repeat != Repeat::Unsafe).then_some(ticket);
+        let is_owed = call.repeat == Repeat::Owed;
+        Self { ticket, is_renewing: call.repeat == Repeat::TakingOver, in_doubt: is_owed, is_owed }
+    }
+
+    fn header(&self) -> Option<String> {
+        self.ticket.map(|ticket| if self.is_renewing { "renew".into() } else { ticket.to_string() })
+    }
+
+    /// Notes that what the attempts showed is void.
+    fn take(&mut self, ticket: u64) {
+        let is_owed = self.is_owed && !self.is_renewing;
+        *self = Self { ticket: Some(ticket), is_renewing: false, in_doubt: is_owed, is_owed };
+    }
+}
+
 /// How one attempt went wrong.
 enum Setback {
     /// The request never left.
@@ -71,6 +106,8 @@ enum Setback {
     /// A write was refused for want of room or of a token. Unlike other refusals, these say nothing of an earlier
     /// attempt, which may be applied or still on its way.
     TurnedAway(Error),
+    /// Its ticket is void, and this one is not.
+    Void(u64),
     Refused(Error),
 }
 
@@ -99,7 +136,8 @@ impl Client {
     {
         let (began, deadline) = (Instant::now(), Instant::now() + self.options.patience);
         let (mut attempts, mut next_start) = (VecDeque::<Attempt<T>>::new(), Instant::now());
-        let (mut in_doubt, mut failures, mut last_word) = (call.repeat == Repeat::Owed, 0, "silence".to_owned());
+        let mut standing = Standing::at_first(call, self.shared.ticket.load(Relaxed));
+        let (mut failures, mut last_word) = (0, "silence".to_owned());
         loop {
             let now = Instant::now();
             if now >= deadline {
@@ -108,17 +146,14 @@ impl Client {
             if now >= next_start {
                 let mut rotation = self.shared.rotation.lock();
                 attempts.iter().for_each(|slow| rotation.failed(slow.gateway, now));
-                in_doubt |= attempts.len() == ATTEMPTS_IN_FLIGHT_MAX;
+                standing.in_doubt |= attempts.len() == ATTEMPTS_IN_FLIGHT_MAX;
                 let gateway = rotation.pick(now, self.options.sticky);
                 attempts.truncate(ATTEMPTS_IN_FLIGHT_MAX - 1);
-                attempts.push_front(Attempt {
-                    gateway,
-                    started: now,
-                    outcome: self.attempt(gateway, call, finish).boxed(),
-                });
+                let outcome = self.attempt(gateway, call, standing.header(), finish).boxed();
+                attempts.push_front(Attempt { gateway, started: now, outcome });
                 let hedge_at = now + self.options.hedge_after * attempts.len() as u32;
                 next_start = match call.repeat {
-                    Repeat::Safe | Repeat::Owed => hedge_at,
+                    Repeat::Safe | Repeat::Owed | Repeat::TakingOver => hedge_at,
                     Repeat::InTurn => now + TURN,
                     Repeat::Unsafe => deadline,
                 };
@@ -127,21 +162,18 @@ impl Client {
             else {
                 continue;
             };
-            match outcome {
-                Err(Setback::Unreachable(_) | Setback::Unknown(_)) => {
-                    self.shared.rotation.lock().failed(gateway, Instant::now())
-                }
-                _ => self.shared.rotation.lock().answered(gateway),
-            }
-            if !matches!(outcome, Err(Setback::Unreachable(_))) {
-                self.shared.has_made_contact.store(true, Relaxed);
-            }
+            self.note(gateway, outcome.as_ref().err());
             next_start = started + BACKOFF_MAX.min(BACKOFF_STEP * failures);
             failures += 1;
-            in_doubt |= matches!(outcome, Err(Setback::Unknown(_)));
+            standing.in_doubt |= matches!(outcome, Err(Setback::Unknown(_)));
             last_word = match outcome {
                 Ok(answer) => return Ok(answer),
-                Err(Setback::TurnedAway(error)) if in_doubt => error.to_string(),
+                Err(Setback::Void(ticket)) => {
+                    standing.take(ticket);
+                    attempts.clear();
+                    "a new ticket".into()
+                }
+                Err(Setback::TurnedAway(error)) if standing.in_doubt => error.to_string(),
                 // If the attempts that are under way are turned away too, nothing is in doubt. So give them time.
                 Err(Setback::TurnedAway(error)) if !attempts.is_empty() => {
                     next_start = Instant::now() + self.options.hedge_after * ATTEMPTS_IN_FLIGHT_MAX as u32;
@@ -150,7 +182,7 @@ impl Client {
                 Err(Setback::TurnedAway(error) | Setback::Refused(error)) => return Err(error),
                 Err(Setback::Unknown(why)) if call.repeat == Repeat::Unsafe => return Err(Error::Unavailable(why)),
                 Err(Setback::Unreachable(why))
-                    if !in_doubt && attempts.is_empty() && self.is_hopeless_after(began.elapsed()) =>
+                    if !standing.in_doubt && attempts.is_empty() && self.is_hopeless_after(began.elapsed()) =>
                 {
                     return Err(Error::Unreachable(why));
                 }
@@ -163,11 +195,33 @@ impl Client {
         }
     }
 
+    /// Keeps what an attempt has taught for the next calls.
+    fn note(&self, gateway: usize, setback: Option<&Setback>) {
+        match setback {
+            Some(Setback::Unreachable(_) | Setback::Unknown(_)) => {
+                self.shared.rotation.lock().failed(gateway, Instant::now())
+            }
+            _ => self.shared.rotation.lock().answered(gateway),
+        }
+        if !matches!(setback, Some(Setback::Unreachable(_))) {
+            self.shared.has_made_contact.store(true, Relaxed);
+        }
+        if let Some(&Setback::Void(ticket)) = setback {
+            self.shared.ticket.store(ticket, Relaxed);
+        }
+    }
+
     fn is_hopeless_after(&self, waited: Duration) -> bool {
         waited >= self.options.first_contact_patience && !self.shared.has_made_contact.load(Relaxed)
     }
 
-    async fn attempt<T, F>(&self, gateway: usize, call: &Call, finish: fn(Response) -> F) -> Result<T, Setback>
+    async fn attempt<T, F>(
+        &self,
+        gateway: usize,
+        call: &Call,
+        ticket: Option<String>,
+        finish: fn(Response) -> F,
+    ) -> Result<T, Setback>
     where
         F: Future<Output = reqwest::Result<T>>,
     {
@@ -176,12 +230,19 @@ impl Client {
         if let Some(body) = &call.body {
             request = request.header(CONTENT_TYPE, media_type(body)).body(body.clone());
         }
+        if let Some(ticket) = ticket {
+            request = request.header(TICKET, ticket);
+        }
         let response = request.send().await?;
         let status = response.status();
         if status.is_success() {
             return Ok(finish(response).await?);
         }
-        let wait_s = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let number = |name| response.headers().get(name).and_then(|value| value.to_str().ok()?.parse().ok());
+        if let (StatusCode::PRECONDITION_FAILED, Some(ticket)) = (status, number(TICKET)) {
+            return Err(Setback::Void(ticket));
+        }
+        let wait_s = number("retry-after");
         let error = refusal(status, &response.bytes().await?);
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -57,6 +57,8 @@ pub(crate) struct Shared {
     pub rotation: Mutex<Rotation>,
     /// Whether any request has ever left.
     pub has_made_contact: AtomicBool,
+    /// The ticket that the log has last handed out to it, or 0.
+    pub ticket: AtomicU64,
     /// For each graph, the newest batch that a read has returned.
     pub newest_seen: Mutex<BTreeMap<Graph, Batch>>,
 }
@@ -84,8 +86,14 @@ impl Client {
         }
         let http = access.http_client()?;
         let rotation = Mutex::new(Rotation::new(base_urls.len(), fastrand::usize(..base_urls.len())));
-        let shared =
-            Shared { http, base_urls, rotation, has_made_contact: false.into(), newest_seen: Default::default() };
+        let shared = Shared {
+            http,
+            base_urls,
+            rotation,
+            has_made_contact: false.into(),
+            ticket: 0.into(),
+            newest_seen: Default::default(),
+        };
         Ok(Self { shared: Arc::new(shared), options: Options::default(), graph: None })
     }
 

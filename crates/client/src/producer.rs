@@ -1,5 +1,6 @@
 //! Writing: each request is applied exactly once, however often it has to be sent.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, SystemTime};
 
@@ -53,6 +54,7 @@ impl Body {
 /// One request, but for its number.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Post {
+    graph: Graph,
     path: String,
     body: Bytes,
     /// Whether its answer comes only with the result of its batch.
@@ -61,7 +63,7 @@ pub(crate) struct Post {
 
 impl Post {
     pub fn new(graph: Graph, route: &str, body: Bytes) -> Self {
-        Self { path: format!("/v1/graphs/{}/{route}", graph.name()), body, is_slow: false }
+        Self { graph, path: format!("/v1/graphs/{}/{route}", graph.name()), body, is_slow: false }
     }
 }
 
@@ -75,6 +77,8 @@ pub struct Producer {
     /// When it was made or last began a request that was saved, unless its name is the user's. This is the wall clock,
     /// which goes on while a machine sleeps.
     last_used: Option<SystemTime>,
+    /// The graphs that it has written to, if it [takes over](Self::taking_over).
+    taken_over: Option<BTreeSet<Graph>>,
 }
 
 impl Client {
@@ -82,7 +86,14 @@ impl Client {
     pub fn producer(&self) -> Producer {
         // The standard hasher's keys come from the operating system, so two processes never pick the same name.
         let name = format!("rust-{:016x}", RandomState::new().hash_one(()));
-        Producer { client: self.clone(), name, next_seq: 1, unsettled: None, last_used: Some(SystemTime::now()) }
+        Producer {
+            client: self.clone(),
+            name,
+            next_seq: 1,
+            unsettled: None,
+            last_used: Some(SystemTime::now()),
+            taken_over: None,
+        }
     }
 
     /// The producer called `name`, whose next request is number `next_seq`: for a program that saves its place.
@@ -92,11 +103,25 @@ impl Client {
                 "a producer's name is 1 to 64 of A-Za-z0-9._-, which `{name}` is not"
             )));
         }
-        Ok(Producer { client: self.clone(), name: name.to_owned(), next_seq, unsettled: None, last_used: None })
+        Ok(Producer {
+            client: self.clone(),
+            name: name.to_owned(),
+            next_seq,
+            unsettled: None,
+            last_used: None,
+            taken_over: None,
+        })
     }
 }
 
 impl Producer {
+    /// The same producer, for a program that may be doing a killed one's work again. Whatever that one still has on its way to
+    /// a graph is not applied after this one's first request to it. Clients that are alive lose one round trip.
+    #[must_use]
+    pub fn taking_over(self) -> Self {
+        Self { taken_over: Some(BTreeSet::new()), ..self }
+    }
+
     /// Its name.
     pub fn name(&self) -> &str {
         &self.name
@@ -129,10 +154,13 @@ impl Producer {
         }
         let now = SystemTime::now();
         if self.last_used.is_some_and(|then| then + IDLE_MAX < now) {
-            *self = self.client.producer();
+            *self = Self { taken_over: self.taken_over.take(), ..self.client.producer() };
         }
         self.unsettled = Some(post.clone());
-        let answer = self.post(post, Repeat::Safe).await?;
+        let (graph, takes_over) =
+            (post.graph, self.taken_over.as_ref().is_some_and(|done| !done.contains(&post.graph)));
+        let answer = self.post(post, if takes_over { Repeat::TakingOver } else { Repeat::Safe }).await?;
+        self.taken_over.iter_mut().for_each(|done| done.extend([graph]));
         self.last_used = self.last_used.and(Some(now));
         Ok(answer)
     }
@@ -155,7 +183,7 @@ impl Producer {
 
     async fn post<T: DeserializeOwned>(
         &mut self,
-        Post { path, body, is_slow }: Post,
+        Post { path, body, is_slow, .. }: Post,
         repeat: Repeat,
     ) -> Result<T, Error> {
         let target = format!("{path}?producer={}&seq={}", self.name, self.next_seq);

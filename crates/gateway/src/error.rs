@@ -10,6 +10,9 @@ use utoipa::ToSchema;
 
 use crate::BODY_BYTES_MAX;
 
+/// The header in which a client shows a ticket, and is given one.
+pub(crate) const TICKET: &str = "roundhouse-ticket";
+
 /// A message may quote the client, who must not be able to make it large.
 const MESSAGE_CHARS_MAX: usize = 400;
 
@@ -22,6 +25,9 @@ pub(crate) struct Error {
     code: &'static str,
     /// A sentence for people.
     message: String,
+    /// The ticket to try again with.
+    #[serde(skip)]
+    ticket: Option<u64>,
 }
 
 /// The body of every error.
@@ -32,7 +38,7 @@ pub(crate) struct ErrorBody {
 
 impl Error {
     pub fn new(status: StatusCode, code: &'static str, message: impl AsRef<str>) -> Self {
-        Self { status, code, message: message.as_ref().chars().take(MESSAGE_CHARS_MAX).collect() }
+        Self { status, code, message: message.as_ref().chars().take(MESSAGE_CHARS_MAX).collect(), ticket: None }
     }
 
     pub fn bad_request(message: impl AsRef<str>) -> Self {
@@ -92,6 +98,10 @@ impl From<Refusal> for Error {
             Refusal::TooManySources => (StatusCode::INSUFFICIENT_STORAGE, "too_many_sources"),
             Refusal::NoGraph => (StatusCode::NOT_FOUND, "not_found"),
             Refusal::Full => (StatusCode::INSUFFICIENT_STORAGE, "full"),
+            Refusal::Void { ticket } => {
+                let error = Self::new(StatusCode::PRECONDITION_FAILED, "void_ticket", refusal.to_string());
+                return Self { ticket: Some(ticket), ..error };
+            }
         };
         Self::new(status, code, refusal.to_string())
     }
@@ -105,10 +115,13 @@ impl From<NotServed> for Error {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        let status = self.status;
+        let (status, ticket) = (self.status, self.ticket);
         let mut response = (status, Json(ErrorBody { error: self })).into_response();
         if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if let Some(ticket) = ticket {
+            response.headers_mut().insert(TICKET, ticket.into());
         }
         response
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_protocol::{Receipt, Refusal, Request};
+use roundhouse_protocol::{Receipt, Refusal, Request, Ticket};
 
 use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, RUNS_MAX};
 use crate::precedence::key;
@@ -55,6 +55,8 @@ pub enum Obstacle {
     Sources,
     #[error("the source is at version {version}")]
     SourceMoved { version: u64 },
+    #[error("its ticket is void")]
+    Void { ticket: u64 },
 }
 
 impl From<Obstacle> for Refusal {
@@ -62,6 +64,7 @@ impl From<Obstacle> for Refusal {
         match obstacle {
             Obstacle::Conflict { latest } => Self::Conflict { latest },
             Obstacle::SourceMoved { version } => Self::SourceMoved { version },
+            Obstacle::Void { ticket } => Self::Void { ticket },
             Obstacle::Sources => Self::TooManySources,
             Obstacle::Full => Self::Full,
             Obstacle::NoGraph => Self::NoGraph,
@@ -104,6 +107,9 @@ impl Ledger {
             }
             match verdict {
                 Verdict::Repeat(receipt) => Ok(receipt),
+                Verdict::Refuse(Obstacle::Void { .. }) if request.ticket == Some(Ticket::Renewal) => {
+                    Err(self.renew(request).into())
+                }
                 Verdict::Refuse(obstacle) => Err(obstacle.into()),
                 Verdict::Accept => {
                     applied |= u64::from(!request.only_moves_source()) << slot;
@@ -151,6 +157,9 @@ impl Ledger {
         let Some(track) = self.tracks.get(&request.measure).filter(|_| self.is_graph(request.measure)) else {
             return Some(Obstacle::NoGraph);
         };
+        if let Some(void) = self.ticket_obstacle(request) {
+            return Some(void);
+        }
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
         let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);

@@ -37,6 +37,8 @@ pub struct NewGraph {
     pub policy: Policy,
     /// Its measure's outcome for the empty graph.
     pub empty: Outcome,
+    /// The ticket of the request, if it has one.
+    pub ticket: Option<u64>,
 }
 
 /// The nodes that the leader has chosen for a new graph: each with a task, and the number of a cell or a diagonal.
@@ -76,6 +78,9 @@ impl Ledger {
         match self.find(&new.name).map(|measure| &self.board().measures[&measure].graph) {
             Some(old) if old.definition == new.definition => Some(Ok(Created { batch: old.created, is_new: false })),
             Some(old) => Some(Err(CreateError::Taken(old.definition.clone()))),
+            None if new.ticket.is_some_and(|ticket| !self.tickets.may_create(ticket, &new.name)) => {
+                Some(Err(CreateError::Void(self.tickets.newest)))
+            }
             None => (self.tracks.len() >= GRAPHS_MAX).then_some(Err(CreateError::TooMany(GRAPHS_MAX as u32))),
         }
     }
@@ -110,12 +115,13 @@ impl Ledger {
         if !self.is_manual {
             self.open_batch = self.open_batch.next();
         }
-        let (NewGraph { name, definition, layout, policy, empty }, index) = (new.clone(), self.end.index);
+        let (NewGraph { name, definition, layout, policy, empty, .. }, index) = (new.clone(), self.end.index);
         let created = Batch(self.open_batch.0 - 1);
         let graph = Arc::new(GraphEntry { id: measure.0.into(), ..GraphEntry::new(name, definition, layout, created) });
         let part = MeasureBoard::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
         self.tracks.insert(measure, Track::new(policy, &empty, created, index));
         self.track_mut(measure).created_ms = Some(self.now_ms);
+        self.track_mut(measure).oldest_ticket = self.tickets.raise();
         self.seats.add_graph(measure, part, duties);
         Ok(Created { batch: created, is_new: true })
     }
@@ -142,6 +148,7 @@ impl Ledger {
         if call.saved_updates.is_some_and(|count| count != state.saved_updates || state.sources > 0) {
             return Err(DropError::Changed);
         }
+        self.tickets.note_drop(&call.name);
         let old_layout = self.board().handover_to(measure).map(|handover| handover.from);
         old_layout.into_iter().chain([measure]).for_each(|layout| self.remove_track(layout));
         Ok(())

@@ -34,6 +34,7 @@ impl Ledger {
             }
         };
         renumber(&mut self.open_batch);
+        self.tickets.begin(generation);
         for measure in self.measures() {
             self.track_mut(measure).batches_mut().for_each(renumber);
             let part = self.seats.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::cuts::{Cuts, Point};
 use crate::producers::Producers;
 use crate::seats::Seats;
+use crate::tickets::Tickets;
 use crate::track::Track;
 use crate::{Answer, Command, Entry, Limits, Membership, Precedence, Stretch, Timestamp};
 
@@ -32,6 +33,7 @@ pub struct Ledger {
     /// How many requests have been applied.
     pub(crate) position: u64,
     pub(crate) producers: Producers,
+    pub(crate) tickets: Tickets,
     pub(crate) precedence: Option<Precedence>,
     pub(crate) tracks: BTreeMap<MeasureId, Track>,
     pub(crate) seats: Seats,
@@ -67,6 +69,7 @@ impl Ledger {
             open_batch: Batch(1),
             position: 0,
             producers: Producers::default(),
+            tickets: Tickets::default(),
             precedence: None,
             tracks: (0..).map(MeasureId).zip(empty).map(track).collect(),
             seats: Seats::new(plan, empty.len()),
@@ -98,7 +101,7 @@ impl Ledger {
     #[must_use]
     pub fn without_producers(&self) -> Self {
         let (cuts, tracks, seats) = (self.cuts.clone(), self.tracks.clone(), self.seats.clone());
-        Self { cuts, tracks, seats, producers: Producers::default(), ..*self }
+        Self { cuts, tracks, seats, producers: Producers::default(), tickets: self.tickets.clone(), ..*self }
     }
 
     /// The cluster's seed.
@@ -116,7 +119,9 @@ impl Ledger {
     pub fn apply(&mut self, index: u64, entry: &Entry) -> Answer {
         assert!(index > self.end.index, "entry {index} comes after entry {}", self.end.index);
         self.now_ms = self.now_ms.max(entry.stamp.at_ms);
-        self.producers.sweep(self.now_ms);
+        if self.producers.sweep(self.now_ms) {
+            self.tickets.void_all();
+        }
         let stamp = Timestamp { at_ms: self.now_ms, ..entry.stamp };
         self.tracks.values_mut().for_each(|track| track.results.age(stamp, index));
 

@@ -41,6 +41,7 @@ mod results;
 mod room;
 mod seats;
 mod sources;
+mod tickets;
 mod track;
 mod trail;
 

@@ -82,14 +82,16 @@ impl Producers {
         self.count > 0 && self.swept_ms + MINUTE_MS <= now_ms
     }
 
-    /// Forgets the producers whose time is up.
-    pub fn sweep(&mut self, now_ms: u64) {
+    /// Forgets the producers whose time is up, and says whether there were any.
+    pub fn sweep(&mut self, now_ms: u64) -> bool {
+        let count = self.count;
         if self.wants_sweep(now_ms) {
             for bucket in Vec::from_iter(self.buckets.keys().copied()) {
                 self.edit(bucket, |records| records.retain(|latest| latest.age_minutes(now_ms) <= REMEMBER_MINUTES));
             }
             self.swept_ms = now_ms;
         }
+        self.count < count
     }
 
     fn find(&self, producer: &Producer) -> Option<Latest> {

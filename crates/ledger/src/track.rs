@@ -55,6 +55,8 @@ pub(crate) struct Track {
     pub results: Results,
     pub trail: Trail,
     pub sources: Sources,
+    /// Writes with an older ticket are refused.
+    pub oldest_ticket: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -113,6 +115,7 @@ impl Track {
             results: Results::new(Published { batch: created, summary: empty.summary.clone(), rounds: 0 }, index),
             trail: Trail::default(),
             sources: Sources::default(),
+            oldest_ticket: 0,
         }
     }
 

@@ -47,6 +47,8 @@ pub struct CreateGraph {
     pub name: String,
     /// Its definition.
     pub definition: Definition,
+    /// With a [ticket](crate::Ticket), it brings back no graph that has been dropped since that was handed out.
+    pub ticket: Option<u64>,
 }
 call!(30, CreateGraph => FromLeader<Result<Created, CreateError>>);
 
@@ -74,6 +76,9 @@ pub enum CreateError {
     /// The catalogue is at its cap.
     #[error("a cluster has at most {0} graphs: drop one")]
     TooMany(u32),
+    /// The request's ticket is void. This one is honoured now.
+    #[error("the request's ticket is void")]
+    Void(u64),
 }
 
 /// Asks the leader to drop a graph.

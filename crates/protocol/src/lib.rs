@@ -71,7 +71,7 @@ pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage}
 pub use roundhouse_host::Vitals;
 pub use sources::{GetSource, ListSources, Positions, PositionsAt, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
 pub use status::{GetStatus, GetVitals, MeasureStatus, Status};
-pub use write::{CloseBatch, CloseForAll, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, Submit};
+pub use write::{CloseBatch, CloseForAll, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, Submit, Ticket};
 pub use zones::zones_in_turn;
 
 use roundhouse_model::NodeId;

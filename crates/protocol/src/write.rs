@@ -19,6 +19,8 @@ pub struct Request {
     pub producer: Option<Producer>,
     /// Instead of a producer: the source that they were read from. Only then may there be no updates.
     pub source: Option<SourceStep>,
+    /// What keeps it from being applied long after its client has moved on, if the client asked for that.
+    pub ticket: Option<Ticket>,
     /// The updates.
     pub records: Records,
     /// How many they are.
@@ -48,6 +50,7 @@ impl Request {
             measure,
             producer: None,
             source: None,
+            ticket: None,
             records: Records::default(),
             update_count: 0,
             has_deletes: false,
@@ -70,6 +73,15 @@ impl Request {
             + 16 * self.reserve_bytes.len()
             + 4 * self.diagonal_updates.len()) as u64
     }
+}
+
+/// A number that the log has handed out, and that it honours only until a late request could do harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ticket {
+    /// The client's. One that has none yet shows 0, which is never honoured.
+    Held(u64),
+    /// The client wants a new one, and all earlier ones to be void for this graph. Its request is not applied.
+    Renewal,
 }
 
 /// A producer whose name begins so is restoring a backup, and may use the room that is kept for that.
@@ -125,6 +137,12 @@ pub enum Refusal {
     /// The graph that it was packed for has been dropped.
     #[error("the graph has been dropped")]
     NoGraph,
+    /// Its [`Ticket`] is void, so no copy of it with that ticket has been applied, or ever will be.
+    #[error("the request's ticket is void: send it again with the ticket {ticket}")]
+    Void {
+        /// One that is honoured now.
+        ticket: u64,
+    },
 }
 
 /// Asks the leader to close the open batch, even if it is empty. The answer is the batch that it closed.

@@ -39,12 +39,12 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 async fn create(
     log_node: Arc<LogNode>,
     turn: Arc<Mutex<()>>,
-    CreateGraph { name, definition }: CreateGraph,
+    CreateGraph { name, definition, ticket }: CreateGraph,
 ) -> FromLeader<Result<Created, CreateError>> {
     let Some(kind) = log_node.kinds.get(&definition.measure) else { return Ok(Err(CreateError::Measure)) };
     let (layout, policy) = log_node.lead(|ledger, _| ledger.first_shape(&log_node.plan, kind.is_urgent()))?;
     let empty = kind.build(definition.is_weighted, &layout).empty();
-    let (new, deadline) = (NewGraph { name, definition, layout, policy, empty }, Instant::now() + ROOM_WAIT);
+    let (new, deadline) = (NewGraph { name, definition, layout, policy, empty, ticket }, Instant::now() + ROOM_WAIT);
     log_node.confirm().await?;
     loop {
         match try_create(&log_node, &turn, &new).await? {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roundhouse_ledger::{Command, Ledger, Obstacle, Verdict};
 use roundhouse_model::Records;
-use roundhouse_protocol::{FromLeader, Refusal, Request, Submit};
+use roundhouse_protocol::{FromLeader, Refusal, Request, Submit, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -39,7 +39,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         // Taken before the call's task runs, or a burst of bodies would all be in memory by then.
         let weight_bytes = request.weight_bytes().min(writes.memory_bytes);
         let memory = writes.memory.clone().try_acquire_many_owned(weight_bytes as u32).ok();
-        if memory.is_none() {
+        if memory.is_none() || request.ticket == Some(Ticket::Renewal) {
             request.records = Records::default();
         }
         let task = writes.clone().submit(request, memory);
@@ -75,8 +75,14 @@ async fn is_for_the_log(log_node: &LogNode, request: &Request) -> FromLeader<boo
         |ledger: &Ledger, tenure: &mut Tenure| !is_passing(ledger, request, judge(log_node, ledger, tenure, request));
     log_node.lead_until(Instant::now() + HOLD, has_passed).await?;
     log_node.lead(|ledger, tenure| {
-        judge(log_node, ledger, tenure, request) == Verdict::Accept || ledger.needs_refresh(request, tenure.now_ms())
+        let verdict = judge(log_node, ledger, tenure, request);
+        verdict == Verdict::Accept || is_renewal(request, verdict) || ledger.needs_refresh(request, tenure.now_ms())
     })
+}
+
+/// Whether `request` is to void the earlier tickets, which takes an entry.
+fn is_renewal(request: &Request, verdict: Verdict) -> bool {
+    request.ticket == Some(Ticket::Renewal) && matches!(verdict, Verdict::Refuse(Obstacle::Void { .. }))
 }
 
 /// The receipt of a repeat, or a refusal.
@@ -85,6 +91,7 @@ async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved 
     log_node.confirm().await?;
     Ok(match log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, request))? {
         Verdict::Repeat(receipt) => Ok(receipt),
+        verdict if is_renewal(request, verdict) => Err(Refusal::Busy),
         Verdict::Refuse(obstacle) => {
             Box::pin(keep_place(log_node, request, obstacle)).await;
             Err(obstacle.into())

@@ -2,6 +2,9 @@
 
 A paused gateway and a slow cluster look alike. So the first attempt's timeout is short, and each one that runs out
 doubles the next. The client stays with a gateway for as long as it answers.
+
+An attempt that was given up may still be served at any time. So every write shows a ticket, which the log honours only
+for as long as a late copy can do no harm.
 """
 
 import json
@@ -23,6 +26,7 @@ FIRST_TIMEOUT_S = 2.0
 _PATIENCE_S = 60.0
 _FIRST_CONTACT_PATIENCE_S = 2.0
 """If no gateway has taken a connection by then, the cluster is probably not running."""
+_TICKET = "Roundhouse-Ticket"
 _BACKOFF_STEP_S = 0.01
 _BACKOFF_MAX_S = 0.2
 
@@ -50,6 +54,7 @@ class Gateways:
         )
         self.patience_s = _PATIENCE_S if patience_s is None else patience_s
         self._gives_up_early = patience_s is None
+        self._ticket = "0"
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -77,6 +82,7 @@ class Gateways:
         """
         deadline, failures, last_word = time.monotonic() + self.patience_s, 0, "silence"
         early_deadline = time.monotonic() + _FIRST_CONTACT_PATIENCE_S
+        ticket = {_TICKET: self._ticket} if body is not None and is_repeatable else {}
         while (left_s := deadline - time.monotonic()) > 0:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
             failures += 1
@@ -85,7 +91,7 @@ class Gateways:
                     method or ("GET" if body is None else "POST"),
                     self._urls[self._turn % len(self._urls)] + target,
                     body=body,
-                    headers={**self._headers, **(headers or {})},
+                    headers={**self._headers, **ticket, **(headers or {})},
                     timeout=min(timeout_s, left_s) if is_repeatable else left_s,
                     preload_content=False,
                 )
@@ -104,7 +110,9 @@ class Gateways:
                 self.move_on()
             else:
                 last_word = str(refusal)
-                if refusal.status == 429:
+                if refusal.status == 412 and _TICKET in response.headers:
+                    self._ticket = ticket[_TICKET] = response.headers[_TICKET]
+                elif refusal.status == 429:
                     wait_s = response.headers.get("Retry-After", "")
                     pause_s = max(pause_s, int(wait_s) if wait_s.isdecimal() else 1)
                 elif _is_final(refusal.status, in_doubt and body is not None):

@@ -14,14 +14,14 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use roundhouse_matching::{Side, Table};
 use roundhouse_model::{Batch, Update};
-use roundhouse_protocol::Published;
+use roundhouse_protocol::{Published, Request, Ticket};
 use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
-use super::extract::{GraphName, OfMatching, Params, Segment};
+use super::extract::{GraphName, OfMatching, Params, Segment, Shown};
 use super::partners::first_entries;
 use super::updates::{Declared, Receipt, Sender, explain};
 use super::{Shared, labelled};
@@ -108,15 +108,18 @@ const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::
         (status = 200, description = "It was judged, and has used up `seq`.", body = Outcome),
         (status = 400, description = "The body or a parameter is wrong. Not judged.", body = ErrorBody),
         (status = 409, description = "`seq` is old, skips ahead, or repeats with another body.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 429, description = "The cluster is behind. Not judged: retry after `Retry-After`.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: repeat it until it gets 200.", body = ErrorBody),
     ),
 )]
+#[expect(clippy::too_many_arguments, reason = "each is a part of the request")]
 pub(super) async fn claim(
     State(gateway): Shared,
     graph: Result<OfMatching, Error>,
     Segment(name): Segment,
     Params(sender): Params<Sender>,
+    Shown(ticket): Shown,
     format: Declared,
     may_answer_later: Option<Extension<MayAnswerLater>>,
     body: Body,
@@ -134,7 +137,7 @@ pub(super) async fn claim(
             ));
         }
     };
-    let receipt = save(&gateway, &graph, sender, &[claim]).await?;
+    let receipt = save(&gateway, &graph, sender, ticket, &[claim]).await?;
 
     let is_published = graph.results.at_hand().is_some_and(|newest| newest.batch >= receipt.batch);
     let crowded = |_| Error::unavailable("the claim is saved, but too many are waiting: repeat it to hear how it went");
@@ -173,6 +176,7 @@ async fn save(
     gateway: &Gateway,
     graph: &Graph,
     sender: Option<(String, u64)>,
+    ticket: Option<Ticket>,
     claims: &[Update],
 ) -> Result<roundhouse_protocol::Receipt, Error> {
     let layout = graph.newest();
@@ -182,7 +186,7 @@ async fn save(
         return Err(Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
     }
     let request = layout.packer.pack_claims(claims, claims_per_job_max, sender);
-    match gateway.writer.submit(request).await {
+    match gateway.writer.submit(Request { ticket, ..request }).await {
         Ok(receipt) => Ok(receipt),
         Err(refusal) => Err(explain(gateway, graph, refusal).await),
     }
@@ -236,6 +240,7 @@ async fn outcome(
         (status = 200, description = "They are on the disks of a majority.", body = Receipt),
         (status = 400, description = "A line or a parameter is wrong. None is judged.", body = ErrorBody),
         (status = 409, description = "`seq` is old, skips ahead, or repeats with another body.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 429, description = "The cluster is behind. None is judged: retry after `Retry-After`.", body = ErrorBody),
         (status = 503, description = "Whether they are saved is unknown: retry with the same `seq`.", body = ErrorBody),
     ),
@@ -245,6 +250,7 @@ pub(super) async fn import(
     graph: Result<OfMatching, Error>,
     Segment(name): Segment,
     Params(sender): Params<Sender>,
+    Shown(ticket): Shown,
     format: Declared,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
@@ -254,7 +260,7 @@ pub(super) async fn import(
     let claims = parse_lines(&body)?;
     drop(body);
     let receipt = match graph {
-        Ok(OfMatching(graph)) => save(&gateway, &graph, sender, &claims).await?,
+        Ok(OfMatching(graph)) => save(&gateway, &graph, sender, ticket, &claims).await?,
         Err(absence) => recall(&gateway, &name, sender, &claims, absence).await?,
     };
     Ok(Json(receipt.into()))

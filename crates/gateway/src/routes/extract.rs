@@ -6,14 +6,16 @@ use std::time::Duration;
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use roundhouse_model::Batch;
+use roundhouse_protocol::Ticket;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use utoipa::{IntoParams, IntoResponses};
 
 use crate::Gateway;
-use crate::error::{Error, ErrorBody};
+use crate::error::{Error, ErrorBody, TICKET};
 use crate::graphs::Graph;
 use crate::read::Wanted;
+use crate::write::decimal;
 
 const WAIT_MS_MAX: u64 = 30_000;
 /// Where the measure stands in `/v1/graphs/{graph}/{measure}`.
@@ -70,6 +72,21 @@ pub(super) use OfMeasure as OfMatching;
 pub(super) struct GraphName {
     /// The graph's name, such as `compat` or `routes`.
     graph: String,
+}
+
+/// The ticket that the request shows, if any.
+pub(super) struct Shown(pub Option<Ticket>);
+
+impl<S: Sync> FromRequestParts<S> for Shown {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
+        let parse = |value: &[u8]| match value {
+            b"renew" => Ok(Ticket::Renewal),
+            _ => decimal(value).map(Ticket::Held).ok_or_else(|| Error::bad_request("a ticket is a number, or renew")),
+        };
+        parts.headers.get(TICKET).map(|value| parse(value.as_bytes())).transpose().map(Self)
+    }
 }
 
 /// Which of the graphs that have had a name is meant.

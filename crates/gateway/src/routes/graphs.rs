@@ -8,12 +8,14 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use roundhouse_keys::Grant;
-use roundhouse_protocol::{CreateError, CreateGraph, DropError, DropGraph, GetGraph, GraphEntry, GraphState};
+use roundhouse_protocol::{
+    CreateError, CreateGraph, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Refusal, Ticket,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Meant, Params, Segment};
+use super::extract::{Meant, Params, Segment, Shown};
 use crate::error::{Error, ErrorBody};
 
 const NAME_BYTES_MAX: usize = 64;
@@ -45,6 +47,7 @@ pub(super) struct Creation {
         (status = 200, description = "It exists with that definition.", body = Creation),
         (status = 400, description = "The name or the definition is wrong.", body = ErrorBody),
         (status = 409, description = "It exists with another definition.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
         (status = 507, description = "There is no room for it.", body = ErrorBody),
     ),
@@ -52,6 +55,7 @@ pub(super) struct Creation {
 pub(super) async fn create_graph(
     State(gateway): Shared,
     Segment(name): Segment,
+    Shown(ticket): Shown,
     body: Body,
 ) -> Result<(StatusCode, Json<Creation>), Error> {
     if !is_graph_name(&name) {
@@ -62,10 +66,16 @@ pub(super) async fn create_graph(
     let Definition { measure, weighted } =
         serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
     let definition = gateway.graphs.kinds.define(&measure, weighted).map_err(Error::bad_request)?;
-    let created = gateway.log.ask_once(&CreateGraph { name: name.clone(), definition }, LOG_TIMEOUT).await?;
+    let ticket = match ticket {
+        Some(Ticket::Held(ticket)) => Some(ticket),
+        Some(_) => return Err(Error::bad_request("only a write can renew a ticket")),
+        None => None,
+    };
+    let created = gateway.log.ask_once(&CreateGraph { name: name.clone(), definition, ticket }, LOG_TIMEOUT).await?;
     let created = created.map_err(|error| {
         let (status, code) = match error {
             CreateError::Taken(_) => (StatusCode::CONFLICT, "conflict"),
+            CreateError::Void(ticket) => return Refusal::Void { ticket }.into(),
             CreateError::Measure => (StatusCode::BAD_REQUEST, "bad_request"),
             CreateError::Room | CreateError::TooMany(_) => (StatusCode::INSUFFICIENT_STORAGE, "full"),
         };

@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{GraphName, Meant, Params, Segment};
+use super::extract::{GraphName, Meant, Params, Segment, Shown};
 use super::sources::Step;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
+use crate::write::Marks;
 use crate::{Format, Gateway};
 
 const NAME_BYTES_MAX: usize = 64;
@@ -103,6 +104,7 @@ impl From<roundhouse_protocol::Receipt> for Receipt {
         (status = 400, description = "A line or a parameter is wrong. Not applied.", body = ErrorBody),
         (status = 404, description = "There is no such graph.", body = ErrorBody),
         (status = 409, description = "`seq` is old, skips ahead, or repeats with another body; or the source has moved.", body = ErrorBody),
+        (status = 412, description = "Its `Roundhouse-Ticket` is void, and the answer's is not. Not applied.", body = ErrorBody),
         (status = 413, description = "The body is too large. Not applied.", body = ErrorBody),
         (status = 415, description = "The body's type is unknown. Not applied.", body = ErrorBody),
         (status = 429, description = "The cluster is behind. Not applied: retry after `Retry-After`.", body = ErrorBody),
@@ -110,12 +112,14 @@ impl From<roundhouse_protocol::Receipt> for Receipt {
         (status = 507, description = "The cluster is full, and takes only deletes. Not applied.", body = ErrorBody),
     ),
 )]
+#[expect(clippy::too_many_arguments, reason = "each is a part of the request")]
 pub(super) async fn post_updates(
     State(gateway): Shared,
     Segment(name): Segment,
     Params(meant): Params<Meant>,
     Params(sender): Params<Sender>,
     Params(step): Params<Step>,
+    Shown(ticket): Shown,
     Declared(format): Declared,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
@@ -133,7 +137,7 @@ pub(super) async fn post_updates(
         let message = "the Content-Type must be text/csv, application/json or application/vnd.apache.arrow.stream";
         Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_type", message)
     })?;
-    match gateway.writer.write(&graph.newest().packer, format, sender, source, body).await {
+    match gateway.writer.write(&graph.newest().packer, format, Marks { sender, source, ticket }, body).await {
         Ok(receipt) => Ok(Json(receipt.into())),
         Err(refusal) => Err(explain(&gateway, &graph, refusal).await),
     }

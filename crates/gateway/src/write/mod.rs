@@ -15,7 +15,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_host::Host;
 use roundhouse_model::MeasureId;
-use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Request, SourceStep, Submit};
+use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Request, SourceStep, Submit, Ticket};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,6 +42,15 @@ const INLINE_BYTES_MAX: usize = 32 << 10;
 /// No cluster comes to create this many graphs.
 const NO_GRAPH: MeasureId = MeasureId(u32::MAX);
 
+/// What a client may give to make the repeats of its request safe.
+pub(crate) struct Marks {
+    /// The producer's name and `seq`.
+    pub sender: Option<(String, u64)>,
+    /// The step that its source takes.
+    pub source: Option<SourceStep>,
+    pub ticket: Option<Ticket>,
+}
+
 /// Packs requests and submits them, within a budget of memory.
 pub(crate) struct Writer {
     host: Host,
@@ -56,14 +65,12 @@ impl Writer {
         Self { host, log, graphs, memory: Semaphore::new(memory_bytes), memory_bytes }
     }
 
-    /// Has the log save `body`. `sender` is the producer's name and `seq`, if the client gave them,
-    /// and `source` is the step that its source takes.
+    /// Has the log save `body`.
     pub async fn write(
         &self,
         packer: &Packer,
         format: Format,
-        sender: Option<(String, u64)>,
-        source: Option<SourceStep>,
+        Marks { sender, source, ticket }: Marks,
         body: Body,
     ) -> Result<Receipt, Error> {
         let body_bytes = body.size_hint().exact().map_or(BODY_BYTES_MAX, |bytes| bytes as usize);
@@ -92,7 +99,7 @@ impl Writer {
         let request = packed.map_err(Error::bad_request)?;
         // What is left is the records, and their copy in a frame.
         drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + overhead_bytes)));
-        self.submit(request).await
+        self.submit(Request { ticket, ..request }).await
     }
 
     /// The receipt, if `body` repeats the latest request of a producer to the graph `name`, which has been dropped since.

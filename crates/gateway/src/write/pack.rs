@@ -117,6 +117,7 @@ impl Packer {
             measure: self.id,
             producer,
             source: None,
+            ticket: None,
             records: records.finish(),
             update_count: lane_updates.iter().sum(),
             has_deletes,

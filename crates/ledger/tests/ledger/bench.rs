@@ -41,6 +41,7 @@ impl Bench {
             Ok(_) => 200,
             Err(Refusal::NoGraph) => 404,
             Err(Refusal::Conflict { .. } | Refusal::SourceMoved { .. }) => 409,
+            Err(Refusal::Void { .. }) => 412,
             Err(Refusal::Busy | Refusal::Behind(_)) => 429,
             Err(Refusal::Full | Refusal::TooManySources) => 507,
         }
@@ -82,6 +83,7 @@ pub fn delete(measure: MeasureId) -> Request {
         measure,
         producer: None,
         source: None,
+        ticket: None,
         records: Records::default(),
         update_count: 1,
         has_deletes: true,

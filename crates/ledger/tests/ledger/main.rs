@@ -13,4 +13,5 @@ mod reclaim;
 mod results;
 mod room;
 mod sources;
+mod tickets;
 mod zones;

@@ -116,3 +116,34 @@ async fn a_drop_or_a_write_can_depend_on_the_state_of_its_graph() {
     assert!(!client.drop_unchanged(berlin(), &empty).await.unwrap());
     assert_eq!((write(), saved_updates(&client).await), (404, Some(0)));
 }
+
+#[tokio::test]
+async fn a_late_creation_does_not_bring_a_dropped_graph_back() {
+    let cluster = Cluster::new(1, "");
+    let tap = Tap::before(&cluster);
+    let client = tap.client();
+    client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
+    let late = tap.take();
+    client.drop_graph(berlin()).await.unwrap();
+    tap.replay(&late);
+    assert_eq!(saved_updates(&client).await, None);
+}
+
+#[tokio::test]
+async fn a_write_that_was_refused_is_not_applied_to_a_later_graph() {
+    let cluster = Cluster::new(1, "");
+    let tap = Tap::before(&cluster);
+    let (client, weighted) = (tap.client(), [Update::weighted(12, 40, 950)]);
+    let mut producer = client.producer();
+    producer.send(Graph::Compat, &[Update::insert(1, 2)]).await.unwrap();
+    assert!(matches!(producer.send(berlin(), &weighted).await, Err(Error::Refused { status: 404, .. })));
+    client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
+    tap.replay(&tap.take());
+    assert!(matches!(producer.send(berlin(), &weighted).await, Err(Error::Refused { status: 400, .. })));
+    let late = tap.take();
+    client.drop_graph(berlin()).await.unwrap();
+    client.create_graph(berlin(), &Definition::matching(true)).await.unwrap();
+    tap.replay(&late);
+    assert_eq!(saved_updates(&client).await, Some(0));
+    producer.send(berlin(), &[Update::insert(13, 41)]).await.unwrap();
+}
