@@ -40,12 +40,18 @@ pub struct Rejects {
 impl Rejects {
     /// Notes the bad `record` at `position`, or fails for good if there is no file for that.
     pub fn reject(&mut self, position: &str, why: &str, record: Value) -> Result<()> {
-        let Some(file) = &mut self.file else {
+        if self.file.is_none() {
             fatal!("{position} is bad: {why}. To set such records aside and go on, give --rejects FILE");
-        };
+        }
+        self.pass_over(position, why, record)
+    }
+
+    /// Notes a bad `record` without which the graph is right all the same, so that it needs no file.
+    pub fn pass_over(&mut self, position: &str, why: &str, record: Value) -> Result<()> {
         if self.metrics.rejects.inc() < LOGGED_MAX {
             tracing::warn!("{position} is rejected: {why}");
         }
+        let Some(file) = &mut self.file else { return Ok(()) };
         self.is_synced = false;
         let line = format!("{}\n", json!({ "position": position, "error": why, "record": record }));
         file.write_all(line.as_bytes()).context("cannot write to the file of rejects")

@@ -3,11 +3,11 @@
 //! A transaction that fits one request is never split, so no result shows half of it. A larger one is, and its parts' positions
 //! count its changes. Postgres sends a transaction again from its start, and always in the same order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 
 use anyhow::Result;
-use pg_walstream::protocol::{LogicalReplicationMessage as Message, LogicalReplicationParser, TupleData};
+use pg_walstream::protocol::{ColumnInfo, LogicalReplicationMessage as Message, LogicalReplicationParser, TupleData};
 use pgwire_replication::{Lsn, ReplicationEvent};
 use roundhouse_client::{Body, Op, Update};
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,10 @@ pub struct Changes<'a> {
     parser: LogicalReplicationParser,
     /// Where the table's chosen columns are in its rows.
     places: Vec<usize>,
+    /// Whether the last message described the table. If it is partitioned, the next describes the partition that has changed.
+    is_partition_next: bool,
+    /// The table, or those of its partitions, whose old rows are logged without both ends.
+    lacking_ends: BTreeSet<u32>,
     /// Requests that are full.
     pub ready: VecDeque<Request>,
     /// The updates of whole transactions since those, and the position after them.
@@ -64,10 +68,28 @@ struct Transaction {
     updates: Vec<Update>,
 }
 
+/// The row that a change replaces or deletes.
+#[derive(Clone, Copy)]
+enum Old<'t> {
+    Logged(&'t TupleData),
+    /// Postgres leaves it out if its replica identity is that of the new row, which this is.
+    SameKey(&'t TupleData),
+}
+
 impl<'a> Changes<'a> {
     pub fn new(table: &'a Table, position: Position) -> Self {
         let parser = LogicalReplicationParser::with_protocol_version(1);
-        Self { table, parser, places: Vec::new(), ready: VecDeque::new(), committed: Vec::new(), position, open: None }
+        Self {
+            table,
+            parser,
+            places: Vec::new(),
+            is_partition_next: false,
+            lacking_ends: BTreeSet::new(),
+            ready: VecDeque::new(),
+            committed: Vec::new(),
+            position,
+            open: None,
+        }
     }
 
     pub fn has_committed(&self) -> bool {
@@ -109,28 +131,19 @@ impl<'a> Changes<'a> {
     }
 
     fn take_message(&mut self, message: Message, rejects: &mut Rejects) -> Result<()> {
-        let Table { oid, name, columns: chosen, .. } = self.table;
+        let Table { oid, name, .. } = self.table;
+        let is_partition = !matches!(message, Message::Type { .. }) && take(&mut self.is_partition_next);
         match message {
-            Message::Relation { relation_id, columns, replica_identity, .. } if relation_id == *oid => {
-                self.places.clear();
-                for (index, wanted) in chosen.iter().enumerate() {
-                    let Some(place) = columns.iter().position(|column| *column.name == **wanted) else {
-                        fatal!("the changes to {name} no longer have the column {wanted}. {START_AFRESH}");
-                    };
-                    if index < 2 && !columns[place].is_key() && replica_identity != b'f' {
-                        fatal!("{wanted} has left the replica identity of {name}. {START_AFRESH}");
-                    }
-                    self.places.push(place);
-                }
-                Ok(())
+            Message::Relation { relation_id, columns, replica_identity, .. } if relation_id == *oid || is_partition => {
+                self.describe(relation_id, &columns, replica_identity)
             }
             Message::Insert { relation_id, tuple } if relation_id == *oid => self.change(None, Some(&tuple), rejects),
             Message::Update { relation_id, old_tuple, new_tuple, .. } if relation_id == *oid => {
-                // The old row is left out if its key, which has both ends, did not change.
-                self.change(old_tuple.as_ref().or(Some(&new_tuple)), Some(&new_tuple), rejects)
+                let old = old_tuple.as_ref().map_or(Old::SameKey(&new_tuple), Old::Logged);
+                self.change(Some(old), Some(&new_tuple), rejects)
             }
             Message::Delete { relation_id, old_tuple, .. } if relation_id == *oid => {
-                self.change(Some(&old_tuple), None, rejects)
+                self.change(Some(Old::Logged(&old_tuple)), None, rejects)
             }
             Message::Truncate { relation_ids, .. } if relation_ids.contains(oid) => {
                 fatal!("{name} was truncated, which does not say which edges went. {START_AFRESH}")
@@ -139,27 +152,71 @@ impl<'a> Changes<'a> {
         }
     }
 
-    fn change(&mut self, old: Option<&TupleData>, new: Option<&TupleData>, rejects: &mut Rejects) -> Result<()> {
+    /// Notes how the table, or one of its partitions, is logged from here on.
+    fn describe(&mut self, oid: u32, columns: &[ColumnInfo], replica_identity: u8) -> Result<()> {
+        let place = |wanted: &String| columns.iter().position(|column| *column.name == **wanted);
+        let is_logged = |end| place(end).is_some_and(|place| replica_identity == b'f' || columns[place].is_key());
+        match self.table.columns[..2].iter().all(is_logged) {
+            true => self.lacking_ends.remove(&oid),
+            false => self.lacking_ends.insert(oid),
+        };
+        if oid == self.table.oid {
+            self.is_partition_next = true;
+            self.places.clear();
+            for wanted in &self.table.columns {
+                let Some(place) = place(wanted) else {
+                    fatal!("the changes to {} no longer have the column {wanted}. {START_AFRESH}", self.table.name);
+                };
+                self.places.push(place);
+            }
+        }
+        Ok(())
+    }
+
+    /// The delete of an old row's edge, if it had one.
+    fn delete(&self, old: Old, place: impl Fn() -> String, rejects: &mut Rejects) -> Result<Option<Update>> {
+        let (Old::Logged(tuple) | Old::SameKey(tuple)) = old;
+        let (row, is_logged) = (row(&self.places, tuple), matches!(old, Old::Logged(_)));
+        // A change does not say which partition it is of, so it may be of any.
+        if !self.lacking_ends.is_empty() && (!is_logged || row[..2].contains(&None)) {
+            let name = &self.table.name;
+            fatal!(
+                "{} does not say which edge went, as the replica identity of {name} or of a partition lacked an end. \
+                 {START_AFRESH}",
+                place()
+            );
+        }
+        match self.table.update(Op::Delete, &row) {
+            Ok(delete) => Ok(Some(delete)),
+            // These are the row's true ends, so it never had an edge.
+            Err(why) if is_logged => {
+                let place = format!("the old row in {}", place());
+                rejects.pass_over(&place, &why, self.table.describe(&row)).map(|()| None)
+            }
+            // It is reported as the new row.
+            Err(_) => Ok(None),
+        }
+    }
+
+    fn change(&mut self, old: Option<Old>, new: Option<&TupleData>, rejects: &mut Rejects) -> Result<()> {
         let Some(open) = &mut self.open else { anyhow::bail!("Postgres sent a change outside a transaction") };
         open.change_count += 1;
         let (commit_lsn, count) = (open.commit_lsn, open.change_count);
         if self.position.part.is_some_and(|(lsn, saved_count)| lsn == commit_lsn && count <= saved_count) {
             return Ok(());
         }
-        // A row with bad ends never had an edge, and was reported when it came.
-        let delete = old.and_then(|old| self.table.update(Op::Delete, &row(&self.places, old)).ok());
+        let place = || format!("change {count} of the transaction at {}", Lsn::from_u64(commit_lsn));
+        let delete = old.map_or(Ok(None), |old| self.delete(old, place, rejects))?;
         let mut insert = None;
         if let Some(new) = new.map(|new| row(&self.places, new)) {
             match self.table.update(Op::Insert, &new) {
                 Ok(update) => insert = Some(update),
-                Err(why) => {
-                    let place = format!("change {count} of the transaction at {}", Lsn::from_u64(commit_lsn));
-                    rejects.reject(&place, &why, self.table.describe(&new))?;
-                }
+                Err(why) => rejects.reject(&place(), &why, self.table.describe(&new))?,
             }
         }
         // An edge that stays is not deleted on the way, since that would end its claim.
         let stays = |delete: &Update| insert.is_some_and(|insert| (insert.src, insert.dst) == (delete.src, delete.dst));
+        let open = self.open.as_mut().expect("it was open above");
         open.updates.extend(delete.filter(|delete| !stays(delete)).into_iter().chain(insert));
         if open.updates.len() + 2 > Body::UPDATES_MAX {
             let part = take(&mut open.updates);

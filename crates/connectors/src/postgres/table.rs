@@ -13,12 +13,20 @@ const HAS_UNIQUE_ENDS: &str = "
     SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = $1 AND indisunique AND indisvalid AND indimmediate
         AND indpred IS NULL AND indexprs IS NULL AND (indkey::int2[])[0:indnkeyatts - 1] <@ $2::int2[])";
 
-/// Whether the log names the columns `$2` of a row that is deleted.
-const LOGS_OLD_ENDS: &str = "
-    SELECT relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = $1
+/// The table `$1` and all its partitions, as `tree`. Unlike `pg_partition_tree`, it takes no locks.
+const TREE: &str =
+    "WITH RECURSIVE tree (oid) AS (SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = oid)";
+
+/// The statements without which the log would not name the columns `$2` of a row that is deleted; null if none is needed.
+///
+/// Each partition logs by a replica identity of its own, and numbers its columns in its own way.
+const TO_LOG_OLD_ENDS: &str = "
+    SELECT string_agg(format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass), '; ' ORDER BY oid)
+    FROM pg_class c JOIN tree USING (oid)
+    WHERE (relkind = 'r' OR oid = $1) AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
         AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)
-        AND (indkey::int2[])[0:indnkeyatts - 1] @> $2::int2[])
-    FROM pg_class WHERE oid = $1";
+        AND (indkey::int2[])[0:indnkeyatts - 1] @>
+            ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($2)))";
 
 /// Whether the publication `$1` has all the changes to all the rows of the table `$2`. There is no row if it does not exist.
 const PUBLISHES_ALL: &str = "
@@ -86,8 +94,9 @@ impl TableFlags {
         if !holds(HAS_UNIQUE_ENDS).await? {
             bail!("two rows of {name} could be the same edge. Run: CREATE UNIQUE INDEX ON {name} ({ends})");
         }
-        if !holds(LOGS_OLD_ENDS).await? {
-            bail!("a delete from {name} would not say which edge it is. Run: ALTER TABLE {name} REPLICA IDENTITY FULL");
+        let needed = sql.query_one(&format!("{TREE} {TO_LOG_OLD_ENDS}"), &[&oid, &&columns[..2]]).await?;
+        if let Some(statements) = needed.get::<_, Option<&str>>(0) {
+            bail!("a delete from {name} would not say which edge it is. Run: {statements}");
         }
         Ok(Table { oid, name, columns, graph: graph.clone() })
     }
