@@ -1,5 +1,8 @@
 """Whatever becomes of its table or its server, from-postgres keeps the graph equal to the table, or stops and stays stopped."""
 
+import json
+from pathlib import Path
+
 import pytest
 from conftest import Cluster, eventually
 from services import Connect, Connector, Postgres, digest
@@ -51,3 +54,19 @@ def test_every_partition_must_log_the_ends_of_its_old_rows(
     postgres.sql(loss)
     do_as_told()
     assert "does not say which edge went" in connect(cluster, *feeding(postgres)).failure()
+
+
+def test_an_edge_is_one_row_however_its_ids_are_written(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
+) -> None:
+    postgres.sql("""CREATE TABLE edges (src char(25), dst text, PRIMARY KEY (src, dst));
+        INSERT INTO edges VALUES (12, 40), (7, 1), (-1, 1)""")
+    connect(cluster, *feeding(postgres, "--rejects", tmp_path / "rejects"))
+    eventually("the snapshot", lambda: client.matching().edges == 3)
+    twins = ["007", "+7", str(2**64 - 1)]
+    for twin in twins:
+        postgres.sql(f"INSERT INTO edges VALUES ('{twin}', 1); DELETE FROM edges WHERE src = '{twin}'")
+    postgres.sql("DELETE FROM edges WHERE src = '12'; INSERT INTO edges VALUES (13, 41)")
+    eventually("the changes", lambda: client.matching().graph_digest == digest([(7, 1), (-1, 1), (13, 41)]))
+    rejected = [json.loads(line)["record"]["src"].strip() for line in (tmp_path / "rejects").open()]
+    assert rejected == [twin for twin in twins for _ in ("new", "old")]

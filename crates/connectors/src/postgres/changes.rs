@@ -12,7 +12,7 @@ use pgwire_replication::{Lsn, ReplicationEvent};
 use roundhouse_client::{Body, Op, Update};
 use serde::{Deserialize, Serialize};
 
-use super::table::{Row, Table};
+use super::table::{Row, Signs, Table};
 use crate::inward::Rejects;
 use crate::sessions::fatal;
 
@@ -31,6 +31,7 @@ pub struct Position {
     /// For a transaction of which a part is saved: the place of its commit, and how many changes that part has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<(u64, u64)>,
+    pub signs: Signs,
 }
 
 /// How far the snapshot has come.
@@ -174,7 +175,7 @@ impl<'a> Changes<'a> {
     }
 
     /// The delete of an old row's edge, if it had one.
-    fn delete(&self, old: Old, place: impl Fn() -> String, rejects: &mut Rejects) -> Result<Option<Update>> {
+    fn delete(&mut self, old: Old, place: impl Fn() -> String, rejects: &mut Rejects) -> Result<Option<Update>> {
         let (Old::Logged(tuple) | Old::SameKey(tuple)) = old;
         let (row, is_logged) = (row(&self.places, tuple), matches!(old, Old::Logged(_)));
         // A change does not say which partition it is of, so it may be of any.
@@ -186,7 +187,7 @@ impl<'a> Changes<'a> {
                 place()
             );
         }
-        match self.table.update(Op::Delete, &row) {
+        match self.table.update(Op::Delete, &row, &mut self.position.signs) {
             Ok(delete) => Ok(Some(delete)),
             // These are the row's true ends, so it never had an edge.
             Err(why) if is_logged => {
@@ -209,7 +210,7 @@ impl<'a> Changes<'a> {
         let delete = old.map_or(Ok(None), |old| self.delete(old, place, rejects))?;
         let mut insert = None;
         if let Some(new) = new.map(|new| row(&self.places, new)) {
-            match self.table.update(Op::Insert, &new) {
+            match self.table.update(Op::Insert, &new, &mut self.position.signs) {
                 Ok(update) => insert = Some(update),
                 Err(why) => rejects.reject(&place(), &why, self.table.describe(&new))?,
             }

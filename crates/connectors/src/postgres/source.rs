@@ -20,7 +20,7 @@ use tokio_postgres::Client;
 
 use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
 use super::server::ServerFlags;
-use super::table::{Row, Table, TableFlags};
+use super::table::{Row, Signs, Table, TableFlags};
 use crate::graphs::Graph;
 use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
 use crate::sessions::{Retries, fatal};
@@ -146,6 +146,7 @@ impl Reader {
             snapshot: Snapshot::After(None),
             lsn,
             part: None,
+            signs: Signs::default(),
         }))
     }
 
@@ -224,7 +225,7 @@ impl Reader {
             let texts: [Option<&str>; 3] =
                 std::array::from_fn(|index| (index < found.len()).then(|| found.get(index))?);
             let row: Row = texts.map(|text| text.map(str::as_bytes));
-            match self.table.update(Op::Insert, &row) {
+            match self.table.update(Op::Insert, &row, &mut position.signs) {
                 Ok(update) => updates.push(update),
                 Err(why) => {
                     let row = self.table.describe(&row);

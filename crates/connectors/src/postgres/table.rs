@@ -3,10 +3,21 @@
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{Op, Update};
 use roundhouse_gateway::Fields;
+use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
 
 use super::quoted;
 use crate::graphs::{Graph, signed_or_not, unsigned};
+
+/// The name, number and kind of each column of the table `$1`. Types are of one kind if they write a number alike.
+const COLUMNS: &str = "
+    SELECT attname::text, attnum, CASE
+        WHEN typoutput::text IN ('int2out', 'int4out', 'int8out') THEN 'integer'
+        WHEN typoutput::text IN ('textout', 'varcharout') THEN 'text'
+        WHEN typoutput::text = 'bpcharout' THEN 'padded'
+        ELSE concat(atttypid, '/', atttypmod) END
+    FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum";
 
 /// Whether a unique index is on no columns but `$2`, and is checked at once, so that no two rows ever are the same edge.
 const HAS_UNIQUE_ENDS: &str = "
@@ -55,12 +66,24 @@ pub struct TableFlags {
 /// The values of a row's [`Table::columns`], as text. Those that are null, or have no column, are `None`.
 pub type Row<'a> = [Option<&'a [u8]>; 3];
 
+/// For each end, whether its ids from 2⁶³ up are written as negative numbers. The first such row decides.
+///
+/// A column of text or of `numeric` could hold both forms, and the two rows would be one edge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signs([Option<bool>; 2]);
+
+/// A column's number in its table, which no later column gets again, and how its values are written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Form(i16, String);
+
 pub struct Table {
     pub oid: u32,
     /// Its name, ready for SQL.
     pub name: String,
     /// The two ends, and the weight if it has one.
     pub columns: Vec<String>,
+    /// For each of those.
+    pub forms: Vec<Form>,
     pub graph: Graph,
 }
 
@@ -68,23 +91,22 @@ impl TableFlags {
     pub async fn check(&self, sql: &Client, graph: &Graph) -> Result<Table> {
         let found = sql.query_one("SELECT $1::text::regclass::oid, $1::text::regclass::text", &[&self.table]).await?;
         let (oid, name): (u32, String) = (found.get(0), found.get(1));
-        let listing = "SELECT attname::text, attnum FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 \
-            AND NOT attisdropped AND attgenerated = '' ORDER BY attnum";
-        let all: Vec<(String, i16)> =
-            sql.query(listing, &[&oid]).await?.iter().map(|row| (row.get(0), row.get(1))).collect();
-        let number = |column: &str| {
+        let all: Vec<(String, Form)> =
+            sql.query(COLUMNS, &[&oid]).await?.iter().map(|row| (row.get(0), Form(row.get(1), row.get(2)))).collect();
+        let form = |column: &str| {
             let names = || all.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
-            let found = all.iter().find(|(name, _)| name == column).map(|&(_, number)| number);
+            let found = all.iter().find(|(name, _)| name == column).map(|(_, form)| form.clone());
             found.with_context(|| {
                 format!("{name} has no column {column}: choose --src, --dst and --weight among {}", names())
             })
         };
         ensure!(self.src != self.dst, "--src and --dst are the same column");
         ensure!(self.weight.is_none() || graph.is_weighted(), "{} has no weights", graph.name());
-        let usual_weight = (graph.is_weighted() && number("weight").is_ok()).then(|| "weight".to_owned());
+        let usual_weight = (graph.is_weighted() && form("weight").is_ok()).then(|| "weight".to_owned());
         let weight = self.weight.clone().or(usual_weight);
         let columns: Vec<String> = [self.src.clone(), self.dst.clone()].into_iter().chain(weight).collect();
-        let numbers = columns.iter().map(|column| number(column)).collect::<Result<Vec<_>>>()?;
+        let forms = columns.iter().map(|column| form(column)).collect::<Result<Vec<_>>>()?;
+        let numbers = [forms[0].0, forms[1].0];
 
         let has_children = "SELECT relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = $1) FROM pg_class WHERE oid = $1";
         let has_children: bool = sql.query_one(has_children, &[&oid]).await?.get(0);
@@ -98,7 +120,7 @@ impl TableFlags {
         if let Some(statements) = needed.get::<_, Option<&str>>(0) {
             bail!("a delete from {name} would not say which edge it is. Run: {statements}");
         }
-        Ok(Table { oid, name, columns, graph: graph.clone() })
+        Ok(Table { oid, name, columns, forms, graph: graph.clone() })
     }
 }
 
@@ -130,17 +152,38 @@ impl Table {
     }
 
     /// The insert or the delete of a row's edge.
-    pub fn update(&self, op: Op, row: &Row) -> Result<Update, String> {
-        let field = |index: usize, parse: fn(&str, &[u8]) -> Result<u64, String>| {
-            let column = &self.columns[index];
-            parse(column, row[index].ok_or_else(|| format!("{column} is null"))?)
-        };
-        let weight = (op == Op::Insert && self.columns.len() > 2).then(|| field(2, unsigned)).transpose()?;
-        self.graph.update(
-            op,
-            field(0, signed_or_not)?,
-            Fields { dst: Some(field(1, signed_or_not)?), weight, ..Fields::default() },
-        )
+    pub fn update(&self, op: Op, row: &Row, signs: &mut Signs) -> Result<Update, String> {
+        let mut new_signs = *signs;
+        let (src, dst) = (self.id(row, 0, &mut new_signs)?, Some(self.id(row, 1, &mut new_signs)?));
+        let has_weight = op == Op::Insert && self.columns.len() > 2;
+        let weight = has_weight.then(|| unsigned(&self.columns[2], self.text(row, 2)?)).transpose()?;
+        let update = self.graph.update(op, src, Fields { dst, weight, ..Fields::default() })?;
+        if op == Op::Insert {
+            *signs = new_signs;
+        }
+        Ok(update)
+    }
+
+    /// A value without the padding of `char(n)`, which the changes have and the scan does not.
+    fn text<'a>(&self, row: &Row<'a>, index: usize) -> Result<&'a [u8], String> {
+        let mut text = row[index].ok_or_else(|| format!("{} is null", self.columns[index]))?;
+        while let Some(rest) = text.strip_suffix(b" ").filter(|_| self.forms[index].1 == "padded") {
+            text = rest;
+        }
+        Ok(text)
+    }
+
+    /// An id may be written in one way only. Otherwise two rows would be one edge, which the delete of either would remove.
+    fn id(&self, row: &Row, end: usize, signs: &mut Signs) -> Result<u64, String> {
+        let (column, text) = (&self.columns[end], self.text(row, end)?);
+        let (id, is_negative) = (signed_or_not(column, text)?, text.starts_with(b"-"));
+        let is_odd = matches!(text, [b'+', ..] | [b'0', _, ..] | [b'-', b'0', ..])
+            || (id.cast_signed() < 0 && *signs.0[end].get_or_insert(is_negative) != is_negative);
+        if is_odd {
+            let usual = if signs.0[end] == Some(true) { id.cast_signed().to_string() } else { id.to_string() };
+            return Err(format!("{column} is `{:.40}`, and must be written {usual}", String::from_utf8_lossy(text)));
+        }
+        Ok(id)
     }
 
     /// A row, for the file of rejects.

@@ -49,7 +49,8 @@ fn stream(start: u64) -> Vec<ReplicationEvent> {
 /// The requests after `position`, if the connector also sends what it has after every so many events.
 fn requests(position: &Position, flush_every: usize) -> Vec<Request> {
     let graph = Graph { id: roundhouse_client::Graph::Compat, definition: Definition::matching(false) };
-    let table = Table { oid: OID, name: "edges".into(), columns: vec!["src".into(), "dst".into()], graph };
+    let forms = serde_json::from_str(r#"[[1, "integer"], [2, "integer"]]"#).unwrap();
+    let table = Table { oid: OID, name: "edges".into(), columns: vec!["src".into(), "dst".into()], forms, graph };
     let mut rejects = RejectFlags::default().open(&Metrics::default()).unwrap();
     let mut changes = Changes::new(&table, position.clone());
     for (count, event) in (1..).zip(stream(position.lsn)) {
@@ -63,7 +64,14 @@ fn requests(position: &Position, flush_every: usize) -> Vec<Request> {
 }
 
 fn first() -> Position {
-    Position { system: String::new(), table: OID, snapshot: Snapshot::Done, lsn: 0, part: None }
+    Position {
+        system: String::new(),
+        table: OID,
+        snapshot: Snapshot::Done,
+        lsn: 0,
+        part: None,
+        signs: Signs::default(),
+    }
 }
 
 fn updates(requests: &[Request]) -> Vec<Update> {
