@@ -1,6 +1,7 @@
 """Whatever becomes of its table or its server, from-postgres keeps the graph equal to the table, or stops and stays stopped."""
 
 import json
+import re
 from pathlib import Path
 
 import pytest
@@ -70,3 +71,22 @@ def test_an_edge_is_one_row_however_its_ids_are_written(
     eventually("the changes", lambda: client.matching().graph_digest == digest([(7, 1), (-1, 1), (13, 41)]))
     rejected = [json.loads(line)["record"]["src"].strip() for line in (tmp_path / "rejects").open()]
     assert rejected == [twin for twin in twins for _ in ("new", "old")]
+
+
+def test_it_reports_no_position_to_a_slot_that_is_ahead(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """Older servers would move the slot back to it. This one only logs what it is told."""
+    postgres.sql(f"{EDGES}; INSERT INTO edges VALUES (1, 2)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    stop(connector, postgres)
+    postgres.crash()
+    with (postgres.folder / "data/postgresql.conf").open("a") as settings:
+        settings.write("log_min_messages=debug2\n")
+    postgres.start()
+    postgres.sql("DELETE FROM edges")
+    postgres.sql("SELECT pg_replication_slot_advance('roundhouse_compat', pg_current_wal_lsn())")
+    assert "has moved past" in connect(cluster, *feeding(postgres)).failure()
+    eventually("a free slot", lambda: postgres.sql("SELECT 1 FROM pg_replication_slots WHERE NOT active"))
+    assert set(re.findall(r"write \S+ flush (\S+) apply", (postgres.folder / "log.txt").read_text())) <= {"0/0"}

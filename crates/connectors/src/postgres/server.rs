@@ -55,6 +55,9 @@ impl ServerFlags {
     }
 
     /// A stream of the changes after `start`. It holds the slot until it is dropped.
+    ///
+    /// It reports no position until it is given one. Servers from before August 2025 would move the slot back to it, and so
+    /// hide that somebody had advanced the slot.
     pub async fn replicate(&self, slot: &str, publication: &str, start: Lsn) -> Result<ReplicationClient> {
         let config = self.config()?;
         let user = config.get_user().expect("it was checked");
@@ -64,6 +67,7 @@ impl ServerFlags {
         let (path, database) = (folder.path().to_string_lossy(), config.get_dbname().unwrap_or(user));
         let settings = ReplicationConfig::unix(path, 5432, user, password, database, slot, super::quoted(publication))
             .with_start_lsn(start)
+            .with_ack_lsn(Lsn::from_u64(0))
             .with_status_interval(FEEDBACK_EVERY)
             .with_wakeup_interval(FEEDBACK_EVERY)
             .with_application_name("roundhouse");
