@@ -1,7 +1,7 @@
 //! Which failures a connector outlasts.
 //!
 //! A *session* is one connection to the other system. If the first cannot be opened, a setting is probably wrong, and the
-//! connector ends at once. After that it opens new ones for as long as it takes, unless a failure is marked [`Fatal`].
+//! connector ends at once. After that it opens new ones for as long as it takes, unless a failure is [`Fatal`] or [`Lost`].
 
 use std::time::Duration;
 
@@ -24,6 +24,19 @@ macro_rules! fatal {
 }
 pub(crate) use fatal;
 
+/// The source has lost changes that the graph needs. It may not show that for long, so this is saved with the position.
+///
+/// A setting that does not fit the position is only [`Fatal`], so that putting it right is enough.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Lost(pub String);
+
+/// Returns a [`Lost`] error with this message.
+macro_rules! lost {
+    ($($message:tt)*) => { return Err($crate::sessions::Lost(format!($($message)*)).into()) };
+}
+pub(crate) use lost;
+
 /// Tells a connector's loop whether to open another session, and when.
 pub struct Retries {
     metrics: Metrics,
@@ -39,7 +52,7 @@ impl Retries {
     /// Passes a fatal error on. Any other is logged, and waited out for longer each time.
     pub async fn outlast(&mut self, outcome: Result<()>) -> Result<()> {
         let Err(error) = outcome else { return Ok(()) };
-        if error.is::<Fatal>() {
+        if error.is::<Fatal>() || error.is::<Lost>() {
             return Err(error);
         }
         self.metrics.retries.inc();

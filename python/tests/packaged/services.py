@@ -101,6 +101,23 @@ class Postgres:
         """Ends every process without a checkpoint, so that the next start recovers from the WAL."""
         self._run("pg_ctl", "-D", "data", "-m", "immediate", "stop")
 
+    def save_copy(self) -> None:
+        """Copies its disk, as it is after a crash."""
+        self.crash()
+        subprocess.run(["cp", "--archive", "data", "copy"], cwd=self.folder, check=True)
+        self.start()
+
+    def go_back(self, *, is_promoted: bool = False) -> None:
+        """Starts from that copy: as it is, or as a replica that is promoted to a new timeline."""
+        self.crash()
+        shutil.rmtree(self.folder / "data")
+        (self.folder / "copy").rename(self.folder / "data")
+        if is_promoted:
+            (self.folder / "data/standby.signal").touch()
+        self.start()
+        if is_promoted:
+            self._run("pg_ctl", "-D", "data", "-t", str(PATIENCE_S), "promote")
+
     def close(self) -> None:
         self.crash()
         shutil.rmtree(self.folder)

@@ -19,6 +19,14 @@ def stop(connector: Connector, postgres: Postgres) -> None:
     eventually("a free slot", lambda: postgres.sql("SELECT 1 FROM pg_replication_slots WHERE NOT active"))
 
 
+def await_slot(postgres: Postgres) -> None:
+    """Waits until the connector has saved all that is in the WAL now."""
+    eventually("a stream", lambda: postgres.pids("walsender"))
+    [(end,)] = postgres.sql("SELECT pg_current_wal_flush_lsn()::text")
+    reached = f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{end}'"
+    eventually("the slot", lambda: postgres.sql(reached))
+
+
 @pytest.mark.parametrize("loss", ["DELETE FROM edges WHERE src = 200", "UPDATE edges SET dst = 7 WHERE src = 200"])
 def test_every_partition_must_log_the_ends_of_its_old_rows(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, loss: str
@@ -90,3 +98,88 @@ def test_it_reports_no_position_to_a_slot_that_is_ahead(
     assert "has moved past" in connect(cluster, *feeding(postgres)).failure()
     eventually("a free slot", lambda: postgres.sql("SELECT 1 FROM pg_replication_slots WHERE NOT active"))
     assert set(re.findall(r"write \S+ flush (\S+) apply", (postgres.folder / "log.txt").read_text())) <= {"0/0"}
+
+
+def rows(first: int, count: int) -> str:
+    return f"INSERT INTO edges SELECT i, i FROM generate_series({first}, {first + count - 1}) i"
+
+
+def filler(count: int) -> str:
+    """It lengthens the WAL, and leaves the table alone."""
+    return f"SELECT pg_logical_emit_message(true, 'filler', repeat('x', {count}))"
+
+
+NEW_SLOT = """SELECT pg_drop_replication_slot('roundhouse_compat'),
+    pg_create_logical_replication_slot('roundhouse_compat', 'pgoutput')"""
+
+
+@pytest.mark.parametrize(
+    ("lost", "instead", "is_promoted", "is_right"),
+    [
+        pytest.param([rows(10, 100)], [], False, False, id="it lost rows"),
+        pytest.param([rows(10, 100)], [rows(500, 200)], False, False, id="it has other rows in their place"),
+        pytest.param([], [rows(500, 1)], False, False, id="it has rows where it had none"),
+        pytest.param([rows(10, 1)], [filler(100_000), NEW_SLOT], True, False, id="its new slot is past the loss"),
+        pytest.param([], [], False, True, id="it lost nothing of the table"),
+    ],
+)
+def test_a_server_that_went_back_while_the_connector_was_down(
+    cluster: Cluster,
+    postgres: Postgres,
+    connect: Connect,
+    lost: list[str],
+    instead: list[str],
+    is_promoted: bool,
+    is_right: bool,
+) -> None:
+    client = cluster.client()
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    connector = connect(cluster, *feeding(postgres))
+    await_slot(postgres)
+    postgres.save_copy()
+    for statement in [*lost, filler(1_000_000)]:
+        postgres.sql(statement)
+    await_slot(postgres)
+    connector.kill()
+
+    postgres.go_back(is_promoted=is_promoted)
+    for statement in [*instead, filler(3_000_000), rows(1_000, 1)]:
+        postgres.sql(statement)
+    connector = connect(cluster, *feeding(postgres))
+    if is_right:
+        await_table(client, postgres)
+    else:
+        assert "has gone back" in connector.failure()
+        assert "stopped for good" in connect(cluster, *feeding(postgres)).failure()
+
+
+def test_it_follows_a_promoted_replica_that_lost_nothing(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    connector = connect(cluster, *feeding(postgres))
+    await_slot(postgres)
+    postgres.sql(rows(2, 1))
+    await_table(client, postgres)
+    connector.kill()
+    postgres.save_copy()
+    postgres.go_back(is_promoted=True)
+    postgres.sql(rows(3, 1))
+    connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+
+
+def test_a_server_that_lost_rows_which_only_the_snapshot_saw(
+    cluster: Cluster, postgres: Postgres, connect: Connect
+) -> None:
+    """A bad row, which the scan meets last, keeps the connector from the stream."""
+    postgres.sql("CREATE TABLE edges (src bigint, dst bigint, UNIQUE (src, dst)); INSERT INTO edges VALUES (NULL, 1)")
+    postgres.sql("ALTER TABLE edges REPLICA IDENTITY FULL")
+    assert "is bad" in connect(cluster, *feeding(postgres)).failure()
+    postgres.save_copy()
+    postgres.sql(rows(1, 20_000))
+    assert "is bad" in connect(cluster, *feeding(postgres)).failure()
+    assert cluster.saved_updates() > 0
+    postgres.go_back()
+    postgres.sql(f"DELETE FROM edges; {filler(10_000_000)}")
+    assert "has gone back" in connect(cluster, *feeding(postgres)).failure()

@@ -11,13 +11,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::Context;
 use crate::graphs::Graph;
-use crate::sessions::{Retries, fatal};
+use crate::sessions::{Lost, Retries, fatal};
+
+/// The longest position that the cluster takes.
+const POSITION_BYTES_MAX: usize = 4096;
 
 /// A source's position, as the cluster keeps it.
 #[derive(Serialize, Deserialize)]
 struct Saved<P> {
     /// Tells this process's requests from another's that are otherwise the same.
     run: u32,
+    /// Why no connector may go on from here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stopped: Option<String>,
     #[serde(flatten)]
     position: P,
 }
@@ -52,7 +58,7 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
                 feeds.push(Self { context, graph, source, run, version, position });
             }
             for feed in &mut feeds {
-                let text = serde_json::to_string(&Saved { run, position: &feed.position })?;
+                let text = feed.text(&feed.position, None)?;
                 let sent = feed.send(&text, Body::new(&[])).await;
                 if !sent.with_context(|| format!("cannot save the position of the source {source}"))? {
                     continue 'again;
@@ -67,6 +73,9 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
         let Some(found) = context.client.source(graph.id, source).await? else { return Ok(None) };
         let saved: Saved<P> = serde_json::from_str(&found.position)
             .with_context(|| format!("the source {source} belongs to another kind of client: {}", found.position))?;
+        if let Some(why) = saved.stopped {
+            fatal!("the source {source} of {} has stopped for good: {why}", graph.name());
+        }
         Ok(Some((found.version, saved.position)))
     }
 
@@ -78,25 +87,44 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
     /// Saves up to [`Body::UPDATES_MAX`] updates, which were read on the way to `position`. It outlasts any outage of the
     /// cluster, and a full one. It must not be cancelled, or the version would be unknown.
     pub async fn save(&mut self, updates: &[Update], position: P) -> Result<()> {
-        let (text, body) = (serde_json::to_string(&Saved { run: self.run, position: &position })?, Body::new(updates));
+        let is_news = !updates.is_empty() || position != self.position;
+        let text = is_news.then(|| self.text(&position, None)).transpose()?;
+        self.insist(text.as_deref(), Body::new(updates)).await?;
+        self.position = position;
+        self.context.metrics.updates.inc_by(updates.len() as u64);
+        self.context.metrics.note_progress();
+        Ok(())
+    }
+
+    /// Saves the verdict, if a session's `outcome` is that changes are [`Lost`]. A supervisor would otherwise start the
+    /// connector again and again, until the source happens to look sound.
+    pub async fn remember(&mut self, outcome: &Result<()>) -> Result<()> {
+        let Some(Lost(why)) = outcome.as_ref().err().and_then(|error| error.downcast_ref()) else { return Ok(()) };
+        let mut why = why.clone();
+        while self.text(&self.position, Some(&why))?.len() > POSITION_BYTES_MAX && why.pop().is_some() {}
+        self.insist(Some(&self.text(&self.position, Some(&why))?), Body::new(&[])).await
+    }
+
+    fn text(&self, position: &P, stopped: Option<&str>) -> Result<String> {
+        Ok(serde_json::to_string(&Saved { run: self.run, stopped: stopped.map(Into::into), position })?)
+    }
+
+    /// Sends a request until it is saved. Without a `position`, it only makes sure that the source is still this connector's.
+    async fn insist(&mut self, position: Option<&str>, body: Body) -> Result<()> {
         let mut retries = Retries::new(&self.context.metrics);
         loop {
-            let outcome = match updates.is_empty() && position == self.position {
-                true => self.look().await,
-                false => self.send(&text, body.clone()).await,
+            let outcome = match position {
+                None => self.look().await,
+                Some(position) => self.send(position, body.clone()).await,
             };
             let (graph, source) = (self.graph.name(), &self.source);
             match outcome {
-                Ok(true) => break,
+                Ok(true) => return Ok(()),
                 Ok(false) => fatal!("the source {source} of {graph} was taken over by another connector, or deleted"),
                 Err(error @ Error::Refused { status: 400..500, .. }) => fatal!("{graph} refuses {source}: {error}"),
                 Err(error) => retries.outlast(Err(error.into())).await?,
             }
         }
-        self.position = position;
-        self.context.metrics.updates.inc_by(updates.len() as u64);
-        self.context.metrics.note_progress();
-        Ok(())
     }
 
     /// Says whether the source is still this connector's.

@@ -12,6 +12,7 @@ use pgwire_replication::{Lsn, ReplicationEvent};
 use roundhouse_client::{Body, Op, Update};
 use serde::{Deserialize, Serialize};
 
+use super::history::{Commit, History, ensure_same_past};
 use super::table::{Row, Signs, Table};
 use crate::inward::Rejects;
 use crate::sessions::fatal;
@@ -32,6 +33,7 @@ pub struct Position {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<(u64, u64)>,
     pub signs: Signs,
+    pub history: History,
 }
 
 /// How far the snapshot has come.
@@ -49,7 +51,7 @@ pub type Request = (Vec<Update>, Position);
 pub struct Changes<'a> {
     table: &'a Table,
     parser: LogicalReplicationParser,
-    /// Where the table's chosen columns are in its rows.
+    /// Where the table's chosen columns are in its rows, up to the first that is missing.
     places: Vec<usize>,
     /// Whether the last message described the table. If it is partitioned, the next describes the partition that has changed.
     is_partition_next: bool,
@@ -61,10 +63,14 @@ pub struct Changes<'a> {
     committed: Vec<Update>,
     position: Position,
     open: Option<Transaction>,
+    /// A saved commit that the server has yet to send again.
+    awaited: Option<Commit>,
+    /// How far the stream has got, which at first is less than the position.
+    reached_lsn: u64,
 }
 
 struct Transaction {
-    commit_lsn: u64,
+    commit: Commit,
     change_count: u64,
     updates: Vec<Update>,
 }
@@ -78,7 +84,9 @@ enum Old<'t> {
 }
 
 impl<'a> Changes<'a> {
-    pub fn new(table: &'a Table, position: Position) -> Self {
+    /// For a stream that begins at the position's last commit, or else where the slot is: at `slot_lsn`.
+    pub fn new(table: &'a Table, position: Position, slot_lsn: u64) -> Self {
+        let awaited = Some(position.history.last).filter(|last| last.micros.is_some() && last.lsn >= slot_lsn);
         let parser = LogicalReplicationParser::with_protocol_version(1);
         Self {
             table,
@@ -90,11 +98,18 @@ impl<'a> Changes<'a> {
             committed: Vec::new(),
             position,
             open: None,
+            awaited,
+            reached_lsn: slot_lsn,
         }
     }
 
     pub fn has_committed(&self) -> bool {
         !self.committed.is_empty()
+    }
+
+    /// Whether the server has shown that its past is the saved one. If the slot advanced before, the proof would be gone.
+    pub fn is_past_proved(&self) -> bool {
+        self.awaited.is_none() && self.reached_lsn >= self.position.lsn
     }
 
     /// Makes a request of the transactions that have ended, even if there are none.
@@ -104,31 +119,39 @@ impl<'a> Changes<'a> {
 
     pub fn take(&mut self, event: ReplicationEvent, rejects: &mut Rejects) -> Result<()> {
         match event {
-            ReplicationEvent::Begin { final_lsn, .. } => {
-                self.open = Some(Transaction { commit_lsn: final_lsn.as_u64(), change_count: 0, updates: Vec::new() });
+            ReplicationEvent::Begin { final_lsn, commit_time_micros, .. } => {
+                let commit = Commit { lsn: final_lsn.as_u64(), micros: Some(commit_time_micros) };
+                ensure_same_past(self.awaited.take().is_none_or(|awaited| awaited == commit))?;
+                self.open = Some(Transaction { commit, change_count: 0, updates: Vec::new() });
             }
+            ReplicationEvent::Message { content, .. } => self.position.history.meet_mark(&content),
             ReplicationEvent::XLogData { data, .. } => {
                 let message = self.parser.parse_wal_message_bytes(data)?.message;
                 self.take_message(message, rejects)?;
             }
             ReplicationEvent::Commit { end_lsn, .. } => {
-                let updates = self.open.take().map_or(Vec::new(), |open| open.updates);
-                if self.committed.len() + updates.len() > Body::UPDATES_MAX {
-                    self.flush();
+                if let Some(open) = self.open.take().filter(|open| open.change_count > 0) {
+                    if self.committed.len() + open.updates.len() > Body::UPDATES_MAX {
+                        self.flush();
+                    }
+                    self.committed.extend(open.updates);
+                    self.position.history.last = open.commit;
                 }
-                self.committed.extend(updates);
-                self.reach(end_lsn);
+                self.reach(end_lsn.as_u64())?;
             }
             // All that committed before has been sent. So the slot advances while only other tables change.
-            ReplicationEvent::KeepAlive { wal_end, .. } if self.open.is_none() => self.reach(wal_end),
+            ReplicationEvent::KeepAlive { wal_end, .. } if self.open.is_none() => self.reach(wal_end.as_u64())?,
             _ => {}
         }
         Ok(())
     }
 
-    fn reach(&mut self, lsn: Lsn) {
-        self.position.lsn = self.position.lsn.max(lsn.as_u64());
-        self.position.part.take_if(|&mut (commit_lsn, _)| commit_lsn < lsn.as_u64());
+    fn reach(&mut self, lsn: u64) -> Result<()> {
+        ensure_same_past(self.awaited.is_none_or(|awaited| lsn <= awaited.lsn))?;
+        self.reached_lsn = self.reached_lsn.max(lsn);
+        self.position.lsn = self.position.lsn.max(lsn);
+        self.position.part.take_if(|&mut (commit_lsn, _)| commit_lsn < lsn);
+        ensure_same_past(!self.position.history.misses_mark(lsn))
     }
 
     fn take_message(&mut self, message: Message, rejects: &mut Rejects) -> Result<()> {
@@ -136,7 +159,8 @@ impl<'a> Changes<'a> {
         let is_partition = !matches!(message, Message::Type { .. }) && take(&mut self.is_partition_next);
         match message {
             Message::Relation { relation_id, columns, replica_identity, .. } if relation_id == *oid || is_partition => {
-                self.describe(relation_id, &columns, replica_identity)
+                self.describe(relation_id, &columns, replica_identity);
+                Ok(())
             }
             Message::Insert { relation_id, tuple } if relation_id == *oid => self.change(None, Some(&tuple), rejects),
             Message::Update { relation_id, old_tuple, new_tuple, .. } if relation_id == *oid => {
@@ -154,7 +178,7 @@ impl<'a> Changes<'a> {
     }
 
     /// Notes how the table, or one of its partitions, is logged from here on.
-    fn describe(&mut self, oid: u32, columns: &[ColumnInfo], replica_identity: u8) -> Result<()> {
+    fn describe(&mut self, oid: u32, columns: &[ColumnInfo], replica_identity: u8) {
         let place = |wanted: &String| columns.iter().position(|column| *column.name == **wanted);
         let is_logged = |end| place(end).is_some_and(|place| replica_identity == b'f' || columns[place].is_key());
         match self.table.columns[..2].iter().all(is_logged) {
@@ -163,15 +187,8 @@ impl<'a> Changes<'a> {
         };
         if oid == self.table.oid {
             self.is_partition_next = true;
-            self.places.clear();
-            for wanted in &self.table.columns {
-                let Some(place) = place(wanted) else {
-                    fatal!("the changes to {} no longer have the column {wanted}. {START_AFRESH}", self.table.name);
-                };
-                self.places.push(place);
-            }
+            self.places = self.table.columns.iter().map_while(place).collect();
         }
-        Ok(())
     }
 
     /// The delete of an old row's edge, if it had one.
@@ -202,9 +219,15 @@ impl<'a> Changes<'a> {
     fn change(&mut self, old: Option<Old>, new: Option<&TupleData>, rejects: &mut Rejects) -> Result<()> {
         let Some(open) = &mut self.open else { anyhow::bail!("Postgres sent a change outside a transaction") };
         open.change_count += 1;
-        let (commit_lsn, count) = (open.commit_lsn, open.change_count);
+        let (commit, commit_lsn, count) = (open.commit, open.commit.lsn, open.change_count);
+        if commit_lsn < self.position.lsn {
+            return ensure_same_past(commit == self.position.history.last);
+        }
         if self.position.part.is_some_and(|(lsn, saved_count)| lsn == commit_lsn && count <= saved_count) {
             return Ok(());
+        }
+        if let Some(wanted) = self.table.columns.get(self.places.len()) {
+            fatal!("the changes to {} no longer have the column {wanted}. {START_AFRESH}", self.table.name);
         }
         let place = || format!("change {count} of the transaction at {}", Lsn::from_u64(commit_lsn));
         let delete = old.map_or(Ok(None), |old| self.delete(old, place, rejects))?;
@@ -224,7 +247,7 @@ impl<'a> Changes<'a> {
             if self.has_committed() {
                 self.flush();
             }
-            self.position.part = Some((commit_lsn, count));
+            (self.position.part, self.position.history.last) = (Some((commit_lsn, count)), commit);
             self.ready.push_back((part, self.position.clone()));
         }
         Ok(())

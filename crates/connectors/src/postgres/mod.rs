@@ -1,6 +1,7 @@
 //! The connectors from and to Postgres.
 
 mod changes;
+mod history;
 mod server;
 mod sink;
 mod source;

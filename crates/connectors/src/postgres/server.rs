@@ -3,6 +3,7 @@
 //! Queries and replication have a library each. Both are handed a stream that is made here, so that they agree on TLS and
 //! both notice a server that has vanished. The replication library's own TLS would also build a second library of ciphers.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,11 +60,31 @@ impl ServerFlags {
     /// It reports no position until it is given one. Servers from before August 2025 would move the slot back to it, and so
     /// hide that somebody had advanced the slot.
     pub async fn replicate(&self, slot: &str, publication: &str, start: Lsn) -> Result<ReplicationClient> {
+        let starting = async {
+            let mut client = self.replication(slot, publication, start).await?;
+            client.start().await?;
+            client.wait_started().await?;
+            Ok(client)
+        };
+        in_time(starting).await.with_context(|| format!("cannot stream from the slot {slot}"))
+    }
+
+    /// The file that says where the server left each of the timelines before `timeline`.
+    pub async fn history_file(&self, timeline: u32) -> Result<Vec<u8>> {
+        let asking = async {
+            let mut client = self.replication("unused", "unused", Lsn::from_u64(0)).await?;
+            Ok(client.timeline_history(timeline).await?.content.to_vec())
+        };
+        in_time(asking).await.with_context(|| format!("cannot read the history of timeline {timeline}"))
+    }
+
+    /// A connection for replication, which has not begun to stream.
+    async fn replication(&self, slot: &str, publication: &str, start: Lsn) -> Result<ReplicationClient> {
         let config = self.config()?;
         let user = config.get_user().expect("it was checked");
         let password = String::from_utf8_lossy(config.get_password().unwrap_or_default());
         // The library takes no stream, only an address. So it gets a socket in a folder that nobody else can enter.
-        let folder = tempfile::tempdir()?;
+        let folder = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir()?;
         let (path, database) = (folder.path().to_string_lossy(), config.get_dbname().unwrap_or(user));
         let settings = ReplicationConfig::unix(path, 5432, user, password, database, slot, super::quoted(publication))
             .with_start_lsn(start)
@@ -72,15 +93,11 @@ impl ServerFlags {
             .with_wakeup_interval(FEEDBACK_EVERY)
             .with_application_name("roundhouse");
         let listener = UnixListener::bind(settings.unix_socket_path())?;
-        let connecting = async {
-            let mut server = self.dial(&config).await?;
-            let mut client = ReplicationClient::connect(settings).await?;
-            let (mut library, _) = listener.accept().await?;
-            tokio::spawn(async move { copy_bidirectional(&mut library, &mut server).await });
-            client.wait_started().await?;
-            Ok(client)
-        };
-        in_time(connecting).await.with_context(|| format!("cannot stream from the slot {slot}"))
+        let mut server = self.dial(&config).await?;
+        let client = ReplicationClient::connect_gated(settings).await?;
+        let (mut library, _) = listener.accept().await?;
+        tokio::spawn(async move { copy_bidirectional(&mut library, &mut server).await });
+        Ok(client)
     }
 
     /// It is made anew for each connection, so that a password in a file can be changed.

@@ -5,8 +5,10 @@
 //! place. An edge that never changed is right by the scan, and any other by its last change.
 //!
 //! The slot is advanced only to positions that the cluster has saved. So a slot that is ahead of the saved position proves
-//! that changes were lost, and the connector stops rather than go on with a wrong graph.
+//! that changes were lost, and the connector stops rather than go on with a wrong graph. [`history`](super::history) has the opposite
+//! case, of a server that has gone back.
 
+use std::cmp::Ordering;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -19,11 +21,12 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_postgres::Client;
 
 use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
+use super::history::{History, ensure_same_past};
 use super::server::ServerFlags;
 use super::table::{Row, Signs, Table, TableFlags};
 use crate::graphs::Graph;
 use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
-use crate::sessions::{Retries, fatal};
+use crate::sessions::{Retries, fatal, lost};
 use crate::{Context, Metrics};
 
 /// The flags of `roundhouse connect from-postgres`.
@@ -89,6 +92,7 @@ impl FromPostgres {
                 // The slot may be busy because this connector has been replaced.
                 feed.save(&[], feed.position().clone()).await?;
             }
+            feed.remember(&outcome).await?;
             retries.outlast(outcome).await?;
         }
     }
@@ -120,7 +124,7 @@ impl Reader {
         ensure!(row.get::<_, bool>(0), "the server needs wal_level = logical");
         ensure!(row.get::<_, bool>(1), "this user needs: GRANT SELECT ON {}", self.table.name);
         if let Some(position) = &saved {
-            self.check(sql, position, false).await?;
+            self.check_origin(sql, position).await?;
         }
         self.table.publish(sql, &self.publication).await?;
         if saved.is_some() {
@@ -147,11 +151,12 @@ impl Reader {
             lsn,
             part: None,
             signs: Signs::default(),
+            history: History::new(timeline(sql).await?, lsn),
         }))
     }
 
-    /// Fails for good unless the server still has every change after `position`. The slot stands still only while it is held.
-    async fn check(&self, sql: &Client, position: &Position, is_held: bool) -> Result<()> {
+    /// Fails unless `position` is one in this table.
+    async fn check_origin(&self, sql: &Client, position: &Position) -> Result<()> {
         let (slot, name) = (&self.slot, &self.table.name);
         let oid: Option<u32> = sql.query_one("SELECT to_regclass($1)::oid", &[name]).await?.get(0);
         if (&system(sql).await?, oid) != (&position.system, Some(position.table)) {
@@ -159,15 +164,30 @@ impl Reader {
                 "the position saved as {slot} is of another table or server. Choose another --slot, or: {START_AFRESH}"
             );
         }
-        if wal_end(sql).await? < position.lsn {
-            fatal!("the server has gone back to before changes that this graph has. {START_AFRESH}");
-        }
+        Ok(())
+    }
+
+    /// Fails for good unless the server's WAL reaches `position`, on its timeline. The position then moves to the server's.
+    async fn check_wal(&self, sql: &Client, position: &mut Position) -> Result<()> {
+        let (timeline, history) = (timeline(sql).await?, &mut position.history);
+        let shared_end = match timeline.cmp(&history.timeline) {
+            Ordering::Less => 0,
+            Ordering::Equal => wal_end(sql).await?,
+            Ordering::Greater => history.left_at(&self.server.history_file(timeline).await?),
+        };
+        history.timeline = timeline;
+        ensure_same_past(shared_end >= position.lsn.max(history.end()))
+    }
+
+    /// Where the slot is. It fails for good unless the slot has every change after `position`.
+    async fn check_slot(&self, sql: &Client, position: &Position) -> Result<u64> {
+        let slot = &self.slot;
         match self.slot_lsn(sql).await? {
-            None => fatal!("the slot {slot} is gone or has lost its WAL, and changes with it. {START_AFRESH}"),
-            Some(lsn) if is_held && lsn > position.lsn => {
-                fatal!("the slot {slot} has moved past changes that this graph does not have. {START_AFRESH}")
+            None => lost!("the slot {slot} is gone or has lost its WAL, and changes with it. {START_AFRESH}"),
+            Some(lsn) if lsn > position.lsn => {
+                lost!("the slot {slot} has moved past changes that this graph does not have. {START_AFRESH}")
             }
-            Some(_) => Ok(()),
+            Some(lsn) => Ok(lsn),
         }
     }
 
@@ -180,7 +200,9 @@ impl Reader {
 
     async fn read(&mut self, requests: mpsc::Sender<Request>, mut saved: watch::Receiver<Position>) -> Result<()> {
         let (sql, mut position) = (self.server.connect().await?, saved.borrow().clone());
-        self.check(&sql, &position, false).await?;
+        self.check_origin(&sql, &position).await?;
+        self.check_wal(&sql, &mut position).await?;
+        self.check_slot(&sql, &position).await?;
         let (lag, lagging) = (self.metrics.lag.clone(), saved.clone());
         let measuring = async {
             loop {
@@ -194,10 +216,11 @@ impl Reader {
                 self.scan(&sql, &mut position, &requests).await?;
                 saved.wait_for(|saved| saved.snapshot == Snapshot::Done).await?;
             }
-            let stream = self.server.replicate(&self.slot, &self.publication, Lsn::from_u64(position.lsn)).await?;
-            // Postgres would silently begin at the slot's own position, if that is later.
-            self.check(&sql, &position, true).await?;
-            self.stream(stream, position, &requests, saved).await
+            let start = Lsn::from_u64(position.history.last.lsn);
+            let stream = self.server.replicate(&self.slot, &self.publication, start).await?;
+            // Postgres begins at the slot's own position, if that is later. It stands still only now that it is held.
+            let slot_lsn = self.check_slot(&sql, &position).await?;
+            self.stream(stream, position, slot_lsn, &requests, saved).await
         };
         tokio::select! {
             outcome = reading => outcome,
@@ -218,8 +241,10 @@ impl Reader {
         let mut rows = pin!(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?);
         // The scan also sees commits that did not wait for the disk, and a crash would undo those without a trace in the WAL.
         // A commit that does wait flushes all before it.
-        let flush = "BEGIN; SET LOCAL synchronous_commit = local; SELECT pg_logical_emit_message(true, 'roundhouse', ''); COMMIT";
-        control.batch_execute(flush).await?;
+        let mark = format!("{:x}", fastrand::u64(..));
+        let emit = format!("SELECT pg_logical_emit_message(true, 'roundhouse', '{mark}')");
+        control.batch_execute(&format!("BEGIN; SET LOCAL synchronous_commit = local; {emit}; COMMIT")).await?;
+        position.history.expect_mark(mark, wal_end(control).await?);
         let mut updates = Vec::new();
         while let Some(found) = rows.try_next().await? {
             let texts: [Option<&str>; 3] =
@@ -249,10 +274,11 @@ impl Reader {
         &mut self,
         mut stream: ReplicationClient,
         position: Position,
+        slot_lsn: u64,
         requests: &mpsc::Sender<Request>,
         saved: watch::Receiver<Position>,
     ) -> Result<()> {
-        let (mut changes, mut tick) = (Changes::new(&self.table, position), Instant::now() + IDLE_TICK);
+        let (mut changes, mut tick) = (Changes::new(&self.table, position, slot_lsn), Instant::now() + IDLE_TICK);
         loop {
             let event = match stream.recv().now_or_never() {
                 Some(event) => Some(event),
@@ -272,7 +298,9 @@ impl Reader {
             while let Some(request) = changes.ready.pop_front() {
                 self.rejects.sync()?;
                 requests.send(request).await?;
-                stream.update_applied_lsn(Lsn::from_u64(saved.borrow().lsn));
+                if taken.is_ok() && changes.is_past_proved() {
+                    stream.update_applied_lsn(Lsn::from_u64(saved.borrow().lsn));
+                }
                 tick = Instant::now() + IDLE_TICK;
             }
             taken?;
@@ -283,6 +311,11 @@ impl Reader {
 /// How much of the WAL is on the disk. Only that is ever streamed.
 async fn wal_end(sql: &Client) -> Result<u64> {
     Ok(sql.query_one("SELECT (pg_current_wal_flush_lsn() - '0/0')::int8", &[]).await?.get::<_, i64>(0) as u64)
+}
+
+async fn timeline(sql: &Client) -> Result<u32> {
+    let file: String = sql.query_one("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)", &[]).await?.get(0);
+    Ok(u32::from_str_radix(&file, 16)?)
 }
 
 async fn system(sql: &Client) -> Result<String> {

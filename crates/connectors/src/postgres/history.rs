@@ -1,0 +1,84 @@
+//! Telling whether a server still has the past that the graph was made from.
+//!
+//! A server that is restored, or a replica that is promoted, goes on from an older place in the WAL, and soon fills the same
+//! places with other transactions. So a place alone proves nothing. But its slot is no further than where the two pasts part.
+//! A session therefore has the server send again what lies between the slot and the saved place, and compares:
+//!
+//! - If the table's last saved commit is in that stretch, it must come again. Otherwise the server has lost it.
+//! - No other commit to the table may come. Otherwise the graph would skip it.
+//! - Each scan leaves a mark in the WAL, which must come too. Otherwise the scan may have seen rows that the server has lost.
+//!
+//! Only then may the slot advance. A slot that was made or copied after a failover may be further, so timelines are compared too.
+
+use anyhow::Result;
+use pgwire_replication::Lsn;
+use serde::{Deserialize, Serialize};
+
+use super::changes::START_AFRESH;
+use crate::sessions::Lost;
+
+/// A snapshot that is broken off more often forgets its oldest marks, so that the position stays short.
+const MARKS_MAX: usize = 50;
+
+/// What a position remembers of the server's past.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    pub timeline: u32,
+    /// The last commit to the table of which anything is saved.
+    pub last: Commit,
+    /// The marks of scans that the stream has not reached yet.
+    marks: Vec<Mark>,
+}
+
+/// A commit's place and time. Before the first, it is the place where the snapshot began, and has no time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub lsn: u64,
+    pub micros: Option<i64>,
+}
+
+/// A message's content, and a place by which it had committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Mark(String, u64);
+
+impl History {
+    pub fn new(timeline: u32, lsn: u64) -> Self {
+        Self { timeline, last: Commit { lsn, micros: None }, marks: Vec::new() }
+    }
+
+    /// How much WAL a server needs to have all of this.
+    pub fn end(&self) -> u64 {
+        let after_last = self.last.lsn + u64::from(self.last.micros.is_some());
+        self.marks.iter().map(|&Mark(_, lsn)| lsn).fold(after_last, u64::max)
+    }
+
+    pub fn expect_mark(&mut self, content: String, by_lsn: u64) {
+        self.marks.push(Mark(content, by_lsn));
+        self.marks.drain(..self.marks.len().saturating_sub(MARKS_MAX));
+    }
+
+    pub fn meet_mark(&mut self, content: &[u8]) {
+        self.marks.retain(|Mark(expected, _)| expected.as_bytes() != content);
+    }
+
+    /// Whether a mark has failed to come, in a stream that has got to `lsn`.
+    pub fn misses_mark(&self, lsn: u64) -> bool {
+        self.marks.iter().any(|&Mark(_, by_lsn)| by_lsn <= lsn)
+    }
+
+    /// Where a later timeline, whose history file is `file`, left this one. It is 0 if it does not descend from it.
+    pub fn left_at(&self, file: &[u8]) -> u64 {
+        let place = |line: &str| {
+            let mut words = line.split_whitespace();
+            words.next().filter(|timeline| timeline.parse() == Ok(self.timeline))?;
+            Lsn::parse(words.next()?).ok()
+        };
+        String::from_utf8_lossy(file).lines().find_map(place).map_or(0, |lsn| lsn.as_u64())
+    }
+}
+
+/// Fails for good unless the server's past `is_the_same`.
+pub fn ensure_same_past(is_the_same: bool) -> Result<()> {
+    let why = || Lost(format!("the server has gone back to before changes that this graph has. {START_AFRESH}"));
+    Ok(is_the_same.then_some(()).ok_or_else(why)?)
+}
