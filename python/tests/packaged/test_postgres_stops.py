@@ -183,3 +183,64 @@ def test_a_server_that_lost_rows_which_only_the_snapshot_saw(
     postgres.go_back()
     postgres.sql(f"DELETE FROM edges; {filler(10_000_000)}")
     assert "has gone back" in connect(cluster, *feeding(postgres)).failure()
+
+
+def test_it_stops_when_its_table_changes_under_it(cluster: Cluster, postgres: Postgres, connect: Connect) -> None:
+    """Each case has a table and a graph of its own. The last statements undo the change, as far as that can be done."""
+    columns = "(src bigint, dst bigint, weight int, CONSTRAINT {0}_ends PRIMARY KEY (src, dst))"
+    cases = {
+        "swapped": ("another table", "ALTER TABLE {0} RENAME TO retired; CREATE TABLE {0} (LIKE retired)", ""),
+        "remade": ("another table", "DROP TABLE {0}; CREATE TABLE {0} " + columns, ""),
+        "left_out": ("publication", "ALTER PUBLICATION {1} DROP TABLE {0}; ALTER PUBLICATION {1} ADD TABLE {0}", ""),
+        "muted": (
+            "publication",
+            "ALTER PUBLICATION {1} SET (publish = 'insert')",
+            "ALTER PUBLICATION {1} SET (publish = 'insert, update, delete, truncate')",
+        ),
+        "dropped": ("column", "ALTER TABLE {0} DROP weight", "ALTER TABLE {0} ADD weight int"),
+        "replaced": ("other columns", "ALTER TABLE {0} DROP weight, ADD weight int DEFAULT 5", ""),
+        "retyped": ("other columns", "ALTER TABLE {0} ALTER src TYPE numeric(20, 2)", ""),
+        "doubled": (
+            "same edge",
+            "ALTER TABLE {0} DROP CONSTRAINT {0}_ends",
+            "ALTER TABLE {0} ADD PRIMARY KEY (src, dst)",
+        ),
+        "inherited": ("inherit", "CREATE TABLE heir () INHERITS ({0})", "DROP TABLE heir"),
+    }
+
+    def launch(name: str) -> Connector:
+        return connect(cluster, "from-postgres", "--postgres", postgres.url, "--table", name, "--graph", name)
+
+    for name, (words, change, undo) in cases.items():
+        cluster.client().create_graph(name, "matching", weighted=True)
+        postgres.sql(f"CREATE TABLE {name} {columns.format(name)}")
+        connector = launch(name)
+        eventually("the snapshot", lambda: "is read" in connector.output)  # noqa: B023
+        postgres.sql(change.format(name, f"roundhouse_{name}"))
+        assert words in connector.failure(), name
+        postgres.sql(undo.format(name, f"roundhouse_{name}"))
+        assert words in launch(name).failure(), name
+
+
+def test_a_weight_that_is_added_stops_it_and_harmless_changes_do_not(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{EDGES.replace('bigint', 'int')}; {rows(1, 1)}; CREATE TABLE other (LIKE edges INCLUDING ALL)")
+    words = feeding(postgres, "--graph", "berlin")
+    first = connect(cluster, *words)
+    await_slot(postgres)
+    assert "another table" in connect(cluster, *[{"edges": "other"}.get(str(it), it) for it in words]).failure()
+    postgres.sql("ALTER TABLE edges ALTER src TYPE bigint, ADD note text")
+    postgres.sql("ALTER PUBLICATION roundhouse_berlin ADD TABLE other")
+    postgres.sql("VACUUM FULL edges")
+    postgres.sql(rows(2, 1))
+    eventually("the row", lambda: client.matching(graph="berlin").edges == 2)
+    stop(first, postgres)
+
+    second = connect(cluster, *words)
+    postgres.sql(rows(3, 1))
+    eventually("the row", lambda: client.matching(graph="berlin").edges == 3)
+    postgres.sql("ALTER TABLE edges ADD weight int DEFAULT 950")
+    assert "other columns" in second.failure()
+    assert "other columns" in connect(cluster, *words).failure()

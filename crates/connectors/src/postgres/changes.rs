@@ -13,6 +13,7 @@ use roundhouse_client::{Body, Op, Update};
 use serde::{Deserialize, Serialize};
 
 use super::history::{Commit, History, ensure_same_past};
+use super::origin::Origin;
 use super::table::{Row, Signs, Table};
 use crate::inward::Rejects;
 use crate::sessions::fatal;
@@ -23,9 +24,8 @@ pub const START_AFRESH: &str = "Drop the graph and create it again, and this con
 /// How far a table has been read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
-    /// Which database system, and which table of it. In any other, the rest would mean nothing.
-    pub system: String,
-    pub table: u32,
+    /// With any other, the rest would mean nothing.
+    pub origin: Origin,
     pub snapshot: Snapshot,
     /// Every transaction that committed before this place in the WAL is saved, or left to the snapshot.
     pub lsn: u64,

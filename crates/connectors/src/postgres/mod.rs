@@ -2,6 +2,7 @@
 
 mod changes;
 mod history;
+mod origin;
 mod server;
 mod sink;
 mod source;

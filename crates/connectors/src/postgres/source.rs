@@ -12,7 +12,7 @@ use std::cmp::Ordering;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use futures::{FutureExt, TryStreamExt};
 use pgwire_replication::{Lsn, ReplicationClient};
 use roundhouse_client::{Body, Op};
@@ -22,11 +22,12 @@ use tokio_postgres::Client;
 
 use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
 use super::history::{History, ensure_same_past};
+use super::origin::Origin;
 use super::server::ServerFlags;
 use super::table::{Row, Signs, Table, TableFlags};
 use crate::graphs::Graph;
 use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
-use crate::sessions::{Retries, fatal, lost};
+use crate::sessions::{Retries, lost};
 use crate::{Context, Metrics};
 
 /// The flags of `roundhouse connect from-postgres`.
@@ -55,6 +56,7 @@ pub struct FromPostgres {
 /// The half of the connector that talks to Postgres.
 struct Reader {
     server: ServerFlags,
+    flags: TableFlags,
     table: Table,
     slot: String,
     publication: String,
@@ -70,9 +72,9 @@ impl FromPostgres {
         let (rejects, metrics) = (self.rejects.open(&context.metrics)?, context.metrics.clone());
         let graph = Graph::find(&context.client, &self.graph).await?;
         let sql = self.server.connect().await?;
-        let table = self.table.check(&sql, &graph).await?;
+        let table = self.table.find(&sql, &graph).await?;
         let publication = self.publication.unwrap_or_else(|| slot.clone());
-        let mut reader = Reader { server: self.server, table, slot, publication, rejects, metrics };
+        let mut reader = Reader { server: self.server, flags: self.table, table, slot, publication, rejects, metrics };
 
         // The edges are counted first, so that none is from a second connector that has begun meanwhile.
         let edge_count = graph.edge_count(&context.client).await?;
@@ -124,12 +126,18 @@ impl Reader {
         ensure!(row.get::<_, bool>(0), "the server needs wal_level = logical");
         ensure!(row.get::<_, bool>(1), "this user needs: GRANT SELECT ON {}", self.table.name);
         if let Some(position) = &saved {
-            self.check_origin(sql, position).await?;
-        }
-        self.table.publish(sql, &self.publication).await?;
-        if saved.is_some() {
+            // A connector with wrong flags must not take over from one with the right ones.
+            Origin::of(sql, &self.table, &self.publication).await?.must_be(&position.origin, &self.slot)?;
             return Ok(None);
         }
+        if let Some(flaw) = self.table.flaw(sql).await? {
+            bail!(flaw);
+        }
+        self.table.check_identity(sql).await?;
+        self.table.publish(sql, &self.publication).await?;
+        let origin = Origin::of(sql, &self.table, &self.publication).await?;
+        // It may have been altered just before its version was read.
+        self.table.publish(sql, &self.publication).await?;
         let create = "SELECT pg_create_logical_replication_slot($1, 'pgoutput') \
             WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)";
         sql.execute(create, &[&self.slot]).await.context("cannot create the slot: the user needs REPLICATION")?;
@@ -145,8 +153,7 @@ impl Reader {
             sleep(Duration::from_millis(50)).await;
         }
         Ok(Some(Position {
-            system: system(sql).await?,
-            table: self.table.oid,
+            origin,
             snapshot: Snapshot::After(None),
             lsn,
             part: None,
@@ -155,16 +162,18 @@ impl Reader {
         }))
     }
 
-    /// Fails unless `position` is one in this table.
-    async fn check_origin(&self, sql: &Client, position: &Position) -> Result<()> {
-        let (slot, name) = (&self.slot, &self.table.name);
-        let oid: Option<u32> = sql.query_one("SELECT to_regclass($1)::oid", &[name]).await?.get(0);
-        if (&system(sql).await?, oid) != (&position.system, Some(position.table)) {
-            fatal!(
-                "the position saved as {slot} is of another table or server. Choose another --slot, or: {START_AFRESH}"
-            );
+    /// A check that the table is still the one of `position`, and still sound. It is repeated while the reader is at work.
+    fn table_check<'a>(&self, sql: &'a Client, position: &Position) -> impl AsyncFn() -> Result<()> + use<'a> {
+        let (flags, graph, origin) = (self.flags.clone(), self.table.graph.clone(), position.origin.clone());
+        let (slot, publication) = (self.slot.clone(), self.publication.clone());
+        async move || {
+            let table = flags.find(sql, &graph).await?;
+            Origin::of(sql, &table, &publication).await?.must_be(&origin, &slot)?;
+            if let Some(flaw) = table.flaw(sql).await? {
+                lost!("the graph may have come to differ from the table, since {flaw}. After that: {START_AFRESH}");
+            }
+            table.check_identity(sql).await
         }
-        Ok(())
     }
 
     /// Fails for good unless the server's WAL reaches `position`, on its timeline. The position then moves to the server's.
@@ -200,7 +209,8 @@ impl Reader {
 
     async fn read(&mut self, requests: mpsc::Sender<Request>, mut saved: watch::Receiver<Position>) -> Result<()> {
         let (sql, mut position) = (self.server.connect().await?, saved.borrow().clone());
-        self.check_origin(&sql, &position).await?;
+        let check_table = self.table_check(&sql, &position);
+        check_table().await?;
         self.check_wal(&sql, &mut position).await?;
         self.check_slot(&sql, &position).await?;
         let (lag, lagging) = (self.metrics.lag.clone(), saved.clone());
@@ -209,6 +219,7 @@ impl Reader {
                 let end = wal_end(&sql).await?;
                 lag.set(end.saturating_sub(lagging.borrow().lsn) as i64);
                 sleep(IDLE_TICK).await;
+                check_table().await?;
             }
         };
         let reading = async {
@@ -316,8 +327,4 @@ async fn wal_end(sql: &Client) -> Result<u64> {
 async fn timeline(sql: &Client) -> Result<u32> {
     let file: String = sql.query_one("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)", &[]).await?.get(0);
     Ok(u32::from_str_radix(&file, 16)?)
-}
-
-async fn system(sql: &Client) -> Result<String> {
-    Ok(sql.query_one("SELECT system_identifier::text FROM pg_control_system()", &[]).await?.get(0))
 }

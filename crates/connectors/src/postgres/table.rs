@@ -8,6 +8,7 @@ use tokio_postgres::Client;
 
 use super::quoted;
 use crate::graphs::{Graph, signed_or_not, unsigned};
+use crate::sessions::{Fatal, fatal};
 
 /// The name, number and kind of each column of the table `$1`. Types are of one kind if they write a number alike.
 const COLUMNS: &str = "
@@ -20,9 +21,12 @@ const COLUMNS: &str = "
     WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum";
 
 /// Whether a unique index is on no columns but `$2`, and is checked at once, so that no two rows ever are the same edge.
-const HAS_UNIQUE_ENDS: &str = "
+/// Then whether other tables inherit from the table `$1`, and whether any part of it is unlogged.
+const SOUNDNESS: &str = "
     SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = $1 AND indisunique AND indisvalid AND indimmediate
-        AND indpred IS NULL AND indexprs IS NULL AND (indkey::int2[])[0:indnkeyatts - 1] <@ $2::int2[])";
+            AND indpred IS NULL AND indexprs IS NULL AND (indkey::int2[])[0:indnkeyatts - 1] <@ $2::int2[]),
+        bool_or(oid <> $1 AND NOT relispartition), bool_or(relkind = 'r' AND relpersistence <> 'p')
+    FROM pg_class JOIN tree USING (oid)";
 
 /// The table `$1` and all its partitions, as `tree`. Unlike `pg_partition_tree`, it takes no locks.
 const TREE: &str =
@@ -47,7 +51,7 @@ const PUBLISHES_ALL: &str = "
     FROM pg_publication WHERE pubname = $1";
 
 /// Which table, and which of its columns.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct TableFlags {
     /// The table of edges, as SQL would name it. It has one row for each edge.
     #[arg(long)]
@@ -88,16 +92,19 @@ pub struct Table {
 }
 
 impl TableFlags {
-    pub async fn check(&self, sql: &Client, graph: &Graph) -> Result<Table> {
-        let found = sql.query_one("SELECT $1::text::regclass::oid, $1::text::regclass::text", &[&self.table]).await?;
-        let (oid, name): (u32, String) = (found.get(0), found.get(1));
+    /// The table and the columns that these flags name now.
+    pub async fn find(&self, sql: &Client, graph: &Graph) -> Result<Table> {
+        let found = sql.query_one("SELECT to_regclass($1)::oid, to_regclass($1)::text", &[&self.table]).await?;
+        let (Some(oid), Some(name)): (Option<u32>, Option<String>) = (found.get(0), found.get(1)) else {
+            fatal!("the table \"{}\" does not exist", self.table);
+        };
         let all: Vec<(String, Form)> =
             sql.query(COLUMNS, &[&oid]).await?.iter().map(|row| (row.get(0), Form(row.get(1), row.get(2)))).collect();
         let form = |column: &str| {
             let names = || all.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
             let found = all.iter().find(|(name, _)| name == column).map(|(_, form)| form.clone());
-            found.with_context(|| {
-                format!("{name} has no column {column}: choose --src, --dst and --weight among {}", names())
+            found.ok_or_else(|| {
+                Fatal(format!("{name} has no column {column}: choose --src, --dst and --weight among {}", names()))
             })
         };
         ensure!(self.src != self.dst, "--src and --dst are the same column");
@@ -105,26 +112,39 @@ impl TableFlags {
         let usual_weight = (graph.is_weighted() && form("weight").is_ok()).then(|| "weight".to_owned());
         let weight = self.weight.clone().or(usual_weight);
         let columns: Vec<String> = [self.src.clone(), self.dst.clone()].into_iter().chain(weight).collect();
-        let forms = columns.iter().map(|column| form(column)).collect::<Result<Vec<_>>>()?;
-        let numbers = [forms[0].0, forms[1].0];
-
-        let has_children = "SELECT relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = $1) FROM pg_class WHERE oid = $1";
-        let has_children: bool = sql.query_one(has_children, &[&oid]).await?.get(0);
-        ensure!(!has_children, "other tables inherit from {name}, and their changes would be missed");
-        let holds = async |query| anyhow::Ok(sql.query_one(query, &[&oid, &&numbers[..2]]).await?.get::<_, bool>(0));
-        let ends = format!("{}, {}", quoted(&self.src), quoted(&self.dst));
-        if !holds(HAS_UNIQUE_ENDS).await? {
-            bail!("two rows of {name} could be the same edge. Run: CREATE UNIQUE INDEX ON {name} ({ends})");
-        }
-        let needed = sql.query_one(&format!("{TREE} {TO_LOG_OLD_ENDS}"), &[&oid, &&columns[..2]]).await?;
-        if let Some(statements) = needed.get::<_, Option<&str>>(0) {
-            bail!("a delete from {name} would not say which edge it is. Run: {statements}");
-        }
+        let forms = columns.iter().map(|column| form(column)).collect::<Result<Vec<_>, _>>()?;
         Ok(Table { oid, name, columns, forms, graph: graph.clone() })
     }
 }
 
 impl Table {
+    /// What would let the graph come to differ from the table without a trace in the stream, and how to prevent that.
+    pub async fn flaw(&self, sql: &Client) -> Result<Option<String>> {
+        let (name, numbers) = (&self.name, [self.forms[0].0, self.forms[1].0]);
+        let found = sql.query_one(&format!("{TREE} {SOUNDNESS}"), &[&self.oid, &&numbers[..]]).await?;
+        // Both are null if the table has just been dropped.
+        let (has_heirs, is_unlogged): (bool, bool) = (found.try_get(1)?, found.try_get(2)?);
+        Ok(if has_heirs {
+            Some(format!("other tables inherit from {name}, and their changes would be missed"))
+        } else if is_unlogged {
+            Some(format!("{name} or a partition of it is unlogged, and its changes would be missed"))
+        } else if !found.get::<_, bool>(0) {
+            let ends = format!("{}, {}", quoted(&self.columns[0]), quoted(&self.columns[1]));
+            Some(format!("two rows of {name} could be the same edge. Run: CREATE UNIQUE INDEX ON {name} ({ends})"))
+        } else {
+            None
+        })
+    }
+
+    /// Fails unless old rows are logged with their ends. The stream will show whether any harm has been done by then.
+    pub async fn check_identity(&self, sql: &Client) -> Result<()> {
+        let needed = sql.query_one(&format!("{TREE} {TO_LOG_OLD_ENDS}"), &[&self.oid, &&self.columns[..2]]).await?;
+        match needed.get::<_, Option<&str>>(0) {
+            Some(statements) => fatal!("a delete from {} would not say which edge it is. Run: {statements}", self.name),
+            None => Ok(()),
+        }
+    }
+
     /// Makes sure that `publication` has this table, and creates it if there is none.
     pub async fn publish(&self, sql: &Client, publication: &str) -> Result<()> {
         let (name, quoted) = (&self.name, quoted(publication));

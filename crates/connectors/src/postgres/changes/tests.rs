@@ -65,8 +65,7 @@ fn requests(position: &Position, flush_every: usize) -> Vec<Request> {
 
 fn first() -> Position {
     Position {
-        system: String::new(),
-        table: OID,
+        origin: Origin::default(),
         snapshot: Snapshot::Done,
         lsn: 0,
         part: None,
