@@ -126,6 +126,11 @@ class Postgres:
         with psycopg.connect(host=str(self.folder), port=self.port, user="postgres") as admin:
             return [pid for (pid,) in admin.execute("SELECT pid FROM pg_stat_activity WHERE backend_type = %s", [kind])]
 
+    def administer(self, *statements: str) -> None:
+        with psycopg.connect(host=str(self.folder), port=self.port, user="postgres", autocommit=True) as admin:
+            for statement in statements:
+                admin.execute(statement)
+
     def connect(self) -> psycopg.Connection[Any]:
         return psycopg.connect(self.url, password=PASSWORD, autocommit=True)
 

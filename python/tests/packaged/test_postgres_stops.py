@@ -244,3 +244,27 @@ def test_a_weight_that_is_added_stops_it_and_harmless_changes_do_not(
     postgres.sql("ALTER TABLE edges ADD weight int DEFAULT 950")
     assert "other columns" in second.failure()
     assert "other columns" in connect(cluster, *words).failure()
+
+
+def test_a_new_graph_gets_a_new_slot_if_the_old_one_lost_its_wal(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    stop(connector, postgres)
+    postgres.administer("ALTER SYSTEM SET max_slot_wal_keep_size = 0", "SELECT pg_reload_conf()")
+    postgres.sql(rows(2, 1))
+
+    def is_lost() -> object:
+        postgres.administer(filler(1), "SELECT pg_switch_wal()", "CHECKPOINT")
+        return postgres.sql("SELECT 1 FROM pg_replication_slots WHERE wal_status = 'lost'")
+
+    eventually("the slot's loss", is_lost)
+    postgres.administer("ALTER SYSTEM RESET max_slot_wal_keep_size", "SELECT pg_reload_conf()")
+    assert "Drop the graph" in connect(cluster, *feeding(postgres)).failure()
+    cluster.run("drop", "compat")
+    client.create_graph("compat")
+    connector = connect(cluster, *feeding(postgres))
+    eventually("the snapshot", lambda: client.matching().edges == 2 or not connector.is_running)
+    assert connector.is_running

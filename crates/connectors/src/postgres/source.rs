@@ -138,6 +138,10 @@ impl Reader {
         let origin = Origin::of(sql, &self.table, &self.publication).await?;
         // It may have been altered just before its version was read.
         self.table.publish(sql, &self.publication).await?;
+        // The snapshot needs nothing of what an earlier slot has lost.
+        let drop_lost = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 \
+            AND database = current_database() AND wal_status = 'lost'";
+        sql.execute(drop_lost, &[&self.slot]).await.context("cannot drop the slot, which has lost its WAL")?;
         let create = "SELECT pg_create_logical_replication_slot($1, 'pgoutput') \
             WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)";
         sql.execute(create, &[&self.slot]).await.context("cannot create the slot: the user needs REPLICATION")?;
