@@ -8,7 +8,7 @@ use roundhouse_ledger::leader::Survey;
 use roundhouse_ledger::{Answer, Command, Ledger, NewGraph};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{
-    BoardNews, CreateError, CreateGraph, Created, DropError, DropGraph, FromLeader, GetGraph, Watch, Watched,
+    BoardNews, CreateError, CreateGraph, Created, DropError, DropGraph, FromLeader, GetGraph, NotServed, Watch, Watched,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -49,6 +49,7 @@ async fn create(
     loop {
         match try_create(&log_node, &turn, &new).await? {
             Err(CreateError::Room) if Instant::now() < deadline => sleep(ROOM_PAUSE).await,
+            Err(CreateError::Room) if log_node.lead(is_awaiting_workers)? => return Err(NotServed::Unsure),
             Err(error) => return Ok(Err(error)),
             Ok(created) => {
                 await_gateways(&log_node).await;
@@ -56,6 +57,10 @@ async fn create(
             }
         }
     }
+}
+
+fn is_awaiting_workers(ledger: &Ledger, tenure: &mut Tenure) -> bool {
+    Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_awaiting_workers()
 }
 
 /// Graphs take their `turn`, so that each is placed knowing of the last.

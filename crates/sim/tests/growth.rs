@@ -2,11 +2,67 @@
 
 use std::time::Duration;
 
+use axum::http::Method;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
 use roundhouse_sim::{Change, Simulation};
+use serde_json::Value;
 
 const SECOND: Duration = Duration::from_secs(1);
+const ROOM_BYTES: u64 = 6 << 20;
+/// The edges in one request.
+const STEP: u64 = 2_000;
+
+/// A healthy cluster whose nodes have room for some 40,000 edges each.
+fn start(cluster: Cluster) -> Simulation {
+    let mut sim = Simulation::start(&Cluster { room_bytes_max: Some(ROOM_BYTES), ..cluster }, 1);
+    sim.await_health();
+    sim
+}
+
+fn ask(sim: &mut Simulation, method: Method, path: &str, body: &str) -> (u16, Value) {
+    let mut task = sim.machines.send_plain(NodeId(0), method, &format!("/v1/{path}"), body.into()).unwrap();
+    loop {
+        sim.step();
+        if let Some(reply) = task.poll() {
+            let (status, _, body) = reply.flatten().unwrap();
+            return (status, serde_json::from_str(&body).unwrap());
+        }
+    }
+}
+
+/// Asks again while the answer is to wait, for up to two minutes.
+fn insist(sim: &mut Simulation, method: Method, path: &str, body: &str) -> (u16, Value) {
+    let deadline = sim.machines.world.now() + 120 * SECOND;
+    loop {
+        let answer = ask(sim, method.clone(), path, body);
+        if ![429, 503].contains(&answer.0) {
+            return answer;
+        }
+        assert!(sim.machines.world.now() < deadline, "{path} still answers {answer:?}");
+        sim.run_for(SECOND / 5);
+    }
+}
+
+fn create(sim: &mut Simulation, name: &str) {
+    assert!([200, 201].contains(&insist(sim, Method::PUT, &format!("graphs/{name}"), r#"{"measure": "matching"}"#).0));
+}
+
+/// Inserts the lone edges `ids`, or until the cluster is full, and returns how many it took.
+fn fill(sim: &mut Simulation, name: &str, ids: std::ops::Range<u64>) -> u64 {
+    let is_saved = |&first: &u64| {
+        let body = String::from_iter((first..first + STEP).map(|id| format!("insert,{id},{id}\n")));
+        insist(sim, Method::POST, &format!("graphs/{name}/updates"), &body).0 == 200
+    };
+    ids.step_by(STEP as usize).take_while(is_saved).count() as u64 * STEP
+}
+
+/// The number of edges in a result that is yet to be made.
+fn published_edges(sim: &mut Simulation, name: &str) -> u64 {
+    let (_, receipt) = insist(sim, Method::POST, &format!("graphs/{name}/updates"), "delete,0,1");
+    let path = format!("graphs/{name}/matching?min_batch={}", receipt["batch"]);
+    insist(sim, Method::GET, &path, "").1["edges"].as_u64().unwrap()
+}
 
 fn lone_edges(ids: std::ops::Range<u64>) -> Vec<Update> {
     ids.map(|id| Update::insert(id, id)).collect()
@@ -37,5 +93,36 @@ fn a_cluster_that_grew_from_one_node_survives_the_loss_of_any_disk() {
         let saved = sim.save(lone_edges(200..300));
         assert_eq!(sim.summary_through(saved.batch).edges, 300);
         sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_growing_graph_is_not_moved_onto_a_lost_node() {
+    for (cluster, lost) in [(Cluster::of_size(4), &[3][..]), (Cluster::of_size(6).in_zones(3), &[2, 5])] {
+        let mut sim = start(cluster);
+        lost.iter().for_each(|&node| sim.machines.destroy(NodeId(node)));
+        sim.run_for(65 * SECOND);
+        create(&mut sim, "g");
+        let count = fill(&mut sim, "g", 0..1_000_000);
+        assert!(!sim.machines.layouts.handovers.is_empty());
+        assert_eq!(published_edges(&mut sim, "g"), count);
+    }
+}
+
+#[test]
+fn no_graph_is_created_on_a_lost_node() {
+    let mut sim = start(Cluster::of_size(4));
+    sim.machines.destroy(NodeId(3));
+    sim.run_for(5 * SECOND);
+    for number in 0.. {
+        let path = format!("graphs/g{number}");
+        if insist(&mut sim, Method::PUT, &path, r#"{"measure": "betweenness"}"#).0 == 507 {
+            break;
+        }
+        let (_, receipt) = insist(&mut sim, Method::POST, &format!("{path}/updates"), "delete,0,1");
+        assert_eq!(
+            insist(&mut sim, Method::GET, &format!("{path}/betweenness?min_batch={}", receipt["batch"]), "").0,
+            200
+        );
     }
 }

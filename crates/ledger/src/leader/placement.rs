@@ -48,14 +48,14 @@ const BEST_RANK: Rank =
 /// Why a copy is added.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Need {
-    /// Work has stopped. Any room will do, even on a node that is benched.
+    /// Work has stopped, or has yet to begin. Any room will do, even on a node that is benched.
     Rescue,
     /// A checkpoint is short of copies, or an operator wants a node back. Any room will do.
     Pressing,
     /// A twin is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
     Twin,
-    /// A graph is new. Any room will do, even on a node that is down: three nodes have no other for a third checkpoint.
-    First,
+    /// A layout is new, and this copy may be on a node that is down: three nodes have no other for a third checkpoint.
+    Reserve,
     /// There may be a better place.
     Balance,
 }
@@ -111,6 +111,13 @@ impl Survey<'_> {
         self.place_among(self.ledger.seats.members.clone(), claims, new.policy)
     }
 
+    /// Whether workers are away that are still expected back, or all are. Finding no room then proves nothing.
+    pub fn is_awaiting_workers(&self) -> bool {
+        let mut nodes = self.ledger.seats.members.keys().copied();
+        nodes.clone().any(|node| !self.is_at_hand(node) && self.is_trusted(node, Task::Run))
+            || !nodes.any(|node| self.is_at_hand(node))
+    }
+
     /// Where the work of the next measure should go, if `members` have room for it by `claims`.
     pub(super) fn place_among(
         &self,
@@ -121,13 +128,19 @@ impl Survey<'_> {
         let (measure, grid) = (self.ledger.board().next_measure, policy.grid);
         let mut planner = Planner { members, claims, ..Planner::new(self) };
         let mut placement = FirstPlacement::new();
+        let up_count = planner.members.keys().filter(|&&node| self.is_at_hand(node)).count();
         let mut fill = |task, number, holders: &mut Vec<NodeId>, count: usize, preferred: &[NodeId]| {
             let duty = Duty { measure, task, number };
             while holders.len() < count {
-                let fits = |node: &NodeId| {
-                    !holders.contains(node) && planner.has_room(&planner.members[node], duty, Need::First)
+                // A node that is down has the most room, and a cell that it was given might never find another place.
+                let must_run = task != Task::Keep && holders.len() < up_count.max(1);
+                let need = if must_run { Need::Rescue } else { Need::Reserve };
+                let fits = |&node: &NodeId| {
+                    !holders.contains(&node)
+                        && self.is_at_hand(node)
+                        && planner.has_room(&planner.members[&node], duty, need)
                 };
-                let node = preferred.iter().copied().find(fits).or_else(|| planner.best(duty, holders, Need::First))?;
+                let node = preferred.iter().copied().find(fits).or_else(|| planner.best(duty, holders, need))?;
                 planner.members.entry(node).and_modify(|member| member.give(duty));
                 placement.push((node, task, number));
                 holders.push(node);
@@ -298,7 +311,7 @@ impl<'a> Planner<'a> {
             |node| survey.roll.heard(node).is_some_and(|heard| heard.steady_since_ms + STEADY_MS <= survey.now_ms);
         let candidates = self.members.iter().filter(|&(&node, member)| {
             let is_suited = match need {
-                Need::First => survey.ledger.seats.is_worker(node),
+                Need::Reserve => survey.ledger.seats.is_worker(node),
                 Need::Rescue => survey.is_at_hand(node),
                 Need::Pressing | Need::Twin => survey.is_reliable(node, duty.task),
                 Need::Balance => {
