@@ -77,7 +77,7 @@ impl<'a> Tail<'a> {
         match item {
             FeedItem::Close(job) => self.jobs.push((job.batch, self.runs.places.len())),
             FeedItem::Weigh(_) => {}
-            FeedItem::Updates(records) => self.runs.push(&records)?,
+            FeedItem::Updates(records, _) => self.runs.push(&records)?,
         }
         Ok(())
     }

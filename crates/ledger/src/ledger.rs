@@ -14,7 +14,7 @@ use crate::producers::Producers;
 use crate::seats::Seats;
 use crate::tickets::Tickets;
 use crate::track::Track;
-use crate::{Answer, Command, Entry, Limits, Membership, Precedence, Stretch, Timestamp};
+use crate::{Answer, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
 
 /// Everything that the log's nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,7 @@ pub struct Ledger {
     /// The end of the last entry applied.
     pub(crate) end: Point,
     pub(crate) cuts: Cuts,
+    pub(crate) fences: Fences,
     pub(crate) open_batch: Batch,
     /// How many requests have been applied.
     pub(crate) position: u64,
@@ -66,6 +67,7 @@ impl Ledger {
             now_ms: 0,
             end: Point::default(),
             cuts: Cuts::default(),
+            fences: Fences::default(),
             open_batch: Batch(1),
             position: 0,
             producers: Producers::default(),
@@ -101,7 +103,15 @@ impl Ledger {
     #[must_use]
     pub fn without_producers(&self) -> Self {
         let (cuts, tracks, seats) = (self.cuts.clone(), self.tracks.clone(), self.seats.clone());
-        Self { cuts, tracks, seats, producers: Producers::default(), tickets: self.tickets.clone(), ..*self }
+        Self {
+            cuts,
+            fences: self.fences.clone(),
+            tracks,
+            seats,
+            producers: Producers::default(),
+            tickets: self.tickets.clone(),
+            ..*self
+        }
     }
 
     /// The cluster's seed.

@@ -44,6 +44,8 @@ pub enum Move {
     Take(NodeId, Duty),
     /// Frees the room of all that was taken from a node, which has acted on the board of this version.
     Release(NodeId, u64),
+    /// The same for a node that is not heard from, behind a [fence](crate::Fences).
+    Reclaim(NodeId),
     /// Ends a drained node's time as a worker.
     Dismiss(NodeId),
 }
@@ -413,7 +415,11 @@ impl Seats {
 impl Ledger {
     /// Makes a move, unless something has changed since the leader chose it that makes it unsafe.
     pub(crate) fn make_move(&mut self, step: Move) {
-        let (Move::Give(node, _) | Move::Take(node, _) | Move::Release(node, _) | Move::Dismiss(node)) = step;
+        let (Move::Give(node, _)
+        | Move::Take(node, _)
+        | Move::Release(node, _)
+        | Move::Reclaim(node)
+        | Move::Dismiss(node)) = step;
         let Some(mut member) = self.seats.members.get(&node).cloned() else { return };
         match step {
             Move::Give(_, duty) if self.seats.is_worker(node) && self.seats.has_duty(duty) => {
@@ -437,6 +443,10 @@ impl Ledger {
             }
             Move::Release(_, version) if version >= member.changed_version => {
                 self.seats.members.insert(node, Member { vacated: Vec::new(), dropped_bytes: 0, ..member });
+            }
+            Move::Reclaim(_) => {
+                self.fence(member.changed_version);
+                self.make_move(Move::Release(node, member.changed_version));
             }
             Move::Dismiss(_) if member.is_draining && member.duties.is_empty() => {
                 self.seats.members.insert(node, Member::new(member.budget));

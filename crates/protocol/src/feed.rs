@@ -42,8 +42,8 @@ pub struct Feed {
 /// One thing that the cells must act on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedItem {
-    /// Updates for the next job.
-    Updates(Records),
+    /// Updates for the next job, and their [fence](crate::Page::fence).
+    Updates(Records, u64),
     /// The cells are to [`Weigh`] the next job's updates so far. This entry asks for that.
     Weigh(LogIndex),
     /// The end of a job's updates.

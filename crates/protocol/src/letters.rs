@@ -77,6 +77,8 @@ pub struct Letter {
 pub struct Page {
     /// The updates.
     pub records: Records,
+    /// The version of the board that a node must have acted on first, as they may need the room of cells that it stops.
+    pub fence: u64,
     /// Set if the cell is to be weighed after them, to the entry that asks for it.
     pub weigh: Option<LogIndex>,
     /// Set on a job's last page.

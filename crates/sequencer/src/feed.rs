@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::{Command, Mark, Stretch};
+use roundhouse_ledger::{Command, Fences, Mark, Stretch};
 use roundhouse_model::{MeasureId, RecordsBuilder};
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex};
 use roundhouse_rounds::Measure;
@@ -54,21 +54,23 @@ impl Feeder {
         let (arrived, cursor) = (Instant::now(), self.pipes.cursor(call.pipe));
         let mut cursor = cursor.lock().await;
         call.after = call.after.max(cursor.through);
-        let stretch = self.wait(&call, arrived, cursor.is_behind).await?;
-        let (items, through) = self.read(&call, &stretch).await?;
+        let (stretch, fences) = self.wait(&call, arrived, cursor.is_behind).await?;
+        let (items, through) = self.read(&call, &stretch, &fences).await?;
         (cursor.through, cursor.is_behind) = (through, through < stretch.through);
         Ok(Feed { items, after: call.after, through, held_ms: arrived.elapsed().as_millis() as u32 })
     }
 
     /// Waits until there is enough to answer with, or the call has waited long enough.
-    async fn wait(&self, call: &Follow, arrived: Instant, is_behind: bool) -> Result<Stretch, FeedError> {
+    async fn wait(&self, call: &Follow, arrived: Instant, is_behind: bool) -> Result<(Stretch, Fences), FeedError> {
         let (began, mut news) = (Instant::now(), self.log_node.news());
         loop {
             let is_caught_up = self.log_node.status.borrow().is_caught_up;
-            let stretch = self.log_node.read(|ledger| ledger.stretch(call.measure, call.after))?;
+            let (stretch, fences) =
+                self.log_node.read(|ledger| (ledger.stretch(call.measure, call.after), ledger.fences().clone()));
+            let stretch = stretch?;
             let is_awaited = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_) | Mark::Weighed));
             let wait = match stretch.marks.len() {
-                1.. if is_awaited || is_behind || stretch.is_full() => return Ok(stretch),
+                1.. if is_awaited || is_behind || stretch.is_full() => return Ok((stretch, fences)),
                 1.. => GATHER,
                 0 if stretch.through > call.after => MOVING_WAIT,
                 0 if is_caught_up => STILL_WAIT,
@@ -76,13 +78,18 @@ impl Feeder {
                 0 => return Err(FeedError::Unable),
             };
             if !news.wait((began + wait).min(arrived + STILL_WAIT)).await {
-                return Ok(stretch);
+                return Ok((stretch, fences));
             }
         }
     }
 
     /// What `call` wants from the start of `stretch`, and the last entry that this covers.
-    async fn read(&self, call: &Follow, stretch: &Stretch) -> Result<(Vec<FeedItem>, LogIndex), FeedError> {
+    async fn read(
+        &self,
+        call: &Follow,
+        stretch: &Stretch,
+        fences: &Fences,
+    ) -> Result<(Vec<FeedItem>, LogIndex), FeedError> {
         if stretch.marks.is_empty() {
             return Ok((Vec::new(), stretch.through));
         }
@@ -90,7 +97,12 @@ impl Feeder {
         let (began, mut picked) = (Instant::now(), RecordsBuilder::default());
         let (mut through, mut end) = (stretch.through, None);
         let inherited = self.inherited(call, stretch)?;
+        let fence = fences.at(stretch.marks[0].0);
         for &(index, mark) in &stretch.marks {
+            if fences.at(index) != fence {
+                through = LogIndex(index.0 - 1);
+                break;
+            }
             match mark {
                 Mark::Closed(job) => end = Some(FeedItem::Close(job)),
                 Mark::Weighed => end = Some(FeedItem::Weigh(index)),
@@ -101,7 +113,7 @@ impl Feeder {
                 break;
             }
         }
-        let updates = (picked.len_bytes() > 0).then(|| FeedItem::Updates(picked.finish()));
+        let updates = (picked.len_bytes() > 0).then(|| FeedItem::Updates(picked.finish(), fence));
         Ok((updates.into_iter().chain(end).collect(), through))
     }
 

@@ -33,7 +33,7 @@ fn relays_that_wait_for_the_log_hold_none_of_its_memory() {
             while update_count < UPDATE_COUNT {
                 let feed = host.call(NODE, &call, Duration::from_secs(5)).await.unwrap().unwrap();
                 for item in feed.items {
-                    if let FeedItem::Updates(records) = item {
+                    if let FeedItem::Updates(records, _) = item {
                         update_count += records.updates().count() as u64;
                     }
                 }

@@ -1,12 +1,17 @@
 //! Growing, moving and dropping, above all while a node stays away.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::Method;
-use roundhouse_model::{NodeId, Update};
-use roundhouse_plan::Cluster;
+use roundhouse_model::{Grid, NodeId, Update};
+use roundhouse_node::kinds;
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_protocol::{Board, LogClient};
 use roundhouse_sim::{Change, Simulation};
+use roundhouse_worker::{Parts, Worker};
 use serde_json::Value;
+use tokio::sync::watch;
 
 const SECOND: Duration = Duration::from_secs(1);
 const ROOM_BYTES: u64 = 6 << 20;
@@ -125,4 +130,51 @@ fn no_graph_is_created_on_a_lost_node() {
             200
         );
     }
+}
+
+#[test]
+fn a_drop_gives_its_room_back_while_a_node_is_down() {
+    for (node_count, lost) in [(3, NodeId(2)), (5, NodeId(4))] {
+        let mut sim = start(Cluster::of_size(node_count));
+        create(&mut sim, "big");
+        let full_count = fill(&mut sim, "big", 0..1_000_000);
+        sim.machines.destroy(lost);
+        assert_eq!(insist(&mut sim, Method::DELETE, "graphs/big", "").0, 200);
+        // Until the lost node's cells have found other places, an insert may take the room that they need.
+        sim.run_for(10 * SECOND);
+        let count = fill(&mut sim, "compat", 0..1_000_000);
+        assert!(count > full_count / 3, "{count} edges of {full_count}");
+        assert_eq!(published_edges(&mut sim, "compat"), count);
+    }
+}
+
+#[test]
+fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
+    let cluster = Cluster { matching_grid: Some(Grid::new(1, 1)), ..Cluster::of_size(4) };
+    let (mut sim, deaf) = (start(cluster.clone()), NodeId(3));
+    // It has a cell of each graph, and reaches the log, but sends no heartbeat and hears of no other board.
+    let mut board = sim.machines.plan.first_board(2);
+    let compat = board.measures.get_mut(&MATCHING).unwrap();
+    (compat.runners, compat.relays) = (vec![vec![deaf]], vec![vec![deaf]]);
+    let (boards, heard) = watch::channel(Some(Arc::new(board.clone())));
+    let (_rests, is_at_rest) = watch::channel(false);
+    sim.machines.destroy(deaf);
+    let worker = sim.machines.world.start(deaf, |host| {
+        let (log, kinds) = (LogClient::start(host.clone(), vec![NodeId(0), NodeId(1), NodeId(2)]), kinds(&cluster));
+        Worker::start(Parts { host, log, board: heard, is_at_rest, kinds, round_delay: Duration::ZERO })
+    });
+    let has_applied = |sim: &mut Simulation, batch| {
+        sim.run_for(2 * SECOND);
+        worker.pulse().running.iter().any(|cell| cell.measure == MATCHING && cell.batch.0 >= batch)
+    };
+    let early = sim.save(lone_edges(0..10));
+    assert!(has_applied(&mut sim, early.batch));
+
+    assert_eq!(insist(&mut sim, Method::DELETE, "graphs/routes", "").0, 200);
+    sim.run_for(10 * SECOND);
+    let late = sim.save(lone_edges(10..20));
+    assert!(!has_applied(&mut sim, late.batch));
+    board.measures.remove(&BETWEENNESS);
+    boards.send_replace(Some(Arc::new(Board { version: u64::MAX, ..board })));
+    assert!(has_applied(&mut sim, late.batch));
 }

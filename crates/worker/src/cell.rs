@@ -139,9 +139,10 @@ impl RunningCell<'_> {
         loop {
             let (stamp, began) = (Stamp { after, stage: Stage::Page(number) }, Instant::now());
             let body = self.collector.receive(stamp, &relay).await.remove(0);
-            idle += began.elapsed();
             let page: Page = postcard::from_bytes(&body).expect("a relay sends pages");
             drop(body);
+            self.shared.until_acted_on(page.fence).await;
+            idle += began.elapsed();
             self.has_pages = page.close.is_none();
             if let Some(job) = page.close {
                 self.handle.weight.send_replace(None);

@@ -7,7 +7,7 @@
 //! That is also all there is to recovery. A new copy loads the stable checkpoint and runs the same loop. It finds its
 //! letters missing and asks for them, and so replays alone, faster than they were first sent. If a sender was lost too,
 //! it is replaying too, and makes its letters again. A copy that wakes late can only send what was sent before, because
-//! a letter's bytes follow from its name. So copies need no fences, no leases and no agreement.
+//! a letter's bytes follow from its name. So copies need no leases and no agreement.
 //!
 //! ```
 //! use std::time::Duration;

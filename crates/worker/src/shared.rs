@@ -21,6 +21,7 @@ use crate::handle::CopyHandle;
 use crate::mail::EarlyBytes;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+const FENCE_PAUSE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Shared {
     pub(crate) host: Host,
@@ -89,6 +90,13 @@ impl Shared {
         if self.board.clone().wait_for(|board| (idle_after(board) == Some(batch)) == is).await.is_err() {
             // The node is shutting down.
             std::future::pending().await
+        }
+    }
+
+    /// Returns once this node runs nothing that the board of `version` has taken from it.
+    pub(crate) async fn until_acted_on(&self, version: u64) {
+        while self.board_version.load(Ordering::Relaxed) < version {
+            sleep(FENCE_PAUSE).await;
         }
     }
 

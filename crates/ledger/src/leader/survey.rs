@@ -154,6 +154,11 @@ impl<'a> Survey<'a> {
         self.is_fit(node) && !self.is_benched(node, task) && self.roll.silence_ms(node, self.now_ms) < patience_ms
     }
 
+    /// Whether it is no use waiting for `node` to act on the board.
+    pub(super) fn is_out_of_touch(&self, node: NodeId) -> bool {
+        self.is_ailing(node) || self.roll.silence_ms(node, self.now_ms) >= KEEPER_PATIENCE_MS + self.slack_ms
+    }
+
     /// Whether no node seems to be doing `duty` at all.
     pub(super) fn is_orphan(&self, duty: Duty) -> bool {
         let is_idle = self.ledger.track(duty.measure).in_flight.is_empty();

@@ -36,7 +36,7 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
         };
         for item in items {
             let close = match item {
-                FeedItem::Updates(_) | FeedItem::Weigh(_) => None,
+                FeedItem::Updates(..) | FeedItem::Weigh(_) => None,
                 FeedItem::Close(job) => Some(job),
             };
             for Pages { stamp, bodies } in pager.take(item) {

@@ -23,6 +23,8 @@ pub(super) struct Pager {
     cells: Vec<(LaneSet, RecordsBuilder)>,
     after: Batch,
     number: u32,
+    /// That of the last update in the pages that are being filled.
+    fence: u64,
     pending_bytes: usize,
     pages_bytes: usize,
 }
@@ -31,7 +33,7 @@ impl Pager {
     /// A pager for cells that listen to `lanes`, starting with the job after `after`.
     pub(super) fn new(lanes: Vec<Vec<Lane>>, after: Batch) -> Self {
         let cells = lanes.into_iter().map(|own| (own.into_iter().collect(), RecordsBuilder::default())).collect();
-        Self { cells, after, number: 0, pending_bytes: 0, pages_bytes: PAGES_BYTES }
+        Self { cells, after, number: 0, fence: 0, pending_bytes: 0, pages_bytes: PAGES_BYTES }
     }
 
     /// The same, with pages that suit a graph of `cell_count` cells in all.
@@ -41,16 +43,17 @@ impl Pager {
 
     /// The pages that `item` completes.
     pub(super) fn take(&mut self, item: FeedItem) -> Vec<Pages> {
-        let records = match item {
+        let (records, fence) = match item {
             FeedItem::Close(job) => return vec![self.cut(None, Some(job))],
             FeedItem::Weigh(at) => return vec![self.cut(Some(at), None)],
-            FeedItem::Updates(records) => records,
+            FeedItem::Updates(records, fence) => (records, fence),
         };
         let mut complete = Vec::new();
         for record in records.iter() {
             for (_, page) in self.cells.iter_mut().filter(|(lanes, _)| lanes.contains(record.lane)) {
                 self.pending_bytes -= page.len_bytes();
                 page.push(record.lane, record.update);
+                self.fence = fence;
                 self.pending_bytes += page.len_bytes();
             }
             if self.pending_bytes >= self.pages_bytes {
@@ -64,8 +67,10 @@ impl Pager {
         let stamp = Stamp { after: self.after, stage: Stage::Page(self.number) };
         (self.after, self.number) = close.map_or((self.after, self.number + 1), |job| (job.batch, 0));
         self.pending_bytes = 0;
+        // A relay that starts from a checkpoint knows of no earlier fence.
+        let fence = std::mem::take(&mut self.fence);
         let body = |(_, records): &mut (_, RecordsBuilder)| {
-            let page = Page { records: std::mem::take(records).finish(), weigh, close };
+            let page = Page { records: std::mem::take(records).finish(), fence, weigh, close };
             postcard::to_stdvec(&page).expect("a page is plain data").into_boxed_slice().into()
         };
         Pages { stamp, bodies: self.cells.iter_mut().map(body).collect() }
@@ -87,7 +92,7 @@ mod tests {
             let updates = ids.chunks(split).map(|chunk| {
                 let mut records = RecordsBuilder::default();
                 chunk.iter().for_each(|&id| records.push(lane(id), Update::insert(id, id)));
-                FeedItem::Updates(records.finish())
+                FeedItem::Updates(records.finish(), 0)
             });
             let close = FeedItem::Close(Job { batch: Batch(9), checkpoint_keeping: None });
             updates.chain([close]).flat_map(|item| pager.take(item)).collect::<Vec<_>>()
