@@ -110,10 +110,10 @@ impl Story {
     }
 
     fn load_clique(&mut self, count: usize) {
-        for request in Vec::from_iter(clique().take(count)).chunks(4000) {
-            assert!(self.write(request));
+        for batch in Vec::from_iter(clique().take(count)).chunks(200_000) {
+            batch.chunks(4000).for_each(|request| assert!(self.write(request)));
+            self.publish();
         }
-        self.publish();
     }
 }
 
