@@ -1,4 +1,10 @@
 //! One level of clustering: a graph whose nodes are vertices or clusters, each kept with its arcs at its home.
+//!
+//! Each home drops arcs at its own cap, so an arc may lack its way back. Nothing here may assume that it has one.
+//!
+//! The invariant: a label always names a node of its level, as that is where the cluster adds up. An anchor can become a
+//! label on any later level, so a hub must be a node of them all. It is, because no arc ever leads from or to a hub's
+//! cluster, which therefore never takes another label.
 
 use roundhouse_model::Coin;
 
@@ -170,10 +176,10 @@ impl Level {
         ];
         let joining_bytes = NOTES_JOINED_AT_ONCE * size_of::<Note>();
         let bytes = below_bytes + self.nodes.bytes() + joining_bytes + stages_bytes.into_iter().max().unwrap_or(0);
-        let mut size = Size { bytes: bytes as u64, linked_records: self.arcs.len() as u64 / 2, ..Size::default() };
+        let mut size = Size { bytes: bytes as u64, arcs: self.arcs.len() as u64, ..Size::default() };
         for (node, is_linked) in self.linked().into_iter().enumerate() {
             let load = u64::from(loads[node]);
-            size.linked_records += u64::from(is_linked);
+            size.linked_nodes += u64::from(is_linked);
             *(if is_linked { &mut size.linked_load } else { &mut size.lone_load }) += load;
             size.anchored_load += if !is_linked && labels[node] != ids[node] { load } else { 0 };
         }
@@ -218,8 +224,10 @@ impl Level {
         let told = arcs.into_iter().filter(|arc| coin.toss(arc.to) < coin.toss(nodes.ids[arc.from as usize]));
         let told = told.map(|arc| Note { node: arc.to, other: labels[arc.from as usize], weight: arc.weight });
         link.shuffle(told.map(|note| (layout.home(note.node), note)), |_, note: Note| {
-            let node = labels[nodes.index(note.node)];
-            if node != note.other && crossings.len() < crossings_max / 2 {
+            let at = nodes.index(note.node);
+            // A node that lost all its arcs has joined its anchor, and must not bring that hub the arcs of its neighbours.
+            let (node, has_joined_hub) = (labels[at], labels[at] != note.node && labels[at] == nodes.labels[at]);
+            if !has_joined_hub && node != note.other && crossings.len() < crossings_max / 2 {
                 crossings.push(Note { node: node.min(note.other), other: node.max(note.other), ..note });
             }
         })
@@ -279,8 +287,8 @@ impl Level {
         let arcs = self.arcs.iter().map(|arc| Note { node: ids[arc.from as usize], other: arc.to, weight: arc.weight });
         // Each edge goes one way only, and about half of each home's.
         let notes = nodes.chain(arcs.filter(|arc| (arc.node < arc.other) == ((arc.node ^ arc.other) & 1 == 0)));
-        let records_max = sizes.iter().map(|size| size.linked_records as usize).sum();
-        let mut merger = merge::Merger::new(records_max);
+        let sum = |part: fn(&Size) -> u64| sizes.iter().map(part).sum::<u64>() as usize;
+        let mut merger = merge::Merger::new(sum(|size| size.linked_nodes), sum(Size::linked_records));
         link.shuffle(notes.map(|note| (MERGING_CELL, note)), |_, note| merger.push(note)).await;
         let line = merger.line_up();
         let records = line.into_iter().map(|note| (self.layout.home(note.node), note));
@@ -292,3 +300,6 @@ impl Level {
         self.nodes.ids
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -18,7 +18,7 @@ pub(super) fn bytes(records: usize) -> usize {
 pub(super) struct Merger {
     nodes: Vec<Note>,
     arcs: Vec<Note>,
-    records_max: usize,
+    arcs_max: usize,
 }
 
 /// The edges between two groups.
@@ -40,14 +40,15 @@ struct Group {
 }
 
 impl Merger {
-    pub fn new(records_max: usize) -> Self {
-        Self { nodes: Vec::new(), arcs: Vec::new(), records_max: records_max + records_max / 32 + 64 }
+    /// For about `records`, of which exactly `nodes` are nodes. Those keep their room however many arcs come first.
+    pub fn new(nodes: usize, records: usize) -> Self {
+        Self { nodes: Vec::new(), arcs: Vec::new(), arcs_max: records + records / 32 + 64 - nodes }
     }
 
     pub fn push(&mut self, note: Note) {
         match note.load() {
             Some(_) => grow(&mut self.nodes).push(note),
-            None if self.nodes.len() + self.arcs.len() < self.records_max => grow(&mut self.arcs).push(note),
+            None if self.arcs.len() < self.arcs_max => grow(&mut self.arcs).push(note),
             None => {}
         }
     }

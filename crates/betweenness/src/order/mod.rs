@@ -37,12 +37,20 @@ const MERGED_RECORDS_MAX: u64 = 400_000;
 struct Size {
     /// What the level and those below it take, with what making the next one would.
     bytes: u64,
-    /// The nodes that have arcs, and half of the arcs.
-    linked_records: u64,
+    arcs: u64,
+    /// The nodes that have arcs.
+    linked_nodes: u64,
     linked_load: u64,
     lone_load: u64,
     /// The part of `lone_load` that could still be grouped around hubs.
     anchored_load: u64,
+}
+
+impl Size {
+    /// About how many records merging would gather: each edge goes one way only.
+    fn linked_records(&self) -> u64 {
+        self.linked_nodes + self.arcs / 2
+    }
 }
 
 /// What ordering takes at first, on a cell that has `edges` and `vertices`.
@@ -64,7 +72,7 @@ pub(crate) async fn renew(link: &mut Link, share: &mut Share, edges_max: usize, 
         let sum = |part: fn(&Size) -> u64| sizes.iter().map(part).sum::<u64>();
         let total = sum(|size| size.linked_load + size.lone_load);
         let level_bytes = sizes.iter().map(|size| size.bytes as usize).max().unwrap_or(0);
-        let records = sum(|size| size.linked_records);
+        let records = sum(Size::linked_records);
         let merging = allowance.window_beside(level_bytes + merge::bytes(records as usize));
         let merging = merging.filter(|_| records <= MERGED_RECORDS_MAX);
         let is_done = merging.is_some() && sum(|size| size.anchored_load) <= total / 32;
