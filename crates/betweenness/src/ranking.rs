@@ -67,6 +67,8 @@ impl Best {
 
     /// Takes note of a vertex that no cell has offered before.
     pub fn offer(&mut self, vertex: u64, score: f64) {
+        // An estimate may pass 1, which no score does.
+        let score = score.min(1.0);
         // Sums that are equal on paper differ in their last bits. Dropping those lets such scores go by id.
         let score = f64::from_bits((score.to_bits() + (1 << 9)) >> 10 << 10);
         if score <= 0.0 {

@@ -134,3 +134,14 @@ fn a_core_that_is_partly_on_the_disk_stays_within_its_bound() {
         "{summary:?}"
     );
 }
+
+/// Sources and targets that are split off one sample need not add up to the number of vertices.
+#[test]
+fn the_hub_of_a_star_scores_no_more_than_one() {
+    let updates = inserts((1..=5_000).map(|leaf| (0, leaf, 1)).collect());
+    for seed in 0..24 {
+        let effort = Effort { visits_per_cell: 100_000, ..Effort::of_samples(256 + 8 * seed) };
+        let result = Rig::new(measure(2, 2, seed).with_effort(effort)).run(&updates);
+        assert!(result.summary.method() == Method::Contraction && result.top[0].score <= 1.0, "{:?}", result.top[0]);
+    }
+}

@@ -119,8 +119,7 @@ pub(super) async fn conclude(
         let score = moments.mean(samples as f64);
         let variance = (f64::from(moments.squares) / samples as f64 - score * score).max(0.0);
         (variance_max, variance_sum) = (variance_max.max(variance), variance_sum + variance);
-        // One sample's share may pass 1, which no score does.
-        best.offer(resident.id, score.min(1.0));
+        best.offer(resident.id, score);
     }
     link.set_window(allowance.window_beside_vital(0));
     link.post([variance_max, variance_sum, best.score_max()]);
