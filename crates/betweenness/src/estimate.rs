@@ -5,6 +5,12 @@ use crate::ranking::Ranked;
 
 /// The probability that is claimed for an error bound.
 pub(crate) const CONFIDENCE: f64 = 0.9;
+/// A part of the graph that should get this many samples gets none 3 times in 100, and no variance shows what it hides.
+///
+/// A job may try a contraction, give it up for its noise, and then search the graph as it is. Whatever is kept has been
+/// chosen by its own luck, so the two ways share the misses that [`CONFIDENCE`] allows. Of 100 results, each has 3 for this
+/// cause. For the scatter that they can see, a contraction has 2.5 and the other 1.5.
+pub(crate) const UNSEEN_SAMPLES: f64 = 3.5;
 /// Up to this many vertices every one is a source, whatever it costs.
 pub(crate) const EXACT_VERTICES_MAX: u64 = 4_096;
 

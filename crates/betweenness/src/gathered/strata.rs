@@ -9,6 +9,7 @@
 
 use roundhouse_model::Coin;
 
+use crate::estimate::UNSEEN_SAMPLES;
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 
@@ -37,7 +38,7 @@ pub(super) struct Strata {
 pub(super) struct Spread {
     pub sources: u64,
     both_ends: f64,
-    /// The share of all ordered pairs that lie within the stratum of one source.
+    /// The share of all vertices that a source stands for, as a vertex finds it on average.
     coarseness: f64,
 }
 
@@ -97,8 +98,8 @@ impl Strata {
     }
 
     pub fn spread(&self, vertices: u64) -> Spread {
-        let within = (0..self.count).map(|at| pair_count(self.mass(at))).sum::<f64>();
-        let coarseness = within / pair_count(vertices);
+        let share = |at: usize| self.mass(at) as f64 / vertices as f64;
+        let coarseness = (0..self.count).map(|at| share(at) * share(at)).sum();
         Spread { sources: self.count as u64, both_ends: self.both_ends, coarseness }
     }
 }
@@ -118,7 +119,8 @@ fn halve(samples: &mut Vec<Sample>, masses: &mut [u32], coin: Coin) {
 impl Spread {
     /// The bound for a graph of `vertices`, in which one more lane of noise would stay under `noise`.
     pub fn error_bound(&self, vertices: u64, noise: f64) -> f64 {
-        // No noise shows the pairs within a stratum, or a small part of the graph that no sample fell in.
-        (self.both_ends * noise / pair_count(vertices) + 2.0 * self.coarseness).min(1.0)
+        // No noise shows the pairs within a stratum, or a small part of the graph that no sample fell in. That part
+        // may be scattered over many strata, as the order is only a hint, and its paths count in both directions.
+        (self.both_ends * noise / pair_count(vertices) + 2.0 * UNSEEN_SAMPLES * self.coarseness).min(1.0)
     }
 }

@@ -189,12 +189,52 @@ impl<'a> Plain<'a> {
     }
 }
 
-/// Every number below `count` once, from a random start, in steps of the golden ratio. So any first few are spread evenly.
+/// Every number below `count` once. Each is as likely at each place, and any first few are spread evenly.
+///
+/// Even steps from one random start would be spread well too. But they can fall in with a pattern in the numbering, and
+/// then all err alike. These are drawn independently within their slices, as the error bound assumes.
 fn evenly_spread(count: u64, coin: Coin) -> impl Iterator<Item = u32> {
-    let shares_no_factor = |&step: &u64| {
-        std::iter::successors(Some((count, step)), |&(a, b)| (b > 0).then(|| (b, a % b))).any(|(a, _)| a == 1)
-    };
-    let step = (count * 618_034 / 1_000_000..).find(shares_no_factor).expect("one less than the count shares none");
-    let start = coin.below(0, count);
-    (0..count).map(move |at| ((start + at * step) % count) as u32)
+    (0..count).map(move |at| spread_number(at, count, coin) as u32)
+}
+
+/// The number at place `at`. The two halves of the numbers take turns, and each is spread in the same way.
+fn spread_number(at: u64, count: u64, coin: Coin) -> u64 {
+    if count % 2 == 1 {
+        let last = coin.below(0, count);
+        if at == count - 1 {
+            return last;
+        }
+        let number = spread_number(at, count - 1, coin);
+        return number + u64::from(number >= last);
+    }
+    let half = (at ^ coin.toss(1 + at / 2)) & 1;
+    half * (count / 2) + spread_number(at / 2, count / 2, coin.with(half))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_number_comes_once_and_is_as_likely_at_each_place() {
+        for count in [1, 2, 3, 7, 12, 23] {
+            let mut times = vec![vec![0; count]; count];
+            for seed in 0..1_000 * count as u64 {
+                let mut numbers: Vec<u32> = evenly_spread(count as u64, Coin::new(seed)).collect();
+                numbers.iter().enumerate().for_each(|(at, &number)| times[at][number as usize] += 1);
+                numbers.sort_unstable();
+                assert!(numbers.into_iter().eq(0..count as u32));
+            }
+            assert!(times.concat().iter().all(|times| (860..1_140).contains(times)), "{times:?}");
+        }
+    }
+
+    /// Steps of the golden ratio gave some of these counts a first hundred numbers that all lay in the same half of a 32.
+    #[test]
+    fn the_first_numbers_fall_in_with_no_pattern() {
+        for count in 4_097..6_000 {
+            let early = evenly_spread(count, Coin::new(count)).take(100).filter(|number| number % 32 < 16).count();
+            assert!((25..=75).contains(&early), "{early} of 100 below {count}");
+        }
+    }
 }

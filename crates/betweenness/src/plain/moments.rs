@@ -4,10 +4,11 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::sources::Scaling;
 use super::{Plain, evenly_spread};
 use crate::Method;
 use crate::allowance::Allowance;
-use crate::estimate::{CONFIDENCE, Estimate};
+use crate::estimate::{CONFIDENCE, Estimate, UNSEEN_SAMPLES};
 use crate::link::Link;
 use crate::paged::{Paged, Result};
 use crate::ranking::Best;
@@ -139,10 +140,55 @@ pub(super) async fn conclude(
 /// to pass it than `variance_sum / variance_max` vertices of the largest variance, however many there are.
 fn error_bound(drawn: Drawn, vertices: usize, variance_max: f64, variance_sum: f64) -> f64 {
     let (count, uncovered) = ((drawn.sources + drawn.pairs) as f64, 1.0 - drawn.sources as f64 / vertices as f64);
+    if uncovered == 0.0 {
+        return 0.0;
+    }
+    // This takes a tail to be exp(−z²/2). At z > 2.6 a normal one is under 15% of that, which is its share of misses.
     let tails = 2.0 * (variance_sum / variance_max).max(1.0) / (1.0 - CONFIDENCE);
     // The logarithm is taken in whole numbers, as a library's last bits may differ between machines.
     let logarithm = f64::from((tails as u64).ilog2() + 1) * std::f64::consts::LN_2;
     let deviation = (2.0 * logarithm * variance_max * uncovered / (count - 1.0).max(1.0)).sqrt();
-    // Samples that make up 3 / count of all possible ones go unseen one time in twenty, and no variance shows them.
-    (deviation + (3.0 * uncovered + drawn.abandoned as f64) / count).min(1.0)
+    // What was not drawn may have the largest share there is. This does not shrink with `uncovered`: while any source is
+    // left out, it may be the one that a vertex has its whole score from.
+    let share_max = if drawn.sources > 0 { Scaling::SHARE_MAX } else { 1.0 };
+    (deviation + (UNSEEN_SAMPLES * share_max + drawn.abandoned as f64) / count).min(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VERTICES: u64 = 5_000;
+
+    /// The chance of a miss for a vertex that gets the largest share from `remote` of the sources, and nothing from others.
+    fn chance_of_a_miss(sources: u64, remote: u64) -> f64 {
+        // The chance of each number of hits, as one remote vertex after another is drawn or not.
+        let mut chances = vec![1.0];
+        for placed in 0..remote {
+            let mut next = vec![0.0; chances.len() + 1];
+            for (hits, chance) in chances.into_iter().enumerate() {
+                let is_hit = sources.saturating_sub(hits as u64) as f64 / (VERTICES - placed) as f64;
+                next[hits] += chance * (1.0 - is_hit);
+                next[hits + 1] += chance * is_hit;
+            }
+            chances = next;
+        }
+        let is_miss = |hits: usize| {
+            let score = 2.0 * hits as f64 / sources as f64;
+            let variance = (2.0 * score - score * score).max(0.0);
+            let bound = error_bound(Drawn::of_sources(sources), VERTICES as usize, variance, variance);
+            (score - 2.0 * remote as f64 / VERTICES as f64).abs() > bound
+        };
+        chances.into_iter().enumerate().filter(|&(hits, _)| is_miss(hits)).map(|(_, chance)| chance).sum()
+    }
+
+    #[test]
+    fn the_bound_of_sources_covers_a_remote_part_of_any_size_however_many_are_drawn() {
+        for sources in [64, 200, 1_000, 2_500, 3_500, 4_000, 4_500, 4_900, 4_999] {
+            for remote in 1..500 {
+                let chance = chance_of_a_miss(sources, remote);
+                assert!(chance <= 0.05, "{chance} with {sources} sources and {remote} remote vertices");
+            }
+        }
+    }
 }

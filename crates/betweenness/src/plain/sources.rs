@@ -36,6 +36,9 @@ struct Label {
 }
 
 impl Scaling {
+    /// The largest share that one source can give a vertex: all its paths end just beyond it, and count twice.
+    pub const SHARE_MAX: f64 = 2.0;
+
     /// Adds to `near` what lies beyond it by way of `far`, which is next after it on some shortest paths.
     #[inline(always)]
     fn pass_back(self, far: Label, near: &mut Label) {
