@@ -1,6 +1,6 @@
 //! A machine's spare threads.
 
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::Duration;
 
@@ -41,6 +41,31 @@ fn a_step_is_done_in_place_and_the_node_goes_on_however_long_it_takes() {
             });
             let long_step = move || began.send(()).map(|()| end.recv_timeout(Duration::from_secs(60)));
             assert_eq!(host.blocking_on(Crew::Step, long_step).await, Ok(Ok(())));
+        }
+    });
+}
+
+#[test]
+fn long_steps_in_the_background_hold_up_no_other() {
+    let event_loop = EventLoop::thrifty().unwrap();
+    let thrift = event_loop.thrift();
+    event_loop.run(async {
+        let (identity, root) = (Identity { cluster: 1, node: NodeId(0) }, tempfile::tempdir().unwrap());
+        let (folder, port) = (Folder::open(root.path(), identity).unwrap(), Port::bind("127.0.0.1:0").await.unwrap());
+        let host = start(identity, folder, port, 1 << 20, thrift);
+        // Each of five steps ends only after one that was begun later.
+        let (ends, waits): (Vec<_>, Vec<_>) = (0..5).map(|_| channel()).unzip();
+        let begin = |wait: Receiver<()>| {
+            let host = host.clone();
+            tokio::spawn(async move {
+                host.blocking_on(Crew::Background, move || wait.recv_timeout(Duration::from_secs(60))).await
+            })
+        };
+        let long_steps: Vec<_> = waits.into_iter().map(begin).collect();
+        let short_step = move || ends.iter().all(|end| end.send(()).is_ok());
+        assert!(tokio::spawn(async move { host.blocking_on(Crew::Background, short_step).await }).await.unwrap());
+        for step in long_steps {
+            assert_eq!(step.await.unwrap(), Ok(()));
         }
     });
 }

@@ -5,9 +5,12 @@ mod in_place;
 
 use std::io;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use roundhouse_host::{Crew, Threads, Work};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
 
 pub(crate) use doze::{Doze, Watched};
 use in_place::InPlace;
@@ -16,8 +19,12 @@ use in_place::InPlace;
 const USUAL_THREADS_MAX: usize = 4;
 /// The log's one writer, its two readers, the saving of a cut and the removal of old entries.
 const LOG_THREADS_MAX: usize = 5;
-/// A node seldom has more cells than this whose measure is not urgent.
-const BACKGROUND_THREADS_MAX: usize = 2;
+/// Short steps of cells that are not urgent take turns, so that a batch for many small graphs needs few threads.
+static BACKGROUND_TURNS: Semaphore = Semaphore::const_new(2);
+/// A step that takes longer keeps its thread and gives up its turn. It may go on for minutes, and must hold up no other graph.
+const BACKGROUND_TURN: Duration = Duration::from_millis(100);
+/// So there is a thread for each long step. A cell has one step at a time, and a node far fewer cells than this.
+const BACKGROUND_THREADS_MAX: usize = 4_096;
 /// A third of the share of any other thread. With a tenth, betweenness starved on machines whose cores were all busy.
 const BACKGROUND_NICENESS: i32 = 5;
 
@@ -86,14 +93,22 @@ pub(crate) fn crews(thrift: Option<Thrift>) -> Threads {
 }
 
 fn hand_over(crew: Crew, work: Work, doze: Option<Doze>) {
-    let work = move || {
+    let then_ring = move |work: Work| {
         work();
         doze.inspect(Doze::ring);
     };
     match crew {
-        Crew::Usual | Crew::Step => tokio::task::spawn_blocking(work),
-        Crew::Log => LOG_THREADS.spawn_blocking(work),
-        Crew::Background => BACKGROUND_THREADS.spawn_blocking(work),
+        Crew::Usual | Crew::Step => tokio::task::spawn_blocking(|| then_ring(work)),
+        Crew::Log => LOG_THREADS.spawn_blocking(|| then_ring(work)),
+        Crew::Background => tokio::spawn(async {
+            let (_turn, (ended, end)) = (BACKGROUND_TURNS.acquire().await, oneshot::channel::<()>());
+            let work = Box::new(|| {
+                work();
+                drop(ended);
+            });
+            BACKGROUND_THREADS.spawn_blocking(|| then_ring(work));
+            let _ended_or_long = timeout(BACKGROUND_TURN, end).await;
+        }),
     };
 }
 
