@@ -67,7 +67,7 @@ impl Cell for RoutesCell {
         let Poll::Ready((share, ending)) = job.as_mut().poll(&mut Context::from_waker(Waker::noop())) else {
             return Step::Send(self.mailbox.lock().outbox.take().expect("a job waits only for an exchange"));
         };
-        // After a failure of the disk, the runtime drops the cell and this step.
+        // After a failure of the disk, or if the job was abandoned, the runtime drops the cell and this step.
         let Ok(ending) = ending else { return Step::Send(Vec::new()) };
         if let Some(old) = ending.replaced {
             ranking::publish(&old, &share.ranking, view);

@@ -65,6 +65,11 @@ impl Memory {
         Lease { memory: self.clone(), bytes }
     }
 
+    /// Fails if the search is no longer wanted.
+    pub fn ensure_wanted(&self) -> Result<()> {
+        self.0.scratch.ensure_wanted()
+    }
+
     /// How many pages have been read or written so far.
     pub fn transfers(&self) -> u64 {
         self.0.transfers.load(Relaxed)

@@ -1,6 +1,6 @@
 //! Disk space for a job whose working data does not fit in memory.
 
-/// The disk failed. The runtime has noted why, and throws away the cell and whatever its step returns.
+/// The disk failed, or the job is no longer wanted. The runtime knows which, and throws away the cell and whatever its step returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScratchFailed;
 
@@ -8,6 +8,12 @@ pub struct ScratchFailed;
 pub trait Scratch: Send + Sync {
     /// An empty file, which is gone when it is dropped. None of its pages will be longer than `page_bytes`.
     fn create(&self, page_bytes: usize) -> Result<Box<dyn ScratchFile>, ScratchFailed>;
+
+    /// Fails once the job's cell has been stopped. A step that can take seconds must ask often, and then end: its node
+    /// starts no other cell until it has the memory back.
+    fn ensure_wanted(&self) -> Result<(), ScratchFailed> {
+        Ok(())
+    }
 }
 
 /// Numbered pages.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use roundhouse_host::{Disk, File};
@@ -16,6 +17,7 @@ const CHECKSUM_BYTES: usize = 4;
 pub struct DiskScratch {
     disk: Arc<dyn Disk>,
     failure: Arc<Mutex<Option<io::Error>>>,
+    is_abandoned: Arc<AtomicBool>,
 }
 
 struct Pages {
@@ -27,12 +29,18 @@ struct Pages {
 impl DiskScratch {
     /// One whose files are on `disk`.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, failure: Arc::default() }
+        Self { disk, failure: Arc::default(), is_abandoned: Arc::default() }
     }
 
     /// The first error since the last call. After one, nothing that the cell has computed may be used.
     pub fn check(&self) -> io::Result<()> {
+        self.ensure_wanted().map_err(|_| io::Error::other("the job was abandoned"))?;
         self.failure.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// Has the step that uses it end soon. From now on every read and write fails.
+    pub fn abandon(&self) {
+        self.is_abandoned.store(true, Ordering::Relaxed);
     }
 
     fn note(&self, error: io::Error) -> ScratchFailed {
@@ -46,10 +54,15 @@ impl Scratch for DiskScratch {
         let file = self.disk.scratch().map_err(|error| self.note(error))?;
         Ok(Box::new(Pages { scratch: self.clone(), file, slot: vec![0; page_bytes + CHECKSUM_BYTES] }))
     }
+
+    fn ensure_wanted(&self) -> Result<(), ScratchFailed> {
+        if self.is_abandoned.load(Ordering::Relaxed) { Err(ScratchFailed) } else { Ok(()) }
+    }
 }
 
 impl ScratchFile for Pages {
     fn write(&mut self, page: usize, bytes: &[u8]) -> Result<(), ScratchFailed> {
+        self.scratch.ensure_wanted()?;
         let (offset, slot) = ((page * self.slot.len()) as u64, &mut self.slot[..bytes.len() + CHECKSUM_BYTES]);
         slot[..bytes.len()].copy_from_slice(bytes);
         slot[bytes.len()..].copy_from_slice(&checksum(page, bytes));
@@ -57,6 +70,7 @@ impl ScratchFile for Pages {
     }
 
     fn read(&mut self, page: usize, bytes: &mut [u8]) -> Result<(), ScratchFailed> {
+        self.scratch.ensure_wanted()?;
         let (offset, slot) = ((page * self.slot.len()) as u64, &mut self.slot[..bytes.len() + CHECKSUM_BYTES]);
         self.file.read_at(offset, slot).map_err(|error| self.scratch.note(error))?;
         let (contents, found) = slot.split_at(bytes.len());

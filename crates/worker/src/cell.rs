@@ -46,6 +46,15 @@ pub(crate) struct RunningCell<'a> {
     collector: Collector<'a>,
 }
 
+/// A step on another thread outlives the task that began it. This tells it to end when that task is stopped.
+struct AbandonOnDrop(Arc<DiskScratch>);
+
+impl Drop for AbandonOnDrop {
+    fn drop(&mut self) {
+        self.0.abandon();
+    }
+}
+
 enum Stepped {
     /// A letter for each peer, and what the cell says to itself.
     Sent(Vec<Letter>, Bytes),
@@ -164,9 +173,9 @@ impl RunningCell<'_> {
         let own_place = peers.binary_search(&self.id).expect("a cell is its own peer");
         let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
         let (mut page, mut inbox, mut round) = (Some(last_page), Vec::new(), Round(0));
-        let scratch = Arc::new(DiskScratch::new(self.shared.host.disk().clone()));
+        let scratch = AbandonOnDrop(Arc::new(DiskScratch::new(self.shared.host.disk().clone())));
         loop {
-            let (handle, page, scratch) = (self.handle.clone(), page.take(), scratch.clone());
+            let (handle, page, scratch) = (self.handle.clone(), page.take(), scratch.0.clone());
             let stamp = Stamp { after, stage: Stage::Round(round) };
             let stable = self.shared.with_board(handle.measure, |board| board.stable.batch);
             let stepped = self.compute(move |state| {

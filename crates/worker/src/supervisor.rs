@@ -55,10 +55,13 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
     };
     let useless: Vec<_> = running.extract_if(.., |key, copy| !is_useful(key, &copy.handle)).collect();
     // Stop first: the new copies may have been given the room of the old ones.
-    for (key, Running { handle, task, mut leases }) in useless {
+    for (key, Running { handle, task, .. }) in &useless {
         tracing::info!(measure = %key.0, copy = ?key.1, reached = %handle.reached(), "stopping");
-        shared.handles.lock().remove(&key);
+        shared.handles.lock().remove(key);
         task.abort();
+    }
+    // A step that is under way has been told to end.
+    for (_, Running { mut leases, .. }) in useless {
         leases.recv().await;
     }
     for (key @ (measure, sender), part) in wanted {

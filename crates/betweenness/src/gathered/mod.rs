@@ -210,6 +210,7 @@ impl Gathering {
         let strata = Strata::new(numbers, &mut graph.masses, core_size, self.layout, batch);
         let (mut flows, mut search) = (Flows::new(&graph, memory)?, Search::new(graph));
         for at in me * strata.count / cells..(me + 1) * strata.count / cells {
+            memory.ensure_wanted()?;
             search.run(strata.source(at), &strata.unit(at), &mut flows)?;
         }
         Ok((flows, strata.spread(self.vertices)))

@@ -30,7 +30,7 @@ impl Job<'_> {
         let (bytes_max, mut listed) = (self.allowance.less(share.vital_bytes()).free_bytes(), Vec::new());
         if let Some(regions) = &mut share.regions
             && regions.begin_job(&self.scratch).is_ok()
-            && let Some(contracted) = regions.contract(bytes_max)
+            && let Some(contracted) = regions.contract(bytes_max, &*self.scratch)
         {
             (own.work, listed) = contracted;
             own.is_contracted = 1;

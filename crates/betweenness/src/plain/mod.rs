@@ -148,6 +148,7 @@ impl<'a> Plain<'a> {
         let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
         let spent_max = spent(&meeting) + self.visits();
         while count < TRIAL_PAIRS || (count < count_max && spent(&meeting) < spent_max) {
+            memory.ensure_wanted()?;
             if meeting.run(&mut graph, self.pair(me, count))? {
                 meeting.credit(&mut graph, |vertex, share| {
                     moments.get_mut(vertex as usize).map(|moments| moments.note(share))

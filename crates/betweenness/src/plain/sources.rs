@@ -73,6 +73,7 @@ pub(super) struct Search {
     labels: Paged<Label>,
     settled: Paged<u32>,
     queue: Queue,
+    memory: Memory,
     /// For each vertex, the shares of all sources so far.
     pub moments: Paged<Moments>,
 }
@@ -88,11 +89,12 @@ impl Search {
         let settled = Paged::new(graph.kept.count(), Access::Sequential, memory, 50)?;
         let moments = Paged::new(graph.vertex_count(), Access::Sequential, memory, 80)?;
         graph.fringe.refit(100)?;
-        Ok(Self { graph, labels, settled, queue, moments })
+        Ok(Self { graph, labels, settled, queue, memory: memory.clone(), moments })
     }
 
     /// Notes for each vertex its share of the paths from `source` to all others.
     pub fn run(&mut self, source: u32, scaling: Scaling) -> Result<()> {
+        self.memory.ensure_wanted()?;
         let settled_count = self.descend(source)?;
         let Self { graph, labels, settled, moments, .. } = self;
         let (kept_count, target_share) = (graph.kept.count(), 1.0 / (moments.len() - 1) as f64);

@@ -191,7 +191,7 @@ impl Regions {
 
     /// Contracts what has changed, within `bytes_max` in all. Returns the work that it took, and the members that are
     /// left: first the samples, in the order of their strata.
-    pub fn contract(&mut self, bytes_max: usize) -> Option<(u64, Vec<Listed>)> {
+    pub fn contract(&mut self, bytes_max: usize, scratch: &dyn Scratch) -> Option<(u64, Vec<Listed>)> {
         if self.has_overflowed {
             return None;
         }
@@ -204,7 +204,8 @@ impl Regions {
             _ => Standing::Kept,
         };
         let tables_bytes = members.bytes() + roads.bytes() + self.cut.strata as usize * size_of::<Listed>();
-        let work = tree.contract(|leaf| roads.shelf(leaf).map(edge), standing, bytes_max.checked_sub(tables_bytes)?)?;
+        let edges_of = |leaf| roads.shelf(leaf).map(edge);
+        let work = tree.contract(edges_of, standing, bytes_max.checked_sub(tables_bytes)?, scratch)?;
 
         // The list may be copied as it grows.
         let listed_max = (bytes_max - tables_bytes - tree.bytes()) / (2 * size_of::<Listed>());

@@ -6,7 +6,7 @@
 use std::io;
 use std::ops::Range;
 
-use roundhouse_rounds::{Loader, Saver};
+use roundhouse_rounds::{Loader, Saver, Scratch};
 
 use super::contraction::{Contraction, Shortcut};
 use super::eliminate::Standing;
@@ -22,7 +22,8 @@ pub(super) struct Tree {
 }
 
 /// What is left for one contraction of a tree, and what it has taken.
-struct Progress {
+struct Progress<'a> {
+    scratch: &'a dyn Scratch,
     free_bytes: usize,
     work: u64,
 }
@@ -87,8 +88,9 @@ impl Tree {
         edges_of: impl Fn(usize) -> I,
         standing: impl Fn(u64, u8) -> Standing,
         bytes_max: usize,
+        scratch: &dyn Scratch,
     ) -> Option<u64> {
-        let mut progress = Progress { free_bytes: bytes_max.checked_sub(self.bytes())?, work: 0 };
+        let mut progress = Progress { scratch, free_bytes: bytes_max.checked_sub(self.bytes())?, work: 0 };
         self.update(self.levels.len() - 1, 0, &edges_of, &standing, &mut progress).map(|_| progress.work)
     }
 
@@ -109,6 +111,7 @@ impl Tree {
         if self.levels[level][index].is_current {
             return Some(false);
         }
+        progress.scratch.ensure_wanted().ok()?;
         let old = std::mem::take(&mut self.levels[level][index].contraction);
         progress.free_bytes += old.bytes() - size_of_val(&old.output[..]);
         let old_output = old.into_output();
@@ -226,7 +229,7 @@ mod tests {
                 let is_free = !ENDS.contains(&id) && common_level(leaves[0], leaves[1]) <= level;
                 if is_free { Standing::Untried } else { Standing::Kept }
             };
-            tree.contract(edges_of, standing, 1 << 20).unwrap();
+            tree.contract(edges_of, standing, 1 << 20, &roundhouse_rounds::MemoryScratch).unwrap();
             assert_eq!(tree.output().len(), 1);
 
             let mut shares = BTreeMap::new();

@@ -1,0 +1,134 @@
+//! Betweenness, but for edges that make its job go wrong.
+
+use std::cell::RefCell;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use roundhouse_betweenness::Effort;
+use roundhouse_model::{CellId, Lane, Update};
+use roundhouse_node::BetweennessKind;
+use roundhouse_rounds::{Cell, Figures, Key, Kind, Layout, Measure, Moment, Need, Outcome, Scratch, Setup, Step, View};
+
+/// An edge from this vertex makes a job that never ends.
+pub const ENDLESS: u64 = 777;
+
+thread_local! {
+    /// What the last endless job asks whether it is wanted.
+    pub static ENDLESS_SCRATCH: RefCell<Option<Arc<dyn Scratch>>> = const { RefCell::new(None) };
+}
+
+const SOUND: BetweennessKind = BetweennessKind(Effort::USUAL);
+
+pub struct PlantedKind;
+
+impl Kind for PlantedKind {
+    fn name(&self) -> &'static str {
+        SOUND.name()
+    }
+
+    fn is_bipartite(&self) -> bool {
+        false
+    }
+
+    fn is_weighted(&self) -> Option<bool> {
+        Some(true)
+    }
+
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
+    fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
+        Arc::new(Planted(SOUND.build(is_weighted, layout)))
+    }
+
+    fn figures(&self, summary: &[u8]) -> Option<Figures> {
+        SOUND.figures(summary)
+    }
+}
+
+struct Planted(Arc<dyn Measure>);
+
+impl Measure for Planted {
+    fn setup(&self) -> Setup {
+        self.0.setup()
+    }
+
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
+    fn lane(&self, update: &Update) -> Lane {
+        self.0.lane(update)
+    }
+
+    fn lanes_of(&self, cell: CellId) -> Vec<Lane> {
+        self.0.lanes_of(cell)
+    }
+
+    fn peers(&self, cell: CellId) -> Vec<CellId> {
+        self.0.peers(cell)
+    }
+
+    fn home_of(&self, key: Key) -> CellId {
+        self.0.home_of(key)
+    }
+
+    fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
+        self.0.reserve(request, cell_bytes);
+    }
+
+    fn weighed(&self, weights: &[Bytes]) -> Option<Need> {
+        self.0.weighed(weights)
+    }
+
+    fn empty(&self) -> Outcome {
+        self.0.empty()
+    }
+
+    fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
+        Box::new(PlantedCell { sound: self.0.new_cell(cell), sources: Vec::new() })
+    }
+
+    fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
+        Ok(Box::new(PlantedCell { sound: self.0.load_cell(cell, saved)?, sources: Vec::new() }))
+    }
+}
+
+struct PlantedCell {
+    sound: Box<dyn Cell>,
+    sources: Vec<u64>,
+}
+
+impl Cell for PlantedCell {
+    fn apply(&mut self, updates: &[Update]) {
+        self.sources.extend(updates.iter().map(|update| update.src));
+        self.sound.apply(updates);
+    }
+
+    fn weigh(&self) -> Bytes {
+        self.sound.weigh()
+    }
+
+    fn use_scratch(&mut self, scratch: Arc<dyn Scratch>) {
+        if self.sources.contains(&ENDLESS) {
+            ENDLESS_SCRATCH.set(Some(scratch));
+        }
+    }
+
+    fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
+        if self.sources.contains(&ENDLESS) {
+            return Step::Send(vec![Bytes::new()]);
+        }
+        self.sound.step(at, inbox, view)
+    }
+
+    fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.sound.save(out)
+    }
+
+    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        self.sound.edges()
+    }
+}
