@@ -8,17 +8,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{Definition, Graph};
 use roundhouse_host::Host;
 use roundhouse_model::{Batch, MeasureId, Update};
-use roundhouse_protocol::{CloseForAll, GetStatus, GraphEntry, Heartbeats, LogClient, MeasureBoard, Newest};
+use roundhouse_protocol::{
+    Board, CloseForAll, GetBoard, GetStatus, GraphEntry, LogClient, MeasureBoard, Newest, Positions,
+};
 use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::{Parts, Series};
 use crate::graph::Makings;
+use crate::runs::Runs;
 use crate::tail::Tail;
 use crate::{Archive, Contents, Manifest, Missed, sources};
 
@@ -28,6 +31,10 @@ const ATTEMPT_PAUSE: Duration = Duration::from_millis(100);
 /// The graphs whose checkpoints are copied at the same time.
 const GRAPHS_AT_ONCE: usize = 8;
 const WAIT_MS: u32 = 1_000;
+
+type Chosen<'a> = (MeasureId, &'a MeasureBoard);
+/// What the cluster says of a graph, its claims, and its sources.
+type Described = (Contents, Vec<Update>, Positions);
 
 /// A running cluster, as one of its nodes would see it.
 pub struct Source {
@@ -69,22 +76,60 @@ impl Source {
     }
 
     async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
-        let bulletin = self.log.ask(&Heartbeats::default(), self.patience).await?;
-        let board = bulletin.news.and_then(|news| news.update(None)).context("the leader has no board")?;
+        let board = self.log.ask(&GetBoard, self.patience).await?;
         ensure!(board.handovers.is_empty(), Missed("a graph that is moving to another grid".into()));
         board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
-        for graph in &self.only {
-            ensure!(board.measures.values().any(|part| part.graph.name == graph.name()), "there is no graph {graph}");
+        let chosen = self.choose(&board, named)?;
+        let (batch, updates, described) = self.reach(&board, &chosen, named).await?;
+        let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
+        let checkpoints: Vec<_> = copies.buffered(GRAPHS_AT_ONCE).try_collect().await?;
+        let (mut graphs, claims): (Vec<_>, Vec<_>) =
+            described.into_iter().map(|(one, two, three)| (one, (two, three))).unzip();
+
+        for (index, (checkpoints, updates)) in checkpoints.into_iter().zip(updates).enumerate() {
+            let (entry, mut parts) =
+                (&chosen[index].1.graph, Parts::new(archive, Series::Updates(graphs[index].graph)));
+            let (measure, is_undirected) = (&*self.measure(entry)?, !self.kind(entry)?.is_bipartite());
+            Makings { measure, is_undirected, checkpoints, updates }.write(&mut parts, self.host.disk()).await?;
+            graphs[index].parts = parts.finish().await?;
         }
-        let is_chosen = |graph: &GraphEntry| {
-            let is_named = self.only.is_empty() || self.only.iter().any(|only| only.name() == graph.name);
-            is_named && named.is_none_or(|batch| graph.created <= batch)
-        };
-        let chosen = Vec::from_iter(board.measures.iter().filter(|(_, part)| is_chosen(&part.graph)));
+        for (contents, (claims, positions)) in graphs.iter_mut().zip(claims) {
+            contents.sources = sources::store(archive, contents, positions).await?;
+            let mut parts = Parts::new(archive, Series::Claims(contents.graph));
+            parts.extend(claims.into_iter()).await?;
+            contents.claim_parts = parts.finish().await?;
+        }
+        let manifest = Manifest::new(batch, graphs);
+        archive.seal(&manifest).await.map(|()| manifest)
+    }
+
+    /// The graphs that a backup as of `batch` has to hold.
+    fn choose<'a>(&self, board: &'a Board, batch: Option<Batch>) -> Result<Vec<Chosen<'a>>> {
+        let mut chosen = Vec::from_iter(board.measures.iter().map(|(&id, part)| (id, part)));
+        chosen.retain(|(_, part)| self.is_wanted(&part.graph, batch));
+        let then = batch.map(|batch| format!(" at batch {batch}")).unwrap_or_default();
+        for graph in &self.only {
+            ensure!(chosen.iter().any(|(_, part)| part.graph.name == graph.name()), "there is no graph {graph}{then}");
+        }
         ensure!(!chosen.is_empty(), "there is no graph to back up");
+        Ok(chosen)
+    }
+
+    fn is_wanted(&self, graph: &GraphEntry, batch: Option<Batch>) -> bool {
+        let is_named = self.only.is_empty() || self.only.iter().any(|only| only.name() == graph.name);
+        is_named && batch.is_none_or(|batch| graph.created <= batch)
+    }
+
+    /// Finds the backup's batch. Returns that, and for each graph its updates since its checkpoint and its description.
+    async fn reach(
+        &self,
+        board: &Board,
+        chosen: &[Chosen<'_>],
+        named: Option<Batch>,
+    ) -> Result<(Batch, Vec<Runs>, Vec<Described>)> {
         // The first two graphs come to a common batch by themselves. With others, each has jobs only as it needs them.
         // And the positions of sources are kept only for a batch that is closed for all.
-        let ids = Vec::from_iter(chosen.iter().map(|&(&id, _)| id));
+        let ids = Vec::from_iter(chosen.iter().map(|&(id, _)| id));
         let needs_close =
             board.measures.values().any(|part| part.graph.created > Batch(0)) || self.has_sources(&ids).await?;
         let wanted = match named {
@@ -99,43 +144,52 @@ impl Source {
         let oldest = chosen.iter().map(|(_, part)| part.stable.batch).max().unwrap_or_default();
         ensure!(wanted >= oldest, "batch {wanted} is before the newest checkpoint, which is at batch {oldest}");
 
-        let mut tails = chosen.iter().map(|&(&id, _)| Tail::new(self, id, &board)).collect::<Result<Vec<_>>>()?;
-        let copies = stream::iter(&chosen).map(|&(&id, part)| self.copy_checkpoints(id, part));
-        let copying = copies.buffered(GRAPHS_AT_ONCE).try_collect::<Vec<_>>();
-        let following = async {
-            let (batch, jobs) = self.follow(&mut tails, wanted, named).await?;
+        let mut tails = chosen.iter().map(|&(id, _)| Tail::new(self, id, board)).collect::<Result<Vec<_>>>()?;
+        let reaching = async {
+            let (batch, jobs) = tokio::select! {
+                followed = self.follow(&mut tails, wanted, named) => followed?,
+                Err(error) = self.close_for_all_after(named.filter(|_| needs_close)) => return Err(error),
+                Err(error) = self.look_for_new_graphs(board), if self.only.is_empty() || !needs_close => return Err(error),
+            };
             if batch != wanted || positions.contains(&None) {
                 positions = self.positions_at(&ids, batch).await?;
                 ensure!(named.is_some() || !positions.contains(&None), Missed("the sources' positions".into()));
             }
-            let each = chosen.iter().zip(jobs).map(|(&(&id, part), job)| self.describe(id, part, job));
-            anyhow::Ok((batch, try_join_all(each).await?))
+            self.ensure_none_is_left_out(chosen, batch).await?;
+            let each = chosen.iter().zip(jobs).zip(positions).map(async |((&(id, part), job), positions)| {
+                self.describe(id, part, job)
+                    .await
+                    .map(|(contents, claims)| (contents, claims, positions.unwrap_or_default()))
+            });
+            Ok((batch, try_join_all(each).await?))
         };
-        let closing = self.close_for_all_after(named.filter(|_| needs_close));
-        let following = timeout(self.patience, try_join(following, closing));
-        let following = async { following.await.with_context(|| format!("batch {wanted} has not been published"))? };
-        let (checkpoints, ((batch, described), ())) = try_join(copying, following).await?;
-        let (mut graphs, claims): (Vec<_>, Vec<_>) = described.into_iter().unzip();
-
+        let reached = timeout(self.patience, reaching).await;
+        let (batch, described) = reached.with_context(|| format!("batch {wanted} has not been published"))??;
         let updates = tails.iter().map(|tail| tail.through(batch)).collect::<Result<Vec<_>>>();
         // A graph that had too many jobs in hand could not take the batch that was closed for all.
         let updates = updates
             .map_err(|error| if named.is_some() { error } else { error.context(Missed("a common batch".into())) })?;
-        for (index, (checkpoints, updates)) in checkpoints.into_iter().zip(updates).enumerate() {
-            let (entry, mut parts) =
-                (&chosen[index].1.graph, Parts::new(archive, Series::Updates(graphs[index].graph)));
-            let (measure, is_undirected) = (&*self.measure(entry)?, !self.kind(entry)?.is_bipartite());
-            Makings { measure, is_undirected, checkpoints, updates }.write(&mut parts, self.host.disk()).await?;
-            graphs[index].parts = parts.finish().await?;
+        Ok((batch, updates, described))
+    }
+
+    /// Fails once there is a graph that `board` lacks. Starting again at once finds a named batch still within reach.
+    async fn look_for_new_graphs(&self, board: &Board) -> Result<()> {
+        loop {
+            sleep(ATTEMPT_PAUSE).await;
+            let status = self.log.ask(&GetStatus, self.patience).await?;
+            let is_known = |id| board.measures.contains_key(id);
+            ensure!(status.measures.keys().all(is_known), Missed("a graph that has just been created".into()));
         }
-        for ((contents, claims), positions) in graphs.iter_mut().zip(claims).zip(positions) {
-            contents.sources = sources::store(archive, contents, positions.unwrap_or_default()).await?;
-            let mut parts = Parts::new(archive, Series::Claims(contents.graph));
-            parts.extend(claims.into_iter()).await?;
-            contents.claim_parts = parts.finish().await?;
+    }
+
+    /// The graphs were chosen before `batch` was closed. Only now is it known which there are at that batch.
+    async fn ensure_none_is_left_out(&self, chosen: &[Chosen<'_>], batch: Batch) -> Result<()> {
+        let board = self.log.ask(&GetBoard, self.patience).await?;
+        for (id, MeasureBoard { graph, .. }) in &board.measures {
+            let is_left_out = self.is_wanted(graph, Some(batch)) && chosen.iter().all(|(known, _)| known != id);
+            ensure!(!is_left_out, Missed(format!("the new graph {}", graph.name)));
         }
-        let manifest = Manifest::new(batch, graphs);
-        archive.seal(&manifest).await.map(|()| manifest)
+        Ok(())
     }
 
     async fn close_for_all(&self) -> Result<Batch> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{GraphEntry, Handover, LogIndex, Sender};
+use crate::{FromLeader, GraphEntry, Handover, LogIndex, Sender};
 
 /// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,3 +130,8 @@ pub struct Holding {
     /// As of which job.
     pub batch: Batch,
 }
+
+/// Asks the leader for the board. It first proves that it still leads, so no graph that was created before is missing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetBoard;
+call!(171, GetBoard => FromLeader<Arc<Board>>);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roundhouse_ledger::leader::{Pace, Survey, Turn};
 use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
-use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, Heartbeats, Holders};
+use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, GetBoard, Heartbeats, Holders};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::growth;
@@ -29,6 +29,14 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node
         .serve(ask_again, move |Holders(held)| std::future::ready(server.lead(|_, tenure| tenure.roll.holders(held))));
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |GetBoard| {
+        let server = server.clone();
+        async move {
+            server.confirm().await?;
+            server.lead(|ledger, _| ledger.board().clone())
+        }
+    });
     tokio::spawn(close_batches(log_node.clone()));
     tokio::spawn(do_chores(log_node.clone()));
 }
