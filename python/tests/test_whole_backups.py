@@ -2,13 +2,15 @@
 
 import json
 import os
+import socket
 import subprocess
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from conftest import PATIENCE_S, Start, eventually
+from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
 
 
 @contextmanager
@@ -58,3 +60,61 @@ def test_a_graph_that_is_created_while_a_backup_waits_is_in_it(start: Start, tmp
     assert (
         b"no graph late at batch 1" in cluster.run("backup", tmp_path / "two", "--batch", 1, *both, fails=True).stderr
     )
+
+
+class SlowLink:
+    """A way to a node, on which a piece of a checkpoint takes half a second until `is_fast` is set."""
+
+    def __init__(self, address: str) -> None:
+        self.is_fast, self.bytes_back = threading.Event(), 0
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        threading.Thread(target=self._accept, args=address.split(":"), daemon=True).start()
+
+    def _accept(self, host: str, port: str) -> None:
+        with suppress(OSError):
+            while True:
+                near, far = self.listener.accept()[0], socket.create_connection((host, int(port)))
+                for ends in (near, far, False), (far, near, True):
+                    threading.Thread(target=self._pass_on, args=ends, daemon=True).start()
+
+    def _pass_on(self, source: socket.socket, sink: socket.socket, is_back: bool) -> None:
+        with suppress(OSError), source:
+            while data := source.recv(1 << 16):
+                self.bytes_back += len(data) * is_back
+                self.is_fast.wait(len(data) / 240_000)
+                sink.sendall(data)
+
+
+def checkpoints_of_compat(cluster: Cluster) -> list[int]:
+    files = Path(cluster.nodes[0]["data_dir"]).glob("files/0-0-*.checkpoint")
+    return sorted(int(file.stem.split("-")[2]) for file in files)
+
+
+def test_a_backup_outlasts_the_checkpoint_that_it_began_with(start: Start, tmp_path: Path) -> None:
+    cluster = start(1, "--manual-batches", "--checkpoint-every", "1KiB", "--memory", "256MiB")
+    client = cluster.client()
+
+    def checkpoint_after(edges: range) -> int:
+        client.insert("compat", {"src": edges, "dst": [edge * 0x9E3779B97F4A7C15 % 2**64 for edge in edges]})
+        batch = client.close_batch()
+        eventually("a checkpoint", lambda: batch in checkpoints_of_compat(cluster))
+        # The log is cut once it is stable.
+        eventually("it to be stable", lambda: cluster.status()["log_bytes"] < 1024)
+        return batch
+
+    first = checkpoint_after(range(150_000))
+    config = json.loads((cluster.folder / "config.json").read_text())
+    link = SlowLink(config["nodes"][0]["address"])
+    config["nodes"][0]["address"] = f"127.0.0.1:{link.listener.getsockname()[1]}"
+    (tmp_path / "far.json").write_text(json.dumps(config))
+    with (
+        link.listener,
+        running([str(PROGRAM), "backup", f"{tmp_path}/slow", f"--config={tmp_path}/far.json"]) as backup,
+    ):
+        eventually("the copy to begin", lambda: link.bytes_back > 100_000)
+        second, _ = checkpoint_after(range(150_000, 151_000)), checkpoint_after(range(151_000, 152_000))
+        eventually("old checkpoints to go", lambda: second not in checkpoints_of_compat(cluster))
+        link.is_fast.set()
+        assert complaint_of(backup) is None
+    assert manifest_in(tmp_path / "slow")["batch"] == first, "it started again"
+    eventually("the lease to end", lambda: first not in checkpoints_of_compat(cluster))

@@ -1,25 +1,55 @@
-//! Copying the stable checkpoints to this machine, before newer ones replace them.
+//! Copying the stable checkpoints to this machine. A lease keeps them on their nodes while newer ones replace them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_host::File;
 use roundhouse_model::{CellId, MeasureId, NodeId};
-use roundhouse_protocol::{FetchPiece, Holding, MeasureBoard};
+use roundhouse_protocol::{FetchPiece, Holding, Lease, MeasureBoard, Piece};
 use roundhouse_store::checkpoint;
+use tokio::time::sleep;
 
+use crate::take::Chosen;
 use crate::{Missed, Source};
 
 /// Each has one piece on its way, so no node is asked for much at once.
 const CELLS_AT_ONCE: usize = 16;
 const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
+/// One hiccup must not cost a copy that is nearly done.
+const PIECE_ATTEMPTS: usize = 4;
+const PIECE_PAUSE: Duration = Duration::from_millis(250);
+/// A lease is renewed this often, which many renewals in a row may miss.
+const LEASE_PAUSE: Duration = Duration::from_secs(2);
 
 /// A sound copy of one cell's checkpoint.
 pub(crate) type Copied = (Holding, Arc<dyn File>);
 
 impl Source {
+    /// Does `work` while the stable checkpoints of the `chosen` graphs stay on their keepers.
+    pub(crate) async fn leasing<T>(&self, chosen: &[Chosen<'_>], work: impl Future<Output = T>) -> T {
+        let saved = || chosen.iter().filter(|(_, part)| part.has_checkpoint());
+        let keepers = BTreeSet::from_iter(saved().flat_map(|(_, part)| part.keepers.iter().flatten().copied()));
+        let checkpoints = saved().map(|&(id, part)| (id, part.stable.batch)).collect();
+        let (lease, end) =
+            (Lease { lessee: self.run, checkpoints }, Lease { lessee: self.run, checkpoints: Vec::new() });
+        let renew = async |&keeper: &NodeId| loop {
+            let _asked_again = self.host.call(keeper, &lease, PIECE_TIMEOUT).await;
+            sleep(LEASE_PAUSE).await;
+        };
+        let outcome = tokio::select! {
+            biased;
+            _ = join_all(keepers.iter().map(renew)), if !keepers.is_empty() => unreachable!("it goes on for ever"),
+            outcome = work => outcome,
+        };
+        // A lease that this does not reach runs out.
+        join_all(keepers.iter().map(|&keeper| self.host.call(keeper, &end, PIECE_PAUSE))).await;
+        outcome
+    }
+
     /// The stable checkpoint of every cell of a measure. The empty graph has none.
     pub(crate) async fn copy_checkpoints(&self, measure: MeasureId, board: &MeasureBoard) -> Result<Vec<Copied>> {
         let batch = board.stable.batch;
@@ -31,9 +61,7 @@ impl Source {
     async fn copy_from_any(&self, which: Holding, keepers: &[NodeId]) -> Result<Copied> {
         for &keeper in keepers {
             let (file, mut offset) = (self.host.disk().scratch()?, 0);
-            while let Ok(Some(piece)) =
-                self.host.call(keeper, &FetchPiece { checkpoint: which, offset }, PIECE_TIMEOUT).await
-            {
+            while let Some(piece) = self.piece(keeper, FetchPiece { checkpoint: which, offset }).await {
                 file.append(&piece.bytes)?;
                 offset += piece.bytes.len() as u64;
                 if offset >= piece.file_bytes {
@@ -45,5 +73,16 @@ impl Source {
             }
         }
         Err(Missed(checkpoint::name(which)).into())
+    }
+
+    async fn piece(&self, keeper: NodeId, call: FetchPiece) -> Option<Piece> {
+        for _ in 0..PIECE_ATTEMPTS {
+            match self.host.call(keeper, &call, PIECE_TIMEOUT).await {
+                Ok(Some(piece)) => return Some(piece),
+                _ if call.offset == 0 => break,
+                _ => sleep(PIECE_PAUSE).await,
+            }
+        }
+        None
     }
 }

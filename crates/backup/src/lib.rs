@@ -1,7 +1,7 @@
 //! Copies the graphs out of a running cluster as of one batch, and into an empty one.
 //!
 //! A backup is made from what a replay would start from: the stable checkpoints, and the log's updates from there to
-//! the batch. It is taken with the calls that workers use, so a node does nothing special for it. It is kept as plain
+//! the batch. It is taken with the calls that workers use, and a lease on those checkpoints. It is kept as plain
 //! inserts, so it fits a cluster of any size, seed or version, and the graphs' digests prove a restore.
 //!
 //! ```no_run

@@ -1,7 +1,7 @@
 //! Taking a backup.
 //!
-//! The cluster holds nothing back for it. So all that it needs is first copied to this machine, which is a race with the
-//! next checkpoint, and only then turned into updates and stored.
+//! All that it needs is first copied to this machine, and only then turned into updates and stored. The log and the
+//! claims come first, since that is a race with the next checkpoint. The checkpoints, which are the bulk, are leased.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ const ATTEMPT_PAUSE: Duration = Duration::from_millis(100);
 const GRAPHS_AT_ONCE: usize = 8;
 const WAIT_MS: u32 = 1_000;
 
-type Chosen<'a> = (MeasureId, &'a MeasureBoard);
+pub(crate) type Chosen<'a> = (MeasureId, &'a MeasureBoard);
 /// What the cluster says of a graph, its claims, and its sources.
 type Described = (Contents, Vec<Update>, Positions);
 
@@ -46,8 +46,10 @@ pub struct Source {
     pub kinds: Kinds,
     /// The graphs to copy. If it is empty, all are.
     pub only: Vec<Graph>,
-    /// How long to wait for a leader, for the batch, and for a checkpoint that lasts until it is copied.
+    /// How long to wait for a leader, for the batch, and for a log that is not cut before it is copied.
     pub patience: Duration,
+    /// A random number, which tells this backup from others that are being taken.
+    pub run: u64,
 }
 
 impl Source {
@@ -80,9 +82,12 @@ impl Source {
         ensure!(board.handovers.is_empty(), Missed("a graph that is moving to another grid".into()));
         board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
         let chosen = self.choose(&board, named)?;
-        let (batch, updates, described) = self.reach(&board, &chosen, named).await?;
-        let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
-        let checkpoints: Vec<_> = copies.buffered(GRAPHS_AT_ONCE).try_collect().await?;
+        let copying = async {
+            let reached = self.reach(&board, &chosen, named).await?;
+            let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
+            anyhow::Ok((reached, copies.buffered(GRAPHS_AT_ONCE).try_collect::<Vec<_>>().await?))
+        };
+        let ((batch, updates, described), checkpoints) = self.leasing(&chosen, copying).await?;
         let (mut graphs, claims): (Vec<_>, Vec<_>) =
             described.into_iter().map(|(one, two, three)| (one, (two, three))).unzip();
 
@@ -243,7 +248,7 @@ impl Source {
                 break first;
             }
         };
-        ensure!(result.batch == job, "batch {job} is no longer readable");
+        ensure!(result.batch == job, Missed(format!("batch {job}, which is no longer readable")));
         let figures = self.kind(graph)?.figures(&result.summary);
         let Figures { edges, graph_digest, .. } = figures.context("the cluster runs another version of Roundhouse")?;
         let claims = match self.kind(graph)?.claims(&result.summary) {

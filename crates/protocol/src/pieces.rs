@@ -1,7 +1,9 @@
 //! Between workers: copies of checkpoints and exports, a piece at a time.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use roundhouse_model::CellId;
+use roundhouse_model::{Batch, CellId, MeasureId};
 use serde::{Deserialize, Serialize};
 
 use crate::Holding;
@@ -60,4 +62,19 @@ pub struct ExportPart {
     pub slices: Vec<Bytes>,
     /// Where each of the new cell's parts starts, in order.
     pub starts: Vec<PartStart>,
+}
+
+/// Asks a node not to discard some checkpoints for the next [`Lease::TERM`], as a backup is copying them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lease {
+    /// Who asks. This replaces its earlier lease.
+    pub lessee: u64,
+    /// The checkpoints, each as a measure and a batch. With none, the lease ends.
+    pub checkpoints: Vec<(MeasureId, Batch)>,
+}
+call!(172, Lease => ());
+
+impl Lease {
+    /// How long it lasts unless it is renewed, and so how long a backup that was killed takes up room on the disks.
+    pub const TERM: Duration = Duration::from_secs(60);
 }

@@ -52,8 +52,14 @@ impl Backup {
         let plan = Plan::new(&config::read(&path)?)?;
         let manifest = connect::as_guest(&plan, &path, async |host, log| {
             tokio::spawn(explain_silent_log(log.clone()));
-            let source =
-                Source { host, log, kinds: kinds(plan.cluster()), only: self.graphs, patience: self.target.patience };
+            let source = Source {
+                host,
+                log,
+                kinds: kinds(plan.cluster()),
+                only: self.graphs,
+                patience: self.target.patience,
+                run: roundhouse_machine::random(),
+            };
             source.back_up(self.batch.map(Batch), &Archive::create(&self.to)?).await
         })?;
         report("backed up", &manifest);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    CellEdges, ExportPart, FetchExport, FetchPiece, Holding, Lookup, Piece, Post, Posted, ReadEdges, ReadError, Resend,
-    Resent, Scan, ScanPage, Weigh,
+    CellEdges, ExportPart, FetchExport, FetchPiece, Holding, Lease, Lookup, Piece, Post, Posted, ReadEdges, ReadError,
+    Resend, Resent, Scan, ScanPage, Weigh,
 };
 use roundhouse_rounds::EdgeSource;
 use roundhouse_store::Results;
@@ -54,6 +54,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.listen(move |twin, posted| listener.hear_twin(twin, posted));
     shared.host.serve(with(&server, Server::resend));
     shared.host.serve(with(&server, Server::piece));
+    shared.host.serve(with(&server, Server::lease));
     shared.host.serve(with(&server, Server::export_part));
     shared.host.serve(with(&server, Server::weigh));
     shared.host.serve(with(&server, Server::lookup));
@@ -102,6 +103,10 @@ impl Server {
     async fn piece(self: Arc<Self>, FetchPiece { checkpoint, offset }: FetchPiece) -> Option<Piece> {
         let checkpoint_files = self.shared.checkpoint_files.clone();
         self.bulk(move || checkpoint_files.piece(checkpoint, offset)).await?.ok()
+    }
+
+    async fn lease(self: Arc<Self>, lease: Lease) {
+        self.shared.checkpoint_files.leases.grant(lease, Instant::now());
     }
 
     async fn export_part(self: Arc<Self>, FetchExport { export, to, start }: FetchExport) -> Option<ExportPart> {

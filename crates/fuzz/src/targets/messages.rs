@@ -45,7 +45,7 @@ pub(super) fn all() -> Target {
         calls![Submit, CloseBatch, Follow, Finished, Heartbeats, Holders, Newest, GetStatus],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
         calls![CreateGraph, DropGraph, GetGraph, Watch, ReadEdges, Probe, FetchExport],
-        calls![roundhouse_protocol::GetBoard],
+        calls![roundhouse_protocol::GetBoard, roundhouse_protocol::Lease],
         vec![decodes::<Post>, decodes::<Posted>, decodes::<BoardNews>, decodes::<Page>, decodes::<Entry>],
         roundhouse_consensus::decoders(),
     ];

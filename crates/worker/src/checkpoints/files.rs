@@ -13,9 +13,12 @@ use roundhouse_host::{Disk, File};
 use roundhouse_protocol::{Holding, Piece};
 use roundhouse_store::checkpoint;
 
+use super::leases::Leases;
+
 const UNFINISHED_SUFFIX: &str = ".checkpoint.unfinished";
 
 pub(crate) struct CheckpointFiles {
+    pub(crate) leases: Leases,
     disk: Arc<dyn Disk>,
     entries: Mutex<BTreeMap<Holding, Entry>>,
     /// Files may have lost their names, and could not be put back.
@@ -37,7 +40,7 @@ pub(crate) struct Claim {
 
 impl CheckpointFiles {
     pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, entries: Mutex::default(), is_in_doubt: AtomicBool::new(false) }
+        Self { leases: Leases::default(), disk, entries: Mutex::default(), is_in_doubt: AtomicBool::new(false) }
     }
 
     /// The checkpoints that would still be here after a restart.

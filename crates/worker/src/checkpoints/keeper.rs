@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_protocol::{Board, Holding};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::RETRY_PAUSE;
 use super::fetch::{fetch_pending, fetch_stable};
@@ -22,7 +22,9 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     loop {
         sleep(RETRY_PAUSE).await;
         let Some(board) = boards.borrow_and_update().clone() else { continue };
-        for which in files.held().into_iter().filter(|&which| is_needless(&board, which)) {
+        let needless = files.held().into_iter().filter(|&which| is_needless(&board, which));
+        let (leased, free): (Vec<_>, Vec<_>) = needless.partition(|&which| files.leases.cover(which, Instant::now()));
+        for which in free {
             let files = files.clone();
             shared.host.blocking(move || files.discard(which)).await;
         }
@@ -36,8 +38,10 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
         }
         if wanted.iter().all(|&which| files.is_held(which)) {
             let _ = timeout(REST_PAUSE, boards.changed()).await;
-            // Either of those ends the cluster's rest: a file that is dropped shows in the pulse.
-            shared.stirring().await;
+            // Either of those ends the cluster's rest: a file that is dropped shows in the pulse. A lease's end does not.
+            if leased.is_empty() {
+                shared.stirring().await;
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ mod commit;
 mod fetch;
 mod files;
 mod keeper;
+mod leases;
 
 use std::sync::Arc;
 use std::time::Duration;
