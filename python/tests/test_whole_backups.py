@@ -1,7 +1,10 @@
 """A backup that says it is whole is, whatever happens while it is taken."""
 
+import gzip
 import json
 import os
+import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -10,7 +13,10 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
+import pytest
+from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually, is_still
+
+from roundhouse import Client
 
 
 @contextmanager
@@ -118,3 +124,60 @@ def test_a_backup_outlasts_the_checkpoint_that_it_began_with(start: Start, tmp_p
         assert complaint_of(backup) is None
     assert manifest_in(tmp_path / "slow")["batch"] == first, "it started again"
     eventually("the lease to end", lambda: first not in checkpoints_of_compat(cluster))
+
+
+@contextmanager
+def stalled_backup(cluster: Cluster, folder: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """A backup that is paused after its first part of `compat`, and before its last."""
+    for _ in range(20):
+        with running(cluster.words("backup", folder)) as backup:
+            while backup.poll() is None and not (folder / "compat-00000000.csv.gz").exists():
+                pass
+            backup.send_signal(signal.SIGSTOP)
+            eventually("it to stop", lambda: is_still(backup.pid))
+            if not (folder / "compat-00000009.csv.gz").exists():
+                yield backup
+                return
+        shutil.rmtree(folder)
+    pytest.fail("every backup was too quick")
+
+
+def fill(client: Client, first: int) -> None:
+    edges = range(first, first + 150_000)
+    client.matching(after=client.insert("compat", {"src": [edge % 997 for edge in edges], "dst": edges}))
+
+
+def test_of_two_backups_into_one_folder_one_stands(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    fill(client, 0)
+    with stalled_backup(cluster, tmp_path / "both") as first:
+        fill(client, 150_000)
+        cluster.run("backup", tmp_path / "both")
+        first.send_signal(signal.SIGCONT)
+        assert "there already" in (complaint_of(first) or "")
+    manifest, digest = manifest_in(tmp_path / "both"), client.matching().graph_digest
+    assert len(list((tmp_path / "both").iterdir())) == 1 + manifest["graphs"][0]["parts"]
+    client.drop_graph("compat")
+    cluster.run("restore", tmp_path / "both")
+    assert client.matching().graph_digest == digest
+
+
+def test_a_backup_whose_part_is_not_as_written_is_not_called_whole(
+    cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    fill(client, 0)
+    with stalled_backup(cluster, tmp_path / "spoilt") as backup:
+        part = tmp_path / "spoilt/compat-00000000.csv.gz"
+        part.write_bytes(gzip.compress(gzip.decompress(part.read_bytes()).replace(b"insert,", b"insert,1", 1)))
+        backup.send_signal(signal.SIGCONT)
+        assert "the stored edges and digest of compat" in (complaint_of(backup) or "")
+    assert list((tmp_path / "spoilt").iterdir()) == []
+
+
+def test_an_edge_that_two_cells_hold_is_backed_up_once(start: Start, tmp_path: Path) -> None:
+    cluster = start(9, "--manual-batches")
+    client = cluster.client()
+    client.create_graph("hubs", "degree")
+    client.insert("hubs", [(at, at + 1, 7) for at in range(100)])
+    client.close_batch()
+    cluster.run("backup", tmp_path / "hubs")
+    assert gzip.decompress((tmp_path / "hubs/hubs-00000000.csv.gz").read_bytes()).count(b"\n") == 100

@@ -1,20 +1,29 @@
 //! Where a backup is kept: numbered parts for each graph, each the gzipped body of one request, and then a manifest.
+//!
+//! Two commands may be given one place, and an object store has no locks. So no two ever write a part of the same name,
+//! and only the first to finish gets to write the manifest, which says whose parts count.
 
+use std::collections::HashMap;
 use std::io::{Read, Write};
+use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use roundhouse_client::{Body, Definition, Graph};
 use roundhouse_model::{Batch, Update};
 use serde::{Deserialize, Serialize};
 
-const FORMAT: u32 = 1;
+/// The second has a run in the names of its parts. The first is still written where that is not needed.
+const FORMATS: [u32; 2] = [1, 2];
+/// Whoever makes this file may give its parts names without a run. It stays if that command is killed.
+const BEGUN: &str = "backup.begun";
+pub(crate) const TAKEN: &str = "there is a backup there already";
 const MANIFEST: &str = "backup.json";
 /// No part is larger, and no cluster would take one that is.
 const PART_BYTES_MAX: u64 = 1 << 20;
@@ -25,6 +34,9 @@ const MANIFEST_BYTES_MAX: u64 = 256 << 10;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     format: u32,
+    /// What is in the names of its parts, if another backup had been begun in the same place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    run: Option<u32>,
     /// The batch that all its graphs are as of.
     pub batch: Batch,
     /// Whether a graph's parts may be loaded in any order. Those of early versions had deletions in them.
@@ -64,14 +76,8 @@ pub struct Contents {
     pub graph_digest: String,
 }
 
-impl Manifest {
-    pub(crate) fn new(batch: Batch, graphs: Vec<Contents>) -> Self {
-        Self { format: FORMAT, batch, is_unordered: true, graphs }
-    }
-}
-
 /// The parts that are numbered together.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Series {
     /// A graph's inserts and capacities.
     Updates(Graph),
@@ -82,9 +88,11 @@ pub(crate) enum Series {
 }
 
 /// A folder, or a prefix in a bucket.
+#[derive(Clone)]
 pub struct Archive {
-    store: Box<dyn ObjectStore>,
+    store: Arc<dyn ObjectStore>,
     prefix: Path,
+    run: Option<u32>,
 }
 
 impl Archive {
@@ -94,13 +102,13 @@ impl Archive {
             ensure!(!place.contains("://"), "a backup is in a folder, or at s3://BUCKET/PREFIX");
             ensure!(std::path::Path::new(place).is_dir(), "there is no folder {place}");
             let store = LocalFileSystem::new_with_prefix(place)?.with_fsync(true);
-            return Ok(Self { store: Box::new(store), prefix: Path::default() });
+            return Ok(Self { store: Arc::new(store), prefix: Path::default(), run: None });
         };
         // It fails only if the process has chosen its ciphers already.
         let _ = roundhouse_keys::cryptography().as_ref().clone().install_default();
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-        Ok(Self { store: Box::new(store), prefix: Path::parse(prefix)? })
+        Ok(Self { store: Arc::new(store), prefix: Path::parse(prefix)?, run: None })
     }
 
     /// The same, in a folder that is made if it is missing.
@@ -122,14 +130,38 @@ impl Archive {
         let bytes = found.bytes().await?;
         // First the format alone, since another may have other fields.
         let Versioned { format } = serde_json::from_slice(&bytes).with_context(damaged)?;
-        ensure!(format == FORMAT, "the backup has format {format}, and this program reads format {FORMAT}");
+        ensure!(FORMATS.contains(&format), "the backup has format {format}, and this program reads {FORMATS:?}");
         let manifest: Manifest = serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(!manifest.graphs.is_empty(), "{}: it lists no graphs", damaged());
         Ok(Some(manifest))
     }
 
-    pub(crate) async fn seal(&self, manifest: &Manifest) -> Result<()> {
-        Ok(self.store.put(&self.path(MANIFEST), serde_json::to_vec_pretty(manifest)?.into()).await.map(drop)?)
+    /// The same place, for reading the parts that `manifest` speaks of.
+    pub fn of(&self, manifest: &Manifest) -> Self {
+        Self { run: manifest.run, ..self.clone() }
+    }
+
+    /// Begins a backup here. `run` is a random number.
+    pub(crate) async fn begin(&self, run: u64) -> Result<Draft> {
+        let is_first = self.put_new(BEGUN, Vec::new()).await.is_ok();
+        let archive = Self { run: (!is_first).then_some(run as u32), ..self.clone() };
+        let draft = Draft { archive, part_counts: Mutex::default() };
+        // Only now: the last to have made that file removes it once its manifest is there.
+        match self.manifest().await? {
+            None => Ok(draft),
+            Some(_) => Err(draft.abandon(anyhow!(TAKEN)).await),
+        }
+    }
+
+    /// Writes a file unless there is one of that name. Not every store heeds the condition, so this also looks first.
+    async fn put_new(&self, name: &str, bytes: Vec<u8>) -> object_store::Result<()> {
+        let path = self.path(name);
+        match self.store.head(&path).await {
+            Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(error),
+            Ok(_) => return Err(object_store::Error::AlreadyExists { path: path.into(), source: TAKEN.into() }),
+        }
+        self.store.put_opts(&path, bytes.into(), PutMode::Create.into()).await.map(drop)
     }
 
     /// One request's worth of the updates of `graph`.
@@ -145,18 +177,19 @@ impl Archive {
         Ok(Body::of_csv(csv.into()))
     }
 
-    pub(crate) async fn write(&self, series: Series, number: u64, bytes: &[u8]) -> Result<()> {
+    async fn write(&self, series: Series, number: u64, bytes: &[u8]) -> Result<()> {
         let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
         packer.write_all(bytes)?;
         Ok(self.store.put(&self.part_path(series, number), packer.finish()?.into()).await.map(drop)?)
     }
 
     fn part_path(&self, series: Series, number: u64) -> Path {
+        let run = self.run.map(|run| format!(".{run}")).unwrap_or_default();
         self.path(&match series {
-            Series::Updates(graph) => format!("{graph}-{number:08}.csv.gz"),
+            Series::Updates(graph) => format!("{graph}-{number:08}{run}.csv.gz"),
             // No graph has a dot in its name.
-            Series::Claims(graph) => format!("{graph}.claims-{number:08}.csv.gz"),
-            Series::Sources(graph) => format!("{graph}.sources-{number:08}.json.gz"),
+            Series::Claims(graph) => format!("{graph}.claims-{number:08}{run}.csv.gz"),
+            Series::Sources(graph) => format!("{graph}.sources-{number:08}{run}.json.gz"),
         })
     }
 
@@ -165,17 +198,67 @@ impl Archive {
     }
 }
 
+/// A backup that has no manifest yet.
+pub(crate) struct Draft {
+    pub archive: Archive,
+    part_counts: Mutex<HashMap<Series, u64>>,
+}
+
+impl Draft {
+    /// Stores a part. Those of a series come in order.
+    pub async fn write(&self, series: Series, number: u64, bytes: &[u8]) -> Result<()> {
+        self.archive.write(series, number, bytes).await?;
+        self.part_counts.lock().expect("nothing panics").insert(series, number + 1);
+        Ok(())
+    }
+
+    /// Makes it the backup of its place, unless another has become that meanwhile.
+    pub async fn seal(self, batch: Batch, graphs: Vec<Contents>) -> Result<Manifest> {
+        let (archive, run) = (&self.archive, self.archive.run);
+        let manifest = Manifest { format: FORMATS[usize::from(run.is_some())], run, batch, is_unordered: true, graphs };
+        let bytes = serde_json::to_vec_pretty(&manifest)?;
+        // The failure may be of a repeat of this very write, or of a store that knows no conditions.
+        if archive.put_new(MANIFEST, bytes.clone()).await.is_err() {
+            match archive.manifest().await? {
+                None => drop(archive.store.put(&archive.path(MANIFEST), bytes.into()).await?),
+                Some(found) if serde_json::to_vec_pretty(&found)? == bytes => {}
+                Some(_) => return Err(self.abandon(anyhow!(TAKEN)).await),
+            }
+        }
+        self.end().await;
+        Ok(manifest)
+    }
+
+    /// Removes what it has written, as far as that can be done, and hands back the reason.
+    pub async fn abandon(self, why: Error) -> Error {
+        let part_counts = self.part_counts.lock().expect("nothing panics").clone();
+        for (series, number) in part_counts.into_iter().flat_map(|(it, count)| (0..count).map(move |at| (it, at))) {
+            if self.archive.store.delete(&self.archive.part_path(series, number)).await.is_err() {
+                return why;
+            }
+        }
+        self.end().await;
+        why
+    }
+
+    async fn end(self) {
+        if self.archive.run.is_none() {
+            let _harmless = self.archive.store.delete(&self.archive.path(BEGUN)).await;
+        }
+    }
+}
+
 /// Cuts one graph's updates into parts.
 pub(crate) struct Parts<'a> {
-    archive: &'a Archive,
+    draft: &'a Draft,
     series: Series,
     unwritten: Vec<Update>,
     count: u64,
 }
 
 impl<'a> Parts<'a> {
-    pub fn new(archive: &'a Archive, series: Series) -> Self {
-        Self { archive, series, unwritten: Vec::new(), count: 0 }
+    pub fn new(draft: &'a Draft, series: Series) -> Self {
+        Self { draft, series, unwritten: Vec::new(), count: 0 }
     }
 
     pub async fn extend(&mut self, updates: impl Iterator<Item = Update>) -> Result<()> {
@@ -197,7 +280,7 @@ impl<'a> Parts<'a> {
     }
 
     async fn write(&mut self) -> Result<()> {
-        self.archive.write(self.series, self.count, Body::new(&self.unwritten).as_ref()).await?;
+        self.draft.write(self.series, self.count, Body::new(&self.unwritten).as_ref()).await?;
         self.unwritten.clear();
         self.count += 1;
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use roundhouse_host::Disk;
-use roundhouse_model::LaneSet;
+use roundhouse_model::{LaneSet, Update};
 use roundhouse_rounds::Measure;
 use roundhouse_store::checkpoint;
 
@@ -40,9 +40,9 @@ impl Makings<'_> {
                     let (saved, _) = checkpoint::read(file, *which, self.measure, disk.clone())?;
                     parts.extend(saved.edges().filter(|update| net.spares(update))).await?;
                 }
-                // A whole column hears of a capacity.
-                let capacities = net.capacities().filter(|update| !heard_lanes.contains(&self.measure.lane(update)));
-                parts.extend(net.inserts().chain(capacities)).await?;
+                // A whole column hears of a capacity, and in some measures two cells hear of an edge.
+                let is_news = |update: &Update| !heard_lanes.contains(&self.measure.lane(update));
+                parts.extend(net.inserts().chain(net.capacities()).filter(is_news)).await?;
                 heard_lanes.extend(self.measure.lanes_of(cell));
             }
         }

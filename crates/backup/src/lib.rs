@@ -15,6 +15,7 @@
 //! ```
 
 mod archive;
+mod check;
 mod checkpoints;
 mod claims;
 mod graph;

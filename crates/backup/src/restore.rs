@@ -27,6 +27,7 @@ impl Restore {
     /// Loads a backup into graphs that are empty or missing, and fails unless they then give the digests that they had.
     pub async fn run(self, archive: &Archive, client: &Client) -> Result<Manifest> {
         let mut manifest = archive.manifest().await?.context("there is no whole backup there")?;
+        let archive = &archive.of(&manifest);
         for graph in &self.only {
             ensure!(manifest.graphs.iter().any(|contents| contents.graph == *graph), "the backup has no graph {graph}");
         }

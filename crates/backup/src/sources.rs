@@ -9,7 +9,7 @@ use roundhouse_client::{Body, Client};
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{ListSources, Positions, PositionsAt};
 
-use crate::archive::Series;
+use crate::archive::{Draft, Series};
 use crate::{Archive, Contents, Source};
 
 impl Source {
@@ -26,9 +26,9 @@ impl Source {
 }
 
 /// Stores each source as a part, and says how many there are. Together they could be too long for the manifest.
-pub(crate) async fn store(archive: &Archive, contents: &Contents, positions: Positions) -> Result<u64> {
+pub(crate) async fn store(draft: &Draft, contents: &Contents, positions: Positions) -> Result<u64> {
     for (number, source) in (0..).zip(&positions) {
-        archive.write(Series::Sources(contents.graph), number, &serde_json::to_vec(&source)?).await?;
+        draft.write(Series::Sources(contents.graph), number, &serde_json::to_vec(&source)?).await?;
     }
     Ok(positions.len() as u64)
 }

@@ -19,7 +19,8 @@ use roundhouse_protocol::{
 use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::archive::{Parts, Series};
+use crate::archive::{Draft, Parts, Series, TAKEN};
+use crate::check::check;
 use crate::graph::Makings;
 use crate::runs::Runs;
 use crate::tail::Tail;
@@ -55,7 +56,7 @@ pub struct Source {
 impl Source {
     /// Copies the graphs as of `batch`, or else as of one at least as new as any that is published now.
     pub async fn back_up(&self, batch: Option<Batch>, archive: &Archive) -> Result<Manifest> {
-        ensure!(archive.manifest().await?.is_none(), "there is a backup there already");
+        ensure!(archive.manifest().await?.is_none(), TAKEN);
         let (began, mut attempt_count) = (Instant::now(), 0);
         loop {
             let outcome = self.attempt(batch, archive).await;
@@ -88,24 +89,39 @@ impl Source {
             anyhow::Ok((reached, copies.buffered(GRAPHS_AT_ONCE).try_collect::<Vec<_>>().await?))
         };
         let ((batch, updates, described), checkpoints) = self.leasing(&chosen, copying).await?;
-        let (mut graphs, claims): (Vec<_>, Vec<_>) =
-            described.into_iter().map(|(one, two, three)| (one, (two, three))).unzip();
 
-        for (index, (checkpoints, updates)) in checkpoints.into_iter().zip(updates).enumerate() {
-            let (entry, mut parts) =
-                (&chosen[index].1.graph, Parts::new(archive, Series::Updates(graphs[index].graph)));
-            let (measure, is_undirected) = (&*self.measure(entry)?, !self.kind(entry)?.is_bipartite());
-            Makings { measure, is_undirected, checkpoints, updates }.write(&mut parts, self.host.disk()).await?;
-            graphs[index].parts = parts.finish().await?;
+        let draft = archive.begin(self.run).await?;
+        let (mut graphs, gathered) = (Vec::new(), described.into_iter().zip(checkpoints).zip(updates));
+        let storing = async {
+            for (&(_, MeasureBoard { graph, .. }), ((described, checkpoints), updates)) in chosen.iter().zip(gathered) {
+                let (measure, is_undirected) = (&*self.measure(graph)?, !self.kind(graph)?.is_bipartite());
+                graphs.push(
+                    self.store(&draft, described, Makings { measure, is_undirected, checkpoints, updates }).await?,
+                );
+            }
+            anyhow::Ok(())
+        };
+        match storing.await {
+            Ok(()) => draft.seal(batch, graphs).await,
+            Err(error) => Err(draft.abandon(error).await),
         }
-        for (contents, (claims, positions)) in graphs.iter_mut().zip(claims) {
-            contents.sources = sources::store(archive, contents, positions).await?;
-            let mut parts = Parts::new(archive, Series::Claims(contents.graph));
-            parts.extend(claims.into_iter()).await?;
-            contents.claim_parts = parts.finish().await?;
-        }
-        let manifest = Manifest::new(batch, graphs);
-        archive.seal(&manifest).await.map(|()| manifest)
+    }
+
+    /// Writes one graph's parts, and reads them back.
+    async fn store(
+        &self,
+        draft: &Draft,
+        (mut contents, claims, positions): Described,
+        makings: Makings<'_>,
+    ) -> Result<Contents> {
+        let (mut parts, is_undirected) = (Parts::new(draft, Series::Updates(contents.graph)), makings.is_undirected);
+        makings.write(&mut parts, self.host.disk()).await?;
+        contents.parts = parts.finish().await?;
+        let mut parts = Parts::new(draft, Series::Claims(contents.graph));
+        parts.extend(claims.into_iter()).await?;
+        contents.claim_parts = parts.finish().await?;
+        contents.sources = sources::store(draft, &contents, positions).await?;
+        check(&draft.archive, &contents, is_undirected).await.map(|()| contents)
     }
 
     /// The graphs that a backup as of `batch` has to hold.

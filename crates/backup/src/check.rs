@@ -1,0 +1,42 @@
+//! Reading a backup back, to see that it is what its manifest is about to say.
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use roundhouse_model::mix;
+
+use crate::claims::Reclaim;
+use crate::{Archive, Contents};
+
+const PARTS_AHEAD: usize = 8;
+
+/// Fails unless the stored parts of a graph have its edges, its digest and its claims.
+pub(crate) async fn check(archive: &Archive, contents: &Contents, is_undirected: bool) -> Result<()> {
+    let is_weighted = contents.definition.as_ref().is_some_and(|definition| definition.weighted);
+    let (graph, mut edges, mut digest) = (contents.graph, 0, 0u64);
+    let mut parts = stream::iter(0..contents.parts).map(|number| archive.part(graph, number)).buffered(PARTS_AHEAD);
+    while let Some(part) = parts.try_next().await? {
+        for line in str::from_utf8(part.as_ref())?.lines() {
+            let term =
+                term(line, is_undirected, is_weighted).with_context(|| format!("{graph} has the line {line}"))?;
+            edges += u64::from(line.starts_with("insert"));
+            digest = digest.wrapping_add(term);
+        }
+    }
+    let (found, expected) = ((edges, format!("{digest:016x}")), (contents.edges, contents.graph_digest.clone()));
+    ensure!(found == expected, "the stored edges and digest of {graph} are {found:?}, and the cluster's {expected:?}");
+    Reclaim::read(archive, contents).await.map(drop)
+}
+
+/// What a line adds to the contract's `graph_digest`.
+fn term(line: &str, is_undirected: bool, is_weighted: bool) -> Option<u64> {
+    let (op, numbers) = line.split_once(',')?;
+    let mut numbers = numbers.split(',').map(|number| number.parse::<u64>().ok());
+    let (one, other, weight) = (numbers.next()??, numbers.next()??, numbers.next().unwrap_or(Some(1))?);
+    let with = |first, second| mix(mix(first).wrapping_add(second));
+    let edge = if is_undirected { with(one.min(other), one.max(other)) } else { with(one, other) };
+    match op {
+        "capacity" => Some(with(!one, other)),
+        "insert" => Some(if is_weighted { mix(edge.wrapping_add(weight)) } else { edge }),
+        _ => None,
+    }
+}
