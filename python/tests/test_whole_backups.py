@@ -9,7 +9,7 @@ import socket
 import subprocess
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -181,3 +181,16 @@ def test_an_edge_that_two_cells_hold_is_backed_up_once(start: Start, tmp_path: P
     client.close_batch()
     cluster.run("backup", tmp_path / "hubs")
     assert gzip.decompress((tmp_path / "hubs/hubs-00000000.csv.gz").read_bytes()).count(b"\n") == 100
+
+
+def test_a_backup_of_a_graph_with_its_hands_full_ends_once_that_is_published(start: Start, tmp_path: Path) -> None:
+    cluster = start(1, "--round-delay", "700ms")
+    client = cluster.client()
+    client.create_graph("berlin")
+    client.insert("berlin", [(1, 2)])
+    with ExitStack() as stack:
+        commands = [
+            cluster.words("backup", tmp_path / str(at), "--graph", "berlin", "--patience", "100s") for at in range(7)
+        ]
+        backups = [stack.enter_context(running(words)) for words in commands]
+        assert [complaint_of(backup) for backup in backups] == [None] * 7

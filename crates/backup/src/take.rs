@@ -155,7 +155,7 @@ impl Source {
             board.measures.values().any(|part| part.graph.created > Batch(0)) || self.has_sources(&ids).await?;
         let wanted = match named {
             Some(batch) => batch,
-            None if needs_close => self.close_for_all().await?,
+            None if needs_close => self.close_for_all(chosen).await?,
             None => {
                 let status = self.log.ask(&GetStatus, self.patience).await?;
                 status.measures.values().map(|measure| measure.published).max().unwrap_or_default()
@@ -169,7 +169,7 @@ impl Source {
         let reaching = async {
             let (batch, jobs) = tokio::select! {
                 followed = self.follow(&mut tails, wanted, named) => followed?,
-                Err(error) = self.close_for_all_after(named.filter(|_| needs_close)) => return Err(error),
+                Err(error) = self.close_for_all_after(chosen, named.filter(|_| needs_close)) => return Err(error),
                 Err(error) = self.look_for_new_graphs(board), if self.only.is_empty() || !needs_close => return Err(error),
             };
             if batch != wanted || positions.contains(&None) {
@@ -213,17 +213,23 @@ impl Source {
         Ok(())
     }
 
-    async fn close_for_all(&self) -> Result<Batch> {
-        Ok(self.log.ask(&CloseForAll, self.patience).await?.map_err(|_| Missed("a batch for all graphs".into()))?)
+    async fn close_for_all(&self, chosen: &[Chosen<'_>]) -> Result<Batch> {
+        let call = CloseForAll(chosen.iter().map(|&(id, _)| id).collect());
+        Ok(self.log.ask(&call, self.patience).await?.map_err(|_| Missed("a batch for all graphs".into()))?)
     }
 
-    /// Gives every graph a job after `batch`, once that is closed. An idle one would never show that it had got there.
-    async fn close_for_all_after(&self, batch: Option<Batch>) -> Result<()> {
+    /// Gives every chosen graph a job after `batch`, once that is closed. An idle one would never show that it had got there.
+    async fn close_for_all_after(&self, chosen: &[Chosen<'_>], batch: Option<Batch>) -> Result<()> {
         let Some(batch) = batch else { return Ok(()) };
         while self.log.ask(&GetStatus, self.patience).await?.open_batch <= batch {
             sleep(ATTEMPT_PAUSE).await;
         }
-        self.close_for_all().await.map(drop)
+        loop {
+            match self.close_for_all(chosen).await {
+                Err(error) if error.is::<Missed>() => sleep(ATTEMPT_PAUSE).await,
+                closed => return closed.map(drop),
+            }
+        }
     }
 
     /// Follows the log through the `named` batch, or the first from `wanted` on that no measure skips.

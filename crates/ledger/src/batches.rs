@@ -27,7 +27,7 @@ impl Ledger {
     }
 
     /// What keeps `measure` from taking another job, if anything does.
-    pub(crate) fn job_obstacle(&self, measure: MeasureId) -> Option<Obstacle> {
+    pub fn job_obstacle(&self, measure: MeasureId) -> Option<Obstacle> {
         let track = self.track(measure);
         let in_flight_max = if self.is_manual { MANUAL_JOBS_IN_FLIGHT_MAX } else { JOBS_IN_FLIGHT_MAX };
         let is_long = track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
@@ -39,6 +39,11 @@ impl Ledger {
         } else {
             (track.in_flight.len() >= in_flight_max).then_some(Obstacle::Jobs)
         }
+    }
+
+    /// The batch of the newest job of `measure`, published or not.
+    pub fn newest_job(&self, measure: MeasureId) -> Batch {
+        self.track(measure).newest_job()
     }
 
     /// Closes the open batch in the entry that has just been counted.

@@ -150,9 +150,10 @@ pub enum Refusal {
 pub struct CloseBatch;
 call!(21, CloseBatch => FromLeader<Result<Batch, Refusal>>);
 
-/// Asks the leader for a batch that every graph has a job for, and that is as new as any that is closed. A backup needs one.
+/// Asks the leader for a batch that all these graphs have a job for, and that is as new as any that is closed. A backup needs one.
 ///
-/// It closes the open batch, unless batches are manual: every graph has a job for each of those.
+/// It closes the open batch, unless batches are manual: every graph has a job for each of those. It is refused if
+/// one of the graphs cannot take another job yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CloseForAll;
+pub struct CloseForAll(pub Vec<MeasureId>);
 call!(33, CloseForAll => FromLeader<Result<Batch, Refusal>>);

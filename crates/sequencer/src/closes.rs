@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::{Answer, Closing, Command, Obstacle};
-use roundhouse_model::Batch;
+use roundhouse_ledger::{Answer, Closing, Command, Ledger, Obstacle};
+use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{CloseBatch, CloseForAll, FromLeader, Refusal};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -34,16 +34,27 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         }
     });
     let server = log_node.clone();
-    log_node.serve(ask_again, move |CloseForAll| close_for_all(server.clone()));
+    log_node.serve(ask_again, move |CloseForAll(joining)| close_for_all(server.clone(), joining));
 }
 
-async fn close_for_all(log_node: Arc<LogNode>) -> Closed {
+async fn close_for_all(log_node: Arc<LogNode>, joining: Vec<MeasureId>) -> Closed {
     if log_node.plan.cluster().manual_batches {
         log_node.confirm().await?;
         return log_node.lead(|ledger, _| Ok(Batch(ledger.open_batch().0 - 1)));
     }
-    let joining = log_node.lead(|ledger, _| ledger.measures().collect())?;
-    propose(&log_node, Closing { joining, is_for_backup: true, ..Closing::default() }).await
+    let present = |ledger: &Ledger| Vec::from_iter(joining.iter().copied().filter(|&measure| ledger.has(measure)));
+    let obstacle = |ledger: &Ledger| present(ledger).into_iter().find_map(|measure| ledger.job_obstacle(measure));
+    log_node.lead_until(Instant::now() + HOLD, |ledger, _| obstacle(ledger).is_none()).await?;
+    if let Some(obstacle) = log_node.lead(|ledger, _| obstacle(ledger))? {
+        return Ok(Err(obstacle.into()));
+    }
+    let closed =
+        propose(&log_node, Closing { joining: joining.clone(), is_for_backup: true, ..Closing::default() }).await?;
+    // A close passes over a graph that another has just given its last free place. It might never have a later job.
+    log_node.lead(|ledger, _| {
+        let has_all = |batch| present(ledger).into_iter().all(|measure| ledger.newest_job(measure) >= batch);
+        closed.and_then(|batch| if has_all(batch) { Ok(batch) } else { Err(Obstacle::Jobs.into()) })
+    })
 }
 
 /// Has the leader's own loop close the open batch.
