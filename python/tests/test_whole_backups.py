@@ -194,3 +194,25 @@ def test_a_backup_of_a_graph_with_its_hands_full_ends_once_that_is_published(sta
         ]
         backups = [stack.enter_context(running(words)) for words in commands]
         assert [complaint_of(backup) for backup in backups] == [None] * 7
+
+
+@pytest.mark.parametrize("is_weighted", [False, True])
+def test_a_restore_refuses_what_is_saved_though_no_edge_shows(start: Start, tmp_path: Path, is_weighted: bool) -> None:
+    cluster = start(1, "--manual-batches")
+    client = cluster.client()
+    client.drop_graph("compat")
+    client.create_graph("compat", weighted=is_weighted)
+    cluster.run("backup", tmp_path / "empty")
+    client.drop_graph("compat")
+    client.create_graph("compat")
+
+    client.insert("compat", [(1, 2)])
+    assert b"1 saved updates" in cluster.run("restore", tmp_path / "empty", fails=True).stderr
+    assert client.matching(min_batch=client.close_batch()).edges == 1
+    client.delete("compat", [(1, 2)])
+    client.set_capacities("compat", {2: 5})
+    client.matching(min_batch=client.close_batch())
+    assert b"compat has capacities" in cluster.run("restore", tmp_path / "empty", fails=True).stderr
+    client.set_capacities("compat", {2: 1})
+    client.matching(min_batch=client.close_batch())
+    cluster.run("restore", tmp_path / "empty")

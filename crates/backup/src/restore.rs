@@ -1,8 +1,8 @@
 //! Restoring a backup, as any client could.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_client::{At, Body, Client, Definition, Error, Graph, Producer};
+use roundhouse_client::{At, Body, Client, Definition, Error, Graph, GraphState, Producer};
 use roundhouse_protocol::RESTORE_PREFIX;
 
 use crate::claims::Reclaim;
@@ -32,22 +32,7 @@ impl Restore {
             ensure!(manifest.graphs.iter().any(|contents| contents.graph == *graph), "the backup has no graph {graph}");
         }
         manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
-        let mut in_the_way = Vec::new();
-        for contents @ &Contents { graph, .. } in &manifest.graphs {
-            let Some(found) = client.definition(graph).await? else { continue };
-            let edges = client.on(graph).headline(&found.measure, At::Latest).await?.edges;
-            let is_the_same = found == definition(contents)?;
-            ensure!(
-                edges == 0 || (self.is_repeat && is_the_same),
-                "the cluster is not empty: {graph} has {edges} edges"
-            );
-            in_the_way.extend((!is_the_same).then_some(graph));
-        }
-        // A new cluster has its first two graphs, whatever had become of them in the old one.
-        for graph in in_the_way {
-            ensure!(Graph::FIRST.contains(&graph), "the cluster has {graph} with another definition: drop it first");
-            client.drop_graph(graph).await?;
-        }
+        self.make_way(&manifest, client).await?;
         let mut producer = client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?;
         for contents @ &Contents { graph, .. } in &manifest.graphs {
             let (definition, mut at) = (definition(contents)?, At::Latest);
@@ -79,6 +64,44 @@ impl Restore {
         }
         Ok(manifest)
     }
+
+    /// Fails, having changed nothing, unless the backup's graphs are empty or missing.
+    async fn make_way(&self, manifest: &Manifest, client: &Client) -> Result<()> {
+        let mut in_the_way = Vec::new();
+        for contents @ &Contents { graph, .. } in &manifest.graphs {
+            let Some(state) = client.graph_state(graph).await? else { continue };
+            let is_the_same = state.definition == definition(contents)?;
+            if !(self.is_repeat && is_the_same)
+                && let Some(held) = held_by(client, graph, &state).await?
+            {
+                bail!("the cluster is not empty: {graph} has {held}");
+            }
+            // A new cluster has its first two graphs, whatever had become of them in the old one.
+            if !is_the_same {
+                ensure!(
+                    Graph::FIRST.contains(&graph),
+                    "the cluster has {graph} with another definition: drop it first"
+                );
+                in_the_way.push((graph, state));
+            }
+        }
+        for (graph, state) in in_the_way {
+            client.drop_unchanged(graph, &state).await.with_context(|| format!("cannot replace {graph}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// What a graph holds, unless it is empty. A result alone would not tell: saved updates may be in none yet.
+async fn held_by(client: &Client, graph: Graph, state: &GraphState) -> Result<Option<String>> {
+    let result = client.on(graph).headline(&state.definition.measure, At::Latest).await?;
+    let counts = [
+        (result.edges, "edges"),
+        (state.unpublished_updates, "saved updates that are not published yet"),
+        (state.sources.into(), "sources"),
+    ];
+    let counted = counts.iter().find(|&&(count, _)| count > 0).map(|(count, what)| format!("{count} {what}"));
+    Ok(counted.or_else(|| (result.graph_digest != 0).then(|| "capacities".into())))
 }
 
 /// The numbers of `count` parts, taken evenly from all over if they are unordered.
