@@ -1,7 +1,7 @@
 """Graphs by name, from Python and from the command line, and their backups."""
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import networkx as nx
@@ -125,3 +125,24 @@ def test_a_bad_name_reaches_no_other_graph(client: Client, name: str) -> None:
         with pytest.raises(ValueError, match="a graph's name is"):
             attempt()
     assert set(client.pairs(after=client.insert("compat", [(13, 41)]))) == {(12, 40), (13, 41)}
+
+
+def test_weights_are_not_dropped_on_the_word_of_an_earlier_graph(cluster: Cluster, client: Client) -> None:
+    def replace_compat(weighted: bool) -> None:
+        with cluster.client() as other:
+            other.drop_graph("compat")
+            other.create_graph("compat", weighted=weighted)
+
+    bids = {"src": [17], "dst": [44], "weight": [900]}
+    client.insert("compat", bids)
+    replace_compat(weighted=True)
+    assert client.matching(after=client.insert("compat", bids)).weight == 900
+
+    def read_late() -> Iterator[int]:
+        replace_compat(weighted=True)
+        yield 17
+
+    replace_compat(weighted=False)
+    with pytest.raises(Refused) as refusal:
+        client.insert("compat", bids | {"src": read_late()})
+    assert refusal.value.status == 404 and cluster.saved_updates() == 0

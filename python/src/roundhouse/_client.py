@@ -20,7 +20,7 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
 
 from ._edges import Explanation, VertexEdges
-from ._errors import Refused
+from ._errors import Refused, Unavailable
 from ._events import changes_of, claims_of, whole_batches
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
 from ._names import Names, Vertex
@@ -49,9 +49,6 @@ _SILENCE_MAX_S = 15.0
 
 _CATALOGUE_TIMEOUT_S = 10.0
 """Longer than a gateway works on a change of the catalogue."""
-
-_DEFINITION_AGE_MAX_S = 5.0
-"""Someone else may drop a graph, and make another of its name."""
 
 _RESUBSCRIBE_PAUSE_S = 0.1
 _SCORES = pa.schema({"vertex": pa.uint64(), "score": pa.float64()})
@@ -96,7 +93,6 @@ class Client:
         self._gateways = Gateways(addresses, token, ca_file, patience_s)
         self._producer = Producer(self._gateways, producer, next_seq)
         self._newest_seen: defaultdict[Graph, int] = defaultdict(int)
-        self._definitions: dict[Graph, tuple[float, Definition]] = {}
         self._names: defaultdict[Graph, Names] = defaultdict(Names)
         self._seen_lock = threading.Lock()
 
@@ -136,7 +132,7 @@ class Client:
         """Drops a graph, if there is one of that name, with all its edges, results and claims."""
         try:
             # An attempt that a paused gateway serves much later must not drop the next graph of that name.
-            state = self._gateways.call(f"{graph_path(graph)}/state", BaseHTTPResponse.json)
+            state = self._state(graph)
             self._change_catalogue("DELETE", graph, None, f"?graph_id={state['id']}")
         except Refused as refusal:
             if refusal.status != 404:
@@ -157,15 +153,11 @@ class Client:
             dst: The column of the other ends.
             weight: The column or edge attribute of the weights. By default `weight`, if there is one.
         """
-        return self._producer.send(
-            graph, edge_updates("insert", lambda: self._definition(graph), self._names[graph], edges, src, dst, weight)
-        )
+        return self._send_edges("insert", graph, edges, src, dst, weight)
 
     def delete(self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None) -> Receipt:
         """Removes edges, which are given as for `insert`."""
-        return self._producer.send(
-            graph, edge_updates("delete", lambda: self._definition(graph), self._names[graph], edges, src, dst)
-        )
+        return self._send_edges("delete", graph, edges, src, dst)
 
     def learn_names(self, graph: Graph, names: Iterable[Vertex]) -> None:
         """Has this client take and give these names in place of their ids, as if it had inserted them itself.
@@ -354,21 +346,32 @@ class Client:
 
     def result(self, graph: Graph, k: int = 1000, **at: Unpack[At]) -> dict[str, Any]:
         """The result of any graph's measure, as the cluster gives it, with up to `k` vertices if it ranks them."""
-        return dict(json.loads(self._read(graph, self._definition(graph).measure, at, {"k": k})[1]))
+        return dict(json.loads(self._read(graph, self._state(graph)["measure"], at, {"k": k})[1]))
 
     def _change_catalogue(self, method: str, graph: Graph, body: bytes | None, query: str = "") -> Any:
-        self._definitions.pop(graph, None)
         target = graph_path(graph) + query
         return self._gateways.call(
             target, BaseHTTPResponse.json, method=method, body=body, timeout_s=_CATALOGUE_TIMEOUT_S
         )
 
-    def _definition(self, graph: Graph) -> Definition:
-        known = self._definitions.get(graph)
-        if known is None or time.monotonic() - known[0] > _DEFINITION_AGE_MAX_S:
-            answer = self._gateways.call(graph_path(graph), BaseHTTPResponse.json)
-            known = self._definitions[graph] = time.monotonic(), Definition._of(answer)
-        return known[1]
+    def _state(self, graph: Graph) -> Any:
+        """It is never kept: someone else may drop the graph at any time, and make another of its name."""
+        return self._gateways.call(f"{graph_path(graph)}/state", BaseHTTPResponse.json)
+
+    def _send_edges(self, op: str, graph: Graph, edges: Edges, *columns: str | None) -> Receipt:
+        """If the graph's definition decides how the edges are read, they go to no other graph of its name."""
+        state: dict[str, Any] = {}
+
+        def definition() -> Definition:
+            try:
+                state.update(state or self._state(graph))
+            except Unavailable as error:
+                error.add_note("No row was sent, so there is nothing to resume: make the call again.")
+                raise
+            return Definition._of(state)
+
+        updates = edge_updates(op, definition, self._names[graph], edges, *columns)
+        return self._producer.send(graph, updates, state.get("id"))
 
     def _read(
         self, graph: Graph, route: str, at: At, query: Mapping[str, int | str] | None = None, accept: str = "*/*"

@@ -46,6 +46,7 @@ class _Place:
     unsaved: pa.Table | None = None
     saved_rows: int = 0
     unanswered: Claim | None = None
+    graph_id: int | None = None
 
 
 def _fresh() -> _Place:
@@ -61,14 +62,14 @@ class Producer:
         self._lock = threading.Lock()
         self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
 
-    def send(self, graph: str, updates: pa.Table) -> Receipt:
-        """Saves the updates in order, and returns the last request's receipt."""
+    def send(self, graph: str, updates: pa.Table, graph_id: int | None = None) -> Receipt:
+        """Saves the updates in order, and returns the last request's receipt. `graph_id` rules out a namesake."""
         graph_path(graph)  # A bad name must not leave a write to be resumed.
         with self._lock:
             self._begin()
             if len(updates) == 0:
                 return Receipt(0, 0)
-            self.place = replace(self.place, graph=graph, unsaved=updates, saved_rows=0)
+            self.place = replace(self.place, graph=graph, graph_id=graph_id, unsaved=updates, saved_rows=0)
             return self._finish(in_doubt=False)
 
     def claim(self, claim: Claim) -> ClaimOutcome:
@@ -152,12 +153,14 @@ class Producer:
         with pa.ipc.new_stream(sink, rows.schema) as writer:
             writer.write_table(rows.combine_chunks())
         receipt = self._gateways.call(
-            self._target(place.graph, "updates"),
+            self._target(place.graph, "updates") + ("" if place.graph_id is None else f"&graph_id={place.graph_id}"),
             lambda response: Receipt._of(response.json()),
             headers={"Content-Type": ARROW},
             body=sink.getvalue().to_pybytes(),
             in_doubt=in_doubt,
         )
         unsaved, saved_rows = rest if len(rest) else None, place.saved_rows + len(rows)
-        self.place = _Place(place.name, place.next_seq + 1, started_at, place.graph, unsaved, saved_rows)
+        self.place = replace(
+            place, next_seq=place.next_seq + 1, used_at=started_at, unsaved=unsaved, saved_rows=saved_rows
+        )
         return receipt
