@@ -114,3 +114,11 @@ def test_a_stopped_cluster_is_called_that_and_leaves_no_write_in_doubt(cluster: 
         client.insert("compat", [(1, 2)])
     cluster.run("up", "--nodes", 1)
     assert list(client.pairs(after=client.insert("compat", [(3, 4)]))) == [(3, 4)]
+
+
+def test_local_leaves_a_silent_cluster_of_somebody_elses_running(cluster: Cluster) -> None:
+    cluster.signal(signal.SIGSTOP, 0)
+    with pytest.raises(roundhouse.RoundhouseError, match="running already"):
+        roundhouse.local(3, folder=cluster.folder)
+    cluster.signal(signal.SIGCONT, 0)
+    assert cluster.client().matching().edges == 0

@@ -11,8 +11,22 @@ from pathlib import Path
 from ._client import Client
 from ._errors import RoundhouseError
 
-_CLEAN_UP = 'read -r _; "$1" down --dir "$2" && if [ -n "$3" ]; then rm -rf "$2"; fi'
-"""Waits for a line, or for its input to end. That happens when Python is killed, as a notebook's kernel often is."""
+_RUN = """
+program=$1 folder=$2 remove=$3
+shift 3
+trap '' PIPE
+if "$program" up --unless-running "$@" 2>&1 >/dev/null </dev/null; then
+    echo started
+    exec >/dev/null
+    read -r _
+    "$program" down --dir "$folder" || exit
+fi
+if [ -n "$remove" ]; then rm -rf "$folder"; fi
+"""
+"""Stops only a cluster that it has started, after a line or at the end of its input.
+
+That end comes when Python is killed, as a notebook's kernel often is.
+"""
 
 
 class LocalClient(Client):
@@ -52,37 +66,36 @@ def local(
     """
     program = _program()
     path = Path(folder).expanduser().absolute() if folder else Path(tempfile.mkdtemp(prefix="roundhouse-"))
-    if (path / "cluster.json").exists():
-        _refuse_if_running(path)
+    values = {"--dir": path, "--nodes": nodes, "--memory": memory, "--seed": seed}
+    flags = [f"{flag}={value}" for flag, value in values.items() if value is not None]
     # In a session of its own, so that Ctrl-C in a cell does not end it.
     cleaner = subprocess.Popen(
-        ["sh", "-c", _CLEAN_UP, "sh", program, path, "" if folder else "remove"],
+        [
+            "sh",
+            "-c",
+            _RUN,
+            "sh",
+            program,
+            path,
+            "" if folder else "remove",
+            *flags,
+            *["--manual-batches"] * manual_batches,
+        ],
         stdin=subprocess.PIPE,
-        stdout=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
         start_new_session=True,
     )
     try:
-        values = {"--dir": path, "--nodes": nodes, "--memory": memory, "--seed": seed}
-        flags = [f"{flag}={value}" for flag, value in values.items() if value is not None]
-        done = subprocess.run([program, "up", *flags, *["--manual-batches"] * manual_batches], capture_output=True)
-        if done.returncode != 0:
-            raise RoundhouseError(done.stderr.decode(errors="replace").strip().removeprefix("error: "))
+        assert cleaner.stdout
+        said = cleaner.stdout.read().decode(errors="replace").strip()
+        if said.splitlines()[-1:] != ["started"]:
+            raise RoundhouseError(said.removeprefix("error: "))
         client = LocalClient.from_dir(path)
     except BaseException:
         cleaner.communicate(b"\n")
         raise
     client.folder, client._cleaner = path, cleaner
     return client
-
-
-def _refuse_if_running(folder: Path) -> None:
-    """Somebody else's cluster is not ours to stop."""
-    with Client.from_dir(folder, patience_s=0.5) as client:
-        try:
-            client.status()
-        except RoundhouseError:
-            return
-    raise RoundhouseError(f"the cluster in {folder} is running already: use Client.from_dir")
 
 
 def _program() -> str:

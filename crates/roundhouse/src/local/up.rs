@@ -27,6 +27,9 @@ pub struct Up {
     /// The cluster's folder.
     #[arg(long, env = "ROUNDHOUSE_DIR")]
     pub dir: PathBuf,
+    /// Fails if any of its nodes is running. It is for a program that will stop the cluster, and must not stop another's.
+    #[arg(long, hide = true)]
+    pub unless_running: bool,
     /// The rest of its configuration.
     #[command(flatten)]
     pub settings: Settings,
@@ -68,6 +71,12 @@ impl Up {
 
     fn start_all(&self, dir: &Path) -> Result<ClusterFile> {
         let lock = super::lock(dir)?;
+        ensure!(
+            !self.unless_running
+                || processes::find(&super::config_path(dir))?.iter().all(processes::Process::is_doomed),
+            "the cluster in {} is running already: connect to it, as Client.from_dir does",
+            dir.display()
+        );
         let plan = if super::config_path(dir).exists() { self.stored_plan(dir)? } else { self.new_plan(dir)? };
 
         let running = processes::find(&super::config_path(dir))?;
