@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import networkx as nx
 import pandas as pd
@@ -122,3 +123,27 @@ def test_local_leaves_a_silent_cluster_of_somebody_elses_running(cluster: Cluste
         roundhouse.local(3, folder=cluster.folder)
     cluster.signal(signal.SIGCONT, 0)
     assert cluster.client().matching().edges == 0
+
+
+def status_with_no_reader(words: list[str], **options: Any) -> int:
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "wb") as unread:
+        return subprocess.run(words, stdout=unread, stderr=unread, timeout=PATIENCE_S, **options).returncode
+
+
+def test_a_closed_pipe_changes_nothing_that_a_command_does(cluster: Cluster) -> None:
+    assert status_with_no_reader(cluster.words("claim", 1, 2, "--owner", 7, "--json")) == 1
+    assert status_with_no_reader(cluster.words("load", "-", "--wait"), input=b"1,2\n") == 0
+    assert status_with_no_reader(cluster.words("edges", "--left", 1)) == 0
+    assert cluster.client().matching().edges == 1
+
+
+def test_a_demo_that_nobody_reads_ends_and_leaves_nothing_behind(tmp_path: Path) -> None:
+    words = [str(PROGRAM), "demo", "--nodes=1", "--edges=5k", "--rate=100", "--depots=100"]
+    try:
+        assert status_with_no_reader(words, env={**os.environ, "TMPDIR": str(tmp_path)}) == 0
+        assert list(tmp_path.iterdir()) == []
+    finally:
+        for config in tmp_path.rglob("config.json"):
+            Cluster(config.parent).run("down")

@@ -1,6 +1,7 @@
 //! One run of the benchmark, from start to finish.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -35,9 +36,9 @@ pub fn run(args: Args) -> Result<()> {
 fn print<R: Display + Serialize>(args: &Args, report: impl Future<Output = Result<R>>) -> Result<()> {
     let report = runtime::until_interrupted(report)?.context("interrupted")?;
     if args.json {
-        println!("{}", serde_json::to_string(&report)?);
+        writeln!(std::io::stdout(), "{}", serde_json::to_string(&report)?)?;
     } else {
-        print!("{report}");
+        write!(std::io::stdout(), "{report}")?;
     }
     Ok(())
 }
@@ -54,18 +55,18 @@ async fn load_part(args: &Args, (part, parts): (usize, usize)) -> Result<()> {
     background.during(session.load_planted(planted, places, args.producers)).await?;
     background.during(session.caught_up()).await?;
     let edges: usize = session.record.lock().sent.iter().map(|sent| sent.count()).sum();
-    println!("part {part} of {parts}: {edges} edges published in {:.1} s", started.elapsed().as_secs_f64());
+    say!("part {part} of {parts}: {edges} edges published in {:.1} s", started.elapsed().as_secs_f64());
     Ok(())
 }
 
 async fn measure_routes_alone(args: &Args, shape: Family) -> Result<RoutesAlone> {
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
     let (session, mut background) = target.open(false).await?;
-    eprintln!("loading the routes");
+    remark!("loading the routes");
     let before_load = target.usage().await?;
     let routes = Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?;
 
-    eprintln!("streaming for {:?}", args.duration);
+    remark!("streaming for {:?}", args.duration);
     let (before_stream, routes_clients) = (target.usage().await?, routes.clients.clone());
     let pace = Pace::steady(args.routes.routes_rate, args.duration);
     let (writes, faults) = (routes.stream(args.routes.routes_rate, pace), target.inject_faults(args, &session, pace));
@@ -76,7 +77,7 @@ async fn measure_routes_alone(args: &Args, shape: Family) -> Result<RoutesAlone>
 }
 
 async fn measure_and_check(args: &Args) -> Result<Report> {
-    eprintln!("generating {}", args.graph.name());
+    remark!("generating {}", args.graph.name());
     let source = Source::generate(args).await?;
 
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
@@ -89,7 +90,7 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     }
     drop(target);
 
-    eprintln!("checking {} results", record.seen.len());
+    remark!("checking {} results", record.seen.len());
     let is_small = milestones.loaded.matching.edges <= args.exact_edges_max as u64;
     let is_solved = record.planted.is_none() && (is_small || record.is_plain());
     let samples = Samples::choose(&record, milestones, if is_solved { args.quality_samples } else { 0 });
@@ -153,7 +154,7 @@ impl Source {
             session.load_planted(planted.clone(), 0..planted.place_count(), producers).await?;
         } else {
             ensure!(before.claimed == 0, "the graph has claims already, so its answers could not be checked");
-            eprintln!("finding where the last run left the graph");
+            remark!("finding where the last run left the graph");
             let find = move || take_up(&mut planted, before.graph_digest).map(|found| (planted, found));
             (planted, found) = spawn_blocking(find).await??;
         }
@@ -178,25 +179,25 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     let (session, mut background) = target.open(source.is_weighted()).await?;
     let routes = match args.routes.routes {
         Some(shape) => {
-            eprintln!("loading the routes");
+            remark!("loading the routes");
             Some(Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?)
         }
         None => None,
     };
     let routes_clients = routes.as_ref().map(|routes| routes.clients.clone());
 
-    eprintln!("loading");
+    remark!("loading");
     let (before_load, load_start) = (target.usage().await?, Instant::now());
     let Loaded { first: loaded, feeds, planted } = background.during(source.load(&session, args.producers)).await?;
     let neighbours = background.during(Neighbours::load(&args.neighbours, args.seed, &session)).await?;
-    eprintln!("settling");
+    remark!("settling");
     session.settle(args.settle).await;
     let mut markets = session.follow(feeds, args.claims.claims.is_some(), &mut background).await?;
     if let Some(dispatchers) = &markets.dispatchers {
         background.during(dispatchers.claim_share(args.claims.claimed_share)).await?;
     }
 
-    eprintln!("streaming for {:?}", args.duration);
+    remark!("streaming for {:?}", args.duration);
     let (before_stream, client) = (target.usage().await?, session.client(false)?);
     let first_counts = Counts::take(&client).await;
     let (storm_every, storm_pairs) = (args.graph.storm_period(), args.graph.storm_pairs);

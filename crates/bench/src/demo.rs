@@ -1,5 +1,6 @@
 //! `roundhouse demo`: a small cluster with a freight exchange running on it, until Ctrl-C.
 
+use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -48,35 +49,39 @@ pub struct Args {
 
 /// Runs the demo until it is interrupted, and then stops its cluster and removes its files.
 pub fn run(args: Args) -> Result<()> {
-    runtime::until_interrupted(show(args))?;
-    println!("\nThe cluster is stopped, and its files are removed.");
+    match runtime::until_interrupted(show(args)) {
+        // A reader such as `head` has seen enough.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {}
+        outcome => _ = outcome?,
+    }
+    say!("\nThe cluster is stopped, and its files are removed.");
     Ok(())
 }
 
 async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()> {
-    println!("Starting {nodes} nodes, each a process of its own.");
+    say!("Starting {nodes} nodes, each a process of its own.");
     let cluster = Started::up(&[format!("--nodes={nodes}")], None, false).await?;
     let gateways = ClusterFile::read(cluster.dir())?.gateways().map(String::from).collect();
     let mut background = Background::default();
     let session = Session::open(gateways, false, &mut background).await?;
 
-    println!("Loading a freight exchange with {} edges between loads and carriers.", HumanCount(edges as u64));
+    say!("Loading a freight exchange with {} edges between loads and carriers.", HumanCount(edges as u64));
     let (load, workloads) = Load::generate(move || Ok(vec![Workload::dense(edges, SEED)])).await?;
     background.during(session.load(load, PRODUCERS)).await?;
     let markets = session.follow(workloads, true, &mut background).await?;
     session.record.lock().sent.clear();
-    println!("Loading a road network with {} depots.", HumanCount(depots as u64));
+    say!("Loading a road network with {} depots.", HumanCount(depots as u64));
     let routes = Routes::load(routes::ROADS, depots, SEED, &session, &mut background).await?;
 
     let url = format!("http://{}/v1/graphs/compat/matching", session.gateways[0]);
-    println!(
+    say!(
         "Loads come and go at {} updates a second, and dispatchers claim {CLAIMS_RATE} pairs a second.",
         HumanCount(rate as u64)
     );
-    println!("Open http://{}/ in a browser, or try:\n", session.gateways[0]);
-    println!("    curl {url}\n    curl {url}/left/{}", markets.loads.pick());
-    println!("    curl 'http://{}/v1/graphs/routes/betweenness?k=5'\n", session.gateways[0]);
-    println!("The nodes are listed in {}/cluster.json. Press Ctrl-C to stop.\n", cluster.dir().display());
+    say!("Open http://{}/ in a browser, or try:\n", session.gateways[0]);
+    say!("    curl {url}\n    curl {url}/left/{}", markets.loads.pick());
+    say!("    curl 'http://{}/v1/graphs/routes/betweenness?k=5'\n", session.gateways[0]);
+    say!("The nodes are listed in {}/cluster.json. Press Ctrl-C to stop.\n", cluster.dir().display());
     background.spawn(display(session.clone(), routes.clients.clone()));
     background.spawn(routes.stream(ROUTES_RATE, Pace::steady(ROUTES_RATE, duration)));
     let dispatchers = markets.dispatchers.expect("they were asked for");
@@ -108,7 +113,7 @@ async fn display(session: Session, routes_clients: RoutesClients) -> Result<()> 
             format!("batch {batch} | {pairs} pairs, {booked} booked | {edges} edges | freshness p99 {freshness}");
         let line = format!("{line}\n{}", top_depots(&routes_clients));
         if spinner.is_hidden() {
-            println!("{line}");
+            writeln!(io::stdout(), "{line}")?;
         } else {
             spinner.set_message(line);
             spinner.tick();

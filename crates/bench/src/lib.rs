@@ -14,6 +14,9 @@
 //! // Then: roundhouse_bench::run(args)
 //! ```
 
+#[macro_use(remark, say)]
+extern crate roundhouse_cli;
+
 mod args;
 mod bench;
 pub mod demo;

@@ -26,7 +26,7 @@ impl Target {
         let (file, started) = match &args.cluster {
             Some(path) => (ClusterFile::read(path)?, None),
             None => {
-                eprintln!("starting {} nodes", args.nodes);
+                remark!("starting {} nodes", args.nodes);
                 let started = Started::up(&args.up_flags(seed), args.dir.as_deref(), args.keep).await?;
                 (ClusterFile::read(started.dir())?, Some(started))
             }

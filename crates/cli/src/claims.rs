@@ -57,13 +57,14 @@ impl MakeClaim {
             outcome => outcome?,
         };
         let ClaimOutcome { batch, granted, reason } = outcome;
-        if json {
-            write_json(out, &outcome)?;
-        } else if granted {
-            writeln!(out, "Batch {batch}: owner {owner} holds left {left} with right {right}.")?;
-        }
-        out.flush()?;
-        reason.map_or(Ok(()), |reason| bail!("the claim is refused at batch {batch}: {reason}"))
+        let printed = match (json, granted) {
+            (true, _) => write_json(out, &outcome),
+            (false, true) => writeln!(out, "Batch {batch}: owner {owner} holds left {left} with right {right}."),
+            (false, false) => Ok(()),
+        };
+        let printed = printed.and_then(|()| out.flush());
+        // The refusal comes first: a reader that has gone must not make its exit code 0.
+        reason.map_or_else(|| Ok(printed?), |reason| bail!("the claim is refused at batch {batch}: {reason}"))
     }
 }
 

@@ -75,6 +75,6 @@ pub async fn explain_silence(client: Client, patience: Duration) {
     let client = client.with_options(Options { patience: SILENCE_MAX, ..Options::default() });
     if let Err(error @ Error::Unavailable(_)) = client.status().await {
         let patience = humantime::format_duration(patience);
-        eprintln!("Is the cluster up? If it has keys, give its CA file. This tries for {patience}. So far, {error}");
+        remark!("Is the cluster up? If it has keys, give its CA file. This tries for {patience}. So far, {error}");
     }
 }

@@ -48,7 +48,7 @@ impl ShowEdges {
             return Ok(write_json(out, &found)?);
         }
         let [listed, degree] = [found.edges.len() as u64, found.degree].map(HumanCount);
-        eprintln!("Batch {}: {listed} of its {degree} edges.", found.batch);
+        remark!("Batch {}: {listed} of its {degree} edges.", found.batch);
         writeln!(out, "src,dst,weight")?;
         Ok(found.edges.iter().try_for_each(|Edge { src, dst, weight }| writeln!(out, "{src},{dst},{weight}"))?)
     }

@@ -8,6 +8,9 @@
 //! # anyhow::Ok(())
 //! ```
 
+#[macro_use]
+mod words;
+
 mod claims;
 mod connect;
 mod edges;

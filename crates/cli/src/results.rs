@@ -88,7 +88,7 @@ impl ShowMatching {
     async fn list(&self, out: &mut impl Write, mut rows: Rows<Pair>) -> Result<()> {
         let batch = rows.batch();
         if !self.json {
-            eprintln!("Batch {batch}:");
+            remark!("Batch {batch}:");
             writeln!(out, "left,right")?;
         }
         while let Some(pairs) = rows.next().await? {
@@ -105,7 +105,7 @@ impl ShowMatching {
 
     async fn list_claims(&self, out: &mut impl Write, mut rows: Rows<Claim>) -> Result<()> {
         if !self.json {
-            eprintln!("Batch {}:", rows.batch());
+            remark!("Batch {}:", rows.batch());
             writeln!(out, "left,right,owner")?;
         }
         while let Some(claims) = rows.next().await? {

@@ -70,7 +70,7 @@ impl Watch {
                 }
                 Ok(None) => {}
                 Err(error @ (Error::Unavailable(_) | Error::CutOff(_))) if shown.is_some() => {
-                    eprintln!("The last result may be stale: {error}");
+                    remark!("The last result may be stale: {error}");
                 }
                 Err(error) => return Err(error.into()),
             }

@@ -1,7 +1,7 @@
 //! The `roundhouse` command.
 
-#[macro_use]
-mod words;
+#[macro_use(remark, say)]
+extern crate roundhouse_cli;
 
 mod backup;
 mod config;

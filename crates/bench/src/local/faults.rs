@@ -40,7 +40,7 @@ pub async fn inject_faults(
         let indexes = choose(victim, &client, processes, &mut rng).await?;
         let (node, at) = (processes.nodes[indexes[0]].id, Instant::now());
         let more = if indexes.len() > 1 { format!(" and {} more", indexes.len() - 1) } else { String::new() };
-        eprintln!("{:5.1} s: {fault:?} node {node}{more} ({victim:?})", (at - pace.start).as_secs_f64());
+        remark!("{:5.1} s: {fault:?} node {node}{more} ({victim:?})", (at - pace.start).as_secs_f64());
         let failing = indexes.into_iter().map(|index| fail(fault, index, args.fault_for, processes));
         try_join_all(failing).await.with_context(|| format!("cannot make node {node}{more} fail"))?;
 

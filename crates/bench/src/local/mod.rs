@@ -27,7 +27,7 @@ impl Started {
         std::fs::create_dir_all(&parent).with_context(|| format!("cannot use {}", parent.display()))?;
         let folder = tempfile::Builder::new().prefix("roundhouse-").disable_cleanup(keep).tempdir_in(parent)?;
         if keep {
-            eprintln!("the cluster's folder is {}", folder.path().display());
+            remark!("the cluster's folder is {}", folder.path().display());
         }
         let up = own_command("up", folder.path())?.args(flags).spawn()?;
         // From here on, an interruption stops the nodes that have been started so far.
@@ -56,7 +56,7 @@ impl Started {
 impl Drop for Started {
     fn drop(&mut self) {
         if let Err(error) = self.down() {
-            eprintln!("the cluster in {} may still be running: {error:#}", self.dir().display());
+            remark!("the cluster in {} may still be running: {error:#}", self.dir().display());
             self.folder.disable_cleanup(true);
         }
     }

@@ -114,7 +114,7 @@ impl Watched {
         let memory_kib = status.ok().and_then(|status| status.vmrss.zip(status.vmhwm));
         let (Some((resident_kib, peak_kib)), Ok(stat)) = (memory_kib, process.stat()) else {
             if usage.crashed.insert(node) {
-                eprintln!("node {node} has crashed");
+                remark!("node {node} has crashed");
             }
             return 0;
         };

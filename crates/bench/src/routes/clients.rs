@@ -48,7 +48,7 @@ impl RoutesClients {
     /// Checks the record, off the runtime's threads.
     pub async fn report(self, stream_start: Instant, recall_sources: Option<usize>) -> Result<RoutesReport> {
         let record = std::mem::take(&mut *self.record.lock());
-        eprintln!("checking {} results of the routes", record.seen.len());
+        remark!("checking {} results of the routes", record.seen.len());
         spawn_blocking(move || {
             RoutesReport::new(self.shape.name, &record, stream_start, recall_sources).context("WRONG ANSWER")
         })

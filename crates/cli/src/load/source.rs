@@ -65,7 +65,7 @@ impl Source {
                 drop(weak_queue.upgrade().map(|queue| queue.blocking_send(Err(error.context(name.clone())))));
             };
             report_panics(fail.clone());
-            let say = |words| progress.suspend(|| eprintln!("{words}"));
+            let say = |words| progress.suspend(|| remark!("{words}"));
             self.read(&definition, &progress, say, |row| queue.blocking_send(Ok(row)).is_ok()).unwrap_or_else(fail);
         });
         rows
@@ -96,7 +96,7 @@ impl Source {
                 Err(error) if self.skip_bad_rows => {
                     bad_count += 1;
                     if bad_count <= BAD_ROWS_NAMED_MAX {
-                        progress.suspend(|| eprintln!("left out {error:#}"));
+                        progress.suspend(|| remark!("left out {error:#}"));
                     }
                     None
                 }
