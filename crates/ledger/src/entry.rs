@@ -62,6 +62,8 @@ pub enum Command {
     Drop(DropGraph),
     /// Begins to move a graph to another layout.
     Regrid(Box<Regrid>),
+    /// Has a graph that is moving from this layout go on by way of the disks, and makes the moves that this has room for.
+    SaveExport(MeasureId, Vec<Move>),
     /// Changes how much memory some nodes have.
     Resize(Vec<Resized>),
     /// Replaces a [provisional](Ledger::provisional) ledger by the first leader's.

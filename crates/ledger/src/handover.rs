@@ -19,7 +19,7 @@ use roundhouse_rounds::{Layout, Need};
 use serde::{Deserialize, Serialize};
 
 use crate::seats::Member;
-use crate::{Closing, Duty, FirstPlacement, Ledger, Standing};
+use crate::{Closing, Duty, FirstPlacement, Ledger, Move, Standing};
 
 /// All that the ledger needs to give a graph another layout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +130,19 @@ impl Ledger {
     pub fn imported_summary(&self, report: &Finished) -> Option<&[u8]> {
         let is_import = self.is_importing(report.measure) && self.standing(report) == Standing::Next;
         is_import.then(|| self.track(report.measure).results.newest_summary())
+    }
+
+    /// Has the two layouts of a handover take turns in their nodes' memory from now on, and makes `moves` into that room.
+    pub(crate) fn save_export(&mut self, from: MeasureId, moves: &[Move]) {
+        if self.board().handover_from(from).is_none_or(|handover| handover.saved_as.is_some()) {
+            return;
+        }
+        let saved_as = Some(self.open_batch);
+        self.seats.edit(from).pending = saved_as;
+        self.seats.edit_handovers().iter_mut().filter(|it| it.from == from).for_each(|it| it.saved_as = saved_as);
+        // A node runs both layouts until it hears of this.
+        self.fence(self.board().version);
+        moves.iter().for_each(|&step| self.make_move(step));
     }
 
     /// The members as they would be without the duties of `measure`.

@@ -150,6 +150,7 @@ impl Ledger {
             Command::Publish(report) => self.publish(report),
             Command::Regrid(regrid) => answer = if self.regrid(regrid) { Answer::Noted } else { Answer::Declined },
             Command::Reimport(measure) => self.reimport(*measure),
+            Command::SaveExport(from, moves) => self.save_export(*from, moves),
             Command::Resize(nodes) => answer = if self.resize(nodes) { Answer::Noted } else { Answer::Declined },
             Command::Found(first) if !self.is_founded => {
                 *self = Self { is_founded: true, end: self.end, cuts: self.cuts.clone(), ..Self::clone(first) };

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::MeasureId;
-use roundhouse_protocol::{RESTORE_PREFIX, Request};
+use roundhouse_protocol::{Handover, RESTORE_PREFIX, Request};
 
 use crate::needs::Depth;
 use crate::seats::Member;
@@ -143,6 +143,12 @@ impl Claims {
     /// The same with another claim for `measure`, which need not exist yet.
     pub fn with(mut self, measure: MeasureId, cell_bytes: u64) -> Self {
         self.cell_bytes.insert(measure, cell_bytes);
+        self
+    }
+
+    /// The same if no node ever ran both layouts of `handover` at once.
+    pub fn in_turns(mut self, handover: Handover) -> Self {
+        self.exclusive.push([handover.from, handover.to]);
         self
     }
 

@@ -16,7 +16,7 @@ pub struct Handover {
     /// The new one.
     pub to: MeasureId,
     /// Set if the nodes have no room for both. The export is then saved as the old layout's checkpoint of this batch, and
-    /// the old cells stop when that is stable. Only then do the new ones start.
+    /// the old cells stop when that is stable. Only then do the new ones start. The loss of a node may set it later.
     pub saved_as: Option<Batch>,
     /// Whether the new cells have finished their first job.
     pub is_imported: bool,

@@ -113,16 +113,16 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
                 _ => None,
             }));
         }
+        Command::SaveExport(measure, moves) => tracing::info!(%measure, ?moves, "a move goes on by way of the disks"),
         Command::Stabilize(measure, batch) => tracing::debug!(%measure, %batch, "a checkpoint is stable"),
         _ => {}
     }
-    let frees_new_cells =
-        matches!(command, Command::Stabilize(measure, _) if !log_node.read(|it| it.is_graph(measure)));
+    let changes_handover = matches!(command, Command::Stabilize(measure, _) | Command::SaveExport(measure, _) if !log_node.read(|it| it.is_graph(measure)));
     // If it fails it is decided afresh, by this leader or the next.
     if log_node.propose(command).await.is_err() {
         return false;
     }
-    if frees_new_cells {
+    if changes_handover {
         growth::tell_all(log_node);
     } else if !starters.is_empty() {
         // Results may be waiting for these nodes, and their next pulses would fetch the board up to 0.7 s later.

@@ -178,3 +178,22 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
     boards.send_replace(Some(Arc::new(Board { version: u64::MAX, ..board })));
     assert!(has_applied(&mut sim, late.batch));
 }
+
+#[test]
+fn a_move_goes_on_when_a_worker_is_lost_in_the_middle() {
+    let mut sim = Simulation::start(&Cluster { memory_bytes: 32 << 20, ..Cluster::of_size(3) }, 1);
+    create(&mut sim, "g");
+    let count = fill(&mut sim, "g", 0..170_000);
+    sim.run_for(5 * SECOND);
+    let earlier_count = sim.machines.layouts.handovers.len();
+    let handover = |sim: &Simulation| sim.machines.layouts.handovers.values().nth(earlier_count).copied();
+    (0..3).for_each(|_| sim.make(Change::AddWorker));
+    while handover(&sim).is_none() {
+        assert!(sim.machines.world.now() < 120 * SECOND, "the graph does not move");
+        sim.step();
+    }
+    assert_eq!(handover(&sim).unwrap().saved_as, None, "six nodes have room for both layouts");
+    sim.machines.destroy(NodeId(1));
+    assert_eq!(published_edges(&mut sim, "g"), count);
+    assert!(handover(&sim).unwrap().saved_as.is_some(), "five have not");
+}

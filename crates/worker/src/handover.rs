@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::stream::{self, FuturesOrdered, StreamExt};
 use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{ExportPart, FetchExport, Handover, Holding, MeasureBoard};
+use roundhouse_protocol::{Board, ExportPart, FetchExport, Handover, Holding, MeasureBoard};
 use roundhouse_rounds::import_order;
 use roundhouse_store::export;
 use tokio::time::{Instant, sleep};
@@ -48,14 +48,34 @@ pub(crate) async fn ordered(shared: &Shared, measure: MeasureId, batch: Batch) -
     }
 }
 
+/// Returns once the export of the old layout `from` is to be saved, which may be decided in the middle of a handover.
+async fn until_saved(shared: &Shared, from: MeasureId) -> Handover {
+    let saved = |board: &Option<Arc<Board>>| board.as_ref()?.handover_from(from).filter(|it| it.saved_as.is_some());
+    let found =
+        shared.board.clone().wait_for(|board| saved(board).is_some()).await.ok().and_then(|board| saved(&board));
+    match found {
+        Some(handover) => handover,
+        None => std::future::pending().await,
+    }
+}
+
 /// What the export of an old `cell` is called.
 fn export_of(handover: Handover, cell: CellId) -> Holding {
     Holding { measure: handover.from, cell, batch: handover.saved_as.unwrap_or_default() }
 }
 
 impl RunningCell<'_> {
-    /// Writes the export of a cell that has just finished its last job.
+    /// Writes the export of a cell that has just finished its last job, and again if it is later to be saved.
     pub(crate) async fn export(&self, handover: Handover) -> io::Result<()> {
+        if handover.saved_as.is_none() {
+            self.write_export(handover).await?;
+        }
+        let saved = until_saved(self.shared, handover.from).await;
+        self.handle.export.send_replace(None);
+        self.write_export(saved).await
+    }
+
+    async fn write_export(&self, handover: Handover) -> io::Result<()> {
         let (shared, which, began) = (self.shared, export_of(handover, self.id), Instant::now());
         let successor = shared.with_board(handover.to, |part| part.graph.measure(&shared.kinds));
         let Some(successor) = successor else { return Ok(()) };
@@ -74,11 +94,21 @@ impl RunningCell<'_> {
 
     /// Fills a new cell with its share of every old cell's export, however long that takes.
     pub(crate) async fn import(&self) -> io::Result<()> {
-        let (shared, began) = (self.shared, Instant::now());
-        let Some(handover) = shared.with_whole_board(|board| board.handover_to(self.handle.measure)) else {
+        let Some(handover) = self.shared.with_whole_board(|board| board.handover_to(self.handle.measure)) else {
             // It has been dropped, or has a stable checkpoint by now. Either way this copy is about to be stopped.
             return std::future::pending().await;
         };
+        tokio::select! {
+            biased;
+            // The export then has another name, and this node may miss the board that holds its new cells back.
+            _ = until_saved(self.shared, handover.from), if handover.saved_as.is_none() => self.handle.ask_for_restart(),
+            imported = self.read_exports(handover) => return imported,
+        }
+        std::future::pending().await
+    }
+
+    async fn read_exports(&self, handover: Handover) -> io::Result<()> {
+        let (shared, began) = (self.shared, Instant::now());
         let refused_count = self.handle.graph.former_ids.iter().filter(|&&id| id > handover.from).count() as u32;
         if let Some(doublings) = refused_count.checked_sub(1) {
             sleep(REFUSED_PAUSE * (1 << doublings.min(REFUSED_DOUBLINGS_MAX))).await;

@@ -15,7 +15,7 @@ use roundhouse_protocol::NodeEntry;
 use super::Survey;
 use crate::room::Claims;
 use crate::seats::Member;
-use crate::{Duty, FirstPlacement, Move, NewGraph, Task};
+use crate::{Command, Duty, FirstPlacement, Move, NewGraph, Task};
 
 /// The most moves in one entry, which also bounds how many rebuilds start at once.
 const MOVES_MAX: usize = 64;
@@ -80,6 +80,27 @@ impl Survey<'_> {
             return Vec::new();
         }
         Planner::new(self).plan(orphans, |planner, duty| planner.add_copy(duty, Need::Rescue))
+    }
+
+    /// The entry that restarts a handover's stopped work, if that has room only once the two layouts take turns.
+    ///
+    /// The old cells go when the new ones have a checkpoint, and those cannot make one while any of them has no node.
+    pub(super) fn rescue_by_way_of_disks(&self) -> Option<Command> {
+        let handover = self.ledger.board().handovers.iter().copied().find(|it| it.saved_as.is_none())?;
+        let is_stopped = |&duty: &Duty| {
+            [handover.from, handover.to].contains(&duty.measure) && duty.task != Task::Keep && self.is_orphan(duty)
+        };
+        let orphans = Vec::from_iter(self.ledger.seats.duties().filter(is_stopped));
+        let rescues = |claims| {
+            let mut planner = Planner { claims, ..Planner::new(self) };
+            orphans.iter().for_each(|&duty| planner.add_copy(duty, Need::Rescue));
+            let count = planner.moves.iter().filter(|step| matches!(step, Move::Give(..))).count();
+            (count == orphans.len()).then_some(planner.moves)
+        };
+        if orphans.is_empty() || rescues(self.ledger.claims()).is_some() {
+            return None;
+        }
+        rescues(self.ledger.claims().in_turns(handover)).map(|moves| Command::SaveExport(handover.from, moves))
     }
 
     /// All other moves: those that restore copies, drop spare ones, even out the load and finish drains.

@@ -75,6 +75,7 @@ impl<'a> Survey<'a> {
         (ledger.limits != limits)
             .then_some(Command::Limit(limits))
             .or_else(|| ledger.measures().find_map(stabilize))
+            .or_else(|| self.rescue_by_way_of_disks())
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
     }
 
