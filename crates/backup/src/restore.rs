@@ -33,7 +33,8 @@ impl Restore {
         }
         manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
         self.make_way(&manifest, client).await?;
-        let mut producer = client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?;
+        let mut producer =
+            client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?.taking_over();
         for contents @ &Contents { graph, .. } in &manifest.graphs {
             let (definition, mut at) = (definition(contents)?, At::Latest);
             // Creating takes the admin's token, even if there is nothing to create.

@@ -47,6 +47,8 @@ impl Sender {
             Some(doubt) => client.resume_producer(&doubt.producer, doubt.seq)?,
             None => client.producer(),
         };
+        // This may be the second run of a load that was killed with a request on its way.
+        let producer = producer.taking_over();
         let stop = Stop([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]);
         Ok(Self { producer, graph, progress, started: Instant::now(), stop, report })
     }

@@ -2,11 +2,13 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 
 use roundhouse_client::{Client, Definition, Error, Graph, Update};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, roundhouse};
+use crate::http::eventually;
 
 /// Stands before a gateway, and keeps a copy of every request, as a paused gateway would have one of each attempt.
 struct Tap {
@@ -17,6 +19,11 @@ struct Tap {
 
 impl Tap {
     fn before(cluster: &Cluster) -> Self {
+        Self::holding(cluster, |_| false)
+    }
+
+    /// One that neither passes on nor answers the requests that `is_held` picks.
+    fn holding(cluster: &Cluster, is_held: fn(&str) -> bool) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, gateway) = (listener.local_addr().unwrap().to_string(), cluster.nodes[0].http.clone().unwrap());
         let tap = Self { address, gateway: gateway.clone(), copies: Arc::default() };
@@ -27,6 +34,9 @@ impl Tap {
                 std::thread::spawn(move || {
                     let request = read_request(&socket)?;
                     copies.lock().unwrap().push(request.clone());
+                    if is_held(&String::from_utf8_lossy(&request)) {
+                        return socket.read_to_end(&mut Vec::new()).ok().map(drop);
+                    }
                     socket.write_all(&deliver(&gateway, &request)).ok()
                 });
             }
@@ -146,4 +156,27 @@ async fn a_write_that_was_refused_is_not_applied_to_a_later_graph() {
     tap.replay(&late);
     assert_eq!(saved_updates(&client).await, Some(0));
     producer.send(berlin(), &[Update::insert(13, 41)]).await.unwrap();
+}
+
+/// Whether `request` is a write that the log might apply.
+fn could_be_applied(request: &str) -> bool {
+    request.starts_with("POST") && !["ticket: 0\r", "ticket: renew\r"].iter().any(|end| request.contains(end))
+}
+
+#[test]
+fn a_killed_load_brings_back_no_edge_once_the_file_has_been_loaded_again() {
+    let cluster = Cluster::new(1, "");
+    let (tap, file) = (Tap::holding(&cluster, could_be_applied), cluster.dir.path().join("updates.csv"));
+    std::fs::write(&file, "insert,12,40\ninsert,13,41\ndelete,12,40\n").unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+    command.args(["load", "-", "--gateways", &tap.address]).stdin(Stdio::piped()).stderr(Stdio::null());
+    let mut first = command.spawn().unwrap();
+    first.stdin.as_mut().unwrap().write_all(b"insert,12,40\n").unwrap();
+    let is_held = |request: &Vec<u8>| could_be_applied(&String::from_utf8_lossy(request));
+    let late = eventually("the first request", || tap.take().into_iter().find(is_held));
+    first.kill().and_then(|()| first.wait()).unwrap();
+
+    assert!(roundhouse(&format!("load {}", file.display()), cluster.dir.path()).status.success());
+    tap.replay(&[late]);
+    assert_eq!(cluster.gateway(0).get("/v1/graphs/compat/state").number("saved_updates"), 3);
 }
