@@ -51,15 +51,23 @@ impl Ledger {
         if let Some(obstacle) = self.closing_obstacle() {
             return Err(obstacle);
         }
-        let (batch, bound, index, now_ms) = (self.open_batch, self.bound(), self.end.index, self.now_ms);
+        Ok(self.end_batch(&self.bound(), closing))
+    }
+
+    /// Opens the next batch, and returns the one that has ended. Those measures get a job for it that are `bound` to,
+    /// and if they can take one, those that are joining or have claims.
+    pub(crate) fn end_batch(&mut self, bound: &[MeasureId], closing: &Closing) -> Batch {
+        let (batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         self.open_batch = batch.next();
         for measure in self.graphs() {
             if closing.is_for_backup || self.is_manual {
                 self.track_mut(measure).sources.note(batch);
             }
             let track = self.track(measure);
-            let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
+            let has_claims = track.has_claims();
+            let is_joining = (has_claims || closing.joining.contains(&measure)) && self.job_obstacle(measure).is_none();
             if !bound.contains(&measure) && !is_joining {
+                self.track_mut(measure).is_overtaken = has_claims;
                 continue;
             }
             let expected_ms = if track.has_updates { track.typical(|timing| timing.ran_ms) } else { 0 };
@@ -71,7 +79,7 @@ impl Ledger {
                 self.cuts.lay(self.end);
             }
         }
-        Ok(batch)
+        batch
     }
 
     /// Whether the next job of `measure`, which should take `expected_ms`, is to end in a checkpoint.

@@ -19,7 +19,7 @@ use crate::limits::GRAPHS_MAX;
 use crate::room::Claims;
 use crate::seats::Member;
 use crate::track::Track;
-use crate::{Duty, Ledger, Task};
+use crate::{Closing, Duty, Ledger, Task};
 
 /// Under manual batches, graphs start on the widest grid until there are this many.
 const WIDE_GRAPHS_MAX: usize = 4;
@@ -113,7 +113,7 @@ impl Ledger {
         // A batch of its own is later than any result of an earlier graph of the same name. But only a client may end a
         // manual one.
         if !self.is_manual {
-            self.open_batch = self.open_batch.next();
+            self.end_batch(&[], &Closing::default());
         }
         let (NewGraph { name, definition, layout, policy, empty, .. }, index) = (new.clone(), self.end.index);
         let created = Batch(self.open_batch.0 - 1);

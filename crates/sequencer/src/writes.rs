@@ -130,6 +130,8 @@ async fn keep_place(log_node: &LogNode, request: &Request, obstacle: Obstacle) {
 
 /// Whether the obstacle is likely to be gone within [`HOLD`]. A slow measure's requests would only crowd out others.
 fn is_passing(ledger: &Ledger, request: &Request, verdict: Verdict) -> bool {
-    matches!(verdict, Verdict::Refuse(Obstacle::OpenBatch | Obstacle::Reservations | Obstacle::Freeing))
-        && ledger.is_urgent(request.measure)
+    matches!(
+        verdict,
+        Verdict::Refuse(Obstacle::OpenBatch | Obstacle::Jobs | Obstacle::Reservations | Obstacle::Freeing)
+    ) && ledger.is_urgent(request.measure)
 }

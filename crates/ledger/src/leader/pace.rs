@@ -9,6 +9,8 @@
 //!
 //! Where several graphs are urgent, a batch closes when the first of them is ready, and goes to all that are. The others
 //! skip it. So a large graph's long jobs hold up no small one, and a graph without updates has no jobs.
+//!
+//! A graph with claims cannot skip a batch, as they must be judged before the next one's updates. So a close waits for it a while.
 
 use roundhouse_model::{Batch, MeasureId};
 
@@ -26,6 +28,8 @@ const CLOSE_PAUSE_MS_MAX: u64 = 1_000;
 const SPARING_PAUSE_MS: u64 = 500;
 /// While a straggler is helped, the cells get as long to rest as they worked, but closes are no further apart than this.
 const SLACK_PAUSE_MS_MAX: u64 = 1_200;
+/// A graph that has claims keeps two closes no further apart than this. After that its jobs queue.
+const CLAIMS_PAUSE_MS_MAX: u64 = 1_200;
 /// The least time between two closes for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
 /// A checkpoint may be held up for as long as a node is down, and results must go on.
@@ -76,7 +80,9 @@ impl Pace {
         // Graphs that are ready at about the same time share a close, and from then on keep in step.
         let last_close_ms =
             ledger.tracks.values().filter_map(|track| track.closed_ms).max().filter(|_| bound.is_empty());
-        let paced_ms = last_close_ms.map(|closed_ms| closed_ms + pause_ms / 2);
+        let paced_ms = last_close_ms.map(|closed_ms| {
+            self.claims_free_ms(ledger, pause_ms).min(closed_ms + CLAIMS_PAUSE_MS_MAX).max(closed_ms + pause_ms / 2)
+        });
         let wanted_ms = wants.iter().map(|&(_, at_ms)| at_ms).chain(self.is_asked.then_some(0)).min();
         match wanted_ms.map(|wanted_ms| free.chain(paced_ms).fold(wanted_ms, u64::max)) {
             None | Some(u64::MAX) => Turn::Rest,
@@ -106,6 +112,12 @@ impl Pace {
     fn free_ms(self, track: &Track, pause_ms: u64) -> u64 {
         let slack_ms = if self.wants_slack { 2 * track.typical(|timing| timing.busy_ms) } else { 0 };
         free_ms(track, pause_ms.max(slack_ms.min(SLACK_PAUSE_MS_MAX)))
+    }
+
+    /// From when the graphs that would join a close for the sake of their claims are all ready for it.
+    fn claims_free_ms(self, ledger: &Ledger, pause_ms: u64) -> u64 {
+        let joining = ledger.graphs().filter(|&id| ledger.track(id).has_claims() && ledger.job_obstacle(id).is_none());
+        joining.map(|measure| self.free_ms(ledger.track(measure), pause_ms)).max().unwrap_or(0)
     }
 
     /// From when `measure` would like a job, if it has a use for one. Some reader may be waiting for the batch `awaited`.

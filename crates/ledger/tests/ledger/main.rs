@@ -1,6 +1,7 @@
 //! The ledger and its leader's decisions, on a fake clock and with pretended workers.
 
 mod bench;
+mod claims;
 mod crew;
 mod handover;
 mod health;

@@ -1,0 +1,83 @@
+//! P9: claims are judged before the updates of any later batch, so no job has both.
+
+use roundhouse_ledger::leader::{Pace, Turn};
+use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph};
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_protocol::{LogIndex, Request};
+use roundhouse_rounds::Definition;
+
+use crate::bench::{Bench, delete, outcome, report};
+
+const OTHER: MeasureId = MeasureId(2);
+
+fn claim() -> Request {
+    Request { job_share: 1, ..delete(MATCHING) }
+}
+
+fn create(bench: &mut Bench, name: &str) {
+    let (layout, policy) = bench.ledger.first_shape(&bench.plan, true);
+    let definition = Definition { measure: "matching".into(), is_weighted: false };
+    let new = NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None };
+    assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));
+}
+
+/// A cluster with a second matching, so that the first need not have a job for every batch.
+fn two_matchings() -> Bench {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    create(&mut bench, "other");
+    bench
+}
+
+/// Closes a batch for one graph.
+fn close(bench: &mut Bench, measure: MeasureId) -> Batch {
+    let closing = Closing { joining: vec![measure], ..Closing::default() };
+    let Answer::Closed(closed) = bench.commit(Command::Close(closing)) else { panic!() };
+    closed.unwrap()
+}
+
+fn last_job(bench: &Bench) -> Option<Batch> {
+    let marks = bench.ledger.stretch(MATCHING, LogIndex(0)).unwrap().marks;
+    marks.iter().rev().find_map(|(_, mark)| if let Mark::Closed(job) = mark { Some(job.batch) } else { None })
+}
+
+#[test]
+fn a_batch_with_claims_ends_their_job_whatever_ends_the_batch() {
+    let mut bench = two_matchings();
+    let receipt = bench.save(claim()).unwrap();
+    close(&mut bench, OTHER);
+    assert_eq!(last_job(&bench), Some(receipt.batch));
+    let receipt = bench.save(claim()).unwrap();
+    create(&mut bench, "third");
+    assert_eq!(last_job(&bench), Some(receipt.batch));
+    // Plain updates can skip a batch.
+    bench.save(delete(MATCHING)).unwrap();
+    close(&mut bench, OTHER);
+    assert_eq!(last_job(&bench), Some(receipt.batch));
+}
+
+#[test]
+fn a_graph_that_can_take_no_job_holds_up_no_other_and_takes_no_update_behind_its_claims() {
+    let mut bench = two_matchings();
+    let stuck = [(); 4].map(|()| close(&mut bench, MATCHING));
+    bench.save(claim()).unwrap();
+    assert_eq!(bench.status(delete(MATCHING)), 200);
+    bench.save(delete(OTHER)).unwrap();
+    assert!(matches!(Pace::default().turn(&bench.ledger, 100), Turn::Close(_)));
+    close(&mut bench, OTHER);
+    assert_eq!([delete(MATCHING), claim(), delete(OTHER)].map(|request| bench.status(request)), [429, 429, 200]);
+    bench.commit(Command::Publish(report(MATCHING, stuck[0], 0)));
+    close(&mut bench, OTHER);
+    assert_eq!(bench.status(delete(MATCHING)), 200);
+}
+
+#[test]
+fn a_close_waits_a_while_for_a_busy_graph_that_has_claims() {
+    let mut bench = two_matchings();
+    close(&mut bench, MATCHING);
+    bench.save(delete(OTHER)).unwrap();
+    let closes_at = |bench: &Bench, now_ms| matches!(Pace::default().turn(&bench.ledger, now_ms), Turn::Close(_));
+    assert!(closes_at(&bench, 100));
+    bench.save(claim()).unwrap();
+    assert!(!closes_at(&bench, 1_000) && closes_at(&bench, 1_200));
+}
