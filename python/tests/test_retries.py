@@ -131,3 +131,25 @@ def test_every_write_shows_the_last_ticket_that_the_client_was_given() -> None:
         client.claim(1, 2, 7)
         client.create_graph("berlin")
     assert tickets == ["0", "5", "5", "5", "9"]
+
+
+def events(batch: int, digest: str, lines: str = "", is_snapshot: bool = False) -> bytes:
+    snapshot = "event: snapshot\ndata: {}\n\n" * is_snapshot
+    changes = f"event: changes\ndata: {lines}\n\n" * bool(lines)
+    return f'{snapshot}{changes}event: batch\ndata: {{"batch": {batch}, "matching_digest": "{digest}"}}\n\n'.encode()
+
+
+def test_a_subscriber_keeps_no_pair_of_another_graph_that_had_the_same_batch() -> None:
+    old, empty = answer(200, events(1, "a", "+,1,10", True)), events(1, "0", is_snapshot=True)
+    for resumed in [answer(200, empty)], [answer(200, events(1, "0") + events(2, "b", "+,3,10")), answer(200, empty)]:
+        with scripted(old, *resumed) as (client, _):
+            feed = client.subscribe()
+            assert list(next(feed).added) == [(1, 10)]
+            assert (changes := next(feed)).is_snapshot and not list(changes.added)
+
+
+def test_a_resumed_subscriber_is_given_no_half_of_a_batch() -> None:
+    broken = answer(200, events(5, "a") + b"event: changes\ndata: +,1,2\n\n")
+    with scripted(broken, answer(200, events(5, "a") + events(6, "b", "+,1,2\ndata: +,3,4"))) as (client, _):
+        changes = next(client.subscribe(since=5))
+    assert (changes.batch, list(changes.added)) == (6, [(1, 2), (3, 4)])

@@ -7,15 +7,15 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Result;
-use roundhouse_client::{At, Batch, Change, Client, Error, Graph, Matching, Pair};
+use roundhouse_client::{At, Batch, Change, Client, Error, Graph, Matching, Pair, digest_after};
 use serde::Serialize;
 
 use crate::connect::Connect;
 use crate::results::write_summary;
 use crate::write_json;
 
-/// The status of a read at a batch that has expired.
-const GONE: u16 = 410;
+/// The batch that was printed last, and the digest of its pairs.
+type Shown = (Batch, u64);
 
 /// The flags of `roundhouse watch`.
 #[derive(clap::Args)]
@@ -66,7 +66,7 @@ impl Watch {
             match self.look(&client, shown).await {
                 Ok(Some(news)) => {
                     self.print(out, &news)?;
-                    (shown, count) = (Some(news.summary.batch), count + 1);
+                    (shown, count) = (Some((news.summary.batch, news.summary.matching_digest)), count + 1);
                 }
                 Ok(None) => {}
                 Err(error @ (Error::Unavailable(_) | Error::CutOff(_))) if shown.is_some() => {
@@ -78,13 +78,16 @@ impl Watch {
         Ok(())
     }
 
-    async fn look(&self, client: &Client, shown: Option<Batch>) -> Result<Option<News>, Error> {
+    async fn look(&self, client: &Client, shown: Option<Shown>) -> Result<Option<News>, Error> {
         let summary = client.matching(At::Latest).await?;
-        if Some(summary.batch) == shown {
+        if Some((summary.batch, summary.matching_digest)) == shown {
             return Ok(None);
         }
-        let difference = if self.changes { Some(difference(client, shown, summary.batch).await?) } else { None };
-        Ok(Some(News { summary, difference }))
+        if !self.changes {
+            return Ok(Some(News { summary, difference: None }));
+        }
+        let difference = difference(client, shown, &summary).await?;
+        Ok(difference.is_some().then_some(News { summary, difference }))
     }
 
     fn print(&self, out: &mut impl Write, news: &News) -> std::io::Result<()> {
@@ -105,22 +108,27 @@ impl Watch {
     }
 }
 
-/// The change from one batch to another, or a snapshot if the first is no longer readable.
-async fn difference(client: &Client, from: Option<Batch>, to: Batch) -> Result<Difference, Error> {
-    if let Some(from) = from {
-        match client.all_changes(from, At::Exactly(to)).await {
-            Err(Error::Refused { status: GONE, .. }) => {}
-            outcome => {
+/// What leads from the pairs that were `shown` to those of `to`: their changes, or else a snapshot.
+///
+/// `None` if neither does, because the graph has just been replaced by another that has a batch of the same number.
+async fn difference(client: &Client, shown: Option<Shown>, to: &Matching) -> Result<Option<Difference>, Error> {
+    if let Some((from, digest)) = shown {
+        match client.all_changes(from, At::Exactly(to.batch)).await {
+            Ok((_, changes)) if digest_after(digest, changes.iter().copied()) == to.matching_digest => {
                 let mut difference = Difference::default();
-                for change in outcome?.1 {
+                for change in changes {
                     match change {
                         Change::Removed(pair) => difference.removed.push(pair),
                         Change::Added(pair) => difference.added.push(pair),
                     }
                 }
-                return Ok(difference);
+                return Ok(Some(difference));
             }
+            Ok(_) | Err(Error::Refused { status: 404 | 410, .. }) => {}
+            Err(error) => return Err(error),
         }
     }
-    Ok(Difference { snapshot: true, removed: Vec::new(), added: client.all_pairs(At::Exactly(to)).await?.1 })
+    let (_, added) = client.all_pairs(At::Exactly(to.batch)).await?;
+    let is_right = digest_after(0, added.iter().copied().map(Change::Added)) == to.matching_digest;
+    Ok(is_right.then_some(Difference { snapshot: true, removed: Vec::new(), added }))
 }

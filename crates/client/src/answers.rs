@@ -1,6 +1,6 @@
 //! The cluster's answers, as the contract defines them.
 
-use roundhouse_model::{Batch, NodeId};
+use roundhouse_model::{Batch, NodeId, mix};
 use serde::{Deserialize, Serialize};
 
 /// Proof that a request is saved. Receipts sort in the order in which their requests apply.
@@ -172,4 +172,14 @@ mod hex {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
         u64::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(D::Error::custom)
     }
+}
+
+/// The contract's digest of a matching, after `changes`. It shows whether they are changes of that matching, and not of another
+/// graph that has had the same name and batch.
+pub fn digest_after(digest: u64, changes: impl IntoIterator<Item = Change>) -> u64 {
+    let term = |(left, right): Pair| mix(mix(left).wrapping_add(right));
+    changes.into_iter().fold(digest, |digest, change| match change {
+        Change::Removed(pair) => digest.wrapping_sub(term(pair)),
+        Change::Added(pair) => digest.wrapping_add(term(pair)),
+    })
 }

@@ -34,7 +34,9 @@ mod rows;
 mod sources;
 
 pub use access::Access;
-pub use answers::{Betweenness, Change, Headline, Lookup, Matching, Member, Pair, Receipt, Score, Status, Vitals};
+pub use answers::{
+    Betweenness, Change, Headline, Lookup, Matching, Member, Pair, Receipt, Score, Status, Vitals, digest_after,
+};
 pub use claims::{Claim, ClaimOutcome, Reason};
 pub use client::{Client, Options};
 pub use cluster_file::{ClusterFile, NodeEntry};

@@ -322,6 +322,7 @@ class Client:
         It resumes on another gateway when one fails. A reader that falls a minute behind gets a new snapshot.
         With `claims`, it also says which claims have ended and begun.
         """
+        last_summary = None
         while True:
             query = urlencode(({} if since is None else {"from": since}) | ({"claims": "true"} if claims else {}))
             try:
@@ -336,9 +337,15 @@ class Client:
                 since = None
                 continue
             with closing(stream), suppress(HTTPError):
-                for changes in whole_batches(stream):
-                    if changes.batch != since:
-                        since = self._note(graph, changes.batch)
+                for changes, summary in whole_batches(stream):
+                    if changes.batch == since and last_summary in (None, summary) and not changes.is_snapshot:
+                        last_summary = summary
+                    elif changes.batch == since and not changes.is_snapshot:
+                        # The batch has another result here, so this is another graph or cluster under the old name.
+                        since = None
+                        break
+                    elif (changes.batch, summary) != (since, last_summary):
+                        since, last_summary = self._note(graph, changes.batch), summary
                         yield self._names[graph].restore(changes)
             # Also after mere quiet, which may be that of a gateway that is cut off.
             self._gateways.move_on()

@@ -36,8 +36,8 @@ def _table(lines: bytes, columns: dict[str, pa.DataType]) -> pa.Table:
     return pa.csv.read_csv(pa.py_buffer(lines), names, convert_options=types)
 
 
-def whole_batches(stream: Iterable[bytes]) -> Iterator[Changes]:
-    """The batches of one subscription. It ends when the subscriber is dropped, or has heard that there is no news."""
+def whole_batches(stream: Iterable[bytes]) -> Iterator[tuple[Changes, bytes]]:
+    """The batches of one subscription, with their summaries. It ends on a drop, or on hearing no news."""
     is_snapshot, lines, claim_lines = False, bytearray(), bytearray()
     event, data = b"", bytearray()
     for line in stream:
@@ -56,6 +56,6 @@ def whole_batches(stream: Iterable[bytes]) -> Iterator[Changes]:
             elif event == b"claims":
                 claim_lines += data
             elif event == b"batch":
-                yield changes_of(json.loads(data)["batch"], bytes(lines), is_snapshot, bytes(claim_lines))
+                yield changes_of(json.loads(data)["batch"], bytes(lines), is_snapshot, bytes(claim_lines)), bytes(data)
                 is_snapshot, lines, claim_lines = False, bytearray(), bytearray()
             event, data = b"", bytearray()

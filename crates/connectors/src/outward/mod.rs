@@ -8,8 +8,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use roundhouse_client::{At, Batch, Betweenness, Change, Definition, Error, Matching, Pair};
-use roundhouse_model::mix;
+use roundhouse_client::{At, Batch, Betweenness, Change, Definition, Error, Matching, Pair, digest_after};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::Context;
@@ -105,7 +104,9 @@ impl<S: Sink> Follower<'_, S> {
     async fn listed_changes(&self, matching: &Matching) -> Result<Option<Vec<Change>>> {
         let Some((from, digest)) = self.written.filter(|&(from, _)| from < matching.batch) else { return Ok(None) };
         match self.context.client.all_changes(from, At::Exactly(matching.batch)).await {
-            Ok((_, changes)) => Ok((digest_after(digest, &changes) == matching.matching_digest).then_some(changes)),
+            Ok((_, changes)) => {
+                Ok((digest_after(digest, changes.iter().copied()) == matching.matching_digest).then_some(changes))
+            }
             Err(Error::Refused { status: 404 | 410, .. }) => Ok(None),
             Err(error) => Err(error.into()),
         }
@@ -143,15 +144,6 @@ impl<S: Sink> Follower<'_, S> {
         self.context.metrics.batch.set(batch.0 as i64);
         self.context.metrics.updates.inc_by(row_count as u64);
     }
-}
-
-/// The contract's digest of a matching, after `changes`.
-fn digest_after(digest: u64, changes: &[Change]) -> u64 {
-    let term = |(left, right): Pair| mix(mix(left).wrapping_add(right));
-    changes.iter().fold(digest, |digest, change| match *change {
-        Change::Removed(pair) => digest.wrapping_sub(term(pair)),
-        Change::Added(pair) => digest.wrapping_add(term(pair)),
-    })
 }
 
 /// What leads from `held` to `wanted`, removals first.

@@ -66,7 +66,9 @@ pub(super) async fn subscribe(
     drop(headers);
     let wanted = from.map_or(wanted, |from| Wanted::Exactly(Batch(from)));
     let result = graph.results.choose(wanted).await?;
-    let (label, step) = (result.batch, if from.is_some() { Step::Conclude } else { Step::Snapshot });
+    // Under manual batches, the batch at which a graph is created may also be the last of an earlier one of its name.
+    let may_be_another = graph.entry.id > 0 && result.batch == graph.entry.created;
+    let (label, step) = (result.batch, if from.is_some() && !may_be_another { Step::Conclude } else { Step::Snapshot });
     let subscriber = Subscriber { gateway, graph, wants_claims: claims, previous: None, result, step };
     let events = stream::unfold(Some(subscriber), |subscriber| async move {
         let mut subscriber = subscriber?;

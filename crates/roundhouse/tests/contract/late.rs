@@ -3,9 +3,12 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, RwLock};
 
 use roundhouse_client::{Client, Definition, Error, Graph, Update};
+use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, roundhouse};
 use crate::http::eventually;
@@ -15,6 +18,8 @@ struct Tap {
     address: String,
     gateway: String,
     copies: Arc<Mutex<Vec<Vec<u8>>>>,
+    /// Each request that is being passed on has it for reading.
+    passing: Arc<RwLock<()>>,
 }
 
 impl Tap {
@@ -26,15 +31,17 @@ impl Tap {
     fn holding(cluster: &Cluster, is_held: fn(&str) -> bool) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, gateway) = (listener.local_addr().unwrap().to_string(), cluster.nodes[0].http.clone().unwrap());
-        let tap = Self { address, gateway: gateway.clone(), copies: Arc::default() };
-        let copies = tap.copies.clone();
+        let tap = Self { address, gateway: gateway.clone(), copies: Arc::default(), passing: Arc::default() };
+        let (copies, passing) = (tap.copies.clone(), tap.passing.clone());
         std::thread::spawn(move || {
             for mut socket in listener.incoming().flatten() {
-                let (gateway, copies) = (gateway.clone(), copies.clone());
+                let (gateway, copies, passing) = (gateway.clone(), copies.clone(), passing.clone());
                 std::thread::spawn(move || {
                     let request = read_request(&socket)?;
                     copies.lock().unwrap().push(request.clone());
+                    let passing = passing.read().unwrap();
                     if is_held(&String::from_utf8_lossy(&request)) {
+                        drop(passing);
                         return socket.read_to_end(&mut Vec::new()).ok().map(drop);
                     }
                     socket.write_all(&deliver(&gateway, &request)).ok()
@@ -46,6 +53,11 @@ impl Tap {
 
     fn client(&self) -> Client {
         Client::new([&self.address]).unwrap()
+    }
+
+    /// Waits until the gateway has answered all that has been passed on.
+    fn await_calm(&self) {
+        drop(self.passing.write().unwrap());
     }
 
     /// The requests that have passed since the last call.
@@ -179,4 +191,49 @@ fn a_killed_load_brings_back_no_edge_once_the_file_has_been_loaded_again() {
     assert!(roundhouse(&format!("load {}", file.display()), cluster.dir.path()).status.success());
     tap.replay(&[late]);
     assert_eq!(cluster.gateway(0).get("/v1/graphs/compat/state").number("saved_updates"), 3);
+}
+
+/// Makes `berlin` afresh, and has a batch closed with these `lines`.
+fn remake_berlin(cluster: &Cluster, lines: &str) -> u64 {
+    let gateway = cluster.gateway(0);
+    gateway.delete("/v1/graphs/berlin");
+    assert_eq!(gateway.put("/v1/graphs/berlin", r#"{"measure": "matching"}"#).status, 201);
+    gateway.post("/v1/graphs/berlin/updates", "text/csv", lines).receipt();
+    let batch = gateway.close_batch();
+    assert_eq!(gateway.get(&format!("/v1/graphs/berlin/matching?min_batch={batch}&wait_ms=30000")).status, 200);
+    batch
+}
+
+#[test]
+fn a_subscriber_that_resumes_into_the_next_graph_of_a_name_gets_a_snapshot() {
+    let cluster = Cluster::new(1, "--manual-batches");
+    let old = remake_berlin(&cluster, "insert,1,10");
+    let new = remake_berlin(&cluster, "insert,3,10");
+    for (from, first) in [(old, "event: snapshot"), (new, "event: batch")] {
+        let events =
+            cluster.gateway(0).open("/v1/graphs/berlin/matching/subscribe", ("Last-Event-ID", &from.to_string()));
+        assert_eq!(BufReader::new(events).lines().next().unwrap().unwrap(), first);
+    }
+}
+
+#[test]
+fn a_watcher_keeps_no_pair_of_an_earlier_graph_of_that_name() {
+    // It is shown the new graph only once that is whole.
+    static IS_REMAKING: AtomicBool = AtomicBool::new(false);
+    let cluster = Cluster::new(1, "--manual-batches");
+    let tap = Tap::holding(&cluster, |_| IS_REMAKING.load(SeqCst));
+    remake_berlin(&cluster, "insert,1,10");
+    let mut command = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+    command.args(["watch", "--graph", "berlin", "--changes", "--json", "--count", "2", "--gateways", &tap.address]);
+    let mut watcher = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    let mut next = || serde_json::from_str::<Value>(&lines.next().unwrap().unwrap()).unwrap();
+    assert_eq!(next()["added"], json!([[1, 10]]));
+    IS_REMAKING.store(true, SeqCst);
+    tap.await_calm();
+    remake_berlin(&cluster, "insert,3,10");
+    IS_REMAKING.store(false, SeqCst);
+    let news = next();
+    assert_eq!((&news["snapshot"], &news["added"]), (&json!(true), &json!([[3, 10]])));
+    watcher.wait().unwrap();
 }
