@@ -183,7 +183,8 @@ async fn save(
     let claims_per_job_max = layout.matching()?.claims_per_job_max();
     if claims.len() > claims_per_job_max as usize {
         let message = format!("this graph's cells have the memory to judge only {claims_per_job_max} claims at once");
-        return Err(Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));
+        let refusal = Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message);
+        return recall(gateway, &graph.entry.name, sender, claims, refusal).await;
     }
     let request = layout.packer.pack_claims(claims, claims_per_job_max, sender);
     match gateway.writer.submit(Request { ticket, ..request }).await {
@@ -192,16 +193,16 @@ async fn save(
     }
 }
 
-/// The receipt, if `claims` repeat a request to a graph that has been dropped since. Otherwise that graph's `absence`.
+/// The receipt, if `claims` repeat a request to a graph that has been dropped or has moved since. Otherwise the `refusal`.
 async fn recall(
     gateway: &Gateway,
     name: &str,
     sender: Option<(String, u64)>,
     claims: &[Update],
-    absence: Error,
+    refusal: Error,
 ) -> Result<roundhouse_protocol::Receipt, Error> {
-    let Some(sender) = sender.filter(|_| absence.status() == StatusCode::NOT_FOUND) else { return Err(absence) };
-    gateway.writer.recall(name, sender, claim_lines(claims).into()).await?.ok_or(absence)
+    let Some(sender) = sender.filter(|_| refusal.status().is_client_error()) else { return Err(refusal) };
+    gateway.writer.recall(name, sender, claim_lines(claims).into()).await?.ok_or(refusal)
 }
 
 /// What the result that judged `claim` says of it, or else, if that has expired, what the newest says.

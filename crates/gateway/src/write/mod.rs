@@ -92,11 +92,22 @@ impl Writer {
             let producer = sender.map(|(name, seq)| Producer { name, seq, fingerprint: packer.fingerprint(&body) });
             match source.map(|step| SourceStep { fingerprint: packer.fingerprint(&body) as u64, ..step }) {
                 Some(step) if body.is_empty() => Ok(Request::of_source(packer.id, step)),
-                source => packer.pack(format, &body, producer).map(|request| Request { source, ..request }),
+                source => match packer.pack(format, &body) {
+                    Ok(request) => Ok(Request { producer, source, ..request }),
+                    Err(why) => Err((why, producer)),
+                },
             }
         };
         let packed = if body_bytes <= INLINE_BYTES_MAX { pack() } else { self.host.blocking(pack).await };
-        let request = packed.map_err(Error::bad_request)?;
+        let request = match packed {
+            Ok(request) => request,
+            Err((why, None)) => return Err(Error::bad_request(why)),
+            // An earlier graph of this name may have taken such lines.
+            Err((why, producer)) => {
+                drop(memory);
+                return self.receipt_of(producer).await?.ok_or_else(|| Error::bad_request(why));
+            }
+        };
         // What is left is the records, and their copy in a frame.
         drop(memory.split(charge_bytes.saturating_sub(2 * request.records.as_bytes().len() + overhead_bytes)));
         self.submit(Request { ticket, ..request }).await
@@ -115,7 +126,10 @@ impl Writer {
         let memory = turn.map_err(|_| Error::unavailable("this gateway has too many requests in hand"))?;
         let fingerprint = pack::fingerprint(name, &collect(body, 0).await?);
         drop(memory);
-        let producer = Some(Producer { name: producer, seq, fingerprint });
+        self.receipt_of(Some(Producer { name: producer, seq, fingerprint })).await
+    }
+
+    async fn receipt_of(&self, producer: Option<Producer>) -> Result<Option<Receipt>, Error> {
         Ok(self.log.ask(&Submit(Request { producer, ..Request::empty(NO_GRAPH) }), LOG_TIMEOUT).await?.ok())
     }
 

@@ -59,8 +59,8 @@ impl Packer {
     }
 
     /// The request that `body` makes, or what is wrong with it.
-    pub fn pack(&self, format: Format, body: &[u8], producer: Option<Producer>) -> Result<Request, String> {
-        self.pack_each(producer, |sink| parse_updates(format, self.shape, body, sink))
+    pub fn pack(&self, format: Format, body: &[u8]) -> Result<Request, String> {
+        self.pack_each(None, |sink| parse_updates(format, self.shape, body, sink))
     }
 
     /// The request that makes `claims`, of which a job takes `claims_per_job_max`.

@@ -1,0 +1,61 @@
+//! A request acts once, on the graph that it was meant for, however long a gateway is paused with it.
+
+use axum::http::Method;
+use roundhouse_model::NodeId;
+use roundhouse_plan::Cluster;
+use roundhouse_sim::{Reply, Simulation};
+use roundhouse_sim_machine::Task;
+use serde_json::Value;
+
+const MATCHING: &str = r#"{"measure": "matching"}"#;
+
+/// A cluster, and a gateway of it that stays well.
+struct Story {
+    sim: Simulation,
+    live: NodeId,
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let mut sim = Simulation::start(&Cluster::of_size(3), seed);
+        let live = sim.await_health().leader.unwrap();
+        Self { sim, live }
+    }
+
+    fn send(&self, gateway: NodeId, method: Method, path: &str, body: &str) -> Task<Reply> {
+        self.sim.machines.send_plain(gateway, method, &format!("/v1/graphs/{path}"), body.into()).unwrap()
+    }
+
+    fn answer(&mut self, mut task: Task<Reply>) -> (u16, Value) {
+        loop {
+            self.sim.step();
+            if let Some(reply) = task.poll() {
+                let (status, _, body) = reply.flatten().unwrap();
+                return (status, serde_json::from_str(&body).unwrap());
+            }
+        }
+    }
+
+    fn ask(&mut self, method: Method, path: &str, body: &str) -> (u16, Value) {
+        self.answer(self.send(self.live, method, path, body))
+    }
+
+    fn replace_berlin(&mut self, definition: &str) {
+        assert_eq!(self.ask(Method::DELETE, "berlin", "").0, 200);
+        assert_eq!(self.ask(Method::PUT, "berlin", definition).0, 201);
+    }
+}
+
+#[test]
+fn a_repeat_gets_its_receipt_whatever_has_the_name_by_then() {
+    let mut story = Story::new(1);
+    assert_eq!(story.ask(Method::PUT, "berlin", r#"{"measure": "matching", "weighted": true}"#).0, 201);
+    let write = |story: &mut Story, seq| {
+        story.ask(Method::POST, &format!("berlin/updates?producer=p&seq={seq}"), "insert,1,2,950\ndelete_left,7")
+    };
+    let first = write(&mut story, 1);
+    for definition in [MATCHING, r#"{"measure": "betweenness"}"#] {
+        story.replace_berlin(definition);
+        assert_eq!((first.0, write(&mut story, 1), write(&mut story, 2).0), (200, first.clone(), 400));
+    }
+}
