@@ -81,7 +81,7 @@ impl From<SourceState> for Source {
     ),
 )]
 pub(super) async fn list_sources(State(gateway): Shared, Segment(graph): Segment) -> Result<Json<SourceNames>, Error> {
-    let sources = gateway.log.ask(&ListSources(gateway.graphs.get(&graph).await?.id), LOG_TIMEOUT).await?;
+    let sources = gateway.log.ask(&ListSources(present_id(&gateway, &graph).await?), LOG_TIMEOUT).await?;
     Ok(Json(SourceNames { sources }))
 }
 
@@ -119,9 +119,15 @@ pub(super) async fn forget_source(State(gateway): Shared, names: Names) -> Resul
     Ok(Json(state.into()))
 }
 
+/// This gateway may have missed both a drop and a new graph of the same name, and a dropped graph has no sources.
+async fn present_id(gateway: &Gateway, graph: &str) -> Result<MeasureId, Error> {
+    gateway.graphs.confirm().await?;
+    Ok(gateway.graphs.get(graph).await?.id)
+}
+
 async fn find(gateway: &Gateway, names: Names) -> Result<(MeasureId, String, SourceState), Error> {
     let Path((graph, name)) = names.map_err(|error| Error::bad_request(error.body_text()))?;
-    let measure = gateway.graphs.get(&graph).await?.id;
+    let measure = present_id(gateway, &graph).await?;
     match gateway.log.ask(&GetSource(measure, name.clone()), LOG_TIMEOUT).await? {
         Some(state) => Ok((measure, name, state)),
         None => {

@@ -1,12 +1,15 @@
 //! A request acts once, on the graph that it was meant for, however long a gateway is paused with it.
 
+use std::time::Duration;
+
 use axum::http::Method;
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
 use roundhouse_sim::{Reply, Simulation};
 use roundhouse_sim_machine::Task;
-use serde_json::Value;
+use serde_json::{Value, json};
 
+const SECOND: Duration = Duration::from_secs(1);
 const MATCHING: &str = r#"{"measure": "matching"}"#;
 
 /// A cluster, and a gateway of it that stays well.
@@ -40,6 +43,16 @@ impl Story {
         self.answer(self.send(self.live, method, path, body))
     }
 
+    /// The gateway that faults are done to.
+    fn other(&self) -> NodeId {
+        NodeId((self.live.0 + 1) % 3)
+    }
+
+    fn set_paused(&mut self, is_paused: bool) {
+        let other = self.other();
+        self.sim.machines.world.set_paused(other, is_paused);
+    }
+
     fn replace_berlin(&mut self, definition: &str) {
         assert_eq!(self.ask(Method::DELETE, "berlin", "").0, 200);
         assert_eq!(self.ask(Method::PUT, "berlin", definition).0, 201);
@@ -57,5 +70,20 @@ fn a_repeat_gets_its_receipt_whatever_has_the_name_by_then() {
     for definition in [MATCHING, r#"{"measure": "betweenness"}"#] {
         story.replace_berlin(definition);
         assert_eq!((first.0, write(&mut story, 1), write(&mut story, 2).0), (200, first.clone(), 400));
+    }
+}
+
+#[test]
+fn a_gateway_that_was_paused_denies_no_source() {
+    for (path, field, expected) in [("sources/s", "position", json!("p")), ("sources", "sources", json!(["s"]))] {
+        let mut story = Story::new(1);
+        assert_eq!(story.ask(Method::PUT, "berlin", MATCHING).0, 201);
+        story.set_paused(true);
+        story.sim.run_for(SECOND);
+        story.replace_berlin(MATCHING);
+        assert_eq!(story.ask(Method::POST, "berlin/updates?source=s&source_version=0&source_position=p", "").0, 200);
+        let read = story.send(story.other(), Method::GET, &format!("berlin/{path}"), "");
+        story.set_paused(false);
+        assert_eq!(story.answer(read).1[field], expected);
     }
 }
