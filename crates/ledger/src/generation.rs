@@ -35,6 +35,8 @@ impl Ledger {
         };
         renumber(&mut self.open_batch);
         self.tickets.begin(generation);
+        // A position is also the version of a source, which a client may have kept from the lost history.
+        self.position = Batch(0).in_generation(generation).0;
         for measure in self.measures() {
             self.track_mut(measure).batches_mut().for_each(renumber);
             let part = self.seats.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");

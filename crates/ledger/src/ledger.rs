@@ -31,7 +31,7 @@ pub struct Ledger {
     pub(crate) cuts: Cuts,
     pub(crate) fences: Fences,
     pub(crate) open_batch: Batch,
-    /// How many requests have been applied.
+    /// The position of the last request that was applied.
     pub(crate) position: u64,
     pub(crate) producers: Producers,
     pub(crate) tickets: Tickets,

@@ -58,3 +58,13 @@ fn a_full_table_takes_a_new_source_once_another_is_forgotten_and_that_one_stays_
     assert_eq!(bench.status(read(step("s", 0, "a"))), 200);
     assert_eq!(bench.status(read(step("s", version, "b"))), 409);
 }
+
+#[test]
+fn a_forced_recovery_gives_out_no_version_that_the_lost_history_may_have() {
+    let [mut lost, mut survivor] = [(); 2].map(|()| Bench::new(Cluster::of_size(1)));
+    let [first, _] = [&mut lost, &mut survivor].map(|bench| bench.save(read(step("s", 0, "a1"))).unwrap().position);
+    let lost_version = lost.save(read(step("s", first, "a2"))).unwrap().position;
+    survivor.commit(roundhouse_ledger::Command::Begin(1));
+    survivor.save(read(step("s", first, "b1"))).unwrap();
+    assert_eq!(survivor.status(read(step("s", lost_version, "a3"))), 409);
+}
