@@ -100,7 +100,10 @@ impl Ledger {
         assert!(requests.len() <= REQUESTS_PER_ENTRY_MAX, "the leader packed too many requests");
         let (mut named, mut applied) = (BTreeMap::<_, u64>::new(), 0_u64);
         let save = |(slot, request): (usize, &Request)| {
-            *named.entry(request.measure).or_default() |= 1 << slot;
+            // One without updates need be neither fed nor skipped, so it must not break a run of the trail.
+            if !request.only_moves_source() {
+                *named.entry(request.measure).or_default() |= 1 << slot;
+            }
             let verdict = self.judge(request, self.now_ms);
             if let Some(producer) = &request.producer {
                 self.producers.refresh(producer, self.now_ms);
@@ -112,7 +115,7 @@ impl Ledger {
                 }
                 Verdict::Refuse(obstacle) => Err(obstacle.into()),
                 Verdict::Accept => {
-                    applied |= u64::from(!request.only_moves_source()) << slot;
+                    applied |= 1 << slot;
                     Ok(self.accept(request))
                 }
             }

@@ -68,3 +68,13 @@ fn a_forced_recovery_gives_out_no_version_that_the_lost_history_may_have() {
     survivor.save(read(step("s", first, "b1"))).unwrap();
     assert_eq!(survivor.status(read(step("s", lost_version, "a3"))), 409);
 }
+
+#[test]
+fn a_manual_batch_takes_its_updates_from_a_source_that_moves_between_them() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    let mut version = 0;
+    for _ in 0..200_000 {
+        version = bench.save(read(step("s", version, "a"))).unwrap().position;
+        version = bench.save(Request::of_source(MATCHING, step("s", version, "b"))).map_or(version, |it| it.position);
+    }
+}
