@@ -16,6 +16,7 @@ use roundhouse_rounds::{Kind, Kinds, Measure};
 use tokio::time::sleep;
 
 use crate::error::Error;
+use crate::lender::Lender;
 use crate::places::Places;
 use crate::read::{Cells, Confirmer, Pager, Results};
 use crate::write::Packer;
@@ -74,6 +75,7 @@ impl Graph {
 /// All graphs.
 pub(crate) struct Graphs {
     pub kinds: Kinds,
+    pub lender: Arc<Lender>,
     gateway: NodeId,
     log: LogClient,
     confirmer: Arc<Confirmer>,
@@ -102,6 +104,7 @@ impl Graphs {
             });
             Self {
                 kinds,
+                lender: Lender::start(),
                 gateway,
                 log,
                 confirmer: Arc::new(confirmer),
@@ -194,12 +197,13 @@ impl Graphs {
     }
 
     /// Answers may overlap and come in any order, but each begins no later than where those before it ended.
-    fn learn(&self, Watched { through, version, graphs, results }: Watched) {
+    fn learn(&self, Watched { through, version, ticket, graphs, results }: Watched) {
         let mut heard = self.heard.lock();
         if Some(through) < heard.through {
             return;
         }
         (heard.through, heard.version) = (Some(through), version);
+        self.lender.learn(ticket);
         if let Some(entries) = graphs {
             let mut old = std::mem::take(&mut heard.by_id);
             for (id, entry) in entries {

@@ -26,6 +26,7 @@ mod gateway;
 mod graphs;
 mod guard;
 mod later;
+mod lender;
 mod limits;
 mod origin;
 mod places;

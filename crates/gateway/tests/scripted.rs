@@ -70,6 +70,7 @@ fn play_leader(host: &roundhouse_host::Host, graph: Arc<GraphEntry>, script: Arc
         let news = Watched {
             through: script.published.last().copied().map(LogIndex).max(after).unwrap_or_default(),
             version: 1,
+            ticket: 1,
             graphs: (version != 1).then(|| [(MATCHING, graph.clone())].into()),
             results: vec![(MATCHING, results)],
         };

@@ -148,6 +148,9 @@ impl Ledger {
         if call.saved_updates.is_some_and(|count| count != state.saved_updates || state.sources > 0) {
             return Err(DropError::Changed);
         }
+        if call.ticket.is_some_and(|ticket| !self.tickets.honours(ticket, self.track(measure).oldest_ticket)) {
+            return Err(DropError::Void(self.tickets.newest));
+        }
         self.tickets.note_drop(&call.name);
         let old_layout = self.board().handover_to(measure).map(|handover| handover.from);
         old_layout.into_iter().chain([measure]).for_each(|layout| self.remove_track(layout));
@@ -165,6 +168,12 @@ impl Ledger {
         let version = self.board().members_version;
         let results = self.graphs().filter_map(|id| Some((id, self.track(id).results.since(call.after)?)));
         let graphs = (call.version != version).then(|| self.readable_layouts());
-        Watched { through: LogIndex(self.end.index), version, graphs, results: results.collect() }
+        Watched {
+            through: LogIndex(self.end.index),
+            version,
+            ticket: self.tickets.newest,
+            graphs,
+            results: results.collect(),
+        }
     }
 }

@@ -79,6 +79,7 @@ impl Ledger {
     pub(crate) fn ticket_obstacle(&self, request: &Request) -> Option<Obstacle> {
         let is_honoured = match request.ticket? {
             Ticket::Held(ticket) => self.tickets.honours(ticket, self.track(request.measure).oldest_ticket),
+            Ticket::Lent(ticket) => self.tickets.honours(ticket, 0),
             Ticket::Renewal => false,
         };
         (!is_honoured).then_some(Obstacle::Void { ticket: self.tickets.newest })

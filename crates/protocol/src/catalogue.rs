@@ -90,6 +90,8 @@ pub struct DropGraph {
     pub id: Option<u64>,
     /// Only if it has no source, and its [`GraphState::saved_updates`] is still this.
     pub saved_updates: Option<u64>,
+    /// Only if this [ticket](crate::Ticket) is still honoured for it, so that it is no newer than the request.
+    pub ticket: Option<u64>,
 }
 call!(31, DropGraph => FromLeader<Result<(), DropError>>);
 
@@ -100,6 +102,8 @@ pub enum DropError {
     Missing,
     /// It has been written to.
     Changed,
+    /// The request's ticket is void. This one is honoured now.
+    Void(u64),
 }
 
 /// Asks the leader what the log holds of the graph of this name.
@@ -145,6 +149,8 @@ pub struct Watched {
     pub through: LogIndex,
     /// The [`members_version`](crate::Board::members_version) of the board at that entry.
     pub version: u64,
+    /// The [ticket](crate::Ticket) that was handed out at that entry.
+    pub ticket: u64,
     /// The whole catalogue, unless the asker has this version. A graph that is moving may have two layouts in it: the
     /// older is then for reading, and the newer for writing.
     pub graphs: Option<BTreeMap<MeasureId, Arc<GraphEntry>>>,

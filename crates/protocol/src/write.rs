@@ -82,6 +82,8 @@ pub enum Ticket {
     Held(u64),
     /// The client wants a new one, and all earlier ones to be void for this graph. Its request is not applied.
     Renewal,
+    /// The gateway's, for a client that shows none. It is void only once a producer has been forgotten.
+    Lent(u64),
 }
 
 /// A producer whose name begins so is restoring a backup, and may use the room that is kept for that.

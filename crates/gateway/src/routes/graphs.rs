@@ -66,12 +66,19 @@ pub(super) async fn create_graph(
     let Definition { measure, weighted } =
         serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
     let definition = gateway.graphs.kinds.define(&measure, weighted).map_err(Error::bad_request)?;
-    let ticket = match ticket {
+    let shown = match ticket {
         Some(Ticket::Held(ticket)) => Some(ticket),
         Some(_) => return Err(Error::bad_request("only a write can renew a ticket")),
         None => None,
     };
-    let created = gateway.log.ask_once(&CreateGraph { name: name.clone(), definition, ticket }, LOG_TIMEOUT).await?;
+    let mut loan = gateway.graphs.lender.lend();
+    let created = loop {
+        let call = CreateGraph { name: name.clone(), definition: definition.clone(), ticket: shown.or(loan.ticket) };
+        match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
+            Err(CreateError::Void(ticket)) if shown.is_none() => loan.exchange(ticket)?,
+            created => break created,
+        }
+    };
     let created = created.map_err(|error| {
         let (status, code) = match error {
             CreateError::Taken(_) => (StatusCode::CONFLICT, "conflict"),
@@ -121,13 +128,18 @@ pub(super) async fn drop_graph(
     if !is_graph_name(&name) {
         return Err(Error::no_graph(&name));
     }
-    let call = DropGraph { name: name.clone(), id: meant.graph_id, saved_updates };
-    match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
-        Ok(()) => Ok(Json(Dropped { name })),
-        Err(DropError::Missing) => Err(meant.absence(&name)),
-        Err(DropError::Changed) => {
-            let message = format!("the graph {name} is not dropped: it has been written to, or has a source");
-            Err(Error::new(StatusCode::CONFLICT, "conflict", message))
+    let mut loan = gateway.graphs.lender.lend();
+    loop {
+        let ticket = loan.ticket.filter(|_| meant.graph_id.is_none());
+        let call = DropGraph { name: name.clone(), id: meant.graph_id, saved_updates, ticket };
+        match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
+            Ok(()) => return Ok(Json(Dropped { name })),
+            Err(DropError::Void(ticket)) => loan.exchange(ticket)?,
+            Err(DropError::Missing) => return Err(meant.absence(&name)),
+            Err(DropError::Changed) => {
+                let message = format!("the graph {name} is not dropped: it has been written to, or has a source");
+                return Err(Error::new(StatusCode::CONFLICT, "conflict", message));
+            }
         }
     }
 }

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 use crate::graphs::Graphs;
+use crate::lender::outdated;
 
 pub(crate) use json::Number;
 pub(crate) use pack::{Packer, claim_lines};
@@ -136,10 +137,15 @@ impl Writer {
     /// Has the log save a request that is packed already.
     pub async fn submit(&self, request: Request) -> Result<Receipt, Error> {
         let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();
+        // Only a producer's first request can be taken for a new one, once that producer has been forgotten.
+        let borrows = request.ticket.is_none() && request.producer.as_ref().is_some_and(|producer| producer.seq == 1);
         let mut submit = Submit(request);
         let (deadline, patient_until) = (Instant::now() + LOG_TIMEOUT, Instant::now() + BUSY_PATIENCE);
         let mut is_retry = false;
         loop {
+            if borrows && submit.0.ticket.is_none() {
+                submit.0.ticket = self.graphs.lender.before_pause().map(Ticket::Lent);
+            }
             let answer = self.log.ask_once(&submit, deadline - Instant::now()).await;
             if answer == Ok(Err(Refusal::NoGraph))
                 && let Some(heir) = self.graphs.heir(submit.0.measure).await
@@ -149,6 +155,7 @@ impl Writer {
             }
             match answer {
                 Ok(Ok(receipt)) => return Ok(receipt),
+                Ok(Err(Refusal::Void { .. })) if borrows => return Err(outdated()),
                 Ok(Err(Refusal::Busy)) if Instant::now() < patient_until => {}
                 // A refusal promises that nothing was applied, but the earlier copy may still be on its way.
                 Ok(Err(refusal)) if is_retry => return Err(Error::unavailable(refusal.to_string())),

@@ -87,3 +87,47 @@ fn a_gateway_that_was_paused_denies_no_source() {
         assert_eq!(story.answer(read).1[field], expected);
     }
 }
+
+/// Has a plain request wait at a gateway that is paused or cut off, while its client goes on with `meanwhile`.
+fn come_late(story: &mut Story, is_cut_off: bool, late: (Method, &str, &str), meanwhile: impl FnOnce(&mut Story)) {
+    let (other, nodes) = (story.other(), story.sim.machines.nodes());
+    match is_cut_off {
+        true => story.sim.machines.world.partition(&[other], &nodes),
+        false => story.set_paused(true),
+    }
+    let late = story.send(other, late.0, late.1, late.2);
+    meanwhile(story);
+    story.sim.machines.mend();
+    story.answer(late);
+    story.sim.run_for(2 * SECOND);
+}
+
+#[test]
+fn a_plain_drop_or_creation_that_has_waited_at_a_gateway_undoes_nothing() {
+    for (seed, is_cut_off) in (1..=6).zip([false, true].into_iter().cycle()) {
+        let mut story = Story::new(seed);
+        assert_eq!(story.ask(Method::PUT, "berlin", MATCHING).0, 201);
+        come_late(&mut story, is_cut_off, (Method::DELETE, "berlin", ""), |story| story.replace_berlin(MATCHING));
+        assert_eq!(story.ask(Method::GET, "berlin/state", "").0, 200, "seed {seed}");
+
+        come_late(&mut story, is_cut_off, (Method::PUT, "paris", MATCHING), |story| {
+            assert_eq!(story.ask(Method::PUT, "paris", MATCHING).0, 201);
+            assert_eq!(story.ask(Method::DELETE, "paris", "").0, 200);
+        });
+        assert_eq!(story.ask(Method::GET, "paris/state", "").0, 404, "seed {seed}");
+        // Fresh ones work as ever.
+        assert_eq!(story.answer(story.send(story.other(), Method::PUT, "paris", MATCHING)).0, 201);
+        assert_eq!(story.answer(story.send(story.other(), Method::DELETE, "berlin", "")).0, 200);
+    }
+}
+
+#[test]
+fn a_plain_write_that_has_waited_until_its_producer_is_forgotten_is_not_applied_again() {
+    let (mut story, path) = (Story::new(1), "compat/updates?producer=p&seq=1");
+    come_late(&mut story, false, (Method::POST, path, "insert,1,2"), |story| {
+        assert_eq!(story.ask(Method::POST, path, "insert,1,2").0, 200);
+        story.sim.run_for(73 * 60 * SECOND);
+        assert_eq!(story.ask(Method::POST, "compat/updates?producer=p&seq=2", "delete,1,2").0, 409);
+    });
+    assert_eq!(story.ask(Method::GET, "compat/state", "").1["saved_updates"], 1);
+}
