@@ -3,6 +3,7 @@
 mod brokers;
 mod sink;
 mod source;
+mod witness;
 
 pub use sink::ToKafka;
 pub use source::FromKafka;

@@ -5,8 +5,8 @@
 //! A request changes one graph, so each graph has offsets of its own, and a crash may leave some ahead of others. Reading
 //! begins at the least of them, and each graph passes over the records that it has had.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
@@ -22,16 +22,20 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::brokers::{BrokerFlags, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at};
+use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
 use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
-use crate::sessions::{Retries, fatal};
+use crate::sessions::{Retries, fatal, lost};
 use crate::{Context, Metrics};
 
 /// Their offsets fit a source's position, with up to 14 digits each.
 const PARTITIONS_MAX: usize = 250;
 /// How long it waits for a further record before it sends those that it has.
 const LINGER: Duration = Duration::from_millis(2);
+/// What to do once a graph can no longer be brought up to date.
+const START_AFRESH: &str =
+    "Drop the graph and create it again or, to go on from the oldest records, choose another --source";
 
 /// The flags of `roundhouse connect from-kafka`.
 #[derive(clap::Args)]
@@ -59,6 +63,9 @@ struct Position {
     topic: String,
     /// For each partition, the offset of the next record. A partition that is not listed is new, and begins at 0.
     offsets: Vec<i64>,
+    /// The latest timestamp of any record that was read.
+    newest_ms: i64,
+    witness: Option<Witness>,
 }
 
 impl Position {
@@ -72,6 +79,29 @@ struct Chunk {
     /// For each graph.
     updates: Vec<Vec<Update>>,
     offsets: Vec<i64>,
+    newest_ms: i64,
+    /// The last record of this session.
+    latest: Option<Witness>,
+    /// What is known of the topic, as [`watch_topic`] keeps it current.
+    watched: Arc<Mutex<Watched>>,
+}
+
+/// Updates for each graph, and the position after them.
+type Request = (Vec<Vec<Update>>, Position);
+
+#[derive(Default)]
+struct Watched {
+    /// It has more partitions, or has gone, or the brokers have. The next session finds out which.
+    is_changed: bool,
+    is_remade: bool,
+    /// The record that is saved as the witness, and the next to be. That may be of a new topic already, so it is trusted only
+    /// once the other has been found again.
+    trusted: Option<Witness>,
+    candidate: Option<Witness>,
+}
+
+fn lock(watched: &Mutex<Watched>) -> MutexGuard<'_, Watched> {
+    watched.lock().expect("nobody panics with it")
 }
 
 /// The half of the connector that talks to Kafka, on a thread of its own.
@@ -118,6 +148,7 @@ impl FromKafka {
             save(&mut feeds, queue, progress).await?;
             let outcome;
             (outcome, reader) = reading.await?;
+            try_join_all(feeds.iter_mut().map(|feed| feed.remember(&outcome))).await?;
             retries.outlast(outcome).await?;
         }
     }
@@ -126,11 +157,11 @@ impl FromKafka {
 /// Saves chunks until the reader has ended. `progress` is told the sum of the offsets that have been carried.
 async fn save(
     feeds: &mut [Feed<Position>],
-    mut queue: mpsc::Receiver<Chunk>,
+    mut queue: mpsc::Receiver<Request>,
     progress: watch::Sender<Option<i64>>,
 ) -> Result<()> {
     let mut all_saved = Instant::now();
-    while let Some(Chunk { updates, offsets }) = queue.recv().await {
+    while let Some((updates, read)) = queue.recv().await {
         // A quiet graph's offsets move too, now and then, or the topic would discard the records that they point at.
         let is_for_all = all_saved.elapsed() >= IDLE_TICK;
         if is_for_all {
@@ -139,12 +170,13 @@ async fn save(
         let due = feeds.iter_mut().zip(&updates).filter(|(_, updates)| is_for_all || !updates.is_empty());
         try_join_all(due.map(|(feed, updates)| {
             let saved = feed.position();
-            let offsets = offsets.iter().enumerate().map(|(partition, &offset)| offset.max(saved.offset(partition)));
-            let position = Position { topic: saved.topic.clone(), offsets: offsets.collect() };
+            let offsets =
+                read.offsets.iter().enumerate().map(|(partition, &offset)| offset.max(saved.offset(partition)));
+            let position = Position { offsets: offsets.collect(), ..read.clone() };
             feed.save(updates, position)
         }))
         .await?;
-        progress.send_replace(Some(offsets.iter().sum()));
+        progress.send_replace(Some(read.offsets.iter().sum()));
     }
     Ok(())
 }
@@ -156,32 +188,32 @@ impl Reader {
         let count = first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
         let (offsets, ends): (Vec<i64>, Vec<i64>) = watermarks(&consumer, topic, count)?.into_iter().unzip();
         let has_records = offsets != ends;
-        Ok((Position { topic: topic.clone(), offsets }, has_records))
+        Ok((Position { topic: topic.clone(), offsets, newest_ms: 0, witness: None }, has_records))
     }
 
     /// Reads until something fails, the topic gains partitions, or nobody takes the chunks. `saved` is for each graph.
     fn read(
         &mut self,
         saved: &[Position],
-        chunks: &mpsc::Sender<Chunk>,
+        chunks: &mpsc::Sender<Request>,
         progress: watch::Receiver<Option<i64>>,
     ) -> Result<()> {
         let (consumer, topic) = (Arc::new(self.brokers.consumer(&[])?), self.brokers.topic.clone());
         let count = first_contact(&consumer, &topic)?.with_context(|| format!("there is no topic {topic}"))?;
         let ends = watermarks(&consumer, &topic, count)?;
-        if self.is_shorter_than(saved, &ends)? {
-            fatal!("{topic} has fewer records than have been read, so it was made anew. Choose another --source");
-        }
-        let least = |partition| saved.iter().map(|saved| saved.offset(partition)).min().unwrap_or(0);
-        let mut chunk = Chunk { updates: vec![Vec::new(); saved.len()], offsets: (0..count).map(least).collect() };
+        let probe = Probe::new(&self.brokers)?;
+        let mut chunk = self.resume(saved, &ends, &probe)?;
         consumer.assign(&partitions_at(&topic, chunk.offsets.iter().copied().map(Offset::Offset))?)?;
         let start: i64 = chunk.offsets.iter().sum();
         self.metrics.lag.set(lag(&ends, start));
         let carried = move || progress.has_changed().ok().map(|_| progress.borrow().unwrap_or(start));
-        let newest_count = watch_topic(&consumer, &topic, count, carried, self.metrics.clone());
+        watch_topic(consumer.clone(), probe, &chunk, carried, self.metrics.clone());
 
         let (mut routed, mut sent, mut is_empty) = (Vec::new(), Instant::now(), true);
-        while newest_count.load(Relaxed) == count && !chunks.is_closed() {
+        while !lock(&chunk.watched).is_changed && !chunks.is_closed() {
+            if lock(&chunk.watched).is_remade {
+                return made_anew(&topic);
+            }
             let polled = consumer.poll(if is_empty { IDLE_TICK / 10 } else { LINGER });
             let outcome = match &polled {
                 Some(Ok(record)) => self.take(record, saved, &mut routed, &mut chunk, chunks),
@@ -201,6 +233,33 @@ impl Reader {
             outcome?;
         }
         Ok(())
+    }
+
+    /// An empty chunk at the least of the `saved` offsets, unless the topic is not the one that they are of.
+    fn resume(&self, saved: &[Position], watermarks: &[(i64, i64)], probe: &Probe) -> Result<Chunk> {
+        let topic = &self.brokers.topic;
+        if self.is_shorter_than(saved, watermarks)? {
+            made_anew(topic)?;
+        }
+        let mut witnesses = BTreeSet::from_iter(saved.iter().filter_map(|saved| saved.witness));
+        for &witness in &witnesses {
+            if probe.contradicts(witness)? {
+                made_anew(topic)?;
+            }
+        }
+        let least = |partition| saved.iter().map(|saved| saved.offset(partition)).min().unwrap_or(0);
+        let offsets: Vec<i64> = (0..watermarks.len()).map(least).collect();
+        // This stays true, and may be true of one graph only. So it is not saved.
+        if offsets.iter().zip(watermarks).any(|(offset, (low, _))| offset < low) {
+            fatal!("{}", lacks_next(topic));
+        }
+        Ok(Chunk {
+            updates: vec![Vec::new(); saved.len()],
+            offsets,
+            newest_ms: saved.iter().map(|saved| saved.newest_ms).max().unwrap_or(0),
+            latest: None,
+            watched: Arc::new(Mutex::new(Watched { trusted: witnesses.pop_last(), ..Watched::default() })),
+        })
     }
 
     /// Whether the topic ends before one of the `saved` offsets.
@@ -227,7 +286,7 @@ impl Reader {
         saved: &[Position],
         routed: &mut Vec<Routed>,
         chunk: &mut Chunk,
-        chunks: &mpsc::Sender<Chunk>,
+        chunks: &mpsc::Sender<Request>,
     ) -> Result<()> {
         let (partition, offset) = (record.partition() as usize, record.offset());
         if offset < chunk.offsets[partition] {
@@ -249,17 +308,30 @@ impl Reader {
             Err(Flaw::Truncation) => fatal!("{} truncates its table, which does not say which edges went", place()),
         }
         chunk.offsets[partition] = offset + 1;
+        chunk.newest_ms = chunk.latest.insert(Witness::of(record, chunk.newest_ms)).newest_ms;
         Ok(())
     }
 
-    fn send(&mut self, chunk: &mut Chunk, chunks: &mpsc::Sender<Chunk>) -> Result<()> {
+    fn send(&mut self, chunk: &mut Chunk, chunks: &mpsc::Sender<Request>) -> Result<()> {
         self.rejects.sync()?;
         let updates = chunk.updates.iter_mut().map(std::mem::take).collect();
-        chunks
-            .blocking_send(Chunk { updates, offsets: chunk.offsets.clone() })
-            .ok()
-            .context("nothing is saved any more")
+        let witness = {
+            let mut watched = lock(&chunk.watched);
+            (watched.candidate, watched.trusted) = (chunk.latest, watched.trusted.or(chunk.latest));
+            watched.trusted
+        };
+        let (topic, offsets) = (self.brokers.topic.clone(), chunk.offsets.clone());
+        let position = Position { topic, offsets, newest_ms: chunk.newest_ms, witness };
+        chunks.blocking_send((updates, position)).ok().context("nothing is saved any more")
     }
+}
+
+fn made_anew(topic: &str) -> Result<()> {
+    lost!("{topic} does not have the records that were read from it, so it was made anew. {START_AFRESH}")
+}
+
+fn lacks_next(topic: &str) -> String {
+    format!("{topic} no longer has the records that come next, so the graph would lack updates. {START_AFRESH}")
 }
 
 /// Lets the library deal with a lost connection. Any other error ends the session.
@@ -267,10 +339,7 @@ fn outlast(error: &KafkaError, topic: &str) -> Result<()> {
     use RDKafkaErrorCode::{AllBrokersDown, AutoOffsetReset, BrokerTransportFailure, OffsetOutOfRange};
     match error.rdkafka_error_code() {
         Some(AllBrokersDown | BrokerTransportFailure) => Ok(()),
-        Some(AutoOffsetReset | OffsetOutOfRange) => fatal!(
-            "{topic} no longer has the records that come next, so the graph would lack updates. \
-             To go on from the oldest that it has, choose another --source"
-        ),
+        Some(AutoOffsetReset | OffsetOutOfRange) => lost!("{}", lacks_next(topic)),
         _ => Err(error.clone().into()),
     }
 }
@@ -300,25 +369,29 @@ fn lag(watermarks: &[(i64, i64)], carried: i64) -> i64 {
     (watermarks.iter().map(|(_, high)| high).sum::<i64>() - carried).max(0)
 }
 
-/// Keeps the lag and the count of partitions current, until the session ends and `carried` gives nothing.
+/// Keeps the lag and [`Chunk::watched`] current, until the session ends and `carried` gives nothing.
 fn watch_topic(
-    consumer: &Arc<Consumer>,
-    topic: &str,
-    count: usize,
+    consumer: Arc<Consumer>,
+    probe: Probe,
+    chunk: &Chunk,
     carried: impl Fn() -> Option<i64> + Send + 'static,
     metrics: Metrics,
-) -> Arc<AtomicUsize> {
-    let newest_count = Arc::new(AtomicUsize::new(count));
-    let (consumer, topic, shared) = (consumer.clone(), topic.to_owned(), newest_count.clone());
+) {
+    let (count, watched) = (chunk.offsets.len(), chunk.watched.clone());
     std::thread::spawn(move || {
         while carried().is_some() {
             std::thread::sleep(IDLE_TICK);
-            // A topic that has gone, or a broker, is left to the next session to report.
-            shared.store(partition_count(&consumer, &topic).ok().flatten().unwrap_or(0), Relaxed);
-            if let (Ok(ends), Some(carried)) = (watermarks(&consumer, &topic, count), carried()) {
+            let is_changed = partition_count(&consumer, &probe.topic).ok().flatten() != Some(count);
+            lock(&watched).is_changed |= is_changed;
+            if let (Ok(ends), Some(carried)) = (watermarks(&consumer, &probe.topic, count), carried()) {
                 metrics.lag.set(lag(&ends, carried));
+            }
+            let Watched { trusted, candidate, .. } = *lock(&watched);
+            match trusted.map(|trusted| probe.contradicts(trusted)) {
+                Some(Ok(true)) => return lock(&watched).is_remade = true,
+                Some(Ok(false)) => lock(&watched).trusted = candidate.or(trusted),
+                _ => {}
             }
         }
     });
-    newest_count
 }

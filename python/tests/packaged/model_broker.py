@@ -1,0 +1,220 @@
+"""A model of a broker, for what Tansu lacks. It speaks old versions of Kafka's protocol, to one transactional producer at a time.
+
+It keeps to Kafka's rules for transactions (KIP-98):
+
+- With `read_committed`, a partition ends where its open transaction begins, and a fetch lists the aborted ones.
+- A new producer aborts the open transaction, and fences the old producer.
+- A commit is answered before its markers are written. Until they are, no transaction or producer can begin.
+
+Batches are kept as they come, so it knows nothing of records.
+"""
+
+import socketserver
+import struct
+import threading
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+from services import Kafka
+
+_OUT_OF_RANGE, _UNKNOWN_TOPIC, _UNSUPPORTED_VERSION, _FENCED, _CONCURRENT_TRANSACTIONS = 1, 3, 35, 47, 51
+_FETCH, _VERSIONS, _PRODUCER_ID = 1, 18, 1
+_TRANSACTIONAL, _CONTROL = 16, 32
+
+
+def _pack(form: str, *values: object) -> bytes:
+    return struct.pack(">" + form, *values)
+
+
+def _text(text: str | None) -> bytes:
+    return _pack("h", -1) if text is None else _pack("h", len(text)) + text.encode()
+
+
+def _array(items: Iterable[bytes]) -> bytes:
+    items = list(items)
+    return _pack("i", len(items)) + b"".join(items)
+
+
+class _Request:
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+
+    def take(self, count: int) -> bytes:
+        taken, self._data = self._data[:count], self._data[count:]
+        return taken
+
+    def get(self, form: str) -> tuple[Any, ...]:
+        return struct.unpack(">" + form, self.take(struct.calcsize(">" + form)))
+
+    def text(self) -> str:
+        return self.take(max(self.get("h")[0], 0)).decode()
+
+    def items(self) -> range:
+        return range(self.get("i")[0])
+
+
+@dataclass
+class Partition:
+    batches: list[tuple[range, bytes]] = field(default_factory=list)
+    """Each with its offsets."""
+    end: int = 0
+    open_from: int | None = None
+    aborted: list[range] = field(default_factory=list)
+
+    def append(self, batch: bytes) -> int:
+        offsets = range(self.end, self.end + int.from_bytes(batch[57:61]))
+        self.batches.append((offsets, _pack("q", offsets.start) + batch[8:]))
+        self.end = offsets.stop
+        return offsets.start
+
+    def visible_end(self, is_committed: bool) -> int:
+        return self.open_from if is_committed and self.open_from is not None else self.end
+
+
+class ModelBroker(Kafka):
+    def __init__(self) -> None:
+        self.topics: dict[str, list[Partition]] = {}
+        self.lock = threading.RLock()
+        self.before_commit: Callable[[], bool] = lambda: True
+        """If it returns false, the request is lost."""
+        self.holds_markers = False
+        """While it is set, only `write_markers` ends a transaction."""
+        self._epoch, self._is_ending = -1, False
+        serve = self._serve
+
+        class Connection(socketserver.StreamRequestHandler):
+            def handle(self) -> None:
+                with suppress(OSError):
+                    while size := self.rfile.read(4):
+                        answer = serve(_Request(self.rfile.read(int.from_bytes(size))))
+                        self.wfile.write(_pack("i", len(answer)) + answer)
+
+        self._server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Connection)
+        self._server.daemon_threads, self.port = True, self._server.server_address[1]
+        self.address = f"127.0.0.1:{self.port}"
+        self.settings = {"bootstrap.servers": self.address, "log_level": 0}
+        threading.Thread(target=self._server.serve_forever, daemon=True).start()
+
+    def close(self) -> None:
+        self._server.shutdown()
+        self._server.server_close()
+
+    def create(self, topic: str, partition_count: int = 1) -> None:
+        self.topics[topic] = [Partition() for _ in range(partition_count)]
+
+    def write_markers(self, is_commit: bool = True) -> None:
+        # The one record of a control batch. Its lengths are doubled, as varints are.
+        record = b"\x20\0\0\0\x08" + _pack("hh", 0, is_commit) + b"\x0c" + _pack("hi", 0, 0) + b"\0"
+        with self.lock:
+            head = _pack("ibIhiqqqhii", 0, 2, 0, _TRANSACTIONAL | _CONTROL, 0, 0, 0, _PRODUCER_ID, self._epoch, -1, 1)
+            for partition in (partition for topic in self.topics.values() for partition in topic):
+                if partition.open_from is not None:
+                    partition.append(_pack("qi", 0, len(head + record)) + head + record)
+                    if not is_commit:
+                        partition.aborted.append(range(partition.open_from, partition.end))
+                    partition.open_from = None
+            self._is_ending = False
+
+    def _serve(self, request: _Request) -> bytes:
+        routes = {  # For each key, the newest version and its handler.
+            0: (3, self._produce),
+            _FETCH: (4, self._fetch),
+            2: (2, self._list_offsets),
+            3: (4, self._metadata),
+            10: (1, lambda _: _pack("ih", 0, 0) + _text(None) + self._node()),
+            22: (0, self._init_producer),
+            24: (0, self._add_partitions),
+            26: (0, self._end_transaction),
+        }
+        key, version, number = request.get("hhi")
+        request.text()
+        if key == _VERSIONS:
+            listed = [_pack("hhh", key, 0, newest) for key, (newest, _) in routes.items()] + [_pack("hhh", key, 0, 0)]
+            return _pack("ih", number, _UNSUPPORTED_VERSION if version else 0) + _array(listed)
+        if key == _FETCH:
+            time.sleep(0.02)  # In place of a long poll.
+        with self.lock:
+            return _pack("i", number) + routes[key][1](request)
+
+    def _node(self) -> bytes:
+        return _pack("i", 1) + _text("127.0.0.1") + _pack("i", self.port)
+
+    def _each(self, request: _Request, answer: Callable[[Partition], bytes]) -> bytes:
+        """Goes through a request's topics and their partitions."""
+
+        def topic(name: str) -> bytes:
+            numbers = (request.get("i")[0] for _ in request.items())
+            return _text(name) + _array(_pack("i", number) + answer(self.topics[name][number]) for number in numbers)
+
+        return _array(topic(request.text()) for _ in request.items())
+
+    def _metadata(self, request: _Request) -> bytes:
+        def topic(name: str) -> bytes:
+            numbers = range(len(self.topics.get(name, [])))
+            partitions = _array(_pack("hiiiiii", 0, number, 1, 1, 1, 1, 1) for number in numbers)
+            return _pack("h", 0 if numbers else _UNKNOWN_TOPIC) + _text(name) + b"\0" + partitions
+
+        cluster = _pack("i", 0) + _array([self._node() + _text(None)]) + _text("model") + _pack("i", 1)
+        return cluster + _array(topic(request.text()) for _ in request.items())
+
+    def _produce(self, request: _Request) -> bytes:
+        def append(partition: Partition) -> bytes:
+            batch = request.take(request.get("i")[0])
+            if batch[22] & _TRANSACTIONAL:
+                if int.from_bytes(batch[51:53]) != self._epoch:
+                    return _pack("hqq", _FENCED, -1, -1)
+                partition.open_from = partition.visible_end(is_committed=True)
+            return _pack("hqq", 0, partition.append(batch), -1)
+
+        request.text()
+        request.get("hi")
+        return self._each(request, append) + _pack("i", 0)
+
+    def _fetch(self, request: _Request) -> bytes:
+        def read(partition: Partition) -> bytes:
+            (start, _), end = request.get("qi"), partition.visible_end(is_committed)
+            if start > partition.end:
+                return _pack("hqqii", _OUT_OF_RANGE, -1, -1, 0, 0)
+            data = b"".join(batch for offsets, batch in partition.batches if start < offsets.stop <= end)
+            aborted = [each for each in partition.aborted if is_committed and each.stop > start]
+            listed = _array(_pack("qq", _PRODUCER_ID, each.start) for each in aborted)
+            return _pack("hqq", 0, partition.end, partition.visible_end(True)) + listed + _pack("i", len(data)) + data
+
+        *_, is_committed = request.get("iiii?")
+        return _pack("i", 0) + self._each(request, read)
+
+    def _list_offsets(self, request: _Request) -> bytes:
+        def offset(partition: Partition) -> bytes:
+            is_oldest = request.get("q") == (-2,)
+            return _pack("hqq", 0, -1, 0 if is_oldest else partition.visible_end(is_committed))
+
+        _, is_committed = request.get("i?")
+        return _pack("i", 0) + self._each(request, offset)
+
+    def _init_producer(self, _: _Request) -> bytes:
+        if self._is_ending:
+            return _pack("ihqh", 0, _CONCURRENT_TRANSACTIONS, -1, -1)
+        self.write_markers(is_commit=False)
+        self._epoch += 1
+        return _pack("ihqh", 0, 0, _PRODUCER_ID, self._epoch)
+
+    def _add_partitions(self, request: _Request) -> bytes:
+        request.text()
+        _, epoch = request.get("qh")
+        error = _FENCED if epoch != self._epoch else _CONCURRENT_TRANSACTIONS if self._is_ending else 0
+        return _pack("i", 0) + self._each(request, lambda _: _pack("h", error))
+
+    def _end_transaction(self, request: _Request) -> bytes:
+        request.text()
+        _, epoch, is_commit = request.get("qh?")
+        if epoch != self._epoch:
+            return _pack("ih", 0, _FENCED)
+        if is_commit and not self.before_commit():
+            raise ConnectionError
+        self._is_ending = True
+        if not self.holds_markers:
+            self.write_markers(is_commit)
+        return _pack("ih", 0, 0)
