@@ -1,4 +1,4 @@
-"""A model of a broker, for what Tansu lacks. It speaks old versions of Kafka's protocol, to one transactional producer at a time.
+"""A model of a broker, for what Tansu lacks. It serves one transactional producer at a time.
 
 It keeps to Kafka's rules for transactions (KIP-98):
 

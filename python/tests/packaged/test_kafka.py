@@ -129,7 +129,7 @@ FORMATS: dict[str, tuple[list[str], list[tuple[str | None, str | None]]]] = {
             (None, json.dumps(change("r", None, (1, -1)))),
             (None, json.dumps({"schema": {}, "payload": change("c", None, (2, 3))})),
             (None, json.dumps(change("u", (2, 3), (2, 4)))),
-            (None, json.dumps(change("u", None, (7, 8)))),
+            ('{"load": 7, "carrier": 8}', json.dumps(change("u", None, (7, 8)))),
             (None, json.dumps(change("d", (7, 8), None))),
             ('{"id": 9}', None),
         ],
@@ -147,6 +147,18 @@ def test_each_format(cluster: Cluster, client: Client, kafka: Kafka, connect: Co
         "the edges", lambda: client.matching().graph_digest == digest([(1, TOP_ID), (2, 4)]) or not connector.is_running
     )
     assert connector.is_running
+
+
+def test_an_update_that_hides_its_old_edge_stops_it(
+    cluster: Cluster, client: Client, kafka: Kafka, connect: Connect, tmp_path: Path
+) -> None:
+    """Before it comes one whose new row is bad. That can be set aside, and its old edge goes all the same."""
+    changes = [change("c", None, (1, 1)), change("u", (1, 1), None), change("c", None, (12, 40))]
+    kafka.create("offers")
+    kafka.write("offers", [('{"id": 5}', json.dumps(each)) for each in [*changes, change("u", None, (12, 41))]])
+    flags = ["--format", "debezium", *FORMATS["debezium"][0], "--rejects", tmp_path / "rejects"]
+    assert "REPLICA IDENTITY FULL" in connect(cluster, "from-kafka", *on(kafka, "offers"), *flags).failure()
+    eventually("the edges", lambda: client.matching().graph_digest == digest([(12, 40)]))
 
 
 def test_weights_and_capacities(cluster: Cluster, client: Client, kafka: Kafka, connect: Connect) -> None:

@@ -1,4 +1,4 @@
-"""Whatever becomes of its table or its server, from-postgres keeps the graph equal to the table, or stops and stays stopped."""
+"""Whatever becomes of its table or its server, from-postgres keeps the graph equal to the table, or stays stopped."""
 
 import json
 import re

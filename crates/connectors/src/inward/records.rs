@@ -12,6 +12,9 @@ use serde_json::value::RawValue;
 
 use crate::graphs::{Graph, signed_or_not, unsigned};
 
+const NO_OLD_ROW: &str = "has no old row, and its key lacks an end, so it does not say which edge went. \
+    The table needs REPLICA IDENTITY FULL";
+
 /// How records are written.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Format {
@@ -60,8 +63,10 @@ pub type Routed = (usize, Update);
 #[derive(Debug, PartialEq)]
 pub enum Flaw {
     Bad(String),
-    /// Its table was emptied. To go on would leave all its edges in the graph.
-    Truncation,
+    /// One of a change's two rows is bad. If the record is set aside, the other's update still applies.
+    HalfBad(String),
+    /// Rows went, and it does not say which. To go on would leave their edges in the graph.
+    Gap(&'static str),
 }
 
 impl<T: Into<String>> From<T> for Flaw {
@@ -89,11 +94,11 @@ impl Decoder {
         Ok(Self { mapping, graphs, csv: csv_core::Reader::new() })
     }
 
-    /// Makes `updates` those of one record. After a flaw, none of them is to be applied.
+    /// Makes `updates` those of one record. After a flaw, none of them is to be applied, unless it says so.
     pub fn decode(&mut self, key: Option<&[u8]>, value: Option<&[u8]>, updates: &mut Vec<Routed>) -> Result<(), Flaw> {
         updates.clear();
         match (self.mapping.format, value) {
-            (Format::Debezium, Some(value)) => self.debezium(value, updates)?,
+            (Format::Debezium, Some(value)) => self.debezium(key, value, updates)?,
             // It follows the record of the delete.
             (Format::Debezium, None) => {}
             (Format::Json, Some(value)) => self.json(value, None, updates)?,
@@ -147,29 +152,52 @@ impl Decoder {
         }
     }
 
-    fn debezium(&self, bytes: &[u8], updates: &mut Vec<Routed>) -> Result<(), Flaw> {
-        let outer: Object =
-            serde_json::from_str(text(bytes)?).map_err(|error| format!("it is no JSON object: {error}"))?;
-        let change = outer.object("payload").unwrap_or(outer);
-        let row = |name: &str, op| {
-            let row = change.object(name).ok_or_else(|| format!("{name} is missing"))?;
-            self.update(Some(op), |name| row.field(name))
+    fn debezium(&self, key: Option<&[u8]>, value: &[u8], updates: &mut Vec<Routed>) -> Result<(), Flaw> {
+        let change = Object::payload(value)?;
+        let new = || {
+            let row = change.object("after").ok_or("after is missing")?;
+            self.update(Some(Op::Insert), |name| row.field(name))
         };
         match change.field("op") {
-            Some(b"c" | b"r") => updates.push(row("after", Op::Insert)?),
-            Some(b"d") => updates.push(row("before", Op::Delete)?),
-            Some(b"u") => {
-                let new = row("after", Op::Insert)?;
-                // There is no old row if its key did not change. An edge that stays is not deleted, as that ends a claim.
-                let edge = |(graph, update): &Routed| (*graph, update.src, update.dst);
-                updates.extend(row("before", Op::Delete).ok().filter(|old| edge(old) != edge(&new)));
-                updates.push(new);
-            }
-            Some(b"t") => return Err(Flaw::Truncation),
+            Some(b"c" | b"r") => updates.push(new()?),
+            Some(b"d") => updates.push(self.old_row(key, &change)?),
+            Some(b"u") => match (self.old_row(key, &change), new()) {
+                (Ok(old), Ok(new)) => {
+                    // An edge that stays is not deleted, as that ends a claim.
+                    let edge = |(graph, update): &Routed| (*graph, update.src, update.dst);
+                    updates.extend((edge(&old) != edge(&new)).then_some(old).into_iter().chain([new]));
+                }
+                (Ok(good), Err(why)) | (Err(Flaw::Bad(why)), Ok(good)) => {
+                    updates.push(good);
+                    return Err(Flaw::HalfBad(why));
+                }
+                (Err(flaw), _) => return Err(flaw),
+            },
+            Some(b"t") => return Err(Flaw::Gap("truncates its table, which does not say which edges went")),
             Some(b"m") => {}
             _ => return Err("its op is not one of Debezium's".into()),
         }
         Ok(())
+    }
+
+    /// The delete of the edge that a change of Debezium's removes or replaces.
+    fn old_row(&self, key: Option<&[u8]>, change: &Object) -> Result<Routed, Flaw> {
+        let delete = |row: &Object| self.update(Some(Op::Delete), |name| row.field(name));
+        let key = key.and_then(|key| Object::payload(key).ok());
+        let Some(before) = change.object("before") else {
+            // Then the key did not change. Unless it has the ends, they may have.
+            return key.and_then(|key| delete(&key).ok()).ok_or(Flaw::Gap(NO_OLD_ROW));
+        };
+        // Debezium fills a NOT NULL column that was not logged with 0, or the like. Such a row would be another's edge.
+        let is_filled_in = |key: Object| {
+            let is_blank = |value: &RawValue| matches!(value.get(), "null" | "0" | "0.0" | "\"0\"" | "\"\"" | "false");
+            delete(&key).is_err() && before.0.iter().all(|(name, value)| key.0.contains_key(name) || is_blank(value))
+        };
+        let old = delete(&before)?;
+        if key.is_some_and(is_filled_in) {
+            return Err("its old row has only the key and zeros. The table needs REPLICA IDENTITY FULL".into());
+        }
+        Ok(old)
     }
 
     /// The update with these fields. If `op` is given, theirs does not count.
@@ -230,6 +258,13 @@ impl std::borrow::Borrow<str> for Name<'_> {
 }
 
 impl<'a> Object<'a> {
+    /// A key or a value of Debezium's, without its schema if it has one.
+    fn payload(bytes: &'a [u8]) -> Result<Self, String> {
+        let outer: Self =
+            serde_json::from_str(text(bytes)?).map_err(|error| format!("it is no JSON object: {error}"))?;
+        Ok(outer.object("payload").unwrap_or(outer))
+    }
+
     fn object(&self, name: &str) -> Option<Self> {
         serde_json::from_str(self.0.get(name)?.get()).ok()
     }

@@ -293,20 +293,23 @@ impl Reader {
             return Ok(());
         }
         let place = || format!("the record at offset {offset} of partition {partition} of {}", record.topic());
-        match self.decoder.decode(record.key(), record.payload(), routed) {
-            Ok(()) => {
-                if chunk.updates.iter().any(|updates| updates.len() + routed.len() > Body::UPDATES_MAX) {
-                    self.send(chunk, chunks)?;
+        if let Err(flaw) = self.decoder.decode(record.key(), record.payload(), routed) {
+            let why = match flaw {
+                Flaw::Gap(why) => fatal!("{} {why}", place()),
+                Flaw::HalfBad(why) => why,
+                Flaw::Bad(why) => {
+                    routed.clear();
+                    why
                 }
-                let is_new = |&(graph, _): &Routed| offset >= saved[graph].offset(partition);
-                routed.drain(..).filter(is_new).for_each(|(graph, update)| chunk.updates[graph].push(update));
-            }
-            Err(Flaw::Bad(why)) => {
-                let [key, value] = [record.key(), record.payload()].map(|bytes| bytes.map(String::from_utf8_lossy));
-                self.rejects.reject(&place(), &why, json!({ "key": key, "value": value }))?;
-            }
-            Err(Flaw::Truncation) => fatal!("{} truncates its table, which does not say which edges went", place()),
+            };
+            let [key, value] = [record.key(), record.payload()].map(|bytes| bytes.map(String::from_utf8_lossy));
+            self.rejects.reject(&place(), &why, json!({ "key": key, "value": value }))?;
         }
+        if chunk.updates.iter().any(|updates| updates.len() + routed.len() > Body::UPDATES_MAX) {
+            self.send(chunk, chunks)?;
+        }
+        let is_new = |&(graph, _): &Routed| offset >= saved[graph].offset(partition);
+        routed.drain(..).filter(is_new).for_each(|(graph, update)| chunk.updates[graph].push(update));
         chunk.offsets[partition] = offset + 1;
         chunk.newest_ms = chunk.latest.insert(Witness::of(record, chunk.newest_ms)).newest_ms;
         Ok(())

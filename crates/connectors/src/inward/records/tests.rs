@@ -20,12 +20,16 @@ fn decoder(flags: &str) -> Decoder {
 }
 
 /// The updates as the API's lines with spaces between them, or else the flaw.
-fn decode(flags: &str, value: &str) -> String {
+fn decode(flags: &str, key: Option<&str>, value: &str) -> String {
     let mut updates = Vec::new();
-    match decoder(flags).decode(None, Some(value.as_bytes()), &mut updates) {
-        Ok(()) => updates.iter().map(|(_, update)| update.to_string()).collect::<Vec<_>>().join(" "),
+    let outcome = decoder(flags).decode(key.map(str::as_bytes), Some(value.as_bytes()), &mut updates);
+    let lines = updates.iter().map(|(_, update)| update.to_string()).collect::<Vec<_>>().join(" ");
+    match outcome {
+        Ok(()) => lines,
         Err(Flaw::Bad(why)) => format!("! {why}"),
-        Err(Flaw::Truncation) => "! truncation".into(),
+        Err(Flaw::HalfBad(why)) => format!("{lines} ! {why}"),
+        Err(Flaw::Gap(NO_OLD_ROW)) => "! no old row".into(),
+        Err(Flaw::Gap(_)) => "! truncation".into(),
     }
 }
 
@@ -49,7 +53,29 @@ fn records_become_their_updates_or_are_refused_whole() {
         (debezium, r#"{"op":"d","before":{"id":5,"src":null,"dst":null}}"#, "! src is missing"),
         (debezium, r#"{"op":"t"}"#, "! truncation"),
     ] {
-        assert_eq!(decode(flags, value), expected, "{flags} {value}");
+        assert_eq!(decode(flags, None, value), expected, "{flags} {value}");
+    }
+}
+
+#[test]
+fn a_change_of_debezium_says_which_edge_went_or_is_refused() {
+    let (id, ends) = (Some(r#"{"id":5}"#), Some(r#"{"schema":{},"payload":{"src":1,"dst":3}}"#));
+    let (old, new) = (r#"{"id":5,"src":1,"dst":2}"#, r#"{"id":5,"src":1,"dst":3}"#);
+    let zeros = "! its old row has only the key and zeros. The table needs REPLICA IDENTITY FULL";
+    for (key, op, before, after, expected) in [
+        (id, "u", "null", new, "! no old row"),
+        (None, "u", "null", new, "! no old row"),
+        (ends, "u", "null", new, "insert,1,3"),
+        (id, "u", old, new, "delete,1,2 insert,1,3"),
+        (id, "u", old, r#"{"src":1,"dst":null}"#, "delete,1,2 ! dst is missing"),
+        (id, "u", r#"{"src":1,"dst":null}"#, new, "insert,1,3 ! dst is missing"),
+        (id, "d", "null", "null", "! no old row"),
+        (id, "d", r#"{"id":5,"src":0,"dst":0,"note":""}"#, "null", zeros),
+        (id, "d", r#"{"id":5,"src":0,"dst":0,"note":"real"}"#, "null", "delete,0,0"),
+        (Some(r#"{"src":0,"dst":0}"#), "d", r#"{"src":0,"dst":0}"#, "null", "delete,0,0"),
+    ] {
+        let value = format!(r#"{{"op":"{op}","before":{before},"after":{after}}}"#);
+        assert_eq!(decode("--format debezium", key, &value), expected, "{key:?} {value}");
     }
 }
 
