@@ -78,8 +78,8 @@ class ModelBroker(Kafka):
     def __init__(self) -> None:
         self.topics: dict[str, list[Partition]] = {}
         self.lock = threading.RLock()
-        self.before_commit: Callable[[], bool] = lambda: True
-        """If it returns false, the request is lost."""
+        self.loses_commits = False
+        """While it is set, a request to commit breaks its connection."""
         self.holds_markers = False
         """While it is set, only `write_markers` ends a transaction."""
         self._epoch, self._is_ending = -1, False
@@ -212,7 +212,7 @@ class ModelBroker(Kafka):
         _, epoch, is_commit = request.get("qh?")
         if epoch != self._epoch:
             return _pack("ih", 0, _FENCED)
-        if is_commit and not self.before_commit():
+        if is_commit and self.loses_commits:
             raise ConnectionError
         self._is_ending = True
         if not self.holds_markers:

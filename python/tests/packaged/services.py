@@ -173,9 +173,10 @@ class Kafka:
             producer.produce(topic, value, key, on_delivery=lambda error, _: failures.add(error))
         assert producer.flush(PATIENCE_S) == 0 and failures <= {None}
 
-    def read(self, topic: str, partition: int = 0) -> list[Message]:
+    def read(self, topic: str, partition: int = 0, isolation: str = "read_committed") -> list[Message]:
         """All that a partition holds."""
-        consumer, records = Consumer({**self.settings, "group.id": "test", "enable.partition.eof": True}), []
+        settings = {"group.id": "test", "enable.partition.eof": True, "isolation.level": isolation}
+        consumer, records = Consumer(self.settings | settings), []
         consumer.assign([TopicPartition(topic, partition, OFFSET_BEGINNING)])
         while (record := consumer.poll(PATIENCE_S)) is not None and (error := record.error()) is None:
             records.append(record)

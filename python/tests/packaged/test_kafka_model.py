@@ -1,5 +1,6 @@
 """The connectors from and to Kafka, against a model of a broker that can do what Tansu cannot."""
 
+import json
 from collections.abc import Iterator
 
 import pytest
@@ -8,6 +9,8 @@ from model_broker import ModelBroker
 from services import Connect
 from services import connect as connect
 from test_kafka import on
+
+from roundhouse import Client
 
 
 @pytest.fixture
@@ -60,3 +63,33 @@ def test_a_topic_that_lost_records_which_were_read_is_the_same_topic(
     connector = connect(cluster, *words)
     eventually("the next records", lambda: cluster.saved_updates() == 30 or not connector.is_running)
     assert connector.is_running
+
+
+def pairs(broker: ModelBroker, isolation: str = "read_committed") -> dict[int, int]:
+    """What a consumer has that sets each key to its latest value. It takes the first partition last."""
+    partitions = reversed(range(len(broker.topics["pairs"])))
+    records = [record for partition in partitions for record in broker.read("pairs", partition, isolation)]
+    latest = {record.key() or b"": record.value() for record in records}
+    return {int(key): json.loads(value)["right"] for key, value in latest.items() if key.isdigit() and value}
+
+
+def test_nothing_stays_of_a_result_that_was_broken_off(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("pairs")
+    client.insert("compat", [(1, 40), (5, 50)])
+    first = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("a result", lambda: pairs(broker) == {1: 40, 5: 50})
+
+    broker.loses_commits = True
+    cluster.run("load", "-", stdin=b"delete,1,40\ndelete,5,50\ninsert,2,40\n")
+    eventually("its records", lambda: pairs(broker, "read_uncommitted") == {2: 40})
+    first.kill()
+
+    client.delete("compat", [(2, 40)])
+    client.matching(after=client.insert("compat", [(3, 40), (5, 50)]))
+    second = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("the first one's end", lambda: broker.topics["pairs"][0].aborted)
+    broker.loses_commits = False
+    eventually("a result", lambda: second.metric("batch"))
+    assert pairs(broker) == pairs(broker, "read_uncommitted") == {3: 40, 5: 50}

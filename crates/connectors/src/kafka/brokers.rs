@@ -36,11 +36,14 @@ const USUAL_FOR_READING: &[(&str, &str)] = &[
     ("fetch.queue.backoff.ms", "10"),
     ("fetch.wait.max.ms", "100"),
 ];
+/// A consumer with this sees a transaction only once it has committed. With the other, it sees all that was ever sent.
+pub const COMMITTED: (&str, &str) = ("isolation.level", "read_committed");
+pub const UNCOMMITTED: (&str, &str) = ("isolation.level", "read_uncommitted");
 /// What the connectors' promises rest on.
 const FIXED_FOR_READING: &[(&str, &str)] = &[
     ("enable.auto.commit", "false"),
     ("auto.offset.reset", "error"),
-    ("isolation.level", "read_committed"),
+    COMMITTED,
     ("allow.auto.create.topics", "false"),
 ];
 
@@ -71,11 +74,12 @@ impl BrokerFlags {
     /// Hands `take` the records from each partition's offset in `starts` up to its end. Returns the consumer that read them.
     pub fn read_to_end(
         &self,
+        isolation: (&str, &str),
         starts: Vec<Offset>,
         mut take: impl FnMut(&BorrowedMessage) -> Result<()>,
     ) -> Result<Consumer> {
         let mut unfinished: BTreeSet<i32> = (0..starts.len() as i32).collect();
-        let consumer = self.consumer(&[("enable.partition.eof", "true")])?;
+        let consumer = self.consumer(&[("enable.partition.eof", "true"), isolation])?;
         consumer.assign(&partitions_at(&self.topic, starts)?)?;
         while !unfinished.is_empty() {
             match consumer.poll(3 * TIMEOUT).with_context(|| format!("cannot read {} to its end", self.topic))? {

@@ -7,6 +7,7 @@
 //! connectors of a topic, so a new one has the broker refuse all that an older one still sends.
 
 use std::collections::{HashMap, HashSet};
+use std::mem::take;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, anyhow, bail};
@@ -20,7 +21,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
-use super::brokers::{BrokerFlags, Listener, TIMEOUT, first_contact};
+use super::brokers::{BrokerFlags, COMMITTED, Listener, TIMEOUT, UNCOMMITTED, first_contact};
 use crate::Context;
 use crate::outward::{ResultFlags, Sink};
 use crate::sessions::fatal;
@@ -44,6 +45,8 @@ struct TopicSink {
     brokers: BrokerFlags,
     producer: ThreadedProducer<Listener>,
     partition_count: usize,
+    /// The left vertices that some consumers have wrongly paired. The next result sets or withdraws each.
+    strays: Vec<u64>,
 }
 
 impl ToKafka {
@@ -64,7 +67,7 @@ impl ToKafka {
             producer.init_transactions(3 * TIMEOUT).context("cannot begin to write transactions")?;
             let partition_count =
                 first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
-            Ok(TopicSink { brokers, producer, partition_count })
+            Ok(TopicSink { brokers, producer, partition_count, strays: Vec::new() })
         })
         .await?
     }
@@ -85,14 +88,16 @@ fn create_topic(brokers: &BrokerFlags) -> Result<()> {
 
 impl Sink for TopicSink {
     async fn pairs(&mut self) -> Result<HashSet<Pair>> {
-        let sink = self.clone();
-        spawn_blocking(move || sink.read_back()).await?
+        let mut sink = self.clone();
+        let pairs;
+        (pairs, *self) = spawn_blocking(move || sink.read_back().map(|pairs| (pairs, sink))).await??;
+        Ok(pairs)
     }
 
     async fn write_changes(&mut self, matching: &Matching, changes: &[Change]) -> Result<()> {
         let (batch, summary) = (matching.batch, serde_json::to_string(matching)?);
         // An addition overwrites its left vertex's removal, which comes before it.
-        let mut partners = HashMap::new();
+        let mut partners: HashMap<_, _> = take(&mut self.strays).into_iter().map(|left| (left, None)).collect();
         for &change in changes {
             match change {
                 Change::Removed((left, _)) => partners.insert(left, None),
@@ -118,14 +123,23 @@ impl Sink for TopicSink {
 }
 
 impl TopicSink {
-    /// The pairs in the topic. Opening the session has ended every earlier connector's transaction, so this is final.
-    fn read_back(&self) -> Result<HashSet<Pair>> {
+    /// The pairs that all of the topic's consumers have. Those that do not ask for committed records also have what was aborted.
+    ///
+    /// Opening the session has ended every earlier connector's transaction, so this is final.
+    fn read_back(&mut self) -> Result<HashSet<Pair>> {
+        let (committed, all) = (self.latest(COMMITTED)?, self.latest(UNCOMMITTED)?);
+        self.strays = committed.symmetric_difference(&all).map(|&(left, _)| left).collect();
+        Ok(committed.into_iter().filter(|pair| all.contains(pair)).collect())
+    }
+
+    /// The pairs of a consumer that sets each key to its latest value.
+    fn latest(&self, isolation: (&str, &str)) -> Result<HashSet<Pair>> {
         #[derive(Deserialize)]
         struct Value {
             right: u64,
         }
         let mut partners = HashMap::new();
-        self.brokers.read_to_end(vec![Offset::Beginning; self.partition_count], |record| {
+        self.brokers.read_to_end(isolation, vec![Offset::Beginning; self.partition_count], |record| {
             if let Some(left) = record.key().and_then(|key| str::from_utf8(key).ok()?.parse().ok()) {
                 match record.payload().map(serde_json::from_slice).transpose() {
                     Ok(Some(Value { right })) => partners.insert(left, right),

@@ -21,7 +21,9 @@ use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 
-use super::brokers::{BrokerFlags, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at};
+use super::brokers::{
+    BrokerFlags, COMMITTED, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at,
+};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
@@ -273,7 +275,8 @@ impl Reader {
         };
         let mut ends: Vec<i64> = watermarks.iter().map(|&(_, high)| high).collect();
         if !reaches(&ends) {
-            let consumer = self.brokers.read_to_end(ends.iter().copied().map(Offset::Offset).collect(), |_| Ok(()))?;
+            let consumer =
+                self.brokers.read_to_end(COMMITTED, ends.iter().copied().map(Offset::Offset).collect(), |_| Ok(()))?;
             pass_markers(&consumer, &mut ends);
         }
         Ok(!reaches(&ends))

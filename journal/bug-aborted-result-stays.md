@@ -1,0 +1,13 @@
+# After a kill of to-kafka, consumers without read_committed had a carrier twice for good
+
+**How it showed.** The connector was killed before a commit that had the pair (2, 40), and the matching moved on to (3, 40). Such a
+consumer, which is Java's default, was left with both.
+
+**Cause.** A new session read back only the committed records, so it never wrote the keys of the aborted result again.
+
+**Fix.** It reads the topic back both ways, and writes every key on which the two differ.
+
+**Cost.** The topic is read twice at each start. After a result was broken off, a consumer with `read_committed` may see a pair or a
+withdrawal that it already has. Aborted records that are compacted away before the next session cannot be made good.
+
+**Test.** `test_nothing_stays_of_a_result_that_was_broken_off` in `python/tests/packaged/test_kafka_model.py`.
