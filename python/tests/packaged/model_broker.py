@@ -82,6 +82,8 @@ class ModelBroker(Kafka):
         """While it is set, a request to commit breaks its connection."""
         self.holds_markers = False
         """While it is set, only `write_markers` ends a transaction."""
+        self.committed_look_count = 0
+        """How often a consumer with `read_committed` has asked for records or offsets."""
         self._epoch, self._is_ending = -1, False
         serve = self._serve
 
@@ -184,6 +186,7 @@ class ModelBroker(Kafka):
             return _pack("hqq", 0, partition.end, partition.visible_end(True)) + listed + _pack("i", len(data)) + data
 
         *_, is_committed = request.get("iiii?")
+        self.committed_look_count += is_committed
         return _pack("i", 0) + self._each(request, read)
 
     def _list_offsets(self, request: _Request) -> bytes:
@@ -192,6 +195,7 @@ class ModelBroker(Kafka):
             return _pack("hqq", 0, -1, 0 if is_oldest else partition.visible_end(is_committed))
 
         _, is_committed = request.get("i?")
+        self.committed_look_count += is_committed
         return _pack("i", 0) + self._each(request, offset)
 
     def _init_producer(self, _: _Request) -> bytes:

@@ -1,10 +1,11 @@
 """The connectors from and to Kafka, against a model of a broker that can do what Tansu cannot."""
 
 import json
+import signal
 from collections.abc import Iterator
 
 import pytest
-from conftest import Cluster, eventually
+from conftest import Cluster, eventually, is_still
 from model_broker import ModelBroker
 from services import Connect
 from services import connect as connect
@@ -93,3 +94,31 @@ def test_nothing_stays_of_a_result_that_was_broken_off(
     broker.loses_commits = False
     eventually("a result", lambda: second.metric("batch"))
     assert pairs(broker) == pairs(broker, "read_uncommitted") == {3: 40, 5: 50}
+
+
+def test_it_reads_back_only_once_its_own_commit_shows(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    """It reads back when the cluster has no list of changes, as after a slow write or, sooner, for a graph made anew."""
+    broker.create("pairs")
+    broker.holds_markers = True
+    client.matching(after=client.insert("compat", [(2, 40)]))
+    connector = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("a result", lambda: connector.metric("batch"))
+
+    # It must not see the graph missing, which would end its session.
+    connector.process.send_signal(signal.SIGSTOP)
+    eventually("a pause", lambda: is_still(connector.process.pid))
+    cluster.run("drop", "compat")
+    client.create_graph("compat")
+    batch = client.matching(after=client.insert("compat", [(3, 40)])).batch
+    look_count = broker.committed_look_count
+    connector.process.send_signal(signal.SIGCONT)
+    eventually(
+        "a reading back, or patience",
+        lambda: connector.output.count("changes away") > 1 or broker.committed_look_count > look_count + 10,
+    )
+    broker.holds_markers = False
+    broker.write_markers()
+    eventually("the next result", lambda: (connector.metric("batch") or 0) >= batch)
+    assert pairs(broker) == {3: 40}

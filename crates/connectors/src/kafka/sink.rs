@@ -8,10 +8,11 @@
 
 use std::collections::{HashMap, HashSet};
 use std::mem::take;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, anyhow, bail};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::consumer::Consumer as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
@@ -21,7 +22,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
-use super::brokers::{BrokerFlags, COMMITTED, Listener, TIMEOUT, UNCOMMITTED, first_contact};
+use super::brokers::{BrokerFlags, COMMITTED, Consumer, Listener, TIMEOUT, UNCOMMITTED, first_contact, insist};
 use crate::Context;
 use crate::outward::{ResultFlags, Sink};
 use crate::sessions::fatal;
@@ -47,6 +48,7 @@ struct TopicSink {
     partition_count: usize,
     /// The left vertices that some consumers have wrongly paired. The next result sets or withdraws each.
     strays: Vec<u64>,
+    has_written: bool,
 }
 
 impl ToKafka {
@@ -67,7 +69,7 @@ impl ToKafka {
             producer.init_transactions(3 * TIMEOUT).context("cannot begin to write transactions")?;
             let partition_count =
                 first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
-            Ok(TopicSink { brokers, producer, partition_count, strays: Vec::new() })
+            Ok(TopicSink { brokers, producer, partition_count, strays: Vec::new(), has_written: false })
         })
         .await?
     }
@@ -124,12 +126,30 @@ impl Sink for TopicSink {
 
 impl TopicSink {
     /// The pairs that all of the topic's consumers have. Those that do not ask for committed records also have what was aborted.
-    ///
-    /// Opening the session has ended every earlier connector's transaction, so this is final.
     fn read_back(&mut self) -> Result<HashSet<Pair>> {
+        // Opening the session has ended every earlier transaction.
+        if self.has_written {
+            self.await_markers()?;
+        }
         let (committed, all) = (self.latest(COMMITTED)?, self.latest(UNCOMMITTED)?);
         self.strays = committed.symmetric_difference(&all).map(|&(left, _)| left).collect();
         Ok(committed.into_iter().filter(|pair| all.contains(pair)).collect())
+    }
+
+    /// Waits until consumers can see the last commit, which Kafka answers before it has marked it in the partitions.
+    fn await_markers(&self) -> Result<()> {
+        let (committed, all) = (self.brokers.consumer(&[COMMITTED])?, self.brokers.consumer(&[UNCOMMITTED])?);
+        let (topic, deadline) = (&self.brokers.topic, Instant::now() + 3 * TIMEOUT);
+        for partition in 0..self.partition_count as i32 {
+            let end =
+                |consumer: &Consumer| insist(|| consumer.fetch_watermarks(topic, partition, TIMEOUT)).map(|it| it.1);
+            let written_end = end(&all)?;
+            while end(&committed)? < written_end {
+                ensure!(Instant::now() < deadline, "a transaction in {topic} does not end");
+                std::thread::sleep(TIMEOUT / 100);
+            }
+        }
+        Ok(())
     }
 
     /// The pairs of a consumer that sets each key to its latest value.
@@ -153,7 +173,8 @@ impl TopicSink {
     }
 
     /// Sends records in one transaction. If a failure leaves that open, the next session aborts it.
-    async fn transact(&self, send: impl FnOnce(&Self) -> Result<(), KafkaError> + Send + 'static) -> Result<()> {
+    async fn transact(&mut self, send: impl FnOnce(&Self) -> Result<(), KafkaError> + Send + 'static) -> Result<()> {
+        self.has_written = true;
         let sink = self.clone();
         let outcome = spawn_blocking(move || {
             let producer = &sink.producer;
