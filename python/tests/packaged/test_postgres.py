@@ -313,3 +313,22 @@ def test_it_mends_a_table_whose_batch_the_cluster_no_longer_has(
     eventually("the batch to expire", is_gone)
     postgres.start()
     eventually("the new pairs", lambda: sorted(postgres.sql("SELECT left_id FROM pairs")) == [(2,), (3,)])
+
+
+def test_one_that_stands_by_holds_no_snapshot_and_outlasts_a_restart(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    words = ("to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    first = connect(cluster, *words)
+    eventually("the first", lambda: "writing the results" in first.output)
+    second = connect(cluster, *words)
+    eventually("the second", lambda: "standing by" in second.output)
+    holders = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'roundhouse' AND backend_xmin IS NOT NULL"
+    eventually("no snapshot", lambda: not postgres.sql(holders))
+
+    postgres.crash()
+    first.kill()
+    postgres.start()
+    client.insert("compat", [(1, 2)])
+    eventually("the pair", lambda: postgres.sql("SELECT 1 FROM pairs") or not second.is_running)
+    assert second.is_running

@@ -31,6 +31,10 @@ pub struct ResultFlags {
 
 /// One session with a destination, which no other connector writes to meanwhile.
 pub trait Sink {
+    /// Waits until that is so.
+    async fn await_turn(&mut self) -> Result<()> {
+        Ok(())
+    }
     /// The pairs that it holds.
     async fn pairs(&mut self) -> Result<HashSet<Pair>>;
     /// Applies `changes`, whose removals come first, in one step. It then holds `matching`.
@@ -57,6 +61,7 @@ impl ResultFlags {
     }
 
     async fn session(&self, mut follower: Follower<'_, impl Sink>) -> Result<()> {
+        follower.sink.await_turn().await?;
         tracing::info!("writing the results of {}", self.graph);
         let mut turns = interval(self.interval.max(Duration::from_millis(1)));
         turns.set_missed_tick_behavior(MissedTickBehavior::Delay);

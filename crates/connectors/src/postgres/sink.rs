@@ -4,10 +4,12 @@
 //! connector waiting. All writes go over the connection that holds the lock, so none can come after it is lost.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use futures::TryStreamExt;
 use roundhouse_client::{Batch, Betweenness, Change, Matching, Pair};
+use tokio::time::sleep;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Transaction};
 
@@ -23,6 +25,8 @@ const LABELS: &str =
     "table_name text PRIMARY KEY, graph text NOT NULL, batch bigint NOT NULL, written_at timestamptz NOT NULL";
 /// The most rows in one statement.
 const ROWS_MAX: usize = 50_000;
+/// How often a connector that stands by asks for the lock.
+const STANDBY_TICK: Duration = Duration::from_millis(200);
 
 /// The flags of `roundhouse connect to-postgres`.
 #[derive(clap::Args)]
@@ -73,11 +77,6 @@ impl ToPostgres {
         let may_write: bool = sql.query_one(rights, &[&table]).await?.get(0);
         ensure!(may_write, "this user may not read and write {table} and roundhouse_results");
 
-        let key = "hashtext('roundhouse'), $1::text::regclass::oid::int4";
-        if !sql.query_one(&format!("SELECT pg_try_advisory_lock({key})"), &[&table]).await?.get::<_, bool>(0) {
-            tracing::info!("another connector writes {table}; standing by until it ends");
-            sql.execute(&format!("SELECT pg_advisory_lock({key})"), &[&table]).await?;
-        }
         // The lock of a connector whose machine has vanished would otherwise be held for hours.
         sql.batch_execute(
             "SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4",
@@ -88,6 +87,19 @@ impl ToPostgres {
 }
 
 impl Sink for TableSink {
+    /// It asks again and again. A statement that waited for the lock would keep VACUUM from working in the whole database.
+    async fn await_turn(&mut self) -> Result<()> {
+        let lock = "SELECT pg_try_advisory_lock(hashtext('roundhouse'), $1::text::regclass::oid::int4)";
+        let is_ours = async || anyhow::Ok(self.sql.query_one(lock, &[&self.table]).await?.get::<_, bool>(0));
+        if !is_ours().await? {
+            tracing::info!("another connector writes {}; standing by until it ends", self.table);
+            while !is_ours().await? {
+                sleep(STANDBY_TICK).await;
+            }
+        }
+        Ok(())
+    }
+
     async fn pairs(&mut self) -> Result<HashSet<Pair>> {
         let rows = self.sql.query_raw(&format!("SELECT left_id, right_id FROM {}", self.table), [0; 0]).await?;
         let pair =
