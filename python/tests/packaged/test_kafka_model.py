@@ -122,3 +122,14 @@ def test_it_reads_back_only_once_its_own_commit_shows(
     broker.write_markers()
     eventually("the next result", lambda: (connector.metric("batch") or 0) >= batch)
     assert pairs(broker) == {3: 40}
+
+
+def test_it_fills_a_topic_that_was_made_again_while_the_graph_is_quiet(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("pairs")
+    client.matching(after=client.insert("compat", [(1, 40)]))
+    connector = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("a result", lambda: connector.metric("batch"))
+    broker.create("pairs")
+    eventually("the result again", lambda: pairs(broker) == {1: 40})

@@ -332,3 +332,15 @@ def test_one_that_stands_by_holds_no_snapshot_and_outlasts_a_restart(
     client.insert("compat", [(1, 2)])
     eventually("the pair", lambda: postgres.sql("SELECT 1 FROM pairs") or not second.is_running)
     assert second.is_running
+
+
+def test_it_mends_a_table_that_went_back_while_the_graph_is_quiet(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    connector = connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    eventually("the table", lambda: "writing the results" in connector.output)
+    postgres.save_copy()
+    client.insert("compat", [(1, 2)])
+    eventually("the pair", lambda: postgres.sql("SELECT 1 FROM pairs"))
+    postgres.go_back()
+    eventually("the pair again", lambda: postgres.sql("SELECT 1 FROM pairs"))

@@ -8,6 +8,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::mem::take;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
@@ -22,7 +23,9 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
-use super::brokers::{BrokerFlags, COMMITTED, Consumer, Listener, TIMEOUT, UNCOMMITTED, first_contact, insist};
+use super::brokers::{
+    BrokerFlags, COMMITTED, Consumer, Listener, TIMEOUT, UNCOMMITTED, first_contact, insist, partition_count,
+};
 use crate::Context;
 use crate::outward::{ResultFlags, Sink};
 use crate::sessions::fatal;
@@ -49,6 +52,9 @@ struct TopicSink {
     /// The left vertices that some consumers have wrongly paired. The next result sets or withdraws each.
     strays: Vec<u64>,
     has_written: bool,
+    /// It asks about the topic, and has seen the first partition end here.
+    consumer: Arc<Consumer>,
+    end: i64,
 }
 
 impl ToKafka {
@@ -59,7 +65,7 @@ impl ToKafka {
     async fn open(&self) -> Result<TopicSink> {
         let brokers = self.brokers.clone();
         spawn_blocking(move || {
-            let (consumer, topic) = (brokers.consumer(&[])?, &brokers.topic);
+            let (consumer, topic) = (brokers.consumer(&[UNCOMMITTED])?, &brokers.topic);
             if first_contact(&consumer, topic)?.is_none() {
                 create_topic(&brokers)?;
             }
@@ -69,7 +75,15 @@ impl ToKafka {
             producer.init_transactions(3 * TIMEOUT).context("cannot begin to write transactions")?;
             let partition_count =
                 first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
-            Ok(TopicSink { brokers, producer, partition_count, strays: Vec::new(), has_written: false })
+            Ok(TopicSink {
+                brokers,
+                producer,
+                partition_count,
+                strays: Vec::new(),
+                has_written: false,
+                consumer: Arc::new(consumer),
+                end: 0,
+            })
         })
         .await?
     }
@@ -89,6 +103,23 @@ fn create_topic(brokers: &BrokerFlags) -> Result<()> {
 }
 
 impl Sink for TopicSink {
+    /// An outage is no reason for a new session, which would take the topic back from a connector that has taken over.
+    async fn check(&mut self) -> Result<()> {
+        let (consumer, topic) = (self.consumer.clone(), self.brokers.topic.clone());
+        let asking = spawn_blocking(move || {
+            // The library's reports of lost connections would pile up.
+            while consumer.poll(Duration::ZERO).is_some() {}
+            let count = partition_count(&consumer, &topic).ok()?;
+            Some((count, count.and_then(|_| consumer.fetch_watermarks(&topic, 0, TIMEOUT).ok())))
+        });
+        let Some((count, watermarks)) = asking.await? else { return Ok(()) };
+        let end = watermarks.map_or(self.end, |(_, end)| end);
+        let is_the_same = count == Some(self.partition_count) && end >= self.end;
+        ensure!(is_the_same, "{} has gone, or has other partitions or fewer records", self.brokers.topic);
+        self.end = end;
+        Ok(())
+    }
+
     async fn pairs(&mut self) -> Result<HashSet<Pair>> {
         let mut sink = self.clone();
         let pairs;
@@ -115,7 +146,10 @@ impl Sink for TopicSink {
             }
             (0..sink.partition_count as i32).try_for_each(|at| sink.send(batch, "summary", Some(&summary), Some(at)))
         })
-        .await
+        .await?;
+        // A check need not have seen the summary yet.
+        self.end = self.end.max(1);
+        Ok(())
     }
 
     async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
@@ -138,12 +172,12 @@ impl TopicSink {
 
     /// Waits until consumers can see the last commit, which Kafka answers before it has marked it in the partitions.
     fn await_markers(&self) -> Result<()> {
-        let (committed, all) = (self.brokers.consumer(&[COMMITTED])?, self.brokers.consumer(&[UNCOMMITTED])?);
+        let (committed, all) = (self.brokers.consumer(&[COMMITTED])?, &self.consumer);
         let (topic, deadline) = (&self.brokers.topic, Instant::now() + 3 * TIMEOUT);
         for partition in 0..self.partition_count as i32 {
             let end =
                 |consumer: &Consumer| insist(|| consumer.fetch_watermarks(topic, partition, TIMEOUT)).map(|it| it.1);
-            let written_end = end(&all)?;
+            let written_end = end(all)?;
             while end(&committed)? < written_end {
                 ensure!(Instant::now() < deadline, "a transaction in {topic} does not end");
                 std::thread::sleep(TIMEOUT / 100);

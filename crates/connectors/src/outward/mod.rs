@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use roundhouse_client::{At, Batch, Betweenness, Change, Definition, Error, Matching, Pair, digest_after};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::Context;
 use crate::graphs::Graph;
 use crate::sessions::{Retries, fatal};
+
+const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 /// Which results to write.
 #[derive(clap::Args)]
@@ -35,6 +37,8 @@ pub trait Sink {
     async fn await_turn(&mut self) -> Result<()> {
         Ok(())
     }
+    /// Fails if the destination may no longer be as this session left it. In a quiet graph, no write would find that out.
+    async fn check(&mut self) -> Result<()>;
     /// The pairs that it holds.
     async fn pairs(&mut self) -> Result<HashSet<Pair>>;
     /// Applies `changes`, whose removals come first, in one step. It then holds `matching`.
@@ -65,8 +69,13 @@ impl ResultFlags {
         tracing::info!("writing the results of {}", self.graph);
         let mut turns = interval(self.interval.max(Duration::from_millis(1)));
         turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut checked = Instant::now();
         loop {
             turns.tick().await;
+            if checked.elapsed() >= CHECK_EVERY {
+                follower.sink.check().await?;
+                checked = Instant::now();
+            }
             let step = match follower.graph.definition.is_matching() {
                 true => follower.write_matching().await,
                 false => follower.write_top(self.top.into()).await,

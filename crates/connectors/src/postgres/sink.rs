@@ -100,6 +100,11 @@ impl Sink for TableSink {
         Ok(())
     }
 
+    /// A server that was restored, or has failed over, has lost this connection.
+    async fn check(&mut self) -> Result<()> {
+        Ok(self.sql.batch_execute("SELECT 1").await?)
+    }
+
     async fn pairs(&mut self) -> Result<HashSet<Pair>> {
         let rows = self.sql.query_raw(&format!("SELECT left_id, right_id FROM {}", self.table), [0; 0]).await?;
         let pair =
