@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import pytest
 from conftest import Cluster, eventually, is_still
-from model_broker import ModelBroker
+from model_broker import ModelBroker, Partition
 from services import Connect
 from services import connect as connect
 from test_kafka import on
@@ -133,3 +133,29 @@ def test_it_fills_a_topic_that_was_made_again_while_the_graph_is_quiet(
     eventually("a result", lambda: connector.metric("batch"))
     broker.create("pairs")
     eventually("the result again", lambda: pairs(broker) == {1: 40})
+
+
+def test_no_key_moves_when_the_topic_gains_partitions(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    lefts = [7**power for power in range(22)]
+    broker.create("pairs", 3)
+    client.matching(after=client.insert("compat", [(left, left) for left in lefts]))
+    connector = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("a result", lambda: connector.metric("batch"))
+    connector.kill()
+    broker.topics["pairs"] += [Partition(), Partition()]
+    client.delete("compat", [(left, left) for left in lefts])
+    client.matching(after=client.insert("compat", [(left, 2 * left) for left in lefts[::2]]))
+    connector = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("a result", lambda: connector.metric("batch"))
+
+    # They are where Java's clients would put them among three.
+    broker.create("java", 3)
+    broker.settings["partitioner"] = "murmur2"
+    broker.write("java", [(key, "") for key in map(str, lefts)])
+    del broker.settings["partitioner"]
+    for partition in range(5):
+        wanted = {record.key() for record in broker.read("java", partition)} if partition < 3 else set()
+        assert {record.key() for record in broker.read("pairs", partition)} == wanted | {b"summary"}
+    assert pairs(broker) == {left: 2 * left for left in lefts[::2]}

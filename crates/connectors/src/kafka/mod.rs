@@ -1,6 +1,7 @@
 //! The connectors from and to Kafka.
 
 mod brokers;
+mod partitioner;
 mod sink;
 mod source;
 mod witness;

@@ -15,7 +15,7 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::consumer::Consumer as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::message::{Header, Headers, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
 use rdkafka::{Message, Offset};
 use roundhouse_client::{Batch, Betweenness, Change, Matching, Pair};
@@ -26,14 +26,15 @@ use tokio::task::spawn_blocking;
 use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, Listener, TIMEOUT, UNCOMMITTED, first_contact, insist, partition_count,
 };
+use super::partitioner::partition_of;
 use crate::Context;
 use crate::outward::{ResultFlags, Sink};
 use crate::sessions::fatal;
 
 /// The first result may have millions of pairs. Brokers allow a transaction 15 minutes, unless they are told otherwise.
 const USUAL_FOR_WRITING: &[(&str, &str)] = &[("transaction.timeout.ms", "300000"), ("compression.type", "lz4")];
-/// As Java's clients do it, so that their topics with the same keys are partitioned alike.
-const PARTITIONER: (&str, &str) = ("partitioner", "murmur2_random");
+/// The header of a summary that says how many of the partitions have pairs.
+const KEYED_HEADER: &str = "partitions";
 
 /// The flags of `roundhouse connect to-kafka`.
 #[derive(clap::Args)]
@@ -49,6 +50,8 @@ struct TopicSink {
     brokers: BrokerFlags,
     producer: ThreadedProducer<Listener>,
     partition_count: usize,
+    /// How many it had at its first result. A key that moved to a later one would have two histories, in no order.
+    keyed_count: usize,
     /// The left vertices that some consumers have wrongly paired. The next result sets or withdraws each.
     strays: Vec<u64>,
     has_written: bool,
@@ -70,7 +73,7 @@ impl ToKafka {
                 create_topic(&brokers)?;
             }
             let id = format!("roundhouse-{topic}");
-            let usual = [USUAL_FOR_WRITING, &[PARTITIONER, ("transactional.id", &id)]].concat();
+            let usual = [USUAL_FOR_WRITING, &[("transactional.id", &id)]].concat();
             let producer: ThreadedProducer<Listener> = brokers.client(&usual, &[])?;
             producer.init_transactions(3 * TIMEOUT).context("cannot begin to write transactions")?;
             let partition_count =
@@ -79,6 +82,7 @@ impl ToKafka {
                 brokers,
                 producer,
                 partition_count,
+                keyed_count: partition_count,
                 strays: Vec::new(),
                 has_written: false,
                 consumer: Arc::new(consumer),
@@ -187,13 +191,17 @@ impl TopicSink {
     }
 
     /// The pairs of a consumer that sets each key to its latest value.
-    fn latest(&self, isolation: (&str, &str)) -> Result<HashSet<Pair>> {
+    fn latest(&mut self, isolation: (&str, &str)) -> Result<HashSet<Pair>> {
         #[derive(Deserialize)]
         struct Value {
             right: u64,
         }
         let mut partners = HashMap::new();
         self.brokers.read_to_end(isolation, vec![Offset::Beginning; self.partition_count], |record| {
+            let header = record.headers().and_then(|headers| headers.iter().find(|header| header.key == KEYED_HEADER));
+            if let Some(count) = header.and_then(|header| str::from_utf8(header.value?).ok()?.parse::<usize>().ok()) {
+                self.keyed_count = count.clamp(1, self.keyed_count);
+            }
             if let Some(left) = record.key().and_then(|key| str::from_utf8(key).ok()?.parse().ok()) {
                 match record.payload().map(serde_json::from_slice).transpose() {
                     Ok(Some(Value { right })) => partners.insert(left, right),
@@ -232,9 +240,12 @@ impl TopicSink {
     }
 
     fn send(&self, batch: Batch, key: &str, value: Option<&str>, partition: Option<i32>) -> Result<(), KafkaError> {
-        let headers = OwnedHeaders::new().insert(Header { key: "batch", value: Some(&batch.to_string()) });
+        let mut headers = OwnedHeaders::new().insert(Header { key: "batch", value: Some(&batch.to_string()) });
+        if key == "summary" {
+            headers = headers.insert(Header { key: KEYED_HEADER, value: Some(&self.keyed_count.to_string()) });
+        }
         let mut record = BaseRecord::<str, str>::to(&self.brokers.topic).key(key).headers(headers);
-        (record.payload, record.partition) = (value, partition);
+        (record.payload, record.partition) = (value, partition.or_else(|| Some(partition_of(key, self.keyed_count))));
         loop {
             match self.producer.send(record) {
                 Err((KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull), again)) => record = again,
