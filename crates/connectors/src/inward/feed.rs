@@ -96,6 +96,11 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
         Ok(())
     }
 
+    /// Fails for good unless the source is still this connector's.
+    pub async fn confirm(&mut self) -> Result<()> {
+        self.insist(None, Body::new(&[])).await
+    }
+
     /// Saves the verdict, if a session's `outcome` is that changes are [`Lost`]. A supervisor would otherwise start the
     /// connector again and again, until the source happens to look sound.
     pub async fn remember(&mut self, outcome: &Result<()>) -> Result<()> {

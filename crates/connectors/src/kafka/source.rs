@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{block_in_place, spawn_blocking};
+use tokio::time::timeout;
 
 use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at,
@@ -162,8 +163,9 @@ async fn save(
     mut queue: mpsc::Receiver<Request>,
     progress: watch::Sender<Option<i64>>,
 ) -> Result<()> {
-    let mut all_saved = Instant::now();
-    while let Some((updates, read)) = queue.recv().await {
+    let (mut all_saved, mut is_first) = (Instant::now(), true);
+    while let Some((updates, read)) = next_request(feeds, &mut queue, is_first).await? {
+        is_first = false;
         // A quiet graph's offsets move too, now and then, or the topic would discard the records that they point at.
         let is_for_all = all_saved.elapsed() >= IDLE_TICK;
         if is_for_all {
@@ -181,6 +183,23 @@ async fn save(
         progress.send_replace(Some(read.offsets.iter().sum()));
     }
     Ok(())
+}
+
+/// The first may be long in coming, while the brokers are asked about the topic. A connector that is replaced meanwhile ends.
+async fn next_request(
+    feeds: &mut [Feed<Position>],
+    queue: &mut mpsc::Receiver<Request>,
+    is_first: bool,
+) -> Result<Option<Request>> {
+    if !is_first {
+        return Ok(queue.recv().await);
+    }
+    loop {
+        match timeout(IDLE_TICK / 4, queue.recv()).await {
+            Ok(request) => return Ok(request),
+            Err(_) => drop(try_join_all(feeds.iter_mut().map(Feed::confirm)).await?),
+        }
+    }
 }
 
 impl Reader {

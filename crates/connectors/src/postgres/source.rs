@@ -92,7 +92,7 @@ impl FromPostgres {
             let outcome = session(&mut reader, &mut feed).await;
             if outcome.is_err() {
                 // The slot may be busy because this connector has been replaced.
-                feed.save(&[], feed.position().clone()).await?;
+                feed.confirm().await?;
             }
             feed.remember(&outcome).await?;
             retries.outlast(outcome).await?;
