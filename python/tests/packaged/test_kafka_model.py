@@ -99,7 +99,7 @@ def test_nothing_stays_of_a_result_that_was_broken_off(
 def test_it_reads_back_only_once_its_own_commit_shows(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:
-    """It reads back when the cluster has no list of changes, as after a slow write or, sooner, for a graph made anew."""
+    """It reads back when the cluster has no list of changes: after a slow write, or for a graph made anew."""
     broker.create("pairs")
     broker.holds_markers = True
     client.matching(after=client.insert("compat", [(2, 40)]))

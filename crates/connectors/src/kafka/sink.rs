@@ -169,7 +169,11 @@ impl TopicSink {
         if self.has_written {
             self.await_markers()?;
         }
-        let (committed, all) = (self.latest(COMMITTED)?, self.latest(UNCOMMITTED)?);
+        let ((committed, _), (all, keyed_count)) = std::thread::scope(|scope| {
+            let all = scope.spawn(|| self.latest(UNCOMMITTED));
+            anyhow::Ok((self.latest(COMMITTED)?, all.join().expect("it does not panic")?))
+        })?;
+        self.keyed_count = keyed_count;
         self.strays = committed.symmetric_difference(&all).map(|&(left, _)| left).collect();
         Ok(committed.into_iter().filter(|pair| all.contains(pair)).collect())
     }
@@ -190,17 +194,17 @@ impl TopicSink {
         Ok(())
     }
 
-    /// The pairs of a consumer that sets each key to its latest value.
-    fn latest(&mut self, isolation: (&str, &str)) -> Result<HashSet<Pair>> {
+    /// The pairs of a consumer that sets each key to its latest value, and how many partitions they are kept in.
+    fn latest(&self, isolation: (&str, &str)) -> Result<(HashSet<Pair>, usize)> {
         #[derive(Deserialize)]
         struct Value {
             right: u64,
         }
-        let mut partners = HashMap::new();
+        let (mut partners, mut keyed_count) = (HashMap::new(), self.keyed_count);
         self.brokers.read_to_end(isolation, vec![Offset::Beginning; self.partition_count], |record| {
             let header = record.headers().and_then(|headers| headers.iter().find(|header| header.key == KEYED_HEADER));
             if let Some(count) = header.and_then(|header| str::from_utf8(header.value?).ok()?.parse::<usize>().ok()) {
-                self.keyed_count = count.clamp(1, self.keyed_count);
+                keyed_count = count.clamp(1, keyed_count);
             }
             if let Some(left) = record.key().and_then(|key| str::from_utf8(key).ok()?.parse().ok()) {
                 match record.payload().map(serde_json::from_slice).transpose() {
@@ -211,7 +215,7 @@ impl TopicSink {
             }
             Ok(())
         })?;
-        Ok(partners.into_iter().collect())
+        Ok((partners.into_iter().collect(), keyed_count))
     }
 
     /// Sends records in one transaction. If a failure leaves that open, the next session aborts it.
