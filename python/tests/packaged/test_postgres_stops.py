@@ -1,11 +1,12 @@
 """Whatever becomes of its table or its server, from-postgres keeps the graph equal to the table, or stays stopped."""
 
+import itertools
 import json
 import re
 from pathlib import Path
 
 import pytest
-from conftest import Cluster, eventually
+from conftest import Cluster, Start, eventually
 from services import Connect, Connector, Postgres, digest
 from services import connect as connect
 from test_postgres import EDGES, await_table, feeding
@@ -268,3 +269,20 @@ def test_a_new_graph_gets_a_new_slot_if_the_old_one_lost_its_wal(
     connector = connect(cluster, *feeding(postgres))
     eventually("the snapshot", lambda: client.matching().edges == 2 or not connector.is_running)
     assert connector.is_running
+
+
+def test_deleting_rows_makes_room_in_a_full_cluster(start: Start, postgres: Postgres, connect: Connect) -> None:
+    cluster = start(3, "--memory", "64MiB")
+    client, step = cluster.client(), 100_000
+    postgres.sql(EDGES)
+    connector = connect(cluster, *feeding(postgres))
+    await_slot(postgres)
+    for first in itertools.count(0, step):
+        postgres.sql(rows(first, step))
+        eventually("the rows", lambda: client.matching().edges == first + step or "full" in connector.output)  # noqa: B023
+        if "full" in connector.output:
+            break
+    # So many that the cluster cannot find room for them by itself.
+    postgres.sql(rows(first + step, 3 * step))
+    postgres.sql(f"DELETE FROM edges WHERE src BETWEEN 10 AND {first + 4 * step - 10}")
+    await_table(client, postgres)

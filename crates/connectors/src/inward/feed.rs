@@ -4,17 +4,23 @@
 //! connectors from applying a record twice. To keep them from taking turns for ever, a new one first writes the saved
 //! position back under a name of its own. The old one's next request is then refused, and it ends.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context as _, Result};
 use roundhouse_client::{Body, Error, Update};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::IDLE_TICK;
+use super::backlog::Backlog;
 use crate::Context;
 use crate::graphs::Graph;
-use crate::sessions::{Lost, Retries, fatal};
+use crate::sessions::{Fatal, Lost, Retries, fatal};
 
 /// The longest position that the cluster takes.
 const POSITION_BYTES_MAX: usize = 4096;
+/// How long a full cluster may take to find room by itself, before later deletes overtake the request that it refuses.
+const FULL_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A source's position, as the cluster keeps it.
 #[derive(Serialize, Deserialize)]
@@ -36,6 +42,9 @@ pub struct Feed<P> {
     run: u32,
     version: u64,
     position: P,
+    backlog: Backlog<P>,
+    /// When the cluster was last found full.
+    refused: Instant,
 }
 
 impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
@@ -55,7 +64,8 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
                 let (version, position) =
                     found.with_context(|| format!("the source {source} has just been deleted"))?;
                 let (context, graph, source) = (context.clone(), graph.clone(), source.into());
-                feeds.push(Self { context, graph, source, run, version, position });
+                let (backlog, refused) = (Backlog::new(graph.definition.is_matching()), Instant::now());
+                feeds.push(Self { context, graph, source, run, version, position, backlog, refused });
             }
             for feed in &mut feeds {
                 let text = feed.text(&feed.position, None)?;
@@ -84,39 +94,83 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
         &self.position
     }
 
+    /// Whether the cluster is full, so that some of what [`Feed::save`] was given is still waiting.
+    #[cfg(feature = "kafka")]
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
     /// Saves up to [`Body::UPDATES_MAX`] updates, which were read on the way to `position`. It outlasts any outage of the
-    /// cluster, and a full one. It must not be cancelled, or the version would be unknown.
+    /// cluster. If that stays full, they wait for a later call. It must not be cancelled, or the version would be unknown.
     pub async fn save(&mut self, updates: &[Update], position: P) -> Result<()> {
-        let is_news = !updates.is_empty() || position != self.position;
-        let text = is_news.then(|| self.text(&position, None)).transpose()?;
-        self.insist(text.as_deref(), Body::new(updates)).await?;
-        self.position = position;
-        self.context.metrics.updates.inc_by(updates.len() as u64);
-        self.context.metrics.note_progress();
+        if self.backlog.is_empty() && self.offer(updates, &position, FULL_PATIENCE).await? {
+            self.context.metrics.note_progress();
+            return Ok(());
+        }
+        let deletes = self.backlog.push(updates, position);
+        self.offer(&deletes, &self.position.clone(), Duration::MAX).await?;
+        match self.backlog.is_full() {
+            true => self.drain(Duration::MAX).await,
+            false if self.refused.elapsed() >= IDLE_TICK => self.drain(Duration::ZERO).await,
+            false => Ok(()),
+        }
+    }
+
+    async fn drain(&mut self, patience: Duration) -> Result<()> {
+        while let Some((updates, position)) = self.backlog.front()
+            && self.offer(&updates, &position, patience).await?
+        {
+            self.backlog.pop_front();
+            self.context.metrics.note_progress();
+        }
         Ok(())
+    }
+
+    /// Saves one request and says so, unless the cluster is full for longer than `patience`.
+    async fn offer(&mut self, updates: &[Update], position: &P, patience: Duration) -> Result<bool> {
+        let is_news = !updates.is_empty() || *position != self.position;
+        let text = is_news.then(|| self.text(position, None)).transpose()?;
+        let is_saved = self.insist(text.as_deref(), Body::new(updates), patience).await?;
+        if is_saved {
+            self.position = position.clone();
+            self.context.metrics.updates.inc_by(updates.len() as u64);
+        }
+        Ok(is_saved)
     }
 
     /// Fails for good unless the source is still this connector's.
     pub async fn confirm(&mut self) -> Result<()> {
-        self.insist(None, Body::new(&[])).await
+        self.insist(None, Body::new(&[]), Duration::MAX).await.map(drop)
     }
 
-    /// Saves the verdict, if a session's `outcome` is that changes are [`Lost`]. A supervisor would otherwise start the
-    /// connector again and again, until the source happens to look sound.
-    pub async fn remember(&mut self, outcome: &Result<()>) -> Result<()> {
-        let Some(Lost(why)) = outcome.as_ref().err().and_then(|error| error.downcast_ref()) else { return Ok(()) };
+    /// Ends a session, so that the next begins at [`Feed::position`].
+    ///
+    /// If its `outcome` is that changes are [`Lost`], that is saved. A supervisor would otherwise start the connector again and
+    /// again, until the source happens to look sound.
+    pub async fn conclude(&mut self, outcome: &Result<()>) -> Result<()> {
+        // All that comes before a bad record is saved.
+        if outcome.as_ref().is_err_and(anyhow::Error::is::<Fatal>) {
+            self.drain(Duration::MAX).await?;
+        }
+        self.backlog.clear();
+        let Some(Lost(why)) = outcome.as_ref().err().and_then(|error| error.downcast_ref()) else {
+            // The session may have failed because this connector has been replaced.
+            return self.confirm().await;
+        };
         let mut why = why.clone();
         while self.text(&self.position, Some(&why))?.len() > POSITION_BYTES_MAX && why.pop().is_some() {}
-        self.insist(Some(&self.text(&self.position, Some(&why))?), Body::new(&[])).await
+        self.insist(Some(&self.text(&self.position, Some(&why))?), Body::new(&[]), Duration::MAX).await.map(drop)
     }
 
     fn text(&self, position: &P, stopped: Option<&str>) -> Result<String> {
         Ok(serde_json::to_string(&Saved { run: self.run, stopped: stopped.map(Into::into), position })?)
     }
 
-    /// Sends a request until it is saved. Without a `position`, it only makes sure that the source is still this connector's.
-    async fn insist(&mut self, position: Option<&str>, body: Body) -> Result<()> {
-        let mut retries = Retries::new(&self.context.metrics);
+    /// Sends a request until it is saved, or the cluster has been full for as long as `patience`. It says whether it is saved.
+    ///
+    /// Without a `position`, it only makes sure that the source is still this connector's.
+    async fn insist(&mut self, position: Option<&str>, body: Body, patience: Duration) -> Result<bool> {
+        let (mut retries, mut full_since) = (Retries::new(&self.context.metrics), None);
         loop {
             let outcome = match position {
                 None => self.look().await,
@@ -124,9 +178,19 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
             };
             let (graph, source) = (self.graph.name(), &self.source);
             match outcome {
-                Ok(true) => return Ok(()),
+                Ok(true) => return Ok(true),
                 Ok(false) => fatal!("the source {source} of {graph} was taken over by another connector, or deleted"),
                 Err(error @ Error::Refused { status: 400..500, .. }) => fatal!("{graph} refuses {source}: {error}"),
+                Err(Error::Refused { status: 507, .. })
+                    if full_since.get_or_insert_with(Instant::now).elapsed() >= patience =>
+                {
+                    if self.backlog.is_empty() {
+                        tracing::warn!("the cluster is still full; reading on, for deletes that make room in {graph}");
+                    }
+                    self.refused = Instant::now();
+                    self.context.metrics.retries.inc();
+                    return Ok(false);
+                }
                 Err(error) => retries.outlast(Err(error.into())).await?,
             }
         }

@@ -1,5 +1,6 @@
 //! What the connectors that feed graphs share.
 
+mod backlog;
 mod feed;
 // Its tests need no Kafka client.
 #[cfg(any(feature = "kafka", test))]

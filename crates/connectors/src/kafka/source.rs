@@ -151,7 +151,7 @@ impl FromKafka {
             save(&mut feeds, queue, progress).await?;
             let outcome;
             (outcome, reader) = reading.await?;
-            try_join_all(feeds.iter_mut().map(|feed| feed.remember(&outcome))).await?;
+            try_join_all(feeds.iter_mut().map(|feed| feed.conclude(&outcome))).await?;
             retries.outlast(outcome).await?;
         }
     }
@@ -180,7 +180,9 @@ async fn save(
             feed.save(updates, position)
         }))
         .await?;
-        progress.send_replace(Some(read.offsets.iter().sum()));
+        if !feeds.iter().any(Feed::has_backlog) {
+            progress.send_replace(Some(read.offsets.iter().sum()));
+        }
     }
     Ok(())
 }

@@ -90,11 +90,7 @@ impl FromPostgres {
         let mut retries = Retries::new(&context.metrics);
         loop {
             let outcome = session(&mut reader, &mut feed).await;
-            if outcome.is_err() {
-                // The slot may be busy because this connector has been replaced.
-                feed.confirm().await?;
-            }
-            feed.remember(&outcome).await?;
+            feed.conclude(&outcome).await?;
             retries.outlast(outcome).await?;
         }
     }
@@ -106,8 +102,8 @@ async fn session(reader: &mut Reader, feed: &mut Feed<Position>) -> Result<()> {
     let (saved, saved_news) = watch::channel(feed.position().clone());
     let mut saving = pin!(async {
         while let Some((updates, position)) = queue.recv().await {
-            feed.save(&updates, position.clone()).await?;
-            saved.send_replace(position);
+            feed.save(&updates, position).await?;
+            saved.send_replace(feed.position().clone());
         }
         Ok(())
     });
@@ -211,7 +207,7 @@ impl Reader {
         Ok(sql.query_opt(query, &[&self.slot]).await?.map(|row| row.get::<_, i64>(0) as u64))
     }
 
-    async fn read(&mut self, requests: mpsc::Sender<Request>, mut saved: watch::Receiver<Position>) -> Result<()> {
+    async fn read(&mut self, requests: mpsc::Sender<Request>, saved: watch::Receiver<Position>) -> Result<()> {
         let (sql, mut position) = (self.server.connect().await?, saved.borrow().clone());
         let check_table = self.table_check(&sql, &position);
         check_table().await?;
@@ -229,7 +225,6 @@ impl Reader {
         let reading = async {
             if position.snapshot != Snapshot::Done {
                 self.scan(&sql, &mut position, &requests).await?;
-                saved.wait_for(|saved| saved.snapshot == Snapshot::Done).await?;
             }
             let start = Lsn::from_u64(position.history.last.lsn);
             let stream = self.server.replicate(&self.slot, &self.publication, start).await?;
