@@ -77,6 +77,7 @@ class Partition:
 class ModelBroker(Kafka):
     def __init__(self) -> None:
         self.topics: dict[str, list[Partition]] = {}
+        self.topic_settings = {"cleanup.policy": "delete", "delete.retention.ms": "86400000"}
         self.lock = threading.RLock()
         self.loses_commits = False
         """While it is set, a request to commit breaks its connection."""
@@ -130,6 +131,7 @@ class ModelBroker(Kafka):
             22: (0, self._init_producer),
             24: (0, self._add_partitions),
             26: (0, self._end_transaction),
+            32: (0, self._describe_topic),
         }
         key, version, number = request.get("hhi")
         request.text()
@@ -161,6 +163,11 @@ class ModelBroker(Kafka):
 
         cluster = _pack("i", 0) + _array([self._node() + _text(None)]) + _text("model") + _pack("i", 1)
         return cluster + _array(topic(request.text()) for _ in request.items())
+
+    def _describe_topic(self, request: _Request) -> bytes:
+        _, kind = request.get("ib")
+        settings = _array(_text(name) + _text(value) + bytes(3) for name, value in self.topic_settings.items())
+        return _pack("iih", 0, 1, 0) + _text(None) + _pack("b", kind) + _text(request.text()) + settings
 
     def _produce(self, request: _Request) -> bytes:
         def append(partition: Partition) -> bytes:

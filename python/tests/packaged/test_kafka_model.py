@@ -2,10 +2,14 @@
 
 import json
 import signal
+import time
 from collections.abc import Iterator
+from typing import Any
+from urllib.parse import urlencode
 
 import pytest
-from conftest import Cluster, eventually, is_still
+import urllib3
+from conftest import PATIENCE_S, Cluster, eventually, is_still
 from model_broker import ModelBroker, Partition
 from services import Connect
 from services import connect as connect
@@ -64,6 +68,41 @@ def test_a_topic_that_lost_records_which_were_read_is_the_same_topic(
     connector = connect(cluster, *words)
     eventually("the next records", lambda: cluster.saved_updates() == 30 or not connector.is_running)
     assert connector.is_running
+
+
+@pytest.mark.parametrize(("policy", "hours_away"), [("compact", 25), ("compact", 23), ("delete", 25)])
+def test_it_stops_at_a_gap_if_deletes_may_have_expired(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, policy: str, hours_away: int
+) -> None:
+    broker.topic_settings["cleanup.policy"] = policy
+    broker.create("offers")
+    broker.write("offers", inserts(0, 1))
+    words = ("from-kafka", *on(broker, "offers"), "--format", "csv")
+    connector = connect(cluster, *words)
+    eventually("the record", lambda: cluster.saved_updates() == 1)
+    connector.kill()
+    graph = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat"
+
+    def saved() -> tuple[int, Any]:
+        source = urllib3.request("GET", f"{graph}/sources/offers", timeout=PATIENCE_S).json()
+        return source["version"], json.loads(source["position"])
+
+    def age_position() -> bool:
+        version, position = saved()
+        position["caught_up_s"] = int(time.time()) - 3600 * hours_away
+        query = urlencode({"source": "offers", "source_version": version, "source_position": json.dumps(position)})
+        headers = {"Content-Type": "text/csv"}
+        return urllib3.request("POST", f"{graph}/updates?{query}", headers=headers, timeout=PATIENCE_S).status == 200
+
+    eventually("an older position", age_position)
+    broker.topics["offers"][0].end += 1  # The delete that has expired.
+    broker.write("offers", inserts(1, 1))
+    connector = connect(cluster, *words)
+    if (policy, hours_away) == ("compact", 25):
+        assert "may have lost deletes" in connector.failure()
+    else:
+        eventually("a newer position", lambda: saved()[1]["caught_up_s"] > time.time() - 3600)
+        assert cluster.saved_updates() == 2
 
 
 def pairs(broker: ModelBroker, isolation: str = "read_committed") -> dict[int, int]:

@@ -4,6 +4,7 @@ mod brokers;
 mod partitioner;
 mod sink;
 mod source;
+mod tombstones;
 mod witness;
 
 pub use sink::ToKafka;

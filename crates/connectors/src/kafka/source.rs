@@ -25,6 +25,7 @@ use tokio::time::timeout;
 use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at,
 };
+use super::tombstones::{Retention, SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
@@ -69,6 +70,8 @@ struct Position {
     /// The latest timestamp of any record that was read.
     newest_ms: i64,
     witness: Option<Witness>,
+    /// Every record that was written by this time has been read, unless it was there when the reading began.
+    caught_up_s: u64,
 }
 
 impl Position {
@@ -85,6 +88,8 @@ struct Chunk {
     newest_ms: i64,
     /// The last record of this session.
     latest: Option<Witness>,
+    caught_up_s: u64,
+    retention: Retention,
     /// What is known of the topic, as [`watch_topic`] keeps it current.
     watched: Arc<Mutex<Watched>>,
 }
@@ -101,6 +106,8 @@ struct Watched {
     /// once the other has been found again.
     trusted: Option<Witness>,
     candidate: Option<Witness>,
+    /// A time, and where the partitions ended then. It is replaced once they have been read that far.
+    ends: Option<(u64, Vec<i64>)>,
 }
 
 fn lock(watched: &Mutex<Watched>) -> MutexGuard<'_, Watched> {
@@ -211,7 +218,7 @@ impl Reader {
         let count = first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
         let (offsets, ends): (Vec<i64>, Vec<i64>) = watermarks(&consumer, topic, count)?.into_iter().unzip();
         let has_records = offsets != ends;
-        Ok((Position { topic: topic.clone(), offsets, newest_ms: 0, witness: None }, has_records))
+        Ok((Position { topic: topic.clone(), offsets, newest_ms: 0, witness: None, caught_up_s: now_s() }, has_records))
     }
 
     /// Reads until something fails, the topic gains partitions, or nobody takes the chunks. `saved` is for each graph.
@@ -281,6 +288,8 @@ impl Reader {
             offsets,
             newest_ms: saved.iter().map(|saved| saved.newest_ms).max().unwrap_or(0),
             latest: None,
+            caught_up_s: saved.iter().map(|saved| saved.caught_up_s).min().unwrap_or(0),
+            retention: Retention::default(),
             watched: Arc::new(Mutex::new(Watched { trusted: witnesses.pop_last(), ..Watched::default() })),
         })
     }
@@ -316,6 +325,12 @@ impl Reader {
         if offset < chunk.offsets[partition] {
             return Ok(());
         }
+        if offset > chunk.offsets[partition] && chunk.retention.has_passed(chunk.caught_up_s, &self.brokers)? {
+            let topic = record.topic();
+            lost!(
+                "{topic} was left unread for longer than its delete.retention.ms, and may have lost deletes. {START_AFRESH}"
+            );
+        }
         let place = || format!("the record at offset {offset} of partition {partition} of {}", record.topic());
         if let Err(flaw) = self.decoder.decode(record.key(), record.payload(), routed) {
             let why = match flaw {
@@ -345,10 +360,14 @@ impl Reader {
         let witness = {
             let mut watched = lock(&chunk.watched);
             (watched.candidate, watched.trusted) = (chunk.latest, watched.trusted.or(chunk.latest));
+            let is_read =
+                |(_, ends): &mut (u64, Vec<i64>)| ends.iter().zip(&chunk.offsets).all(|(end, next)| next >= end);
+            chunk.caught_up_s = watched.ends.take_if(is_read).map_or(chunk.caught_up_s, |(time_s, _)| time_s);
             watched.trusted
         };
         let (topic, offsets) = (self.brokers.topic.clone(), chunk.offsets.clone());
-        let position = Position { topic, offsets, newest_ms: chunk.newest_ms, witness };
+        let caught_up_s = chunk.caught_up_s - chunk.caught_up_s % SAVED_STEP_S;
+        let position = Position { topic, offsets, newest_ms: chunk.newest_ms, witness, caught_up_s };
         chunks.blocking_send((updates, position)).ok().context("nothing is saved any more")
     }
 }
@@ -410,8 +429,10 @@ fn watch_topic(
             std::thread::sleep(IDLE_TICK);
             let is_changed = partition_count(&consumer, &probe.topic).ok().flatten() != Some(count);
             lock(&watched).is_changed |= is_changed;
+            let asked_s = now_s();
             if let (Ok(ends), Some(carried)) = (watermarks(&consumer, &probe.topic, count), carried()) {
                 metrics.lag.set(lag(&ends, carried));
+                lock(&watched).ends.get_or_insert((asked_s, ends.iter().map(|&(_, high)| high).collect()));
             }
             let Watched { trusted, candidate, .. } = *lock(&watched);
             match trusted.map(|trusted| probe.contradicts(trusted)) {

@@ -1,0 +1,58 @@
+//! Noticing that deletes may have expired unread.
+//!
+//! A compacted topic keeps a record without a value only for `delete.retention.ms`. A reader that is further behind than that
+//! gets no error, only a gap in the offsets, and would keep the edge for ever.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+
+use super::brokers::{BrokerFlags, Listener, TIMEOUT};
+
+/// A position's time is rounded down to this many seconds, so that an idle connector seldom has to save it.
+pub const SAVED_STEP_S: u64 = 60;
+/// Transactions leave gaps too. So that a mere restart does not look like a loss, no retention counts as less than this.
+const RETENTION_MIN: Duration = Duration::from_secs(2 * SAVED_STEP_S);
+
+pub fn now_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+}
+
+/// How long a topic keeps its deletes, once that has been asked.
+#[derive(Default)]
+pub struct Retention(Option<Duration>);
+
+impl Retention {
+    /// Whether a delete that was written after `since_s` may be gone.
+    pub fn has_passed(&mut self, since_s: u64, brokers: &BrokerFlags) -> Result<bool> {
+        let age = Duration::from_secs(now_s().saturating_sub(since_s));
+        if age > RETENTION_MIN && self.0.is_none() {
+            self.0 = Some(ask(brokers)?.unwrap_or(Duration::MAX));
+        }
+        Ok(self.0.is_some_and(|retention| age > retention.max(RETENTION_MIN)))
+    }
+}
+
+/// The topic's retention of deletes, if it is known to be compacted.
+fn ask(brokers: &BrokerFlags) -> Result<Option<Duration>> {
+    let admin: AdminClient<Listener> = brokers.client(&[], &[])?;
+    let options = AdminOptions::new().request_timeout(Some(TIMEOUT));
+    let topic = ResourceSpecifier::Topic(&brokers.topic);
+    let asking = admin.describe_configs([&topic], &options);
+    let settings = match futures::executor::block_on(asking) {
+        Err(KafkaError::AdminOp(RDKafkaErrorCode::UnsupportedFeature)) => None,
+        answer => answer?.pop().and_then(Result::ok),
+    };
+    let setting = |name| settings.as_ref()?.get(name)?.value.as_deref();
+    let Some(policy) = setting("cleanup.policy") else {
+        tracing::warn!(
+            "cannot read the settings of {}, so deletes that have expired would go unnoticed",
+            brokers.topic
+        );
+        return Ok(None);
+    };
+    let retention_ms = setting("delete.retention.ms").and_then(|text| text.parse().ok());
+    Ok(retention_ms.filter(|_| policy.contains("compact")).map(Duration::from_millis))
+}
