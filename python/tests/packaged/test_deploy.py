@@ -109,8 +109,8 @@ def test_the_compose_file_runs_the_image_and_keeps_the_data(podman: Podman) -> N
     eventually("health", is_healthy)
 
 
-def render(values: dict[str, Any]) -> list[Any]:
-    with helm.Chart.load(CHART) as chart:
+def render(values: dict[str, Any], folder: Path = CHART) -> list[Any]:
+    with helm.Chart.load(folder) as chart:
         chart.validate_schema(values)
         files = chart.render(values, name="freight", namespace="prod")
     return [each for text in files.values() for each in yaml.safe_load_all(text) if each]
@@ -138,6 +138,18 @@ def test_the_chart_is_valid_and_its_pods_are_the_configurations_nodes(values: di
 def test_the_chart_refuses_doubtful_values(values: dict[str, Any]) -> None:
     with pytest.raises(helm.HelmError):
         render(values)
+
+
+def test_an_upgrade_may_not_give_the_nodes_other_pods(tmp_path: Path) -> None:
+    """With no cluster to look in, a copy of the chart is given what it would find there."""
+    installed = json.dumps(json.dumps(of_kind(render(ZONED), "ConfigMap")[0]))
+    template = shutil.copytree(CHART, tmp_path / "chart") / "templates/cluster.yaml"
+    lookup = 'lookup "v1" "ConfigMap" .Release.Namespace .Release.Name'
+    template.write_text(template.read_text().replace(lookup, f"fromJson {installed}"))
+    assert of_kind(render(ZONED | {"memoryMiB": 128}, tmp_path / "chart"), "ConfigMap")
+    for zones in ([], ["west", "east", "north"], ["east", "west", "south"]):
+        with pytest.raises(helm.HelmError, match="cannot be changed"):
+            render(ZONED | {"zones": zones}, tmp_path / "chart")
 
 
 def test_the_charts_configuration_and_commands_run(tmp_path: Path) -> None:

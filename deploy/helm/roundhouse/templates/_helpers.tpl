@@ -53,3 +53,8 @@ gateway, so that all pods answer the same probes and can stand behind one Servic
 {{- $memory := dict "memory_bytes" (mul (int .Values.memoryMiB) 1048576) "json_messages" true }}
 {{- mergeOverwrite (dict "nodes" $nodes) $access $memory .Values.config | toJson }}
 {{- end }}
+
+{{/* The addresses of the nodes in a configuration, in order. */}}
+{{- define "roundhouse.addresses" -}}
+{{- range (fromJson .).nodes }}{{ .address }} {{ end }}
+{{- end }}

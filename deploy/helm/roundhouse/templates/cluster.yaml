@@ -1,3 +1,10 @@
+{{- /* Other zones mean other pods, with new volumes. An empty cluster would then answer at the same Service. */}}
+{{- with lookup "v1" "ConfigMap" .Release.Namespace .Release.Name }}
+{{- $before := include "roundhouse.addresses" (index .data "config.json") }}
+{{- if ne $before (include "roundhouse.addresses" (include "roundhouse.config" $)) }}
+{{- fail (printf "nodes and zones cannot be changed: the data is on %s" $before) }}
+{{- end }}
+{{- end }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
