@@ -29,4 +29,6 @@ config: {}
 #   offers:
 #     args: [from-postgres, --postgres, "postgres://feed@db/freight", --table, offers]
 #     secret: freight-db    # It has PGPASSWORD.
+#
+# One with `--rejects /FOLDER/FILE` gets a volume of its own at that folder, which is kept when the release is removed.
 connectors: {}

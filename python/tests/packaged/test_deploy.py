@@ -152,6 +152,17 @@ def test_an_upgrade_may_not_give_the_nodes_other_pods(tmp_path: Path) -> None:
             render(ZONED | {"zones": zones}, tmp_path / "chart")
 
 
+@pytest.mark.parametrize(("flags", "folder"), [(["--rejects", "/tmp/bad"], "/tmp"), (["--rejects=/a/b/c"], "/a/b")])
+def test_a_file_of_rejects_outlives_its_pod(flags: list[str], folder: str) -> None:
+    manifests = render({"insecure": True, "connectors": {"offers": {"args": ["from-kafka", *flags]}}})
+    for manifest in manifests:
+        kubernetes_validate.validate(manifest, "1.34", strict=True)
+    pod = of_kind(manifests, "Deployment")[0]["spec"]["template"]["spec"]
+    [name] = [mount["name"] for mount in pod["containers"][0]["volumeMounts"] if mount["mountPath"] == folder]
+    [claim] = [volume["persistentVolumeClaim"] for volume in pod["volumes"] if volume["name"] == name]
+    assert [claim["claimName"]] == [each["metadata"]["name"] for each in of_kind(manifests, "PersistentVolumeClaim")]
+
+
 def test_the_charts_configuration_and_commands_run(tmp_path: Path) -> None:
     """On the loopback, with a port in place of each pod's name."""
     manifests = render(ZONED)

@@ -1,4 +1,26 @@
 {{- range $name, $connector := .Values.connectors }}
+{{- /* The folder of its file of rejects, which must outlive the pod: nothing else has a trace of those records. */}}
+{{- $rejects := regexFind " --rejects[ =][^ ]+" (join " " $connector.args) | trimPrefix " --rejects" | trimAll " =" }}
+{{- $folder := ternary "" (dir $rejects) (or (empty $rejects) (hasPrefix "/dev/" $rejects)) }}
+{{- if and $folder (or (not (isAbs $folder)) (eq $folder "/")) }}
+{{- fail "give --rejects a path in a folder, such as /rejects/offers.jsonl" }}
+{{- end }}
+{{- if $folder }}
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: {{ $.Release.Name }}-{{ $name }}-rejects
+  labels: {{- include "roundhouse.labels" $ | nindent 4 }}
+  annotations: {helm.sh/resource-policy: keep}
+spec:
+  accessModes: [ReadWriteOnce]
+  {{- with $.Values.volume.storageClass }}
+  storageClassName: {{ . }}
+  {{- end }}
+  resources:
+    requests: {storage: 1Gi}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -42,7 +64,12 @@ spec:
           resources:
             requests: {cpu: 250m, memory: 256Mi}
           volumeMounts:
+            {{- if ne $folder "/tmp" }}
             - {name: scratch, mountPath: /tmp}
+            {{- end }}
+            {{- with $folder }}
+            - {name: rejects, mountPath: {{ quote . }}}
+            {{- end }}
             {{- if $.Values.keysSecret }}
             - {name: keys, mountPath: /etc/roundhouse-keys, readOnly: true}
             {{- end }}
@@ -51,6 +78,9 @@ spec:
             {{- end }}
       volumes:
         - {name: scratch, emptyDir: {}}
+        {{- if $folder }}
+        - {name: rejects, persistentVolumeClaim: {claimName: {{ $.Release.Name }}-{{ $name }}-rejects}}
+        {{- end }}
         {{- with $.Values.keysSecret }}
         - {name: keys, secret: {secretName: {{ . }}, items: [{key: ca.pem, path: ca.pem}]}}
         {{- end }}
