@@ -29,8 +29,11 @@ impl Graph {
         self.definition.weighted
     }
 
-    pub async fn edge_count(&self, client: &Client) -> Result<u64> {
-        Ok(client.on(self.id).headline(&self.definition.measure, At::Latest).await?.edges)
+    /// Whether it has edges, or saved updates that no result shows yet.
+    pub async fn may_have_edges(&self, client: &Client) -> Result<bool> {
+        // This comes first, so that what is published in between is in the result.
+        let is_waiting = client.graph_state(self.id).await?.is_some_and(|state| state.unpublished_updates > 0);
+        Ok(is_waiting || client.on(self.id).headline(&self.definition.measure, At::Latest).await?.edges > 0)
     }
 
     #[cfg(feature = "kafka")]

@@ -286,3 +286,10 @@ def test_deleting_rows_makes_room_in_a_full_cluster(start: Start, postgres: Post
     postgres.sql(rows(first + step, 3 * step))
     postgres.sql(f"DELETE FROM edges WHERE src BETWEEN 10 AND {first + 4 * step - 10}")
     await_table(client, postgres)
+
+
+def test_a_graph_with_unpublished_edges_is_not_empty(start: Start, postgres: Postgres, connect: Connect) -> None:
+    cluster = start(1, "--manual-batches")
+    cluster.client().insert("compat", [(1, 2)])
+    postgres.sql(EDGES)
+    assert "--keep-edges" in connect(cluster, *feeding(postgres)).failure()

@@ -77,11 +77,11 @@ impl FromPostgres {
         let mut reader = Reader { server: self.server, flags: self.table, table, slot, publication, rejects, metrics };
 
         // The edges are counted first, so that none is from a second connector that has begun meanwhile.
-        let edge_count = graph.edge_count(&context.client).await?;
+        let may_have_edges = graph.may_have_edges(&context.client).await?;
         let saved = Feed::peek(&context, &graph, &reader.slot).await?;
         ensure!(
-            saved.is_some() || edge_count == 0 || self.keep_edges,
-            "{} has edges already, and would not come to equal the table. Use an empty graph, or --keep-edges",
+            saved.is_some() || !may_have_edges || self.keep_edges,
+            "{} has edges already, or updates that are not published yet, and would not come to equal the table. Use an empty graph, or --keep-edges",
             self.graph
         );
         let first = reader.prepare(&sql, saved).await?;
