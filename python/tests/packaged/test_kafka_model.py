@@ -154,8 +154,12 @@ def test_it_reads_back_only_once_its_own_commit_shows(
     look_count = broker.committed_look_count
     connector.process.send_signal(signal.SIGCONT)
     eventually(
-        "a reading back, or patience",
-        lambda: connector.output.count("changes away") > 1 or broker.committed_look_count > look_count + 10,
+        "it to read back, to wait for the markers, or to begin a new session",
+        lambda: (
+            connector.output.count("changes away") > 1
+            or broker.committed_look_count > look_count + 10
+            or "trying again" in connector.output
+        ),
     )
     broker.holds_markers = False
     broker.write_markers()
