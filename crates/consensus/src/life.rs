@@ -17,12 +17,17 @@ use crate::copy::LocalCopy;
 use crate::node::{Life, Node};
 use crate::recovery::{Recovery, forced};
 use crate::replace::Replacer;
+use crate::store::Unread;
 use crate::types::{EntryId, ORIGIN, Raft};
 use crate::{Status, election, observe};
 
 /// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
 const FIRST_REST: Duration = Duration::from_millis(200);
 const REST_MAX: Duration = Duration::from_secs(3);
+/// What cannot be read is taken for damaged, and so left to the others to replace, only once that has lasted this long.
+const UNREAD_PATIENCE: Duration = Duration::from_secs(30);
+/// Even then, a node that has had no help for this long looks at its disk again.
+const HELP_WAIT: Duration = Duration::from_secs(5);
 
 /// Why a life ends.
 pub(crate) enum Ending {
@@ -42,9 +47,10 @@ pub(crate) async fn run(node: Arc<Node>) {
     let mut rest = Duration::ZERO;
     // Emptied files look like a new log's. Were they a majority, it would start afresh and call itself healthy.
     let mut saved = ORIGIN;
+    let mut unread_since = None;
     loop {
         let began_at = Instant::now();
-        let Err(ending) = live(&node, rest, saved).await;
+        let Err(ending) = live(&node, rest, saved, &mut unread_since).await;
         let life = std::mem::take(&mut *node.life.lock());
         if let Some(copy) = &life.copy {
             let applied = EntryId::new(*node.applied_term.lock(), *node.applied.borrow());
@@ -69,8 +75,17 @@ pub(crate) async fn run(node: Arc<Node>) {
     }
 }
 
-async fn live(node: &Arc<Node>, rest: Duration, saved: EntryId) -> Result<Infallible, Ending> {
+async fn live(
+    node: &Arc<Node>,
+    rest: Duration,
+    saved: EntryId,
+    unread_since: &mut Option<Instant>,
+) -> Result<Infallible, Ending> {
     let copy = forced::open(node).await?;
+    *unread_since = (copy.unread() != Unread::Nothing).then(|| unread_since.unwrap_or_else(Instant::now));
+    if unread_since.is_some_and(|since| since.elapsed() < UNREAD_PATIENCE) {
+        return Err(copy.spoil(unreadable()).into());
+    }
     copy.recall(saved);
     // The state goes back first: what it has applied says nothing about this copy's entries.
     node.load(&copy.read_cut().await?).map_err(|error| copy.spoil(error))?;
@@ -82,6 +97,19 @@ async fn live(node: &Arc<Node>, rest: Duration, saved: EntryId) -> Result<Infall
         biased;
         error = copy.spoiled() => Err(error.into()),
         ending = take_part(node, &copy) => ending,
+        () = stays_unread(node, &copy) => Err(unreadable().into()),
+    }
+}
+
+fn unreadable() -> io::Error {
+    io::Error::other("a part of the log cannot be read")
+}
+
+/// Returns if the node is still short of what it could not read, after time enough to fetch it.
+async fn stays_unread(node: &Node, copy: &LocalCopy) {
+    sleep(HELP_WAIT).await;
+    if copy.unread() == Unread::Nothing || node.life.lock().is_recovered() {
+        std::future::pending().await
     }
 }
 

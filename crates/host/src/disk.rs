@@ -94,3 +94,8 @@ impl Read for FileReader {
         Ok(count as usize)
     }
 }
+
+/// Whether `error`, from reading a file, says that it does not hold what it should. Any other says nothing of what it holds.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
+}

@@ -39,7 +39,7 @@ use std::time::Duration;
 use roundhouse_model::NodeId;
 use tokio::sync::oneshot;
 
-pub use disk::{Disk, File, FileReader, FileWriter};
+pub use disk::{Disk, File, FileReader, FileWriter, is_damage};
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Net};
 pub use rpc::{Call, NoAnswer, Notice};
 pub use vitals::{READ_KIND_MIN, Vitals};

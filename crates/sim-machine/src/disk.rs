@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,11 @@ struct State {
     mount: u64,
     /// Counts changes down. The one that takes it to zero fails, and the power is then gone.
     changes_left: Option<u64>,
+    read_fault: Option<ReadFault>,
 }
+
+/// Says whether a read of some bytes of a named file fails.
+type ReadFault = Box<dyn FnMut(&str, Range<u64>) -> bool + Send>;
 
 /// A lasting fault of a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,8 +46,8 @@ pub struct DiskCopy(pub BTreeMap<String, Vec<u8>>);
 impl SimDisk {
     /// An empty disk, whose luck `seed` decides.
     pub fn new(seed: u64) -> Self {
-        let state =
-            State { folder: Folder::default(), rng: Rng::with_seed(seed), trouble: None, mount: 0, changes_left: None };
+        let (folder, rng) = (Folder::default(), Rng::with_seed(seed));
+        let state = State { folder, rng, trouble: None, mount: 0, changes_left: None, read_fault: None };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -80,9 +85,15 @@ impl SimDisk {
         self.0.lock().changes_left.take_if(|left| *left > 0);
     }
 
-    /// Begins or ends a lasting fault.
+    /// Begins or ends a lasting fault, in place of any other.
     pub fn set_trouble(&self, trouble: Option<Trouble>) {
-        self.0.lock().trouble = trouble;
+        let mut state = self.0.lock();
+        (state.trouble, state.read_fault) = (trouble, None);
+    }
+
+    /// Has the reads fail that `fails` picks by their file's name and their bytes, until [`SimDisk::set_trouble`].
+    pub fn fail_reads(&self, fails: impl FnMut(&str, Range<u64>) -> bool + Send + 'static) {
+        self.0.lock().read_fault = Some(Box::new(fails));
     }
 
     /// The files as they read now, synced or not.
@@ -162,6 +173,12 @@ impl State {
         if self.trouble == Some(Trouble::Full) { Err(ErrorKind::StorageFull.into()) } else { Ok(Inode::default()) }
     }
 
+    fn check_read(&mut self, inode: &Inode, bytes: Range<u64>) -> io::Result<()> {
+        let Some(fails) = &mut self.read_fault else { return Ok(()) };
+        let name = self.folder.names.iter().find(|(_, named)| Arc::ptr_eq(named, inode)).map_or("", |(name, _)| name);
+        if fails(name, bytes) { Err(io::Error::other("a simulated read failed")) } else { Ok(()) }
+    }
+
     fn check_sync(&self) -> io::Result<()> {
         if self.trouble == Some(Trouble::SyncsFail) { Err(io::Error::other("a simulated sync failed")) } else { Ok(()) }
     }
@@ -228,7 +245,7 @@ impl File for OpenFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _mounted = self.mount.reading()?;
+        self.mount.reading()?.check_read(&self.inode, offset..offset + buffer.len() as u64)?;
         let contents = self.inode.lock();
         let stretch = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         stretch.map(|stretch| buffer.copy_from_slice(stretch)).ok_or(ErrorKind::UnexpectedEof.into())

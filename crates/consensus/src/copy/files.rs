@@ -8,6 +8,7 @@ use roundhouse_host::{Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::store::read_at;
 use crate::types::{damaged, encode};
 
 /// The newest term that this node has promised to honour.
@@ -47,7 +48,7 @@ pub(super) fn replace(disk: &dyn Disk, name: &str, head: &impl Serialize, body: 
 pub(super) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<(T, Bytes)> {
     let file = disk.open(name)?;
     let mut bytes = vec![0; file.len_bytes()? as usize];
-    file.read_at(0, &mut bytes)?;
+    read_at(&*file, 0, &mut bytes)?;
     let mut bytes = Bytes::from(bytes);
     let crc = bytes.split_off(bytes.len().saturating_sub(size_of::<u32>()));
     let is_intact = crc == crc32fast::hash(&bytes).to_le_bytes()[..];

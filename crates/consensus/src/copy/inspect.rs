@@ -3,13 +3,15 @@
 //! A *torn tail* is what a crash left of entries that were never synced, and so never acknowledged: the log just ends
 //! there. *Damage* is a loss of something that was synced. The usable log ends there too, but what lies beyond stays on
 //! the disk, and the node says how far its log once went.
+//!
+//! A read that fails shows neither. What it hides counts as damage, but is marked, so that the node looks again.
 
 use std::io;
 
-use roundhouse_host::Disk;
+use roundhouse_host::{Disk, is_damage};
 
 use super::{Outline, Point, Record, files};
-use crate::store::Store;
+use crate::store::{Store, Unread};
 use crate::types::{EntryId, damaged};
 
 /// The most holes that are remembered. The rest are found once those have been mended.
@@ -22,13 +24,22 @@ pub(crate) struct Damage {
     pub reached: EntryId,
     /// The last entry of each stretch that is lost, where the entry after it survives to name it.
     pub holes: Vec<EntryId>,
+    /// What could not be read, and may be sound. If that is the end, the log may have gone any way beyond `reached`.
+    pub unread: Unread,
+}
+
+impl Damage {
+    /// The loss of everything up to `reached`, and nothing more is known.
+    pub fn through(reached: EntryId) -> Self {
+        Self { reached, holes: Vec::new(), unread: Unread::Nothing }
+    }
 }
 
 /// Reads a record from the store, or else from the patch that stands in for it.
 pub(super) fn read_record(disk: &dyn Disk, store: &Store, index: u64) -> io::Result<Record> {
     let stored = store.read(index).and_then(|bytes| files::split(&bytes).ok_or_else(|| damaged("a log entry")));
-    let parts = stored.or_else(|error| files::read(disk, &format!("{}{index}", files::PATCH)).map_err(|_| error));
-    parts.map(Record::join)
+    let patch = || files::read(disk, &format!("{}{index}", files::PATCH));
+    stored.or_else(|error| patch().map_err(|other| if is_damage(&other) { error } else { other })).map(Record::join)
 }
 
 /// Checks every entry after `cut`, and returns the unbroken part.
@@ -36,13 +47,21 @@ pub(super) fn inspect(disk: &dyn Disk, store: &Store, cut: &Point) -> (Outline, 
     let extent = store.extent();
     let (mut outline, mut reached, mut holes) = (Outline::after(cut), cut.id, Vec::new());
     let mut first = (cut.id.index + 1).max(extent.held.start);
+    let mut unread = extent.unread;
+    let mut read = |index| {
+        let place = if index < extent.synced_end { Unread::Part } else { Unread::End };
+        let record = read_record(disk, store, index);
+        if record.as_ref().is_err_and(|error| !is_damage(error)) {
+            unread = unread.max(place);
+        }
+        record.ok()
+    };
     // Patches may stand in for a whole file that is gone.
-    while first > cut.id.index + 1 && read_record(disk, store, first - 1).is_ok() {
+    while first > cut.id.index + 1 && read(first - 1).is_some() {
         first -= 1;
     }
     for index in first..extent.held.end.max(extent.synced_end) {
-        let record = read_record(disk, store, index).ok();
-        match record {
+        match read(index) {
             Some(record) if record.previous == outline.last() => outline.push(&record.entry),
             // A crash came between saving another node's cut and dropping our own entries that conflict with it.
             Some(_) if index == cut.id.index + 1 => return (outline, None),
@@ -57,7 +76,7 @@ pub(super) fn inspect(disk: &dyn Disk, store: &Store, cut: &Point) -> (Outline, 
         }
         reached = reached.max(outline.last());
     }
-    let is_damaged = outline.last().index + 1 < extent.synced_end;
-    let reached = EntryId::new(reached.leader_id, extent.synced_end.saturating_sub(1));
-    (outline, is_damaged.then_some(Damage { reached, holes }))
+    let is_damaged = outline.last().index + 1 < extent.synced_end || unread == Unread::End;
+    let reached = EntryId::new(reached.leader_id, extent.synced_end.saturating_sub(1)).max(outline.last());
+    (outline, is_damaged.then_some(Damage { reached, holes, unread }))
 }

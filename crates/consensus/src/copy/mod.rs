@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roundhouse_host::{Crew, Disk, Host};
+use roundhouse_host::{Crew, Disk, Host, is_damage};
 use tokio::sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch};
 
 pub(crate) use inspect::Damage;
@@ -27,7 +27,7 @@ pub(crate) use record::{Point, Record, Saved, entry_bytes};
 use self::inspect::{inspect, read_record};
 use self::recent::Recent;
 use self::writer::{Change, Done};
-use crate::store::Store;
+use crate::store::{Store, Unread};
 use crate::types::{Entry, EntryId, ORIGIN, Term, Vote};
 
 /// A read stops before the entry that would take it past this, unless that is its first.
@@ -129,11 +129,16 @@ impl LocalCopy {
         self.memory.lock().damage.clone()
     }
 
+    /// What of the damage is only that reads have failed.
+    pub fn unread(&self) -> Unread {
+        self.memory.lock().damage.as_ref().map_or(Unread::Nothing, |damage| damage.unread)
+    }
+
     /// Notes that the disk once held the committed entry `id`. If it does not now, that is damage, whatever it looks like.
     pub fn recall(&self, id: EntryId) {
         let memory = &mut *self.memory.lock();
         if memory.outline.last() < id {
-            let damage = memory.damage.get_or_insert(Damage { reached: id, holes: Vec::new() });
+            let damage = memory.damage.get_or_insert(Damage::through(id));
             damage.reached = damage.reached.max(id);
         }
     }
@@ -289,11 +294,15 @@ impl LocalCopy {
 fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point) -> io::Result<(Store, Memory)> {
     let cut = files::read::<Point>(&*disk, files::CUT).map(|(point, _)| point);
     let is_cut_lost = cut.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
+    let is_cut_unread = cut.as_ref().is_err_and(|error| !is_damage(error));
     let cut = cut.unwrap_or(origin);
     let store = Store::open(disk.clone(), seed, cut.id.index + 1)?;
     let (outline, mut damage) = inspect(&*disk, &store, &cut);
     if is_cut_lost && outline.last() == ORIGIN {
-        damage.get_or_insert(Damage { reached: EntryId { index: 1, ..ORIGIN }, holes: Vec::new() });
+        damage.get_or_insert(Damage::through(EntryId { index: 1, ..ORIGIN }));
+    }
+    if let Some(damage) = damage.as_mut().filter(|_| is_cut_unread) {
+        damage.unread = Unread::End;
     }
     // A term that is lost is learned from the others, like one that an old disk never had.
     let term = files::read(&*disk, files::TERM).map_or(ORIGIN.leader_id, |(term, _)| term);

@@ -20,6 +20,7 @@ use crate::copy::LocalCopy;
 use crate::life::Ending;
 use crate::messages::{AskBarrier, AskReport};
 use crate::node::Node;
+use crate::store::Unread;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT};
 
 /// The pause between two rounds of questions.
@@ -39,7 +40,9 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     let leads = vote.committed && vote.leader_id.node_id == own_id.0;
     let can_lead = leads || copy.outline(|outline| outline.can_lead(own_id));
     let holds = Floor { term: vote.leader_id, entry };
-    Report { holds, held_before_damage: copy.damage().map(|damage| damage.reached), members, can_lead }
+    let (held_before_damage, is_end_unread) =
+        (copy.damage().map(|damage| damage.reached), copy.unread() == Unread::End);
+    Report { holds, held_before_damage, is_end_unread, members, can_lead }
 }
 
 /// One life's recovery.

@@ -50,6 +50,8 @@ pub struct Report {
     pub holds: Floor,
     /// If its log is damaged, how far that once went.
     pub held_before_damage: Option<EntryId>,
+    /// Whether it may have gone further still, as its end cannot be read.
+    pub is_end_unread: bool,
     /// The voters at the end of its log, any node that is about to become one, and any that has just been one.
     pub members: BTreeSet<NodeId>,
     /// Whether it leads, or its log lets it campaign. If not, no commit counts on its entries, and waiting for one that
@@ -110,6 +112,9 @@ impl Sweep {
         let voters = longest.members.iter().map(|node| &reports[node]).filter(|report| report.can_lead);
         let lost: Vec<_> = voters.clone().filter_map(|report| report.held_before_damage).collect();
         let is_minority = 2 * lost.len() < voters.count();
+        if !is_minority && reports.values().any(|report| report.is_end_unread) {
+            return Err(Vec::new());
+        }
         let feared = lost.into_iter().max().filter(|_| !is_minority);
         Ok(Self(feared.map_or(floor, |entry| floor.join(Floor::of_barrier(entry)))))
     }
@@ -146,7 +151,10 @@ mod tests {
         let reports = nodes.iter().map(|&(id, last, before_damage, members)| {
             let can_lead = id != LEARNER;
             let (holds, members) = (Floor::of_barrier(entry(last)), members.iter().copied().map(NodeId).collect());
-            (NodeId(id), Report { holds, held_before_damage: before_damage.map(entry), members, can_lead })
+            (
+                NodeId(id),
+                Report { holds, held_before_damage: before_damage.map(entry), is_end_unread: false, members, can_lead },
+            )
         });
         Sweep::of(&reports.collect()).map(|sweep| sweep.0.entry.index)
     }
@@ -162,7 +170,7 @@ mod tests {
     fn a_forced_recovery_excuses_only_the_lost_and_only_until_it_has_begun() {
         let sweep = |answering: &[u32], lost: &[u32], last: EntryId| {
             let (holds, members) = (Floor::of_barrier(last), (0..5).map(NodeId).collect());
-            let report = Report { holds, held_before_damage: None, members, can_lead: true };
+            let report = Report { holds, held_before_damage: None, is_end_unread: false, members, can_lead: true };
             let reports = answering.iter().map(|&id| (NodeId(id), report.clone())).collect();
             let generation = Generation { number: 1, lost: lost.iter().copied().map(NodeId).collect() };
             Sweep::in_generation(&reports, &generation).ok().map(|sweep| sweep.0.term.term)

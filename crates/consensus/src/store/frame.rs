@@ -12,6 +12,7 @@ use roundhouse_host::File;
 pub(super) const HEADER_BYTES: usize = 24;
 /// How much is read at once while looking for the next header.
 const SEARCH_BYTES: u64 = 64 << 10;
+const READ_ATTEMPTS: usize = 5;
 
 /// What precedes each record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,24 +55,44 @@ impl Header {
     }
 }
 
-/// Calls `found` with the offset of every good header in `file`. A stretch that cannot be read counts as damaged.
-pub(super) fn scan(file: &dyn File, salt: u32, mut found: impl FnMut(u64, Header)) -> io::Result<()> {
-    let (mut offset, end) = (0, file.len_bytes()?);
+/// Fills `buffer` from `offset`. Only a stretch that fails again and again counts as unreadable.
+pub(crate) fn read_at(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    (1..READ_ATTEMPTS).fold(file.read_at(offset, buffer), |read, _| read.or_else(|_| file.read_at(offset, buffer)))
+}
+
+/// What could not be read. A failed read says nothing of what the file holds, so it must never pass for a torn tail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Unread {
+    #[default]
+    Nothing,
+    /// Something before the last seal.
+    Part,
+    /// Something after it, so that nobody knows how much had been synced.
+    End,
+}
+
+/// Calls `found` with the offset of every good header in `file`, and says what it had to skip.
+pub(super) fn scan(file: &dyn File, salt: u32, mut found: impl FnMut(u64, Header)) -> io::Result<Unread> {
+    let (mut offset, end, mut unread) = (0, file.len_bytes()?, Unread::Nothing);
     let (mut window, mut window_bytes) = (Vec::new(), HEADER_BYTES as u64);
     while offset + HEADER_BYTES as u64 <= end {
         window.resize(window_bytes.min(end - offset) as usize, 0);
         let starts = window.len() - HEADER_BYTES + 1;
-        let first_header = file
-            .read_at(offset, &mut window)
-            .ok()
-            .and_then(|()| (0..starts).find_map(|start| Some((start, Header::decode(&window[start..], salt)?))));
-        (offset, window_bytes) = match first_header {
+        let is_read = read_at(file, offset, &mut window).is_ok();
+        if !is_read {
+            unread = Unread::End;
+        }
+        let header_at = |start| Some((start, Header::decode(&window[start..], salt)?));
+        (offset, window_bytes) = match is_read.then(|| (0..starts).find_map(header_at)).flatten() {
             Some((start, header)) => {
+                if header.record_bytes == 0 {
+                    unread = unread.min(Unread::Part);
+                }
                 found(offset + start as u64, header);
                 (offset + (start + HEADER_BYTES) as u64 + u64::from(header.record_bytes), HEADER_BYTES as u64)
             }
             None => (offset + starts as u64, SEARCH_BYTES),
         };
     }
-    Ok(())
+    Ok(unread)
 }

@@ -18,6 +18,7 @@ use roundhouse_host::{Disk, File, FileWriter};
 use roundhouse_model::mix;
 
 use self::frame::{HEADER_BYTES, Header};
+pub(crate) use self::frame::{Unread, read_at};
 use crate::types::damaged;
 
 /// A segment takes no more once it is this long. Space is freed a segment at a time.
@@ -39,6 +40,7 @@ pub(crate) struct Extent {
     pub held: Range<u64>,
     /// The records before this one had been synced. If one of them is unreadable it is damaged, and not merely torn.
     pub synced_end: u64,
+    pub unread: Unread,
 }
 
 /// One writer and any number of readers may use a store at once. Opening one writes nothing.
@@ -58,6 +60,7 @@ struct State {
     is_open: bool,
     synced_end: u64,
     first_needed: u64,
+    unread: Unread,
 }
 
 struct Segment {
@@ -122,7 +125,7 @@ impl Store {
         for name in names {
             let (file, mut offsets) = (disk.open(&name.text())?, Vec::new());
             state.synced_end = name.first;
-            frame::scan(&*file, name.salt, |offset, header| {
+            let unread = frame::scan(&*file, name.salt, |offset, header| {
                 if header.record_bytes == 0 {
                     state.synced_end = state.synced_end.max(header.index);
                 } else if let Some(place) = header.index.checked_sub(name.first) {
@@ -130,6 +133,8 @@ impl Store {
                     offsets.push(offset as u32);
                 }
             })?;
+            // This segment's name says where the one before it ends.
+            state.unread = state.unread.min(Unread::Part).max(unread);
             state.push(Segment { name, file, offsets });
         }
         Ok(Self { disk, seed, state: Mutex::new(state) })
@@ -139,7 +144,7 @@ impl Store {
     pub fn extent(&self) -> Extent {
         let state = self.state.lock();
         let first = state.segments.first().map_or(0, |segment| segment.name.first);
-        Extent { held: first..state.end(), synced_end: state.synced_end }
+        Extent { held: first..state.end(), synced_end: state.synced_end, unread: state.unread }
     }
 
     /// One record, with its checksum verified.
@@ -152,10 +157,10 @@ impl Store {
             (segment.file.clone(), segment.name.salt, u64::from(*offset.ok_or_else(lost)?))
         };
         let mut header = [0; HEADER_BYTES];
-        file.read_at(offset, &mut header)?;
+        read_at(&*file, offset, &mut header)?;
         let header = Header::decode(&header, salt).ok_or_else(lost)?;
         let mut record = vec![0; header.record_bytes as usize];
-        file.read_at(offset + HEADER_BYTES as u64, &mut record)?;
+        read_at(&*file, offset + HEADER_BYTES as u64, &mut record)?;
         if Header::of_record(index, &[&record]) == header { Ok(record.into()) } else { Err(lost()) }
     }
 
@@ -170,7 +175,7 @@ impl Store {
             for offset in offsets.into_iter().flatten() {
                 let mut header = [0; HEADER_BYTES];
                 let found =
-                    file.read_at(offset.into(), &mut header).ok().and_then(|()| Header::decode(&header, name.salt));
+                    read_at(&*file, offset.into(), &mut header).ok().and_then(|()| Header::decode(&header, name.salt));
                 found.ok_or_else(|| damaged(format_args!("the file {}", name.text())))?;
             }
         }

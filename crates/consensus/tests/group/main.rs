@@ -3,5 +3,6 @@
 mod chaos;
 mod disks;
 mod group;
+mod reads;
 mod stories;
 mod tally;
