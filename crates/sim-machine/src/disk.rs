@@ -108,6 +108,18 @@ impl SimDisk {
         self.unmount();
     }
 
+    /// Writes `copy` over the files in place, under whoever has them open, and adds those that are missing. So does `cp`.
+    pub fn overwrite(&self, copy: &DiskCopy) {
+        let folder = &mut self.0.lock().folder;
+        for (name, inode) in Folder::holding(&copy.0).names {
+            match folder.names.get(&name) {
+                Some(own) => *own.lock() = inode.lock().clone(),
+                None => folder.change(Naming { unlink: None, link: Some((name, inode)) }),
+            }
+        }
+        folder.sync_names();
+    }
+
     /// Removes all files, and ends the mount.
     pub fn wipe(&self) {
         self.restore(&DiskCopy::default());

@@ -3,8 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
+use roundhouse_host::Disk;
+
 use super::{LocalCopy, Point, Saved, files};
-use crate::types::ORIGIN;
+use crate::types::{ORIGIN, damaged};
 
 impl LocalCopy {
     /// Where the log is cut.
@@ -19,10 +21,21 @@ impl LocalCopy {
 
     /// The state at the cut.
     pub async fn read_cut(self: &Arc<Self>) -> io::Result<Saved> {
-        if self.cut().id == ORIGIN {
+        let _alone = self.saving_cut.lock().await;
+        let cut = self.cut();
+        if cut.id == ORIGIN {
             return Ok(self.origin.clone());
         }
-        self.read_saved(files::CUT.to_owned()).await
+        self.read_saved(files::CUT.to_owned(), move |point| *point == cut).await
+    }
+
+    /// Fails unless the next start would find the cut where it is.
+    pub(super) async fn check_cut(self: &Arc<Self>) -> io::Result<()> {
+        let is_there = |disk: &dyn Disk, _: &_| Ok(files::read::<Point>(disk, files::CUT).is_ok());
+        if self.read_cut().await?.point.id == ORIGIN && self.try_on_disk(is_there).await? && self.cut().id == ORIGIN {
+            return Err(damaged("the log's cut"));
+        }
+        Ok(())
     }
 
     /// Moves the cut to `saved`, unless it is further already.
@@ -59,13 +72,16 @@ impl LocalCopy {
             if index <= self.cut_index() {
                 return Ok(());
             }
-            self.read_saved(cut_point_name(index)).await?
+            self.read_saved(cut_point_name(index), |point| point.id.index == index).await?
         };
         self.save_cut(saved).await
     }
 
-    async fn read_saved(self: &Arc<Self>, name: String) -> io::Result<Saved> {
-        self.on_disk(move |disk, _| files::read(disk, &name).map(|(point, state)| Saved { point, state })).await
+    /// An older copy of the file has a good checksum too, so its point must be the one that is expected.
+    async fn read_saved(self: &Arc<Self>, name: String, is_expected: impl Fn(&Point) -> bool) -> io::Result<Saved> {
+        let other = damaged(format_args!("the file {name}"));
+        let (point, state) = self.on_disk(move |disk, _| files::read(disk, &name)).await?;
+        if is_expected(&point) { Ok(Saved { point, state }) } else { Err(self.spoil(other)) }
     }
 }
 

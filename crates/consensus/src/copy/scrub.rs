@@ -22,12 +22,12 @@ const LOOKS_PER_CUT: u64 = 6;
 impl LocalCopy {
     /// Checks the disk until it finds a fault, and says which.
     pub async fn scrub(self: &Arc<Self>, applied: watch::Receiver<u64>) -> io::Error {
-        let (mut look, mut next_index, mut has_failed) = (0, 0, false);
+        let (mut look, mut next_index, mut has_failed) = (0_u64, 0, false);
         loop {
             sleep(PAUSE).await;
             look += 1;
             let applied_index = *applied.borrow();
-            match self.look(look, next_index, applied_index).await {
+            match self.look(has_failed || look.is_multiple_of(LOOKS_PER_CUT), next_index, applied_index).await {
                 Ok(index) => (next_index, has_failed) = (index, false),
                 // An entry that is cut or overwritten while it is read fails once.
                 Err(error) if has_failed => return self.spoil(error),
@@ -37,13 +37,14 @@ impl LocalCopy {
     }
 
     /// One look, which reads entries from `next_index` on. Returns where the next should begin.
-    async fn look(self: &Arc<Self>, look: u64, next_index: u64, applied_index: u64) -> io::Result<u64> {
-        if look.is_multiple_of(LOOKS_PER_CUT) {
-            self.read_cut().await?;
+    async fn look(self: &Arc<Self>, reads_cut: bool, next_index: u64, applied_index: u64) -> io::Result<u64> {
+        if reads_cut {
+            self.check_cut().await?;
         }
         let (first, last) = (next_index.max(self.cut_index() + 1), applied_index.min(self.synced.borrow().index));
         self.try_on_disk(move |disk, store| {
             disk.restore_lost()?;
+            store.check_names()?;
             store.check_ends()?;
             let mut read_bytes = 0;
             for index in first..=last {

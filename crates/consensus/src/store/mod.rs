@@ -67,6 +67,8 @@ struct Segment {
     name: Name,
     file: Arc<dyn File>,
     offsets: Vec<u32>,
+    /// How long the file is, unless something else has changed it.
+    len_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +83,10 @@ impl Name {
         let mut fields = name.strip_prefix(PREFIX)?.split('-');
         let (serial, first) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
         Some(Self { serial, first, salt: u32::from_str_radix(fields.next()?, 16).ok()? })
+    }
+
+    fn damaged(self) -> io::Error {
+        damaged(format_args!("the file {}", self.text()))
     }
 
     fn text(self) -> String {
@@ -135,7 +141,7 @@ impl Store {
             })?;
             // This segment's name says where the one before it ends.
             state.unread = state.unread.min(Unread::Part).max(unread);
-            state.push(Segment { name, file, offsets });
+            state.push(Segment { name, len_bytes: file.len_bytes()?, file, offsets });
         }
         Ok(Self { disk, seed, state: Mutex::new(state) })
     }
@@ -164,22 +170,36 @@ impl Store {
         if Header::of_record(index, &[&record]) == header { Ok(record.into()) } else { Err(lost()) }
     }
 
-    /// Fails if a segment has lost its first or its last header, as it has if it was shortened or written over.
+    /// Fails if a segment has lost its first or its last record, as it has if it was shortened or written over.
     pub fn check_ends(&self) -> io::Result<()> {
         let ends = |segment: &Segment| {
-            let mut offsets = segment.offsets.iter().copied().filter(|&offset| offset != LOST);
-            (segment.name, segment.file.clone(), [offsets.next(), offsets.next_back()])
+            let places = segment.offsets.iter().copied().enumerate();
+            let mut found = places.filter(|&(_, offset)| offset != LOST);
+            (segment.name, segment.file.clone(), segment.len_bytes, [found.next(), found.next_back()])
         };
         let segments: Vec<_> = self.state.lock().segments.iter().map(ends).collect();
-        for (name, file, offsets) in segments {
-            for offset in offsets.into_iter().flatten() {
+        for (name, file, len_bytes, ends) in segments {
+            let mut is_sound = file.len_bytes()? >= len_bytes;
+            for (place, offset) in ends.into_iter().flatten() {
                 let mut header = [0; HEADER_BYTES];
-                let found =
-                    read_at(&*file, offset.into(), &mut header).ok().and_then(|()| Header::decode(&header, name.salt));
-                found.ok_or_else(|| damaged(format_args!("the file {}", name.text())))?;
+                is_sound = is_sound
+                    && read_at(&*file, offset.into(), &mut header)
+                        .map(|()| Header::decode(&header, name.salt))?
+                        .is_some_and(|header| header.index == name.first + place as u64);
             }
+            is_sound.then_some(()).ok_or_else(|| name.damaged())?;
         }
         Ok(())
+    }
+
+    /// Fails if a segment has been put here that would override these at the next start.
+    pub fn check_names(&self) -> io::Result<()> {
+        let (names, state) = (self.disk.list()?, self.state.lock());
+        let overrides = |name: &Name| {
+            let (earlier, later) = state.segments.split_at(state.segments.partition_point(|it| it.name < *name));
+            !earlier.is_empty() && later.first().is_none_or(|next| next.name.first > name.first)
+        };
+        names.iter().filter_map(|name| Name::parse(name)).find(overrides).map_or(Ok(()), |name| Err(name.damaged()))
     }
 
     /// Writes `records` from `first` on, in place of all that was there or later, and syncs them and all before them.
@@ -187,12 +207,16 @@ impl Store {
         let open = {
             let state = self.state.lock();
             let last = state.segments.last().filter(|last| state.is_open && last.end() == first);
-            last.map(|last| (last.file.clone(), last.name.salt))
+            last.map(|last| (last.file.clone(), last.name, last.len_bytes))
         };
         match open {
-            Some((file, salt)) if file.len_bytes()? < SEGMENT_BYTES => {
-                let offsets = write(&file, salt, first, records.iter().cloned().map(Ok))?;
-                self.state.lock().segments.last_mut().expect("there is one writer").offsets.extend(offsets);
+            Some((file, name, len_bytes)) if file.len_bytes()? != len_bytes => return Err(name.damaged()),
+            Some((file, name, len_bytes)) if len_bytes < SEGMENT_BYTES => {
+                let (offsets, len_bytes) = write(&file, len_bytes, name.salt, first, records.iter().cloned().map(Ok))?;
+                let mut state = self.state.lock();
+                let last = state.segments.last_mut().expect("there is one writer");
+                last.offsets.extend(offsets);
+                last.len_bytes = len_bytes;
             }
             _ => self.roll(first, records)?,
         }
@@ -237,24 +261,26 @@ impl Store {
         let file = self.disk.create(DRAFT)?;
         // Records with no seal are written again. If their sync had failed, syncing them again would falsely succeed.
         let carried = unsealed.map(|index| Ok([self.read(index)?, Bytes::new()]));
-        let offsets = write(&file, name.salt, name.first, carried.chain(records.iter().cloned().map(Ok)))?;
+        let (offsets, len_bytes) =
+            write(&file, 0, name.salt, name.first, carried.chain(records.iter().cloned().map(Ok)))?;
         self.disk.rename(DRAFT, &name.text())?;
         self.disk.sync_names()?;
         let mut state = self.state.lock();
-        state.push(Segment { name, file, offsets });
+        state.push(Segment { name, file, offsets, len_bytes });
         state.is_open = true;
         Ok(())
     }
 }
 
-/// Appends, syncs and seals `records`, and returns their offsets.
+/// Appends, syncs and seals `records` after `len_bytes`. Returns their offsets, and the new length.
 fn write(
     file: &Arc<dyn File>,
+    len_bytes: u64,
     salt: u32,
     first: u64,
     records: impl Iterator<Item = io::Result<Parts>>,
-) -> io::Result<Vec<u32>> {
-    let (mut offsets, mut offset) = (Vec::new(), file.len_bytes()? as u32);
+) -> io::Result<(Vec<u32>, u64)> {
+    let (mut offsets, mut offset) = (Vec::new(), len_bytes as u32);
     let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, FileWriter(file.clone()));
     for (index, parts) in (first..).zip(records) {
         let parts = parts?;
@@ -267,5 +293,5 @@ fn write(
     writer.flush()?;
     file.sync()?;
     file.append(&Header::seal(first + offsets.len() as u64).encode(salt))?;
-    Ok(offsets)
+    Ok((offsets, u64::from(offset) + HEADER_BYTES as u64))
 }

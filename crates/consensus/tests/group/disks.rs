@@ -165,3 +165,41 @@ fn a_failed_sync_is_never_acknowledged_nor_believed_later() {
     group.boot(A);
     group.assert_nothing_lost();
 }
+
+#[test]
+fn an_old_copy_written_over_each_running_node_in_turn_is_noticed() {
+    let mut group = Group::start(10, 3);
+    let cut_twice = |group: &mut Group| {
+        for _ in 0..3 {
+            group.write(5, 100);
+            group.checkpoint();
+            group.run_for(SECOND);
+        }
+    };
+    cut_twice(&mut group);
+    let old_disks = Vec::from_iter(group.up().into_iter().map(|node| (node, group.world.disk(node).copy())));
+    cut_twice(&mut group);
+    for (node, old_disk) in old_disks {
+        group.world.disk(node).overwrite(&old_disk);
+        group.run_for(40 * SECOND);
+        group.wait_for_health();
+    }
+    group.up().into_iter().for_each(|node| group.reboot(node));
+    group.assert_nothing_lost();
+}
+
+/// The log is so long that reading it back would take minutes.
+#[test]
+fn an_emptied_segment_is_noticed_although_it_is_written_to_again() {
+    let mut group = Group::start(11, 3);
+    let leader = group.wait_for_health();
+    let follower = group.others(leader)[0];
+    group.write(18, 2_000_000);
+    group.run_for(SECOND);
+    let names = group.world.disk(follower).copy().0.into_keys();
+    let newest = names.filter(|name| name.starts_with("log-entries-")).max().unwrap();
+    group.world.disk(follower).truncate(|name| name == newest);
+    group.write(1, 100);
+    group.run_until(15 * SECOND, |group| group.status(follower).disk_error).expect("the loss is noticed");
+    group.assert_nothing_lost();
+}

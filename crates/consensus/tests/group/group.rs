@@ -44,6 +44,11 @@ impl Group {
         self.logs.insert(node, log);
     }
 
+    pub fn reboot(&mut self, node: NodeId) {
+        self.world.cut_power(node);
+        self.boot(node);
+    }
+
     /// Cuts a node's power, and starts it on `disk`.
     pub fn reboot_on(&mut self, node: NodeId, disk: &DiskCopy) {
         self.world.cut_power(node);
