@@ -197,7 +197,7 @@ impl Graphs {
     }
 
     /// Answers may overlap and come in any order, but each begins no later than where those before it ended.
-    fn learn(&self, Watched { through, version, ticket, graphs, results }: Watched) {
+    fn learn(&self, Watched { through, version, ticket, graphs, results, lost_batches }: Watched) {
         let mut heard = self.heard.lock();
         if Some(through) < heard.through {
             return;
@@ -222,7 +222,7 @@ impl Graphs {
             }
         }
         for (id, news) in results {
-            heard.by_id.get(&id).inspect(|graph| graph.results.learn(news));
+            heard.by_id.get(&id).inspect(|graph| graph.results.learn(news, &lost_batches));
         }
     }
 

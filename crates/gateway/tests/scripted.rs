@@ -73,6 +73,7 @@ fn play_leader(host: &roundhouse_host::Host, graph: Arc<GraphEntry>, script: Arc
             ticket: 1,
             graphs: (version != 1).then(|| [(MATCHING, graph.clone())].into()),
             results: vec![(MATCHING, results)],
+            lost_batches: Vec::new(),
         };
         // The answer is fixed now and comes later, so it can be out of date on arrival.
         async move {

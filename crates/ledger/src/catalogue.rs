@@ -174,6 +174,7 @@ impl Ledger {
             ticket: self.tickets.newest,
             graphs,
             results: results.collect(),
+            lost_batches: self.lost_batches.clone(),
         }
     }
 }

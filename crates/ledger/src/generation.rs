@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::GraphEntry;
 
-use crate::Ledger;
+use crate::{Closing, Ledger};
 
 const LAYOUTS_PER_GENERATION: u32 = 10_000_000;
 
@@ -33,6 +33,7 @@ impl Ledger {
                 *batch = batch.in_generation(generation);
             }
         };
+        self.lost_batches.push(proved.next()..Batch(0).in_generation(generation));
         renumber(&mut self.open_batch);
         self.tickets.begin(generation);
         // A position is also the version of a source, which a client may have kept from the lost history.
@@ -50,5 +51,10 @@ impl Ledger {
         unsaved.flat_map(|handover| &mut handover.saved_as).for_each(renumber);
         // A layout's first checkpoint is of an old batch, so it is by its number that it must differ from a lost one's.
         self.seats.skip_to(MeasureId(u32::from(generation).saturating_mul(LAYOUTS_PER_GENERATION)));
+        // Plain reads wait for a result of this generation. The leader sees to that, unless batches are manual. Then only a
+        // client may say where its updates' batch ends, but an empty one is nobody's.
+        if self.is_manual && self.tracks.values().all(|track| !track.has_updates) {
+            let _or_jobs_are_waiting = self.close(&Closing::default());
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The replicated state, and what may be read from it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, MeasureId, NodeId};
@@ -31,6 +32,8 @@ pub struct Ledger {
     pub(crate) cuts: Cuts,
     pub(crate) fences: Fences,
     pub(crate) open_batch: Batch,
+    /// The numbers that each forced recovery has given up.
+    pub(crate) lost_batches: Vec<Range<Batch>>,
     /// The position of the last request that was applied.
     pub(crate) position: u64,
     pub(crate) producers: Producers,
@@ -69,6 +72,7 @@ impl Ledger {
             cuts: Cuts::default(),
             fences: Fences::default(),
             open_batch: Batch(1),
+            lost_batches: Vec::new(),
             position: 0,
             producers: Producers::default(),
             tickets: Tickets::default(),
@@ -110,6 +114,7 @@ impl Ledger {
             seats,
             producers: Producers::default(),
             tickets: self.tickets.clone(),
+            lost_batches: Vec::new(),
             ..*self
         }
     }

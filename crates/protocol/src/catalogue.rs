@@ -156,4 +156,6 @@ pub struct Watched {
     pub graphs: Option<BTreeMap<MeasureId, Arc<GraphEntry>>>,
     /// The graphs that have published since, or whose oldest results have expired.
     pub results: Vec<(MeasureId, Publishing)>,
+    /// The numbers that each forced recovery has given up. The last ends where this generation begins.
+    pub lost_batches: Vec<std::ops::Range<Batch>>,
 }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roundhouse_consensus::Status;
 use roundhouse_ledger::{Command, Fences, Mark, Stretch};
 use roundhouse_model::{MeasureId, RecordsBuilder};
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex};
@@ -64,10 +65,13 @@ impl Feeder {
     async fn wait(&self, call: &Follow, arrived: Instant, is_behind: bool) -> Result<(Stretch, Fences), FeedError> {
         let (began, mut news) = (Instant::now(), self.log_node.news());
         loop {
-            let is_caught_up = self.log_node.status.borrow().is_caught_up;
+            let Status { is_recovered, is_caught_up, .. } = *self.log_node.status.borrow();
+            // Until it has recovered, this node's ledger may be of a history that was given up, or of another cluster.
             let (stretch, fences) =
-                self.log_node.read(|ledger| (ledger.stretch(call.measure, call.after), ledger.fences().clone()));
-            let stretch = stretch?;
+                self.log_node.read(|ledger| match is_recovered && self.log_node.is_current(ledger) {
+                    true => Ok((ledger.stretch(call.measure, call.after)?, ledger.fences().clone())),
+                    false => Err(FeedError::Unable),
+                })?;
             let is_awaited = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_) | Mark::Weighed));
             let wait = match stretch.marks.len() {
                 1.. if is_awaited || is_behind || stretch.is_full() => return Ok((stretch, fences)),

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use roundhouse_model::{NodeId, Update};
-use roundhouse_plan::Cluster;
+use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_protocol::{FeedItem, Follow, LogIndex};
 use roundhouse_sim::{Answer, Ask, Content, Simulation, Summary, What, When};
 
 /// Edges that share no vertex, so that a right matching is all of them.
@@ -111,5 +112,64 @@ fn a_second_recovery_may_be_forced_at_any_moment_of_the_first() {
         sim.run_for(Duration::from_millis(pause_ms));
         sim.machines.force_recovery(&[a]);
         carry_on(&mut sim, &[kept]);
+    }
+}
+
+/// A follower applies the last closes of the old generation before the entry that renumbers them.
+#[test]
+fn no_relay_is_fed_the_old_number_of_an_unpublished_batch() {
+    let cluster = Cluster { manual_batches: true, round_delay_ms: 20_000, ..Cluster::of_size(3) };
+    let mut sim = Simulation::start(&cluster, 1);
+    sim.hold_batch_open();
+    sim.save(edges(0..10));
+    assert_eq!(sim.ask(NodeId(0), Ask::CloseBatch), Answer::Closed(1));
+    sim.machines.force_recovery(&[]);
+    let relays = sim.machines.nodes().into_iter().map(|node| {
+        sim.machines.world.spawn(node, move |host| async move {
+            let call = Follow { measure: MATCHING, lanes: Default::default(), after: LogIndex(0), pipe: None };
+            loop {
+                let feed = host.call(node, &call, Duration::from_secs(2)).await.ok().and_then(Result::ok);
+                if let Some(FeedItem::Close(job)) = feed.and_then(|mut feed| feed.items.pop()) {
+                    return job.batch.generation();
+                }
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        })
+    });
+    let relays = Vec::from_iter(relays);
+    sim.run_for(Duration::from_secs(5));
+    relays.into_iter().for_each(|mut relay| assert_eq!(relay.poll(), Some(Some(1))));
+}
+
+#[test]
+fn a_lost_batch_is_never_said_to_have_expired() {
+    let (mut sim, [a, b, c]) = start(Cluster::of_size(3));
+    let kept = sim.summary_through(1).batch;
+    sim.machines.world.cut_power(c);
+    let lost = [10..20, 20..30].map(|ids| publish(&mut sim, edges(ids)));
+    sim.machines.force_recovery(&[a, b]);
+    sim.machines.start_all();
+    sim.run_for(Duration::from_secs(80));
+    assert!(matches!(sim.ask(c, Ask::Read(What::Summary, When::Exactly(kept))), Answer::Error(410, _)));
+    carry_on(&mut sim, &lost);
+}
+
+#[test]
+fn no_plain_read_goes_back_although_nobody_writes() {
+    for manual_batches in [false, true] {
+        let (mut sim, [a, b, c]) = start(Cluster { manual_batches, ..Cluster::of_size(3) });
+        sim.machines.world.cut_power(c);
+        let seen = [10..20, 20..30].map(|ids| publish(&mut sim, edges(ids)).batch)[1];
+        sim.hold_batch_open();
+        sim.machines.force_recovery(&[a, b]);
+        sim.machines.start_all();
+        let end = sim.machines.world.now() + Duration::from_secs(10);
+        while sim.machines.world.now() < end {
+            for what in [What::Summary, What::Left(1), What::Pairs] {
+                let answer = sim.ask(c, Ask::Read(what, When::Newest));
+                assert!(!matches!(answer, Answer::Result(batch, _) if batch < seen), "{answer:?}");
+            }
+        }
+        assert!(matches!(sim.ask(c, Ask::Read(What::Summary, When::AtLeast(seen))), Answer::Result(..)));
     }
 }

@@ -3,6 +3,7 @@
 //! A gateway follows what the log publishes, so it can always give a stale answer with a true label. To be *sure* that
 //! nothing newer has been shown to anyone, it asks the leader again after the request has arrived.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,17 +34,26 @@ pub(crate) struct Results {
     catalog: watch::Sender<Catalog>,
     /// What readers are told once the graph has been dropped.
     ending: Mutex<Option<Error>>,
+    /// The numbers that forced recoveries have given up.
+    lost_batches: Mutex<Vec<Range<Batch>>>,
     confirmer: Arc<Confirmer>,
     long_polls: Places,
 }
 
 impl Results {
     pub fn new(confirmer: Arc<Confirmer>, long_polls: Places) -> Self {
-        Self { catalog: watch::Sender::default(), ending: Mutex::default(), confirmer, long_polls }
+        Self {
+            catalog: watch::Sender::default(),
+            ending: Mutex::default(),
+            lost_batches: Mutex::default(),
+            confirmer,
+            long_polls,
+        }
     }
 
     /// Takes the leader's news.
-    pub fn learn(&self, news: Publishing) {
+    pub fn learn(&self, news: Publishing, lost_batches: &[Range<Batch>]) {
+        lost_batches.clone_into(&mut self.lost_batches.lock());
         self.catalog.send_if_modified(|catalog| catalog.learn(news));
     }
 
@@ -93,7 +103,12 @@ impl Results {
         let chosen = match wanted {
             Wanted::Newest => {
                 self.confirmer.confirm().await?;
-                self.at_hand().ok_or_else(|| Error::unavailable("the cluster is starting"))
+                let newest = self.at_hand().ok_or_else(|| Error::unavailable("the cluster is starting"));
+                // A batch that was lost may have been shown, and be later than all that are left.
+                newest.and_then(|newest| match self.lost_batches.lock().iter().all(|lost| lost.end <= newest.batch) {
+                    true => Ok(newest),
+                    false => Err(Error::unavailable("no batch has been published since the forced recovery")),
+                })
             }
             Wanted::AtLeast(batch, wait) => self.at_least(batch, wait).await,
             Wanted::Exactly(batch) => self.exactly(batch).await,
@@ -128,6 +143,9 @@ impl Results {
         }
         match standing() {
             Standing::Readable(result) => Ok(result),
+            _ if self.lost_batches.lock().iter().any(|lost| lost.contains(&batch)) => {
+                Err(Error::not_found(format!("batch {batch} was lost in a forced recovery")))
+            }
             Standing::Skipped => Err(Error::not_found(format!("this measure skipped batch {batch}"))),
             Standing::Unheard => Err(Error::not_found(format!("batch {batch} has not been published"))),
             Standing::Expired => Err(expired(batch)),
