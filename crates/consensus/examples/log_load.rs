@@ -85,7 +85,13 @@ async fn run_node(flags: &Flags, node: NodeId, duration: Duration) -> Result<()>
     first_voters.iter().for_each(|&voter| host.net().learn(voter, &address(voter)));
     let log = Log::start(
         host,
-        Settings { first_voters, later_nodes: Vec::new(), generation: Default::default(), buffer_bytes: 2 << 20 },
+        Settings {
+            first_voters,
+            later_nodes: Vec::new(),
+            listing: Default::default(),
+            generation: Default::default(),
+            buffer_bytes: 2 << 20,
+        },
         Tally::default(),
     );
 

@@ -24,7 +24,7 @@
 //! let (mut world, node) = (World::new(1), NodeId(0));
 //! for expected in [5, 10] {
 //!     let (first_voters, later_nodes) = (vec![node], Vec::new());
-//!     let settings = Settings { first_voters, later_nodes, generation: Default::default(), buffer_bytes: 2 << 20 };
+//!     let settings = Settings { first_voters, later_nodes, listing: Default::default(), generation: Default::default(), buffer_bytes: 2 << 20 };
 //!     let log = world.start(node, |host| Log::start(host, settings, Sum(0)));
 //!     let sum = world.run(node, |_| async move {
 //!         log.status().wait_for(|status| status.is_leading).await.unwrap();
@@ -60,7 +60,7 @@ mod store;
 mod timing;
 mod types;
 
-pub use log::{COMMAND_BYTES_MAX, Log, Settings};
+pub use log::{COMMAND_BYTES_MAX, Listing, Log, Settings};
 pub use messages::decoders;
 pub use recovery::rule;
 pub use state_machine::StateMachine;

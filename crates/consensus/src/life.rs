@@ -33,6 +33,8 @@ const HELP_WAIT: Duration = Duration::from_secs(5);
 pub(crate) enum Ending {
     /// Damage has been mended, which takes effect when the disk is opened again.
     Mended,
+    /// The log was of another history, and is gone.
+    GivenUp,
     Failed(io::Error),
 }
 
@@ -55,6 +57,9 @@ pub(crate) async fn run(node: Arc<Node>) {
         if let Some(copy) = &life.copy {
             let applied = EntryId::new(*node.applied_term.lock(), *node.applied.borrow());
             saved = saved.max(applied.min(*copy.synced().borrow()));
+        }
+        if matches!(ending, Ending::GivenUp) {
+            saved = ORIGIN;
         }
         let mut disk_error = None;
         if let Ending::Failed(error) = ending {
@@ -89,6 +94,7 @@ async fn live(
     copy.recall(saved);
     // The state goes back first: what it has applied says nothing about this copy's entries.
     node.load(&copy.read_cut().await?).map_err(|error| copy.spoil(error))?;
+    copy.name(node.state.history().filter(|_| copy.cut_index() > 0));
     // Others may need this node's report in order to start, so it gives one even while it rests.
     node.life.lock().copy = Some(copy.clone());
     node.wanted_cut.send_replace(0);
@@ -116,6 +122,7 @@ async fn stays_unread(node: &Node, copy: &LocalCopy) {
 async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible, Ending> {
     let recovery = Recovery::new(node, copy);
     let floor = recovery.learn_floor().await?;
+    forced::give_up_if_outlived(copy, floor).await?;
     copy.settle(floor.term).await?;
     let raft = crate::raft::start(node, copy).await?;
     *node.life.lock() = Life { copy: Some(copy.clone()), raft: Some(raft.clone()), floor: Some(floor) };

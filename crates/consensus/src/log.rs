@@ -30,11 +30,25 @@ pub struct Settings {
     pub first_voters: Vec<NodeId>,
     /// The log nodes that were listed after this one. They may have joined it, whatever its disk says.
     pub later_nodes: Vec<NodeId>,
+    /// What the configuration says of the group now.
+    pub listing: Listing,
     /// The latest forced recovery. A node must hear from no node that has another.
     pub generation: Generation,
     /// How much of the newest entries is kept in memory, and may be on its way to this disk or to all followers together.
     /// The log takes no more than this for each sync, so it sets the rate on a slow or busy disk.
     pub buffer_bytes: usize,
+}
+
+/// What a node's configuration says, and its disk may not.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    /// Tells the cluster from others. Files with another number are never taken for its own.
+    pub cluster: u32,
+    /// The nodes that hold the log, or are about to. A node that starts asks them too.
+    pub present: Vec<NodeId>,
+    /// The nodes that have left for good. They are neither asked nor answered: with an old configuration and an old or empty
+    /// disk, they could make a majority of the group as it once was.
+    pub left: Vec<NodeId>,
 }
 
 /// One node's handle on the log. Clones share everything.
@@ -73,11 +87,11 @@ impl<M: StateMachine> Log<M> {
         drop(command);
         assert!(encoded.len() <= COMMAND_BYTES_MAX, "a command of {} bytes is too large", encoded.len());
         let copy = self.0.node.life().copy.ok_or(Failure::NotLeader(None))?;
-        let has_room = self.while_leading(copy.room()).await.is_ok();
+        let has_room = self.while_leading(copy.room()).await.is_ok() && self.may_command().await;
         if !has_room || !self.0.node.may_append() {
             return Err(Failure::NotLeader(None));
         }
-        match self.while_leading(raft.client_write(Command(encoded))).await? {
+        match self.while_leading(raft.client_write(Command(encoded, self.read(M::history)))).await? {
             Ok(written) => {
                 Ok(*written.data.value.and_then(|answer| answer.downcast().ok()).expect("M gave the answer"))
             }
@@ -170,6 +184,17 @@ impl<M: StateMachine> Log<M> {
         let (raft, copy) = (self.raft()?, self.0.node.life().copy.ok_or(Failure::NotLeader(None))?);
         let replacer = Replacer { node: &self.0.node, copy: &copy, raft: &raft };
         timeout(REPLACEMENT_TIMEOUT, change(replacer)).await.unwrap_or(Err(Failure::Unsure))
+    }
+
+    /// The first command waits for all voters. From then on, one whose disk is empty is known to have lost it.
+    async fn may_command(&self) -> bool {
+        if self.read(M::history).is_some() {
+            return true;
+        }
+        let (mut status, lost) = (self.status(), self.0.node.generation().lost);
+        let all_joined =
+            status.wait_for(|status| status.is_leading && status.lagging.iter().all(|it| lost.contains(it)));
+        self.while_leading(all_joined).await.is_ok()
     }
 
     async fn confirm_alone(&self) -> Result<u64, Failure> {

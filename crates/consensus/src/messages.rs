@@ -6,7 +6,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::copy::{Record, Saved};
-use crate::recovery::rule::Report;
+use crate::recovery::rule::{History, Report};
 use crate::types::{EntryId, Types, Vote};
 
 macro_rules! calls {
@@ -99,9 +99,9 @@ pub(crate) struct Ping;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskReport;
 
-/// Asks the leader to commit an empty entry, and to say which.
+/// Asks the leader to commit an empty entry, and to say which. It refuses a node whose log is of another history.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct AskBarrier;
+pub(crate) struct AskBarrier(pub History);
 
 /// Asks any node for an entry that is damaged here.
 #[derive(Serialize, Deserialize)]

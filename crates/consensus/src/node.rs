@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roundhouse_host::Host;
-use roundhouse_model::NodeId;
+use roundhouse_model::{Generation, NodeId};
 use tokio::sync::{Notify, watch};
 
 use crate::contacts::Contacts;
@@ -86,6 +86,18 @@ impl Node {
     pub fn may_append(&self) -> bool {
         let is_voter = |outline: &Outline| outline.members().voter_ids().any(|voter| voter == self.host.id().0);
         self.life.lock().copy.as_ref().is_some_and(|copy| copy.outline(is_voter))
+    }
+
+    /// Notes a call from `peer`, and says whether it is to be answered.
+    pub fn meet(&self, peer: NodeId) -> bool {
+        self.acquaintances.lock().insert(peer);
+        !self.settings.listing.left.contains(&peer)
+    }
+
+    /// The generation, in which the nodes that have left count as lost too.
+    pub fn generation(&self) -> Generation {
+        let Settings { generation, listing, .. } = &self.settings;
+        Generation { number: generation.number, lost: [&generation.lost[..], &listing.left].concat() }
     }
 
     /// Notes an answer from `peer`.

@@ -22,10 +22,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
     handle(node, fetch);
     handle(node, |node, AskReport| async move { node.life().copy.map(|copy| recovery::report(&node, &copy)) });
     let pinged = node.clone();
-    node.host.serve(move |from, Ping| {
-        pinged.acquaintances.lock().insert(from);
-        std::future::ready(pinged.life.lock().raft.is_some())
-    });
+    node.host.serve(move |from, Ping| std::future::ready(pinged.meet(from) && pinged.life.lock().raft.is_some()));
 }
 
 fn handle<C, T, F>(node: &Arc<Node>, handler: impl Fn(Arc<Node>, C) -> F + Send + Sync + 'static)
@@ -35,9 +32,8 @@ where
 {
     let shared = node.clone();
     node.host.serve(move |from: NodeId, call| {
-        shared.acquaintances.lock().insert(from);
-        let reply = timeout(PROPOSAL_TIMEOUT, handler(shared.clone(), call));
-        async move { reply.await.ok().flatten() }
+        let reply = shared.meet(from).then(|| timeout(PROPOSAL_TIMEOUT, handler(shared.clone(), call)));
+        async move { reply?.await.ok().flatten() }
     });
 }
 
@@ -76,7 +72,8 @@ async fn install(node: Arc<Node>, Install { vote, saved }: Install) -> Option<Sn
     node.life().raft?.install_full_snapshot(vote, crate::raft::snapshot(saved.point, saved.state)).await.ok()
 }
 
-async fn barrier(node: Arc<Node>, _: AskBarrier) -> Option<EntryId> {
+async fn barrier(node: Arc<Node>, AskBarrier(history): AskBarrier) -> Option<EntryId> {
+    node.life().copy.filter(|copy| history.fits(copy.history()))?;
     Some(node.life().raft.filter(|_| node.may_append())?.write_blank().await.ok()?.log_id)
 }
 

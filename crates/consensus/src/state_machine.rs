@@ -27,11 +27,20 @@ pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     /// The cut point through which entries are no longer needed, or 0. It never falls.
     fn cut(&self) -> u64;
+
+    /// A number that tells this group's history from any other's. The first command sets it, and it never changes.
+    ///
+    /// Later entries are marked with it, so that another history's files are known. A state that has no such number gets
+    /// no such protection.
+    fn history(&self) -> Option<u64> {
+        Some(0)
+    }
 }
 
 /// A [`StateMachine`] with its types hidden, so that the rest of this crate need not be generic.
 pub(crate) trait AnyStateMachine: Send + Sync {
     fn apply(&self, index: u64, command: &[u8]) -> postcard::Result<Applied>;
+    fn history(&self) -> Option<u64>;
     fn save(&self) -> Bytes;
     fn load(&self, saved: &[u8]) -> postcard::Result<()>;
 }
@@ -49,6 +58,10 @@ impl<M: StateMachine> AnyStateMachine for RwLock<M> {
         let mut state = self.write();
         let answer = Answer { value: Some(Box::new(state.apply(index, &command))) };
         Ok(Applied { answer, is_cut_point: state.cut_point() == index, cut: state.cut() })
+    }
+
+    fn history(&self) -> Option<u64> {
+        self.read().history()
     }
 
     fn save(&self) -> Bytes {

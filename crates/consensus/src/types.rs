@@ -26,9 +26,9 @@ pub(crate) type Raft = openraft::Raft<Types, crate::raft::Applier>;
 /// The entry that every log starts after. It stands for the first state and the first voters, and is never stored.
 pub const ORIGIN: EntryId = EntryId { leader_id: Term { term: 0, node_id: 0 }, index: 0 };
 
-/// A state machine's command, encoded.
+/// A state machine's command, encoded, and the [history](crate::StateMachine::history) that its proposer had.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Command(pub Bytes);
+pub(crate) struct Command(pub Bytes, pub Option<u64>);
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -88,8 +88,10 @@ impl Ledger {
     ///
     /// Log nodes could not each make the first ledger for themselves: they may draw different seeds, and one that replays
     /// the log from its start may have been given other memory since.
+    /// `history` is a random number, which the cluster takes if this ledger becomes its first.
     #[must_use]
-    pub fn provisional(self) -> Self {
+    pub fn provisional(mut self, history: u64) -> Self {
+        Arc::make_mut(&mut self.seats.board).history = history;
         Self { is_founded: false, ..self }
     }
 

@@ -69,6 +69,7 @@ impl Node {
         });
 
         roundhouse_sequencer::serve_probes(&host);
+        roundhouse_sequencer::serve_as_witness(&host, cluster.generation.number, board.clone());
         roundhouse_worker::serve_as_go_between(&host);
         let entry = plan.entry(host.id()).expect("a node is in its configuration");
         let affordable_board = memory::agree(log.clone(), entry, board.clone());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
+use roundhouse_model::{Batch, Grid, MeasureId, NodeId, mix};
 use roundhouse_protocol::{Board, GraphEntry, NodeEntry, Roles};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Setup};
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,17 @@ impl Plan {
     /// What `node` does; nothing if the configuration does not have it.
     pub fn roles(&self, node: NodeId) -> Roles {
         self.entry(node).map(|entry| entry.roles).unwrap_or_default()
+    }
+
+    /// A hash of the cluster's id and of the settings that are not in its log.
+    ///
+    /// Nodes and disks that differ in it refuse each other: a slip in one host's file would otherwise mix two clusters. It is
+    /// shown in messages, so the seed must stay out of it.
+    pub fn fingerprint(&self) -> u64 {
+        let Cluster { id, manual_batches, epsilon_thousandths, .. } = *self.cluster();
+        let log_nodes = self.log_nodes().into_iter().map(|node| u64::from(node.0));
+        let settings = [u64::from(manual_batches), epsilon_thousandths.into()];
+        log_nodes.chain(settings).fold(mix(id), |hash, setting| mix(hash ^ setting))
     }
 
     /// The log's first voters, in order.
@@ -208,6 +219,7 @@ impl Plan {
         let measures = (0..).map(MeasureId).take(measure_count).map(place).collect();
         Board {
             version: 1,
+            history: 0,
             nodes: self.founders.clone(),
             measures,
             next_measure: MeasureId(measure_count as u32),

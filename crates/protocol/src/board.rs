@@ -13,6 +13,8 @@ use crate::{FromLeader, GraphEntry, Handover, LogIndex, Sender};
 pub struct Board {
     /// Grows with every change, from 1.
     pub version: u64,
+    /// Drawn when the cluster was founded. It tells its files from those of another cluster, or of an earlier start.
+    pub history: u64,
     /// The members, in order of id.
     pub nodes: Vec<NodeEntry>,
     /// The catalogue: one for each graph.

@@ -13,7 +13,7 @@ pub struct GetStatus;
 call!(27, GetStatus => FromLeader<Status>);
 
 /// How the cluster is doing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// Why the cluster is not healthy; empty if all saved data has its replicas and results are being published.
     pub problems: Vec<String>,
@@ -39,6 +39,22 @@ pub struct Status {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetVitals;
 call!(130, GetVitals => FromLeader<BTreeMap<NodeId, Vitals>>);
+
+/// Asks any node for the last generation in which it has served this cluster, if it ever has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskWitness;
+call!(77, AskWitness => Testimony);
+
+/// The answer to [`AskWitness`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Testimony {
+    /// Its disk cannot be read.
+    Unsure,
+    /// It never has.
+    New,
+    /// It has, in this generation.
+    Served(u16),
+}
 
 /// How one measure is keeping up. Times are by the log's clock, which stands still while there is no leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

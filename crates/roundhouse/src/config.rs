@@ -14,22 +14,11 @@ pub fn read(path: &Path) -> Result<Cluster> {
     cluster.with_context(|| format!("cannot read the configuration {}", path.display()))
 }
 
-/// A hash of the cluster's id and of the settings that are not in its log.
-///
-/// Nodes and disks that differ in it refuse each other: a slip in one host's file would otherwise mix two clusters. It is
-/// shown in messages, so the seed must stay out of it.
-pub fn fingerprint(plan: &Plan) -> u64 {
-    let Cluster { id, manual_batches, epsilon_thousandths, .. } = *plan.cluster();
-    let log_nodes = plan.log_nodes().into_iter().map(|node| u64::from(node.0));
-    let settings = [u64::from(manual_batches), epsilon_thousandths.into()];
-    log_nodes.chain(settings).fold(mix(id), |hash, setting| mix(hash ^ setting))
-}
-
 /// Who `node` says it is to others. It changes with a forced recovery, which so shuts out all that ran before it.
 pub fn identity_on_the_network(plan: &Plan, node: NodeId) -> Identity {
     let generation = &plan.cluster().generation;
     let facts = (0..generation.number).map(u64::from).chain(generation.lost.iter().map(|lost| !u64::from(lost.0)));
-    Identity { cluster: facts.fold(fingerprint(plan), |hash, fact| mix(hash ^ fact)), node }
+    Identity { cluster: facts.fold(plan.fingerprint(), |hash, fact| mix(hash ^ fact)), node }
 }
 
 #[cfg(test)]
@@ -38,7 +27,7 @@ mod tests {
 
     #[test]
     fn the_fingerprint_follows_the_settings_that_the_log_lacks() {
-        let of = |cluster| fingerprint(&Plan::new(&cluster).unwrap());
+        let of = |cluster| Plan::new(&cluster).unwrap().fingerprint();
         let usual = Cluster::of_size(3);
         assert_eq!(of(usual.clone()), of(Cluster { round_delay_ms: 150, ..usual.clone() }));
         assert_eq!(of(usual.clone()), of(Cluster { seed: None, memory_bytes: 1 << 30, ..usual.clone() }));
@@ -54,7 +43,7 @@ mod tests {
             Plan::new(&Cluster { generation, ..Cluster::of_size(3) }).unwrap()
         };
         for other in [plan(2, 0), plan(1, 1)] {
-            assert_eq!(fingerprint(&plan(1, 0)), fingerprint(&other));
+            assert_eq!(plan(1, 0).fingerprint(), other.fingerprint());
             assert_ne!(identity_on_the_network(&plan(1, 0), NodeId(2)), identity_on_the_network(&other, NodeId(2)));
         }
     }

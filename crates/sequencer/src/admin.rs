@@ -33,6 +33,9 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 
 async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
     log_node.confirm().await?;
+    if let Some(status) = log_node.unfounded_status() {
+        return Ok(status);
+    }
     let log = log_node.status.borrow().clone();
     let lagging = log.lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));

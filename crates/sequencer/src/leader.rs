@@ -78,13 +78,17 @@ async fn close_batches(log_node: Arc<LogNode>) {
 
 async fn do_chores(log_node: Arc<LogNode>) {
     let limits = Limits::of(log_node.plan.cluster());
-    let (mut upkept_ms, mut learned_version, mut status) = (0, 0, log_node.status.clone());
+    let (mut upkept_ms, mut learned, mut status) = (0, (0, false), log_node.status.clone());
     loop {
         // A follower too must know where a new voter is, even if no leader is there to tell it.
+        let is_recovered = status.borrow().is_recovered;
         log_node.read(|ledger| {
-            if ledger.is_founded() && ledger.board().members_version != learned_version {
-                learned_version = ledger.board().members_version;
-                ledger.board().nodes.iter().for_each(|node| log_node.host.net().learn(node.id, &node.address));
+            let board = ledger.board();
+            if ledger.is_founded() && (board.members_version, is_recovered) != learned {
+                learned = (board.members_version, is_recovered);
+                // Until it has recovered, its ledger may be another cluster's.
+                let nodes = board.nodes.iter().filter(|node| is_recovered || log_node.plan.entry(node.id).is_none());
+                nodes.for_each(|node| log_node.host.net().learn(node.id, &node.address));
             }
         });
         log_node.note_time();

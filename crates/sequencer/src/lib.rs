@@ -19,6 +19,7 @@ mod catalogue;
 mod closes;
 mod entries;
 mod feed;
+mod founding;
 mod growth;
 mod leader;
 mod log_node;
@@ -33,12 +34,13 @@ mod writes;
 
 use std::sync::Arc;
 
-use roundhouse_consensus::{Log, Settings};
+use roundhouse_consensus::{Listing, Log, Settings};
 use roundhouse_host::Host;
 use roundhouse_ledger::Ledger;
 use roundhouse_plan::Plan;
 use roundhouse_rounds::Kinds;
 
+pub use founding::serve_as_witness;
 use log_node::{LogNode, Replicated};
 pub use reach::serve_probes;
 
@@ -60,7 +62,7 @@ impl Sequencer {
     /// Starts the log and its services on the current runtime.
     pub fn start(Parts { host, plan, kinds }: Parts) -> Self {
         let empty = plan.first_measures(&kinds).map(|measure| measure.empty());
-        let ledger = Ledger::new(&plan, &empty).provisional();
+        let ledger = Ledger::new(&plan, &empty).provisional(host.incarnation());
         #[cfg(feature = "planted-bugs")]
         let ledger = planted::plant(ledger);
         // Frames that the network has no room for are lost, and it sends from less than half of its share.
@@ -69,6 +71,7 @@ impl Sequencer {
         let settings = Settings {
             first_voters: plan.log_nodes(),
             later_nodes,
+            listing: listing(&plan),
             generation: plan.cluster().generation.clone(),
             buffer_bytes,
         };
@@ -92,4 +95,9 @@ impl Sequencer {
     pub fn is_caught_up(&self) -> bool {
         self.0.status.borrow().is_caught_up
     }
+}
+
+fn listing(plan: &Plan) -> Listing {
+    let left = plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id).collect();
+    Listing { cluster: plan.fingerprint() as u32, present: plan.log_contacts(), left }
 }

@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::founding::Inquiry;
+
 /// The most that the ledger's clock moves between two looks at it, which the leader's loop takes ten times a second.
 ///
 /// A leader that was paused, or whose clock jumped, must not expire results or take every node for silent.
@@ -43,6 +45,10 @@ impl StateMachine for Replicated {
     fn cut(&self) -> u64 {
         self.0.cut()
     }
+
+    fn history(&self) -> Option<u64> {
+        self.0.is_founded().then(|| self.0.board().history)
+    }
 }
 
 pub(crate) struct LogNode {
@@ -57,6 +63,7 @@ pub(crate) struct LogNode {
     pub close_asked: Notify,
     /// Held while a graph is given its next layout.
     pub placing: tokio::sync::Mutex<()>,
+    pub inquiry: Mutex<Inquiry>,
     /// The last other node that this one saw leading, until it leads itself.
     followed: Mutex<Option<NodeId>>,
     tenure: Mutex<Option<Tenure>>,
@@ -128,6 +135,7 @@ impl LogNode {
             unmet,
             close_asked: Notify::new(),
             placing: Default::default(),
+            inquiry: Mutex::default(),
             followed: Mutex::new(None),
             tenure: Mutex::new(None),
             waits: Mutex::default(),
@@ -182,18 +190,6 @@ impl LogNode {
     /// been used before, and nothing is served from it.
     pub fn is_current(&self, ledger: &Ledger) -> bool {
         ledger.is_founded() && ledger.generation() >= self.plan.cluster().generation.number
-    }
-
-    /// Commits the entry that founds the cluster or begins this node's generation, if it leads and there is none yet.
-    pub async fn begin_generation(&self) {
-        let beginning = Command::Begin(self.plan.cluster().generation.number);
-        let missing = |ledger: &Ledger| (ledger.stamp(), ledger.founding().unwrap_or(beginning));
-        if self.status.borrow().is_leading
-            && let Some((stamp, command)) = self.read(|ledger| (!self.is_current(ledger)).then(|| missing(ledger)))
-        {
-            // If it fails it is tried again, by this leader or the next.
-            let _ = self.log.propose(Entry { stamp, command }).await;
-        }
     }
 
     /// Stamps a command and commits it.

@@ -98,6 +98,12 @@ impl Machines {
         self.world.set_slowness(node, self.slowness_ms);
     }
 
+    /// Starts a node that has left, with a configuration from before that. No client knows of it.
+    pub fn start_retired(&mut self, node: NodeId, plan: Arc<Plan>) {
+        let kinds = kinds(plan.cluster()).with(BetweennessKind(self.effort));
+        self.world.start(node, |host| Node { host, plan, kinds }.start());
+    }
+
     /// Does as an operator would who gives up the logs of `lost`: stops all nodes, and starts the others again.
     pub fn force_recovery(&mut self, lost: &[NodeId]) {
         let generation = Generation { number: self.plan.cluster().generation.number + 1, lost: lost.to_vec() };

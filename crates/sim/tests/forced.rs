@@ -115,6 +115,40 @@ fn a_second_recovery_may_be_forced_at_any_moment_of_the_first() {
     }
 }
 
+/// It had returned after the first recovery, so the second does not name it.
+#[test]
+fn after_a_second_recovery_a_disk_with_the_first_lost_history_gives_that_up() {
+    for is_before_the_start in [false, true] {
+        let (mut sim, [a, b, c]) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) });
+        sim.machines.world.cut_power(c);
+        let mut lost = Vec::new();
+        for first in (1000..2000).step_by(50) {
+            lost.push(publish(&mut sim, edges(first..first + 50)));
+            sim.run_for(Duration::from_secs(2));
+        }
+        let old_disk = sim.machines.world.disk(a).copy();
+        sim.machines.force_recovery(&[a, b]);
+        sim.machines.start_all();
+        sim.await_health();
+        sim.machines.force_recovery(&[b]);
+        sim.machines.start_all();
+        if !is_before_the_start {
+            sim.await_health();
+        }
+        sim.machines.world.cut_power(a);
+        sim.machines.world.disk(a).restore(&old_disk);
+        sim.machines.start(a);
+        sim.run_for(Duration::from_secs(5));
+        carry_on(&mut sim, &lost);
+
+        // It counts as a replica now, so its log alone must do.
+        sim.await_health();
+        sim.machines.force_recovery(&[b, c]);
+        sim.machines.start_all();
+        carry_on(&mut sim, &lost);
+    }
+}
+
 /// A follower applies the last closes of the old generation before the entry that renumbers them.
 #[test]
 fn no_relay_is_fed_the_old_number_of_an_unpublished_batch() {

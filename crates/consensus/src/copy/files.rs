@@ -63,10 +63,23 @@ pub(super) fn remove_before(disk: &dyn Disk, prefix: &str, end: u64) -> io::Resu
     disk.list()?.iter().filter(is_old).try_for_each(|name| disk.remove(name))
 }
 
-/// Removes every file of the log, those of its entries too.
-pub(super) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
-    disk.list()?.iter().filter(|name| name.starts_with("log-")).try_for_each(|name| disk.remove(name))?;
+/// Removes the log's entries and its cut. The term stays, and shows that the disk was not emptied by accident.
+pub(super) fn remove_log(disk: &dyn Disk) -> io::Result<()> {
+    disk.list()?
+        .iter()
+        .filter(|name| name.starts_with("log-") && *name != TERM)
+        .try_for_each(|name| disk.remove(name))?;
     disk.sync_names()
+}
+
+/// Renames every file of the log, so that it is never read again. It may be another cluster's last copy.
+pub(super) fn set_aside(disk: &dyn Disk) -> io::Result<()> {
+    // From the term, through the entries, to the cut: whatever a crash leaves still says whose it is.
+    for name in disk.list()?.iter().rev().filter(|name| name.starts_with("log-")) {
+        disk.rename(name, &format!("foreign-{name}"))?;
+        disk.sync_names()?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use std::io;
 use roundhouse_host::{Disk, is_damage};
 
 use super::{Outline, Point, Record, files};
+use crate::recovery::history::History;
 use crate::store::{Store, Unread};
 use crate::types::{EntryId, damaged};
 
@@ -42,8 +43,14 @@ pub(super) fn read_record(disk: &dyn Disk, store: &Store, index: u64) -> io::Res
     stored.or_else(|error| patch().map_err(|other| if is_damage(&other) { error } else { other })).map(Record::join)
 }
 
-/// Checks every entry after `cut`, and returns the unbroken part.
-pub(super) fn inspect(disk: &dyn Disk, store: &Store, cut: &Point) -> (Outline, Option<Damage>) {
+/// Checks every entry after `cut`, and returns the unbroken part. Adds to `history` what they say of it.
+pub(super) fn inspect(
+    disk: &dyn Disk,
+    store: &Store,
+    cut: &Point,
+    cluster: u32,
+    history: &mut History,
+) -> (Outline, Option<Damage>) {
     let extent = store.extent();
     let (mut outline, mut reached, mut holes) = (Outline::after(cut), cut.id, Vec::new());
     let mut first = (cut.id.index + 1).max(extent.held.start);
@@ -53,6 +60,9 @@ pub(super) fn inspect(disk: &dyn Disk, store: &Store, cut: &Point) -> (Outline, 
         let record = read_record(disk, store, index);
         if record.as_ref().is_err_and(|error| !is_damage(error)) {
             unread = unread.max(place);
+        }
+        if let Ok(Record { owner: Some((owner, named)), .. }) = record {
+            history.join(if owner == cluster { History::Named(named) } else { History::Alien });
         }
         record.ok()
     };

@@ -27,8 +27,10 @@ pub(crate) use record::{Point, Record, Saved, entry_bytes};
 use self::inspect::{inspect, read_record};
 use self::recent::Recent;
 use self::writer::{Change, Done};
+use crate::Settings;
+use crate::recovery::history::History;
 use crate::store::{Store, Unread};
-use crate::types::{Entry, EntryId, ORIGIN, Term, Vote};
+use crate::types::{Entry, EntryId, ORIGIN, Payload, Term, Vote};
 
 /// A read stops before the entry that would take it past this, unless that is its first.
 const READ_BYTES_MAX: usize = 512 << 10;
@@ -39,6 +41,7 @@ pub(crate) struct LocalCopy {
     host: Host,
     store: Store,
     origin: Saved,
+    cluster: u32,
     memory: Mutex<Memory>,
     queue: mpsc::UnboundedSender<(Change, Done)>,
     unwritten_bytes: watch::Sender<usize>,
@@ -60,20 +63,23 @@ struct Memory {
     recent: Recent,
     vote: Vote,
     cut: Point,
+    history: History,
     /// Stays until an append overwrites what lies beyond it.
     damage: Option<Damage>,
 }
 
 impl LocalCopy {
     /// Opens and checks what the disk holds, and writes nothing. `origin` is the state before any entry.
-    pub async fn open(host: &Host, origin: &Saved, buffer_bytes: usize) -> io::Result<Arc<Self>> {
+    pub async fn open(host: &Host, origin: &Saved, settings: &Settings) -> io::Result<Arc<Self>> {
+        let (cluster, buffer_bytes) = (settings.listing.cluster, settings.buffer_bytes);
         let (disk, seed, start) = (host.disk().clone(), host.incarnation(), origin.point.clone());
-        let (store, memory) = host.blocking_on(Crew::Log, move || load(disk, seed, start)).await?;
+        let (store, memory) = host.blocking_on(Crew::Log, move || load(disk, seed, start, cluster)).await?;
         let (queue, queued) = mpsc::unbounded_channel();
         let copy = Arc::new(Self {
             host: host.clone(),
             store,
             origin: origin.clone(),
+            cluster,
             synced: watch::Sender::new(memory.outline.last()),
             memory: Mutex::new(memory),
             queue,
@@ -129,6 +135,22 @@ impl LocalCopy {
         self.memory.lock().damage.clone()
     }
 
+    /// Whose entries and cut these are.
+    pub fn history(&self) -> History {
+        self.memory.lock().history
+    }
+
+    /// Notes the history of a state that was made from this copy.
+    pub fn name(&self, history: Option<u64>) {
+        self.memory.lock().history.join(history.into());
+    }
+
+    /// How far the log goes, or went before it was damaged.
+    pub fn reached(&self) -> EntryId {
+        let memory = self.memory.lock();
+        memory.damage.as_ref().map_or(memory.outline.last(), |damage| damage.reached)
+    }
+
     /// What of the damage is only that reads have failed.
     pub fn unread(&self) -> Unread {
         self.memory.lock().damage.as_ref().map_or(Unread::Nothing, |damage| damage.unread)
@@ -163,7 +185,11 @@ impl LocalCopy {
         let (memory, mut records) = (&mut *self.memory.lock(), Vec::new());
         for entry in entries {
             self.unwritten_bytes.send_modify(|bytes| *bytes += entry_bytes(&entry));
-            records.push(Record { previous: memory.outline.last(), entry: entry.clone() });
+            if let Payload::Normal(command) = &entry.payload {
+                memory.history.join(command.1.into());
+            }
+            let owner = memory.history.number().map(|history| (self.cluster, history));
+            records.push(Record { previous: memory.outline.last(), owner, entry: entry.clone() });
             memory.outline.push(&entry);
             memory.recent.push(entry);
             memory.damage = None;
@@ -257,11 +283,14 @@ impl LocalCopy {
         drop(self.in_use.write().await);
     }
 
-    /// Closes this copy, and removes it from the disk.
+    /// Removes this copy from the disk. It must be closed next.
     pub async fn destroy(self: &Arc<Self>) -> io::Result<()> {
-        let removed = self.on_disk(|disk, _| files::remove_all(disk)).await;
-        self.close().await;
-        removed
+        self.on_disk(|disk, _| files::remove_log(disk)).await
+    }
+
+    /// The same, but its files stay under other names.
+    pub async fn set_aside(self: &Arc<Self>) -> io::Result<()> {
+        self.on_disk(|disk, _| files::set_aside(disk)).await
     }
 
     fn enqueue(&self, change: Change, done: Done) {
@@ -291,13 +320,14 @@ impl LocalCopy {
     }
 }
 
-fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point) -> io::Result<(Store, Memory)> {
+fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point, cluster: u32) -> io::Result<(Store, Memory)> {
     let cut = files::read::<Point>(&*disk, files::CUT).map(|(point, _)| point);
     let is_cut_lost = cut.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
     let is_cut_unread = cut.as_ref().is_err_and(|error| !is_damage(error));
     let cut = cut.unwrap_or(origin);
     let store = Store::open(disk.clone(), seed, cut.id.index + 1)?;
-    let (outline, mut damage) = inspect(&*disk, &store, &cut);
+    let mut history = History::Unnamed;
+    let (outline, mut damage) = inspect(&*disk, &store, &cut, cluster, &mut history);
     if is_cut_lost && outline.last() == ORIGIN {
         damage.get_or_insert(Damage::through(EntryId { index: 1, ..ORIGIN }));
     }
@@ -307,7 +337,7 @@ fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point) -> io::Result<(Store, Mem
     // A term that is lost is learned from the others, like one that an old disk never had.
     let term = files::read(&*disk, files::TERM).map_or(ORIGIN.leader_id, |(term, _)| term);
     let vote = Vote { leader_id: outline.last().leader_id.max(term), committed: false };
-    Ok((store, Memory { outline, recent: Recent::default(), vote, cut, damage }))
+    Ok((store, Memory { outline, recent: Recent::default(), vote, cut, history, damage }))
 }
 
 /// As many of `entries` as one read returns.

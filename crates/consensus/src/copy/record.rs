@@ -3,12 +3,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Command, Entry, EntryId, Payload, StoredMembers};
+use crate::types::{Entry, EntryId, Payload, StoredMembers};
 
 /// An entry, and the id of the one before it. If that one is lost, the id says exactly what to ask other nodes for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub previous: EntryId,
+    /// The cluster and the history that it belongs to, if the node knew that when it wrote it.
+    pub owner: Option<(u32, u64)>,
     pub entry: Entry,
 }
 
@@ -25,7 +27,7 @@ impl Record {
     /// Undoes [`Record::split`].
     pub(super) fn join((mut record, bytes): (Self, Bytes)) -> Self {
         if let Payload::Normal(command) = &mut record.entry.payload {
-            *command = Command(bytes);
+            command.0 = bytes;
         }
         record
     }

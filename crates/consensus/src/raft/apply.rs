@@ -58,6 +58,7 @@ impl Applier {
         self.applied.id = entry.log_id;
         self.node.set_applied(entry.log_id);
         let Some(applied) = applied else { return Ok(Answer::default()) };
+        self.copy.name(self.node.state.history());
         if applied.is_cut_point {
             self.keep_cut_point().await?;
         }
@@ -125,7 +126,7 @@ impl RaftStateMachine<Types> for Applier {
         let saved = Saved { point: self.applied.clone(), state };
         self.copy.save_cut(saved.clone()).await?;
         self.copy.check()?;
-        self.node.load(&saved)
+        self.node.load(&saved).map(|()| self.copy.name(self.node.state.history()))
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {

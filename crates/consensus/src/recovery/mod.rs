@@ -3,6 +3,7 @@
 //! Only answers to this life's own calls are used: the host drops those that were meant for an earlier one.
 
 pub(crate) mod forced;
+pub(crate) mod history;
 mod mend;
 pub mod rule;
 
@@ -15,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use roundhouse_model::NodeId;
 use tokio::time::{Instant, sleep};
 
-use self::rule::{Floor, Report, Sweep};
+use self::rule::{Floor, Report, Sweep, generation_of};
 use crate::copy::LocalCopy;
 use crate::life::Ending;
 use crate::messages::{AskBarrier, AskReport};
@@ -42,7 +43,9 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     let holds = Floor { term: vote.leader_id, entry };
     let (held_before_damage, is_end_unread) =
         (copy.damage().map(|damage| damage.reached), copy.unread() == Unread::End);
-    Report { holds, held_before_damage, is_end_unread, members, can_lead }
+    let sets = copy.outline(|outline| outline.members().get_joint_config().clone());
+    let voters = sets.into_iter().map(|set| set.into_iter().map(NodeId).collect()).collect();
+    Report { holds, held_before_damage, is_end_unread, members, can_lead, voters, history: copy.history() }
 }
 
 /// One life's recovery.
@@ -105,7 +108,7 @@ impl<'a> Recovery<'a> {
         let ask = |peer| async move {
             // The sweeps are usually quicker, and leave no entry behind.
             sleep(PAUSE).await;
-            (peer, self.node.host.call(peer, &AskBarrier, PROPOSAL_TIMEOUT / 4).await)
+            (peer, self.node.host.call(peer, &AskBarrier(self.copy.history()), PROPOSAL_TIMEOUT / 4).await)
         };
         loop {
             replies.extend(self.peers().into_iter().filter(|&peer| asked.insert(peer)).map(ask));
@@ -128,13 +131,17 @@ impl<'a> Recovery<'a> {
         let mut warned_at = Instant::now();
         loop {
             let reports = self.gather().await;
-            self.mend(&reports).await?;
-            let missing = match Sweep::in_generation(&reports, &self.node.settings.generation) {
+            self.set_aside_if_foreign(&reports).await?;
+            let vetted = history::vetted(&reports);
+            if let Ok(vetted) = &vetted {
+                self.mend(vetted).await?;
+            }
+            let missing = match vetted.and_then(|vetted| Sweep::in_generation(&vetted, &self.node.generation())) {
                 Ok(sweep) => return Ok(sweep),
                 Err(missing) => missing,
             };
             if warned_at.elapsed() >= WARNING_PERIOD {
-                tracing::warn!(?missing, "this log node cannot recover without a leader or these nodes");
+                explain(&reports, &missing);
                 warned_at = Instant::now();
             }
             self.node.acquaintances.lock().extend(missing);
@@ -147,7 +154,7 @@ impl<'a> Recovery<'a> {
         let ask = |peer| async move { (peer, self.node.host.call(peer, &AskReport, CALL_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
         let mut reports = BTreeMap::from([(self.node.host.id(), report(self.node, self.copy))]);
-        while Sweep::of(&reports).is_err()
+        while history::vetted(&reports).and_then(|vetted| Sweep::of(&vetted)).is_err()
             && let Some((peer, reply)) = replies.next().await
         {
             reports.extend(reply.ok().flatten().map(|report| (peer, report)));
@@ -155,9 +162,25 @@ impl<'a> Recovery<'a> {
         reports
     }
 
+    /// Ends this life without its log, if the group's history is another.
+    async fn set_aside_if_foreign(&self, reports: &BTreeMap<NodeId, Report>) -> Result<(), Ending> {
+        if history::of_group(reports).is_ok_and(|history| !self.copy.history().fits(history)) {
+            tracing::error!(
+                "this node's log is another cluster's, or from an earlier start; it is kept as foreign-log-*"
+            );
+            self.copy.set_aside().await?;
+            return Err(Ending::GivenUp);
+        }
+        Ok(())
+    }
+
     /// Mends what can be had from those who have just answered. That ends this life.
     async fn mend(&self, reports: &BTreeMap<NodeId, Report>) -> Result<(), Ending> {
-        let peers = reports.keys().copied().filter(|&peer| peer != self.node.host.id()).collect();
+        // A log that has missed a forced recovery may be cut in what was lost.
+        let generation = |report: &Report| generation_of(report.held_before_damage.unwrap_or(report.holds.entry));
+        let newest = reports.values().map(generation).max();
+        let sources = reports.iter().filter(|(_, it)| !it.voters.is_empty() && Some(generation(it)) == newest);
+        let peers = sources.map(|(&peer, _)| peer).filter(|&peer| peer != self.node.host.id()).collect();
         if mend::mend(&self.node.host, self.copy, peers).await? { Err(Ending::Mended) } else { Ok(()) }
     }
 
@@ -165,7 +188,25 @@ impl<'a> Recovery<'a> {
     fn peers(&self) -> BTreeSet<NodeId> {
         let mut peers = report(self.node, self.copy).members;
         peers.extend(self.node.acquaintances.lock().iter());
-        peers.remove(&self.node.host.id());
+        let listing = &self.node.settings.listing;
+        peers.extend(&listing.present);
+        peers.retain(|peer| *peer != self.node.host.id() && !listing.left.contains(peer));
         peers
+    }
+}
+
+/// Tells the operator why a sweep does not end.
+fn explain(reports: &BTreeMap<NodeId, Report>, missing: &[NodeId]) {
+    if history::of_group(reports).is_err() {
+        let histories = Vec::from_iter(reports.iter().map(|(node, report)| (node.0, report.history)));
+        tracing::error!(
+            ?histories,
+            ?missing,
+            "the logs are of different clusters or starts: take the foreign files away"
+        );
+    } else if missing.is_empty() {
+        tracing::error!("most of the log's disks are empty or unreadable: put them back, or force a recovery");
+    } else {
+        tracing::warn!(?missing, "this log node cannot recover without a leader or these nodes");
     }
 }

@@ -20,6 +20,8 @@
 //! entry is on one whose disk is sound. This is how a full restart, and the very first start, come up. One sweep is not
 //! enough: between two of its answers a leader may commit an entry with the node's old acknowledgement, and forget it.
 //!
+//! Both rest on a majority of the disks being sound. Where it shows that they are not, the sweeps never end.
+//!
 //! An operator can end the wait for nodes that are lost: see [`Sweep::in_generation`].
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,11 +29,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use roundhouse_model::{Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
+pub use super::history::History;
 pub use crate::types::{EntryId, ORIGIN, Term};
 
 /// The first term of a generation. The lost history used none as high, so its entries are never mistaken for newer ones.
 pub(crate) fn first_term(generation: &Generation) -> Term {
     Term { term: u64::from(generation.number) << 32, node_id: 0 }
+}
+
+/// The generation in which `entry` was made.
+pub(crate) fn generation_of(entry: EntryId) -> u64 {
+    entry.leader_id.term >> 32
 }
 
 /// A bound on all that a node may have promised before it started.
@@ -43,8 +51,14 @@ pub struct Floor {
     pub entry: EntryId,
 }
 
+impl Default for Floor {
+    fn default() -> Self {
+        Self::of_barrier(ORIGIN)
+    }
+}
+
 /// What a node holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// Its term and its last entry, even if they are not synced yet: a leader sends entries on before it syncs them.
     pub holds: Floor,
@@ -57,6 +71,22 @@ pub struct Report {
     /// Whether it leads, or its log lets it campaign. If not, no commit counts on its entries, and waiting for one that
     /// it alone was sent would never end. A leader that is leaving may not campaign, and yet holds acknowledgements.
     pub can_lead: bool,
+    /// The voters alone: one set, or two while they are being changed.
+    pub voters: Vec<BTreeSet<NodeId>>,
+    /// Whose its log is.
+    pub history: History,
+}
+
+impl Report {
+    /// Whether those that `is_counted` picks are a majority of some set of its voters.
+    pub(crate) fn has_majority(&self, is_counted: impl Fn(&NodeId) -> bool) -> bool {
+        self.voters.iter().any(|voters| 2 * voters.iter().filter(|voter| is_counted(voter)).count() > voters.len())
+    }
+
+    /// Whether it has no sign of ever having taken part.
+    fn is_empty(&self) -> bool {
+        self.holds == Floor::default() && self.held_before_damage.is_none()
+    }
 }
 
 impl Floor {
@@ -98,7 +128,8 @@ impl Floor {
 pub struct Sweep(Floor);
 
 impl Sweep {
-    /// Sums up `reports`, the asker's own included, or names the members that have yet to answer.
+    /// Sums up `reports`, the asker's own included, or names the members that have yet to answer: none, if too
+    /// many have lost their disks.
     pub fn of(reports: &BTreeMap<NodeId, Report>) -> Result<Self, Vec<NodeId>> {
         // An old disk may name members that have left, so the longest log says who they are.
         let Some(longest) = reports.values().max_by_key(|report| report.holds.entry) else { return Err(Vec::new()) };
@@ -111,7 +142,16 @@ impl Sweep {
         // have been: then the group waits until someone has it.
         let voters = longest.members.iter().map(|node| &reports[node]).filter(|report| report.can_lead);
         let lost: Vec<_> = voters.clone().filter_map(|report| report.held_before_damage).collect();
-        let is_minority = 2 * lost.len() < voters.count();
+        // Every voter had a term before the history was named, so one that has none has lost its disk. How much it held
+        // nobody knows, and to go on would give the numbers of lost batches to others.
+        let is_named = reports.values().any(|report| report.history != History::Unnamed);
+        let is_emptied = |node: &NodeId| is_named && reports.get(node).is_some_and(Report::is_empty);
+        if longest.has_majority(is_emptied) {
+            return Err(Vec::new());
+        }
+        let is_damaged = |node: &NodeId| reports.get(node).is_some_and(|report| report.held_before_damage.is_some());
+        let is_minority =
+            2 * lost.len() < voters.count() && !longest.has_majority(|node| is_emptied(node) || is_damaged(node));
         if !is_minority && reports.values().any(|report| report.is_end_unread) {
             return Err(Vec::new());
         }
@@ -153,7 +193,7 @@ mod tests {
             let (holds, members) = (Floor::of_barrier(entry(last)), members.iter().copied().map(NodeId).collect());
             (
                 NodeId(id),
-                Report { holds, held_before_damage: before_damage.map(entry), is_end_unread: false, members, can_lead },
+                Report { holds, held_before_damage: before_damage.map(entry), members, can_lead, ..Report::default() },
             )
         });
         Sweep::of(&reports.collect()).map(|sweep| sweep.0.entry.index)
@@ -170,7 +210,7 @@ mod tests {
     fn a_forced_recovery_excuses_only_the_lost_and_only_until_it_has_begun() {
         let sweep = |answering: &[u32], lost: &[u32], last: EntryId| {
             let (holds, members) = (Floor::of_barrier(last), (0..5).map(NodeId).collect());
-            let report = Report { holds, held_before_damage: None, is_end_unread: false, members, can_lead: true };
+            let report = Report { holds, members, can_lead: true, ..Report::default() };
             let reports = answering.iter().map(|&id| (NodeId(id), report.clone())).collect();
             let generation = Generation { number: 1, lost: lost.iter().copied().map(NodeId).collect() };
             Sweep::in_generation(&reports, &generation).ok().map(|sweep| sweep.0.term.term)

@@ -37,6 +37,7 @@ impl Group {
         let settings = Settings {
             first_voters: self.first_voters.clone(),
             later_nodes: Vec::new(),
+            listing: Default::default(),
             generation: self.generation.clone(),
             buffer_bytes: 2 << 20,
         };

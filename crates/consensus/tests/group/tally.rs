@@ -12,6 +12,7 @@ pub struct Tally {
     pub last_index: u64,
     pub cut_point: u64,
     pub cut: u64,
+    pub history: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +34,7 @@ impl StateMachine for Tally {
             Command::Checkpoint => (self.cut, self.cut_point) = (self.cut_point, index),
         }
         (self.count, self.digest, self.last_index) = (self.count + 1, mix(self.digest ^ index), index);
+        self.history.get_or_insert(self.digest);
         self.clone()
     }
 
@@ -42,5 +44,9 @@ impl StateMachine for Tally {
 
     fn cut(&self) -> u64 {
         self.cut
+    }
+
+    fn history(&self) -> Option<u64> {
+        self.history
     }
 }

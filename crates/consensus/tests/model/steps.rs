@@ -319,7 +319,7 @@ impl Group {
 
     fn report(&self, holds: Bound, changes: u8) -> Report {
         let members = self.members.each(self.members.after(changes)).map(|node| NodeId(node.into())).collect();
-        Report { holds: holds.into(), held_before_damage: None, is_end_unread: false, can_lead: true, members }
+        Report { holds: holds.into(), can_lead: true, members, ..Report::default() }
     }
 
     fn is_reached(&self, floor: Bound, by: &Node) -> bool {

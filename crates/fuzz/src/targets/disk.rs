@@ -64,6 +64,7 @@ fn saves(world: &mut World) -> bool {
     let settings = Settings {
         first_voters: vec![NODE],
         later_nodes: Vec::new(),
+        listing: Default::default(),
         generation: Default::default(),
         buffer_bytes: 2 << 20,
     };

@@ -100,7 +100,7 @@ impl Run {
         let port = security.for_nodes(bind(&config.address).await?)?;
         let http = if roles.gateway { Some(bind(&config.http_address()).await?) } else { None };
         let http = http.map(|http| HttpPort::new(http, &security, &plan, id)).transpose()?;
-        let (identity, path) = (Identity { cluster: config::fingerprint(&plan), node: id }, data_dir(&self.dir, id));
+        let (identity, path) = (Identity { cluster: plan.fingerprint(), node: id }, data_dir(&self.dir, id));
         let folder = insist(async || Folder::open(&path, identity), |error| matches!(error, FolderError::Locked)).await;
         let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
         let neighbours = plan.cluster().present().filter(|node| node.shares_computer_with(config));

@@ -2,11 +2,13 @@
 //!
 //! The log is cut on the strength of [`CheckpointFiles::saved`], so a checkpoint is listed only once it is checked and
 //! synced. It is made under another name and renamed after the sync, so that a crash leaves all of it or nothing.
+//!
+//! Its name has the cluster's history in it. Another cluster, or an earlier start of this one, has the same cells and batches.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use roundhouse_host::{Disk, File};
@@ -15,11 +17,14 @@ use roundhouse_store::checkpoint;
 
 use super::leases::Leases;
 
+const SUFFIX: &str = ".checkpoint";
 const UNFINISHED_SUFFIX: &str = ".checkpoint.unfinished";
 
 pub(crate) struct CheckpointFiles {
     pub(crate) leases: Leases,
     disk: Arc<dyn Disk>,
+    /// How the names of this history's files end. It is known from the first board, and nothing is held before that.
+    ending: OnceLock<String>,
     entries: Mutex<BTreeMap<Holding, Entry>>,
     /// Files may have lost their names, and could not be put back.
     is_in_doubt: AtomicBool,
@@ -40,7 +45,13 @@ pub(crate) struct Claim {
 
 impl CheckpointFiles {
     pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { leases: Leases::default(), disk, entries: Mutex::default(), is_in_doubt: AtomicBool::new(false) }
+        Self {
+            leases: Leases::default(),
+            disk,
+            ending: OnceLock::new(),
+            entries: Mutex::default(),
+            is_in_doubt: AtomicBool::new(false),
+        }
     }
 
     /// The checkpoints that would still be here after a restart.
@@ -78,15 +89,25 @@ impl CheckpointFiles {
         if !self.is_held(which) {
             return Err(io::ErrorKind::NotFound.into());
         }
-        self.disk.open(&checkpoint::name(which))
+        self.disk.open(&self.name(which))
     }
 
-    pub(super) fn take_stock(&self) -> io::Result<()> {
+    pub(super) fn take_stock(&self, history: u64) -> io::Result<()> {
+        let ending = self.ending.get_or_init(|| format!(".{history:016x}{SUFFIX}"));
         for name in self.disk.list()? {
             if name.ends_with(UNFINISHED_SUFFIX) {
                 let _ = self.disk.remove(&name);
             }
-            let Some(which) = checkpoint::parse_name(&name) else { continue };
+            let Some(which) = checkpoint::parse_name(&name.replace(ending, SUFFIX)).filter(|_| name.ends_with(ending))
+            else {
+                if name.ends_with(SUFFIX) {
+                    tracing::warn!(
+                        name,
+                        "this checkpoint is another cluster's, or from an earlier start, and is left alone"
+                    );
+                }
+                continue;
+            };
             // The last life may have died between the rename and its sync, or an operator may have copied the file here.
             let settle = |file: Arc<dyn File>| {
                 file.sync().and_then(|()| self.disk.sync_names()).and_then(|()| checkpoint::checksum(&*file))
@@ -128,7 +149,7 @@ impl CheckpointFiles {
     pub(super) fn discard(&self, which: Holding) {
         self.entries.lock().insert(which, Entry::Claimed);
         // A file that stays is found at the next start, and discarded again.
-        let _ = self.disk.remove(&checkpoint::name(which));
+        let _ = self.disk.remove(&self.name(which));
         self.entries.lock().remove(&which);
     }
 
@@ -136,8 +157,12 @@ impl CheckpointFiles {
         matches!(self.entries.lock().get(&which), Some(Entry::Held(_)))
     }
 
+    fn name(&self, which: Holding) -> String {
+        checkpoint::name(which).replace(SUFFIX, self.ending.get().expect("stock is taken first"))
+    }
+
     fn verify(&self, which: Holding) -> io::Result<Arc<dyn File>> {
-        let file = self.disk.open(&checkpoint::name(which))?;
+        let file = self.disk.open(&self.name(which))?;
         checkpoint::verify(&file, which).map(|()| file)
     }
 }
@@ -150,14 +175,14 @@ impl Claim {
     pub(super) fn commit(self, file: &dyn File) -> io::Result<()> {
         file.sync()?;
         let held = Entry::Held(checkpoint::checksum(file)?);
-        self.checkpoint_files.disk.rename(&self.unfinished_name(), &checkpoint::name(self.which))?;
+        self.checkpoint_files.disk.rename(&self.unfinished_name(), &self.checkpoint_files.name(self.which))?;
         self.checkpoint_files.disk.sync_names()?;
         self.checkpoint_files.entries.lock().insert(self.which, held);
         Ok(())
     }
 
     fn unfinished_name(&self) -> String {
-        checkpoint::name(self.which).replace(".checkpoint", UNFINISHED_SUFFIX)
+        self.checkpoint_files.name(self.which).replace(SUFFIX, UNFINISHED_SUFFIX)
     }
 }
 

@@ -28,10 +28,12 @@ const LOOK_PAUSE: Duration = Duration::from_secs(5);
 /// After this many, each is read back whole, so that rot is found while the other copies are sound.
 const LOOKS_PER_SCRUB: usize = 12;
 
-/// Checks what an earlier life of this node left on the disk.
+/// Checks what an earlier life of this node left on the disk, once a board has said whose checkpoints count.
 pub(crate) async fn take_stock(shared: &Shared) {
+    let first_board = shared.board.clone().wait_for(Option::is_some).await.ok().and_then(|board| board.clone());
+    let Some(history) = first_board.map(|board| board.history) else { return std::future::pending().await };
     let checkpoint_files = shared.checkpoint_files.clone();
-    if let Err(error) = shared.host.blocking(move || checkpoint_files.take_stock()).await {
+    if let Err(error) = shared.host.blocking(move || checkpoint_files.take_stock(history)).await {
         shared.ailments.note_disk_error("looking for checkpoints", &error);
     }
 }

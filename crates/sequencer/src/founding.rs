@@ -1,0 +1,124 @@
+//! Founding a cluster, unless it has been founded before.
+//!
+//! If all of the log's disks are emptied, they look like a new cluster's. A new history would then give the old one's batch
+//! numbers to other graphs. So every node notes on its disk that it has served, and the first leader asks some of them.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use roundhouse_host::{Disk, Host};
+use roundhouse_ledger::{Command, Entry, Ledger};
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{AskWitness, Board, Status, Testimony};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::log_node::LogNode;
+
+/// Followed by a generation: the name of an empty file, which says that this node has served in it.
+const SERVED: &str = "served-in-generation-";
+/// How many nodes are asked beside the log's own.
+const WITNESSES_MAX: usize = 8;
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long all of them are waited for. After that a majority will do.
+const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+
+/// How a leader's asking stands.
+#[derive(Default)]
+pub(crate) struct Inquiry {
+    began_at: Option<Instant>,
+    /// What keeps the cluster from being founded, in words for an operator.
+    obstacle: Option<String>,
+}
+
+/// Has this node, whatever its roles, note that it serves in `generation` once it has a board, and say so when asked.
+pub fn serve_as_witness(host: &Host, generation: u16, mut board: watch::Receiver<Option<Arc<Board>>>) {
+    let (asked, host) = (host.clone(), host.clone());
+    host.serve(move |_, AskWitness| {
+        let (host, disk) = (asked.clone(), asked.disk().clone());
+        async move { host.blocking(move || testify(&*disk)).await }
+    });
+    tokio::spawn(async move {
+        while board.wait_for(Option::is_some).await.is_ok() {
+            let disk = host.disk().clone();
+            match host.blocking(move || note(&*disk, generation)).await {
+                Ok(()) => return,
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    });
+}
+
+fn testify(disk: &dyn Disk) -> Testimony {
+    let Ok(names) = disk.list() else { return Testimony::Unsure };
+    let generations = names.iter().filter_map(|name| name.strip_prefix(SERVED)?.parse().ok());
+    generations.max().map_or(Testimony::New, Testimony::Served)
+}
+
+fn note(disk: &dyn Disk, generation: u16) -> io::Result<()> {
+    let name = format!("{SERVED}{generation}");
+    if disk.open(&name).is_err() {
+        disk.create(&name)?;
+    }
+    disk.sync_names()
+}
+
+impl LogNode {
+    /// Commits the entry that founds the cluster or begins this node's generation, if it leads and there is none yet.
+    pub async fn begin_generation(&self) {
+        if !self.status.borrow().is_leading || self.read(|ledger| self.is_current(ledger)) {
+            return;
+        }
+        let commands = match self.read(Ledger::founding) {
+            // The entry after the first is the first to be marked with its history.
+            Some(founding) if self.may_found().await => vec![founding, Command::Tick],
+            Some(_) => Vec::new(),
+            None => vec![Command::Begin(self.plan.cluster().generation.number)],
+        };
+        for command in commands {
+            // If it fails it is tried again, by this leader or the next.
+            if self.log.propose(Entry { stamp: self.read(Ledger::stamp), command }).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// The status of a cluster that cannot be founded, if this is one.
+    pub fn unfounded_status(&self) -> Option<Status> {
+        let obstacle = self.inquiry.lock().obstacle.clone().filter(|_| !self.read(Ledger::is_founded))?;
+        Some(Status { problems: vec![obstacle], leader: self.host.id(), ..Status::default() })
+    }
+
+    async fn may_found(&self) -> bool {
+        let others = self.plan.cluster().present().map(|node| node.id).filter(|&node| !self.plan.roles(node).log);
+        let witnesses = Vec::from_iter(self.plan.log_contacts().into_iter().chain(others.take(WITNESSES_MAX)));
+        let answers = join_all(witnesses.iter().map(|&node| self.host.call(node, &AskWitness, ASK_TIMEOUT))).await;
+        let (mut silent, mut objector) = (Vec::new(), None);
+        for (NodeId(node), answer) in witnesses.iter().zip(answers) {
+            match answer.unwrap_or(Testimony::Unsure) {
+                Testimony::Unsure => silent.push(node),
+                // A forced recovery is the operator's word that the history is to be given up.
+                Testimony::Served(last) if last >= self.plan.cluster().generation.number => objector = Some(node),
+                Testimony::Served(_) | Testimony::New => {}
+            }
+        }
+        let mut inquiry = self.inquiry.lock();
+        let is_late = inquiry.began_at.get_or_insert_with(Instant::now).elapsed() >= PATIENCE;
+        let is_heard = silent.is_empty() || (is_late && 2 * silent.len() < witnesses.len());
+        let obstacle = match objector {
+            Some(node) => Some(format!(
+                "node {node} and maybe more follow an earlier log with this cluster's id, whose disks were emptied or lost. \
+                 Put those disks back; or force a recovery; or stop all nodes, and start them all with empty folders"
+            )),
+            None => (!is_heard).then(|| format!("a new cluster is waiting for nodes {silent:?} to start")),
+        };
+        if let Some(words) = obstacle.as_ref().filter(|_| obstacle != inquiry.obstacle && objector.is_some()) {
+            tracing::error!("{words}");
+        }
+        inquiry.obstacle = obstacle;
+        inquiry.obstacle.is_none()
+    }
+}

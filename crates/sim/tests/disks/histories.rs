@@ -1,0 +1,140 @@
+//! No disk, and no node that has left, puts another history in the place of the cluster's.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::{Cluster, Plan};
+use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
+use roundhouse_sim_machine::DiskCopy;
+
+pub const SECOND: Duration = Duration::from_secs(1);
+
+/// Saves and publishes a request of 50 edges for each of `turns`, with time for checkpoints. Returns the last batch.
+pub fn publish(sim: &mut Simulation, turns: Range<u64>) -> u64 {
+    let batches = turns.map(|turn| {
+        let receipt = sim.save((50 * turn..50 * turn + 50).map(|id| Update::insert(id, id)).collect());
+        sim.summary_through(receipt.batch);
+        sim.run_for(2 * SECOND);
+        receipt.batch
+    });
+    batches.max().unwrap()
+}
+
+pub fn cutting(node_count: u32) -> Cluster {
+    Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(node_count) }
+}
+
+pub fn stop_all(sim: &mut Simulation) {
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+}
+
+/// A disk of `node` from another start of `cluster`, with the same batches, other edges and a higher term.
+fn foreign_disk(cluster: &Cluster, node: NodeId) -> DiskCopy {
+    let mut other = Simulation::start(cluster, 2);
+    publish(&mut other, 100..104);
+    for _ in 0..3 {
+        stop_all(&mut other);
+        other.machines.start_all();
+        other.await_health();
+    }
+    other.machines.world.disk(node).copy()
+}
+
+/// Checks that for a minute gateway 0 shows nothing, and that it then neither saves anything nor says healthy.
+fn assert_waits(sim: &mut Simulation) {
+    let end = sim.machines.world.now() + 60 * SECOND;
+    while sim.machines.world.now() < end {
+        let answer = sim.ask(NodeId(0), Ask::Read(What::Summary, When::Newest));
+        assert!(!matches!(answer, Answer::Result(..)), "{answer:?}");
+    }
+    sim.change_producer();
+    let write = sim.draft(vec![Update::insert(9999, 9999)]);
+    assert!(!matches!(sim.ask(NodeId(0), write), Answer::Saved(_)));
+    assert!(!matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if health.healthy));
+}
+
+#[test]
+fn one_foreign_disk_or_some_of_its_files_cost_the_others_nothing() {
+    let node = NodeId(0);
+    let others = [cutting(3), Cluster::of_size(3), Cluster { id: 7, ..cutting(3) }, cutting(1)];
+    for (turn, other) in others.iter().enumerate() {
+        let foreign = foreign_disk(other, node);
+        for (only, is_restarted) in
+            [("", true), ("", false), ("log-entries", true), ("log-cut", true), ("checkp", true)]
+        {
+            let mut sim = Simulation::start(&cutting(3), 1);
+            publish(&mut sim, 0..4);
+            sim.await_health();
+            if is_restarted {
+                stop_all(&mut sim);
+            }
+            sim.machines.world.cut_power(node);
+            let mut files = if only.is_empty() { DiskCopy::default() } else { sim.machines.world.disk(node).copy() };
+            files.0.extend(foreign.0.clone().into_iter().filter(|(name, _)| name.contains(only)));
+            sim.machines.world.disk(node).restore(&files);
+            sim.machines.start_all();
+            publish(&mut sim, 4..5);
+            sim.finish().unwrap_or_else(|broken| panic!("{turn} {only:?} {is_restarted}: {broken}"));
+        }
+    }
+}
+
+#[test]
+fn a_foreign_log_is_set_aside_and_not_removed() {
+    let (node, mut sim) = (NodeId(1), Simulation::start(&cutting(3), 1));
+    let foreign = foreign_disk(&cutting(3), node);
+    publish(&mut sim, 0..2);
+    sim.machines.world.cut_power(node);
+    sim.machines.world.disk(node).restore(&foreign);
+    sim.machines.start(node);
+    sim.run_for(3 * SECOND);
+    sim.await_health();
+    assert_eq!(sim.machines.world.disk(node).copy().0["foreign-log-cut"], foreign.0["log-cut"]);
+}
+
+#[test]
+fn with_most_of_its_disks_emptied_the_log_waits_for_a_forced_recovery() {
+    for (node_count, emptied_count) in [(3, 2), (4, 3), (9, 3)] {
+        let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+        publish(&mut sim, 0..2);
+        sim.machines.world.cut_power(NodeId(2));
+        let last = publish(&mut sim, 2..4);
+        stop_all(&mut sim);
+        (0..emptied_count).for_each(|node| sim.machines.world.disk(NodeId(node)).wipe());
+        sim.machines.start_all();
+        assert_waits(&mut sim);
+
+        sim.machines.force_recovery(&[0, 1].map(NodeId));
+        sim.machines.start_all();
+        sim.change_producer();
+        assert!(publish(&mut sim, 4..5) > last);
+        sim.await_health();
+    }
+}
+
+#[test]
+fn replaced_nodes_that_boot_again_found_no_second_log_with_a_wiped_one() {
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    let (first_plan, retired) = (sim.machines.plan.clone(), [1, 2].map(NodeId));
+    publish(&mut sim, 0..2);
+    for node in retired {
+        sim.begin(Change::ReplaceLogNode(node));
+        sim.run_for(30 * SECOND);
+        sim.await_health();
+    }
+    let mut cluster = sim.machines.plan.cluster().clone();
+    cluster.nodes.iter_mut().for_each(|node| node.left = retired.contains(&node.id));
+    sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
+    for node in retired {
+        sim.machines.world.disk(node).wipe();
+    }
+    [3, 4].into_iter().for_each(|node| sim.machines.world.set_paused(NodeId(node), true));
+    sim.machines.world.cut_power(NodeId(0));
+    sim.machines.world.disk(NodeId(0)).wipe();
+    sim.machines.start(NodeId(0));
+    retired.into_iter().for_each(|node| sim.machines.start_retired(node, first_plan.clone()));
+    assert_waits(&mut sim);
+    sim.finish().unwrap();
+}

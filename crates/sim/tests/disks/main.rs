@@ -1,0 +1,4 @@
+//! Disks that are damaged, foreign, emptied, unreadable or hung.
+
+mod histories;
+mod scrub;
