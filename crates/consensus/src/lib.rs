@@ -47,6 +47,7 @@ mod log;
 mod messages;
 mod node;
 mod observe;
+mod pieces;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
 mod proofs;

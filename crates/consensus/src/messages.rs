@@ -5,7 +5,8 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::copy::{Record, Saved};
+use crate::copy::Record;
+use crate::pieces::Piece;
 use crate::recovery::rule::{History, Report};
 use crate::types::{EntryId, Types, Vote};
 
@@ -30,7 +31,7 @@ macro_rules! calls {
 calls! {
     0: Append => Option<AppendReply>,
     1: AskVote => Option<VoteResponse<Types>>,
-    2: Install => Option<SnapshotResponse<Types>>,
+    2: Install => Option<Installed>,
     3: Ping => bool,
     4: AskReport => Option<Report>,
     5: AskBarrier => Option<EntryId>,
@@ -84,11 +85,17 @@ pub(crate) struct AskVote {
     pub is_trial: bool,
 }
 
-/// The leader's cut, for a follower that lacks entries before it.
+/// A piece of the leader's cut, for a follower that lacks entries before it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Install {
     pub vote: Vote,
-    pub saved: Saved,
+    pub piece: Piece,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Installed {
+    Partly,
+    Wholly(SnapshotResponse<Types>),
 }
 
 /// Asks whether a node takes part in Raft. It is answered at once, whatever its disk is doing.
@@ -105,11 +112,15 @@ pub(crate) struct AskBarrier(pub History);
 
 /// Asks any node for an entry that is damaged here.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Fetch(pub EntryId);
+pub(crate) struct Fetch {
+    pub id: EntryId,
+    /// How much of the cut has come already.
+    pub offset: usize,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Fetched {
     Entry(Record),
-    /// The entry has been cut, and this has taken its place.
-    Cut(Saved),
+    /// The entry has been cut, and this is a piece of what has taken its place.
+    Cut(Piece),
 }

@@ -11,6 +11,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::contacts::Contacts;
 use crate::copy::{LocalCopy, Outline, Point, Saved};
+use crate::pieces::Assembly;
 use crate::recovery::rule::Floor;
 use crate::state_machine::AnyStateMachine;
 use crate::types::{EntryId, Members, ORIGIN, Raft, StoredMembers, Term};
@@ -27,6 +28,8 @@ pub(crate) struct Node {
     pub contact_made: Notify,
     /// Every log node that has spoken to this one. After the loss of its disk they may be all that it knows of.
     pub acquaintances: Mutex<BTreeSet<NodeId>>,
+    /// What has come of a leader's cut.
+    pub incoming_cut: Mutex<Assembly>,
     pub applied: watch::Sender<u64>,
     /// The term of the last entry applied.
     pub applied_term: Mutex<Term>,
@@ -66,6 +69,7 @@ impl Node {
             contacts: Mutex::new(Contacts::new(host.id())),
             contact_made: Notify::new(),
             acquaintances: Mutex::default(),
+            incoming_cut: Mutex::default(),
             applied: watch::Sender::new(0),
             applied_term: Mutex::new(ORIGIN.leader_id),
             wanted_cut: watch::Sender::new(0),

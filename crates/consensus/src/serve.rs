@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use openraft::raft::{AppendError, SnapshotResponse, VoteResponse};
+use openraft::raft::{AppendError, VoteResponse};
 use roundhouse_host::Call;
 use roundhouse_model::NodeId;
 use tokio::time::{Instant, timeout};
 
-use crate::messages::{Append, AppendReply, AskBarrier, AskReport, AskVote, Fetch, Fetched, Install, Ping};
+use crate::messages::{Append, AppendReply, AskBarrier, AskReport, AskVote, Fetch, Fetched, Install, Installed, Ping};
 use crate::node::Node;
+use crate::pieces::{self, Added, Assembly};
 use crate::recovery;
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{EntryId, ORIGIN, Types};
@@ -44,8 +45,12 @@ async fn append(node: Arc<Node>, Append(request): Append) -> Option<AppendReply>
     if request.vote.leader_id >= vote.leader_id {
         node.contacts.lock().heard_leader(request.leader_commit.map_or(0, |id| id.index));
     }
-    let is_new_leader = request.vote != vote;
+    let (is_new_leader, has_entries) = (request.vote != vote, !request.entries.is_empty());
     let result = raft.append_entries(request).await.ok()?;
+    if has_entries && result.is_ok() {
+        // Whoever was sending a cut has given up, or need not go on.
+        *node.incoming_cut.lock() = Assembly::default();
+    }
     if is_new_leader && !matches!(result, Err(AppendError::HigherVote(_))) {
         node.news.notify_one();
     }
@@ -68,8 +73,16 @@ async fn vote(node: Arc<Node>, AskVote { request, is_trial }: AskVote) -> Option
     Some(response)
 }
 
-async fn install(node: Arc<Node>, Install { vote, saved }: Install) -> Option<SnapshotResponse<Types>> {
-    node.life().raft?.install_full_snapshot(vote, crate::raft::snapshot(saved.point, saved.state)).await.ok()
+async fn install(node: Arc<Node>, Install { vote, piece }: Install) -> Option<Installed> {
+    let (raft, added) = (node.life().raft?, node.incoming_cut.lock().add(piece));
+    match added {
+        Added::Done(saved) => {
+            let snapshot = crate::raft::snapshot(saved.point, saved.state);
+            raft.install_full_snapshot(vote, snapshot).await.ok().map(Installed::Wholly)
+        }
+        Added::WantsMore => Some(Installed::Partly),
+        Added::Stray => None,
+    }
 }
 
 async fn barrier(node: Arc<Node>, AskBarrier(history): AskBarrier) -> Option<EntryId> {
@@ -77,10 +90,10 @@ async fn barrier(node: Arc<Node>, AskBarrier(history): AskBarrier) -> Option<Ent
     Some(node.life().raft.filter(|_| node.may_append())?.write_blank().await.ok()?.log_id)
 }
 
-async fn fetch(node: Arc<Node>, Fetch(id): Fetch) -> Option<Fetched> {
+async fn fetch(node: Arc<Node>, Fetch { id, offset }: Fetch) -> Option<Fetched> {
     let copy = node.life().copy?;
     if id.index <= copy.cut_index() {
-        return copy.read_cut().await.ok().map(Fetched::Cut);
+        return pieces::split(copy.read_cut().await.ok()?, offset).next().map(Fetched::Cut);
     }
     copy.find(id).await.map(Fetched::Entry)
 }

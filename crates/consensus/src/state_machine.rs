@@ -12,7 +12,6 @@ use crate::types::{Answer, encode};
 /// Its readers may still need entries that it has already applied, so it says itself where the log may be cut. The log
 /// saves the state at every *cut point*, and when one of those becomes the *cut*, that saved state replaces the entries
 /// through it. A node that restarts, or that is sent the saved state, applies everything after the cut again.
-/// It is sent in one frame, so it must encode to less than [`FRAME_BYTES_MAX`](roundhouse_host::FRAME_BYTES_MAX).
 pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// What an entry holds.
     type Command: Serialize + DeserializeOwned + Send + Sync + 'static;

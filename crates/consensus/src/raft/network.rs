@@ -15,14 +15,15 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::network::RPCOption;
 use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use roundhouse_host::{FRAME_BYTES_MAX, NoAnswer};
+use roundhouse_host::NoAnswer;
 use roundhouse_model::NodeId;
 use tokio::time::{sleep, timeout};
 
 use super::apply::Snapshot;
 use crate::copy::{LocalCopy, entry_bytes};
-use crate::messages::{Append, AskVote, Install, Ping};
+use crate::messages::{Append, AskVote, Install, Installed, Ping};
 use crate::node::Node;
+use crate::pieces;
 use crate::timing::{CALL_TIMEOUT, HEARTBEAT_RESEND, SILENCE, transfer_timeout};
 use crate::types::{Types, Vote};
 
@@ -200,12 +201,14 @@ impl RaftNetworkV2<Types> for Link {
         if snapshot.meta.last_log_id != Some(saved.point.id) {
             return Err(Unreachable::new(&std::io::Error::other("the cut has moved")).into());
         }
-        if saved.state.len() >= FRAME_BYTES_MAX {
-            tracing::error!(bytes = saved.state.len(), "the log's state is too large to send to node {}", self.to);
-        }
-        // The follower syncs twice before it answers.
+        // After the last piece the follower writes them all, and syncs twice, before it answers.
         let timeout = transfer_timeout(saved.state.len()) + CALL_TIMEOUT;
-        let reply = self.peers.node.host.call(self.to, &Install { vote, saved }, timeout).await;
-        Ok(reply.ok().flatten().ok_or_else(|| self.silent())?)
+        for piece in pieces::split(saved, 0) {
+            let reply = self.peers.node.host.call(self.to, &Install { vote, piece }, timeout).await;
+            if let Installed::Wholly(response) = reply.ok().flatten().ok_or_else(|| self.silent())? {
+                return Ok(response);
+            }
+        }
+        Err(self.silent().into())
     }
 }

@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_host::Host;
+use roundhouse_host::{Host, NoAnswer};
 use roundhouse_model::NodeId;
 
 use crate::COMMAND_BYTES_MAX;
-use crate::copy::LocalCopy;
+use crate::copy::{LocalCopy, Record, Saved};
 use crate::messages::{Fetch, Fetched};
+use crate::pieces::{Added, Assembly};
 use crate::timing::transfer_timeout;
 use crate::types::EntryId;
 
@@ -23,12 +24,12 @@ pub(super) async fn mend(host: &Host, copy: &Arc<LocalCopy>, mut peers: BTreeSet
         // Each record names the one before it, so a hole is filled from its end.
         while wanted.index > copy.outline(|outline| outline.last().index) && copy.find(wanted).await.is_none() {
             match fetch(host, &mut peers, wanted).await {
-                Some(Fetched::Entry(record)) => {
+                Some(Found::Entry(record)) => {
                     wanted = record.previous;
                     copy.patch(record).await?;
                     has_mended = true;
                 }
-                Some(Fetched::Cut(saved)) => return copy.save_cut(saved).await.map(|()| true),
+                Some(Found::Cut(saved)) => return copy.save_cut(saved).await.map(|()| true),
                 None => break,
             }
         }
@@ -36,13 +37,35 @@ pub(super) async fn mend(host: &Host, copy: &Arc<LocalCopy>, mut peers: BTreeSet
     Ok(has_mended)
 }
 
-async fn fetch(host: &Host, peers: &mut BTreeSet<NodeId>, id: EntryId) -> Option<Fetched> {
+/// An entry, or the cut that has taken its place.
+enum Found {
+    Entry(Record),
+    Cut(Saved),
+}
+
+async fn fetch(host: &Host, peers: &mut BTreeSet<NodeId>, id: EntryId) -> Option<Found> {
     for peer in peers.clone() {
-        match host.call(peer, &Fetch(id), transfer_timeout(COMMAND_BYTES_MAX)).await {
-            Ok(Some(fetched)) => return Some(fetched),
+        match fetch_from(host, peer, id).await {
+            Ok(Some(found)) => return Some(found),
             Ok(None) => {}
             Err(_) => drop(peers.remove(&peer)),
         }
     }
     None
+}
+
+async fn fetch_from(host: &Host, peer: NodeId, id: EntryId) -> Result<Option<Found>, NoAnswer> {
+    let mut cut = Assembly::default();
+    loop {
+        let fetch = Fetch { id, offset: cut.len_bytes() };
+        match host.call(peer, &fetch, transfer_timeout(COMMAND_BYTES_MAX)).await? {
+            Some(Fetched::Entry(record)) => return Ok(Some(Found::Entry(record))),
+            Some(Fetched::Cut(piece)) => match cut.add(piece) {
+                Added::Done(saved) => return Ok(Some(Found::Cut(saved))),
+                Added::WantsMore => {}
+                Added::Stray => return Ok(None),
+            },
+            None => return Ok(None),
+        }
+    }
 }

@@ -1,10 +1,12 @@
 //! Old, empty, damaged, full and failing disks.
 
 use roundhouse_consensus::{Failure, Unreadable};
+use roundhouse_host::FRAME_BYTES_MAX;
 use roundhouse_model::{Generation, NodeId};
 use roundhouse_sim_machine::{DiskCopy, Trouble};
 
 use crate::group::{A, Group, SECOND};
+use crate::tally::Command;
 
 /// A and B save commands that C lacks, and die. B returns with an older disk. Returns A, B and C.
 fn old_disk_beside_a_stale_one(group: &mut Group) -> [NodeId; 3] {
@@ -117,6 +119,41 @@ fn damage_found_by_a_later_read_is_repaired() {
     group.run_for(SECOND);
     group.assert_nothing_lost();
     assert_eq!(read_all(&mut group), Ok(()));
+}
+
+/// A group whose cut is larger than a frame.
+fn swollen(seed: u64) -> Group {
+    let mut group = Group::start(seed, 3);
+    let leader = group.wait_for_health();
+    group.propose(leader, Command::Swell(FRAME_BYTES_MAX + 1)).unwrap();
+    // More than one file of entries, so that the first is gone after the cut.
+    group.write(20, 1 << 20);
+    for _ in 0..3 {
+        group.checkpoint();
+        group.write(2, 100);
+    }
+    group.run_for(SECOND);
+    group
+}
+
+#[test]
+fn an_emptied_follower_catches_up_with_a_state_larger_than_a_frame() {
+    let mut group = swollen(10);
+    let leader = group.wait_for_health();
+    group.reboot_on(group.others(leader)[0], &DiskCopy::default());
+    group.assert_nothing_lost();
+}
+
+#[test]
+fn a_lost_cut_that_is_larger_than_a_frame_is_fetched_without_a_leader() {
+    let mut group = swollen(11);
+    let nodes = group.up();
+    nodes.iter().for_each(|&node| group.world.kill(node));
+    for &node in &nodes[..2] {
+        group.world.disk(node).corrupt(|name| name == "log-cut").unwrap();
+    }
+    nodes.into_iter().for_each(|node| group.boot(node));
+    group.assert_nothing_lost();
 }
 
 #[test]

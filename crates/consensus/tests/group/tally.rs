@@ -13,6 +13,7 @@ pub struct Tally {
     pub cut_point: u64,
     pub cut: u64,
     pub history: Option<u64>,
+    pub ballast: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub enum Command {
     Add(u64, Bytes),
     /// Makes the last cut point the cut, and this entry a cut point.
     Checkpoint,
+    /// Makes the state this many bytes larger than it is at first.
+    Swell(usize),
 }
 
 impl StateMachine for Tally {
@@ -32,6 +35,7 @@ impl StateMachine for Tally {
                 self.digest = mix(self.digest ^ value ^ u64::from(crc32fast::hash(padding)))
             }
             Command::Checkpoint => (self.cut, self.cut_point) = (self.cut_point, index),
+            Command::Swell(bytes) => self.ballast = Bytes::from_iter((0..*bytes).map(|at| mix(at as u64) as u8)),
         }
         (self.count, self.digest, self.last_index) = (self.count + 1, mix(self.digest ^ index), index);
         self.history.get_or_insert(self.digest);
