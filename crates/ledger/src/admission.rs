@@ -2,11 +2,10 @@
 //!
 //! The producer's history is asked first, so that a repeat gets its receipt however full or far behind the cluster is.
 
-use std::collections::BTreeMap;
-
+use roundhouse_model::MeasureId;
 use roundhouse_protocol::{Receipt, Refusal, Request, Ticket};
 
-use crate::limits::{ENTRIES_MAX, JOBS_SINCE_STABLE_MAX, RUNS_MAX};
+use crate::limits::ENTRIES_MAX;
 use crate::precedence::key;
 use crate::{DIAGONAL_UPDATES_MAX, Ledger, REQUESTS_PER_ENTRY_MAX};
 
@@ -98,15 +97,17 @@ impl Ledger {
     /// Judges the requests of the entry `index`, and applies those that pass.
     pub(crate) fn save(&mut self, requests: &[Request], index: u64) -> Vec<Result<Receipt, Refusal>> {
         assert!(requests.len() <= REQUESTS_PER_ENTRY_MAX, "the leader packed too many requests");
-        let (mut named, mut applied) = (BTreeMap::<_, u64>::new(), 0_u64);
+        let (mut skipped, mut changed) = (0_u64, Vec::new());
         let save = |(slot, request): (usize, &Request)| {
-            // One without updates need be neither fed nor skipped, so it must not break a run of the trail.
-            if !request.only_moves_source() {
-                *named.entry(request.measure).or_default() |= 1 << slot;
-            }
             let verdict = self.judge(request, self.now_ms);
             if let Some(producer) = &request.producer {
                 self.producers.refresh(producer, self.now_ms);
+            }
+            // A request that only moves its source has no records, so it means nothing to a relay either way.
+            match verdict {
+                _ if request.only_moves_source() => {}
+                Verdict::Accept => changed.push(request.measure),
+                Verdict::Repeat(_) | Verdict::Refuse(_) => skipped |= 1 << slot,
             }
             match verdict {
                 Verdict::Repeat(receipt) => Ok(receipt),
@@ -114,21 +115,25 @@ impl Ledger {
                     Err(self.renew(request).into())
                 }
                 Verdict::Refuse(obstacle) => Err(obstacle.into()),
-                Verdict::Accept => {
-                    applied |= 1 << slot;
-                    Ok(self.accept(request))
-                }
+                Verdict::Accept => Ok(self.accept(request)),
             }
         };
         let fates = requests.iter().enumerate().map(save).collect();
-        for (measure, named) in named {
-            let Some(track) = self.tracks.get_mut(&measure) else { continue };
-            match named & applied {
-                0 => track.trail.end_run(),
-                _ => track.trail.save(index, named & !applied),
-            }
-        }
+        self.mark_saved(index, changed, skipped);
         fates
+    }
+
+    /// Notes for the relays that the entry `index` has `changed` some measures, and that its requests `skipped` have not.
+    fn mark_saved(&mut self, index: u64, mut changed: Vec<MeasureId>, skipped: u64) {
+        if skipped != 0 && changed.is_empty() && self.skips.is_full() {
+            // Nothing is applied from now on, but refusals may keep coming. No run must bridge an entry that has no note.
+            self.tracks.values_mut().for_each(|track| track.trail.end_run());
+        } else if skipped != 0 {
+            self.skips.note(index, skipped);
+        }
+        let all_bytes = self.tracks.values().map(|track| track.trail.len_bytes()).sum();
+        changed.dedup();
+        changed.into_iter().for_each(|measure| self.track_mut(measure).trail.save(index, all_bytes));
     }
 
     fn accept(&mut self, request: &Request) -> Receipt {
@@ -171,8 +176,8 @@ impl Ledger {
             || (request.job_share > 0 && track.open_share.saturating_add(request.job_share) > Request::WHOLE_JOB);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
         let can_wait = !self.is_manual || self.is_checkpointing();
-        let is_long = self.log_bytes() >= self.log_bytes_max() || track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
-        let is_out_of_memory = self.log_entries() >= ENTRIES_MAX || track.trail.run_count() >= RUNS_MAX;
+        let is_long = self.log_bytes() >= self.log_bytes_max() || self.has_too_many_jobs(track);
+        let is_out_of_memory = self.log_entries() >= ENTRIES_MAX || self.skips.is_full();
         [
             self.room_obstacle(request, now_ms),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),

@@ -4,8 +4,8 @@ use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::Checkpoint;
 
 use crate::limits::{
-    ALL_RESULTS_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
-    JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, RUNS_MAX, checkpoint_every_work_ms,
+    ALL_JOBS_SINCE_STABLE_MAX, ALL_RESULTS_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX,
+    JOBS_IN_FLIGHT_MAX, JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,
 };
 use crate::track::Track;
 use crate::{Closing, Ledger, Obstacle};
@@ -30,7 +30,7 @@ impl Ledger {
     pub fn job_obstacle(&self, measure: MeasureId) -> Option<Obstacle> {
         let track = self.track(measure);
         let in_flight_max = if self.is_manual { MANUAL_JOBS_IN_FLIGHT_MAX } else { JOBS_IN_FLIGHT_MAX };
-        let is_long = track.trail.job_count() >= JOBS_SINCE_STABLE_MAX;
+        let is_long = self.has_too_many_jobs(track);
         // Saved updates always get their job. Requests are refused by now, so there are no more after those.
         if is_long && !track.has_updates && self.pending(measure).is_some() {
             Some(Obstacle::Log)
@@ -44,6 +44,13 @@ impl Ledger {
     /// The batch of the newest job of `measure`, published or not.
     pub fn newest_job(&self, measure: MeasureId) -> Batch {
         self.track(measure).newest_job()
+    }
+
+    /// Whether `track` must wait for a checkpoint, because of the jobs that the ledger keeps for a replay.
+    pub(crate) fn has_too_many_jobs(&self, track: &Track) -> bool {
+        let (count, all_count) = (track.trail.job_count(), || self.tracks.values().map(|it| it.trail.job_count()));
+        count >= JOBS_SINCE_STABLE_MAX
+            || (count >= 2 * CHECKPOINT_EVERY_JOBS as usize && all_count().sum::<usize>() >= ALL_JOBS_SINCE_STABLE_MAX)
     }
 
     /// Closes the open batch in the entry that has just been counted.
@@ -124,6 +131,7 @@ impl Ledger {
         let first_needed =
             self.tracks.values().filter_map(|track| track.trail.first_needed()).min().unwrap_or(u64::MAX);
         self.cuts.advance(first_needed);
+        self.skips.drop_before(first_needed);
         let newest = self.cuts.newest();
         if self.end.bytes - newest.bytes >= 2 * self.limits.checkpoint_every_bytes(self.state_bytes())
             || self.end.index - newest.index >= 2 * CHECKPOINT_EVERY_ENTRIES
@@ -144,9 +152,7 @@ impl Ledger {
 
     /// Whether entries are piling up behind a checkpoint or a long job, so that batches and entries had better be few and large.
     pub fn is_short_of_entries(&self) -> bool {
-        let is_long = |track: &Track| {
-            track.trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4 || track.trail.run_count() >= RUNS_MAX / 4
-        };
+        let is_long = |track: &Track| track.trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4;
         let is_waiting = self.log_entries() >= ENTRIES_MAX / 4 || self.tracks.values().any(is_long);
         // A job that began without a checkpoint keeps the next one from even being ordered.
         (self.is_checkpointing() && is_waiting) || (!self.is_manual && self.log_entries() >= ENTRIES_MAX / 2)

@@ -39,7 +39,7 @@ impl Ledger {
         // A position is also the version of a source, which a client may have kept from the lost history.
         self.position = Batch(0).in_generation(generation).0;
         for measure in self.measures() {
-            self.track_mut(measure).batches_mut().for_each(renumber);
+            self.track_mut(measure).renumber(renumber);
             let part = self.seats.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
             let GraphEntry { created, since, .. } = Arc::make_mut(&mut part.graph);
             part.pending.iter_mut().chain([created, since]).for_each(renumber);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::cuts::{Cuts, Point};
 use crate::producers::Producers;
 use crate::seats::Seats;
+use crate::skips::Skips;
 use crate::tickets::Tickets;
 use crate::track::Track;
 use crate::{Answer, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
@@ -40,6 +41,7 @@ pub struct Ledger {
     pub(crate) tickets: Tickets,
     pub(crate) precedence: Option<Precedence>,
     pub(crate) tracks: BTreeMap<MeasureId, Track>,
+    pub(crate) skips: Skips,
     pub(crate) seats: Seats,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
@@ -78,6 +80,7 @@ impl Ledger {
             tickets: Tickets::default(),
             precedence: None,
             tracks: (0..).map(MeasureId).zip(empty).map(track).collect(),
+            skips: Skips::default(),
             seats: Seats::new(plan, empty.len()),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
@@ -114,6 +117,7 @@ impl Ledger {
             fences: self.fences.clone(),
             tracks,
             seats,
+            skips: self.skips.clone(),
             producers: Producers::default(),
             tickets: self.tickets.clone(),
             lost_batches: Vec::new(),
@@ -235,7 +239,7 @@ impl Ledger {
     pub fn stretch(&self, measure: MeasureId, after: LogIndex) -> Result<Stretch, FeedError> {
         // A ledger that is behind may not have heard of the graph yet.
         let missing = if measure < self.board().next_measure { FeedError::Cut } else { FeedError::Unable };
-        self.tracks.get(&measure).ok_or(missing)?.trail.stretch(after, self.end.index)
+        self.tracks.get(&measure).ok_or(missing)?.trail.stretch(after, self.end.index, &self.skips)
     }
 
     /// How `report` stands.

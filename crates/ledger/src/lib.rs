@@ -41,6 +41,7 @@ mod reclaim;
 mod results;
 mod room;
 mod seats;
+mod skips;
 mod sources;
 mod tickets;
 mod track;

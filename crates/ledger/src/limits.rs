@@ -14,7 +14,7 @@ pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
 
 /// The most producers that are remembered, at about 25 bytes each. New ones are told to wait.
 ///
-/// The whole ledger is sent in one frame, and a shared node may hold it four times over while it takes one in.
+/// A shared node may hold the whole ledger three times over while it takes one in.
 pub(crate) const PRODUCERS_MAX: usize = 110_000;
 /// The most sources of all graphs together, at up to 4 KiB each. New ones are refused.
 pub(crate) const SOURCES_MAX: usize = 128;
@@ -26,10 +26,15 @@ pub(crate) const MANUAL_JOBS_IN_FLIGHT_MAX: usize = 256;
 pub(crate) const RESULTS_MAX: usize = 4_096;
 /// The most jobs that a new copy of a cell may have to replay. Requests are told to wait for a checkpoint.
 pub(crate) const JOBS_SINCE_STABLE_MAX: usize = 16_384;
+/// The same for all graphs together, at about 8 bytes each. It holds up only those that have missed a checkpoint.
+pub(crate) const ALL_JOBS_SINCE_STABLE_MAX: usize = 2 * JOBS_SINCE_STABLE_MAX;
 /// The most entries since the cut, at 4 bytes each in the log's index. Requests are told to wait.
 pub(crate) const ENTRIES_MAX: u64 = 400_000;
-/// The most runs in a measure's trail, at 24 bytes each. Requests are told to wait.
-pub(crate) const RUNS_MAX: usize = 32_768;
+/// What the trails of all graphs may take before they become coarser, so that relays read more entries in vain.
+pub(crate) const EXACT_TRAILS_BYTES_MAX: usize = 1 << 20;
+/// What the notes of requests that were logged and not applied may take, at 2 to 11 bytes for an entry that has any.
+/// Requests are told to wait.
+pub(crate) const SKIPS_BYTES_MAX: usize = 800 << 10;
 /// The most graphs. A node's heartbeat lists its cells and checkpoints of them all. No more can be created.
 pub(crate) const GRAPHS_MAX: usize = 256;
 /// The most readable results of all graphs together, at about 130 bytes each on every log node and gateway. Batches are

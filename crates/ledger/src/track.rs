@@ -281,12 +281,11 @@ impl Track {
         import.inspect(|_| self.needs.end_import(&report.outcome)).is_some()
     }
 
-    /// Every mention of a batch that may be unpublished.
-    pub fn batches_mut(&mut self) -> impl Iterator<Item = &mut Batch> {
-        let jobs = self.in_flight.iter_mut().map(|in_flight| &mut in_flight.job).chain(self.trail.jobs_mut());
-        jobs.map(|job| &mut job.batch)
-            .chain([&mut self.wear.since, &mut self.touched])
-            .chain(self.results.batches_mut())
+    /// Changes every mention of a batch that may be unpublished.
+    pub fn renumber(&mut self, renumber: impl Fn(&mut Batch)) {
+        let jobs = self.in_flight.iter_mut().map(|in_flight| &mut in_flight.job.batch);
+        jobs.chain([&mut self.wear.since, &mut self.touched]).chain(self.results.batches_mut()).for_each(&renumber);
+        self.trail.renumber(renumber);
     }
 
     /// Forgets what only a replay from before the checkpoint at `batch` needed. Returns the entry that closed it.

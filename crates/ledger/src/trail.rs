@@ -2,21 +2,26 @@
 //!
 //! An entry alone does not say whether its requests were applied, or which jobs it started. The trail does, so a
 //! relay is fed without judging anything again, and a measure that has no updates needs nothing from the log at all.
-
-use std::collections::VecDeque;
+//!
+//! A manual batch may leave hundreds of thousands of marks in hundreds of trails. So they are kept encoded, mostly in a
+//! byte or two, and become coarser when all trails together grow large.
 
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{FeedError, Job, LogIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::EXACT_TRAILS_BYTES_MAX;
+use crate::skips::Skips;
+
 /// The most marks in a [`Stretch`].
 const STRETCH_MARKS_MAX: usize = 128;
-/// A run goes on over this many entries that have nothing for the measure. Otherwise requests that alternate between
-/// the graphs would each start a run, and fill the trail before a manual batch had taken the 200,000 that it must.
+/// A run goes on over this many entries that have nothing for the measure, which its relays then read in vain.
 const GAP_MAX: u64 = 8;
-/// Among many graphs the gaps are longer. So beyond this many runs, each few more allow one more entry.
-const USUAL_RUNS_MAX: usize = 512;
-const RUNS_PER_FURTHER_GAP: usize = 4;
+/// Each time that all trails have grown by this much beyond [`EXACT_TRAILS_BYTES_MAX`], a run bridges one more entry.
+/// The log has only so many entries, so runs then end ever more rarely, and take under half a MiB more.
+const BYTES_PER_FURTHER_GAP: usize = 256;
+/// A page is read from its start, and ends with the span that takes it past this size.
+const PAGE_BYTES: usize = 1 << 10;
 
 /// What one entry means to a measure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,64 +59,109 @@ impl Stretch {
 pub(crate) struct Trail {
     /// Marks up to here have been dropped.
     start: u64,
-    runs: VecDeque<Run>,
-    /// Whether the last run may grow.
-    is_running: bool,
-    closes: VecDeque<(u64, Job)>,
-    /// Each of these ends a run, so the cap on runs bounds them too.
-    weighings: VecDeque<u64>,
+    pages: Vec<Page>,
+    /// The last entry on the pages.
+    packed_through: u64,
+    len_bytes: usize,
+    /// The run after the pages, which may still grow.
+    running: Option<Span>,
+    job_count: usize,
+    first_needed: Option<u64>,
     formers: Vec<(MeasureId, u64)>,
 }
 
-/// Consecutive entries with the same [`Mark::Saved`]. Most entries have no request to skip, so most runs are long.
+/// Encoded spans. Each is twice its distance from the one before, plus one if its [`Kind`] follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Page {
+    /// The last entry of the span before the first.
+    after: u64,
+    bytes: Vec<u8>,
+}
+
+/// Consecutive entries that mean the same.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Run {
+struct Span {
     first: u64,
-    last: u64,
-    skipped: u64,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    /// A run of entries with requests, which has so many after its first.
+    Run(u64),
+    Weighed,
+    Closed(Job),
+}
+
+impl Kind {
+    /// The commonest among many graphs, which is why it need not be written.
+    const LONE_ENTRY: Self = Self::Run(0);
+}
+
+impl Span {
+    fn last(self) -> u64 {
+        if let Kind::Run(more) = self.kind { self.first + more } else { self.first }
+    }
+}
+
+impl Page {
+    fn spans(&self) -> impl Iterator<Item = Span> {
+        let (mut rest, mut after) = (&self.bytes[..], self.after);
+        std::iter::from_fn(move || {
+            let (head, mut kind);
+            ((head, rest), kind) = (postcard::take_from_bytes::<u64>(rest).ok()?, Kind::LONE_ENTRY);
+            if head % 2 == 1 {
+                (kind, rest) = postcard::take_from_bytes(rest).ok()?;
+            }
+            Some(Span { first: after + head / 2, kind }).inspect(|span| after = span.last())
+        })
+    }
 }
 
 impl Trail {
-    /// Notes that the measure's requests in entry `index` but the `skipped` were applied.
-    pub fn save(&mut self, index: u64, skipped: u64) {
-        let gap_max = GAP_MAX + (self.runs.len().saturating_sub(USUAL_RUNS_MAX) / RUNS_PER_FURTHER_GAP) as u64;
-        match self.runs.back_mut() {
-            Some(run) if self.is_running && run.skipped == skipped && index - run.last <= gap_max + 1 => {
-                run.last = index
+    /// Notes that the entry `index` has requests that were applied to the measure. All trails take `all_bytes`.
+    pub fn save(&mut self, index: u64, all_bytes: usize) {
+        let gap_max = GAP_MAX + (all_bytes.saturating_sub(EXACT_TRAILS_BYTES_MAX) / BYTES_PER_FURTHER_GAP) as u64;
+        match &mut self.running {
+            Some(run) if index - run.last() <= gap_max + 1 => run.kind = Kind::Run(index - run.first),
+            _ => {
+                self.end_run();
+                self.running = Some(Span { first: index, kind: Kind::LONE_ENTRY });
+                self.first_needed.get_or_insert(index);
             }
-            _ => self.runs.push_back(Run { first: index, last: index, skipped }),
         }
-        self.is_running = true;
     }
 
-    /// Keeps the entry that is being applied out of every run, as when all its requests to the measure were refused.
+    /// Keeps the entry that is being applied out of every run.
     pub fn end_run(&mut self) {
-        self.is_running = false;
-    }
-
-    pub fn run_count(&self) -> usize {
-        self.runs.len()
+        if let Some(run) = self.running.take() {
+            self.pack(run);
+        }
     }
 
     pub fn close(&mut self, index: u64, job: Job) {
         self.end_run();
-        self.closes.push_back((index, job));
+        self.pack(Span { first: index, kind: Kind::Closed(job) });
     }
 
     pub fn weigh(&mut self, index: u64) {
         self.end_run();
-        self.weighings.push_back(index);
+        self.pack(Span { first: index, kind: Kind::Weighed });
     }
 
     /// The trail of the graph's next layout, and the entry after which it begins.
     ///
     /// It has the `import` in place of this one's last job, and then the requests of the open batch, which name `former`.
     pub fn successor(&self, import: Option<Job>, former: (MeasureId, u64)) -> (Self, LogIndex) {
-        let closed_at = self.closes.back().map_or(self.start, |&(index, _)| index);
-        let runs = VecDeque::from_iter(self.runs.iter().copied().filter(|run| run.first > closed_at));
-        let formers = self.formers.iter().copied().chain([former]).filter(|_| !runs.is_empty()).collect();
-        let (start, closes) = (closed_at - u64::from(import.is_some()), import.map(|job| (closed_at, job)));
-        (Self { start, runs, closes: closes.into_iter().collect(), formers, ..Self::default() }, LogIndex(start))
+        let closed_at = self.closes().last().map_or(self.start, |(index, _)| index);
+        let runs = self.spans_after(closed_at).filter(|span| matches!(span.kind, Kind::Run(_)));
+        let close = import.map(|job| Span { first: closed_at, kind: Kind::Closed(job) });
+        let mut trail = Self::of(closed_at - u64::from(import.is_some()), close.into_iter().chain(runs));
+        if trail.first_needed.is_some() {
+            trail.formers = self.formers.iter().copied().chain([former]).collect();
+        }
+        let start = LogIndex(trail.start);
+        (trail, start)
     }
 
     /// Has the requests before an entry that name `former` count as its own.
@@ -119,48 +169,97 @@ impl Trail {
         self.formers.push(former);
     }
 
-    pub fn jobs_mut(&mut self) -> impl Iterator<Item = &mut Job> {
-        self.closes.iter_mut().map(|(_, job)| job)
+    /// Changes the batch of every job.
+    pub fn renumber(&mut self, renumber: impl Fn(&mut Batch)) {
+        let renumbered = |mut span: Span| {
+            if let Kind::Closed(job) = &mut span.kind {
+                renumber(&mut job.batch);
+            }
+            span
+        };
+        let formers = std::mem::take(&mut self.formers);
+        *self = Self { formers, ..Self::of(self.start, self.spans_after(self.start).map(renumbered)) };
     }
 
     pub fn job_count(&self) -> usize {
-        self.closes.len()
+        self.job_count
+    }
+
+    /// What its marks take.
+    pub fn len_bytes(&self) -> usize {
+        self.len_bytes
     }
 
     /// The oldest entry whose updates a replay would read.
     pub fn first_needed(&self) -> Option<u64> {
-        self.runs.front().map(|run| run.first)
+        self.first_needed
     }
 
     /// Drops everything through the job of `batch`, and returns the entry that closed it.
     pub fn drop_through(&mut self, batch: Batch) -> LogIndex {
-        let count = self.closes.partition_point(|(_, job)| job.batch <= batch);
-        self.start = self.closes.drain(..count).next_back().expect("a pending checkpoint has a job").0;
-        self.runs.drain(..self.runs.partition_point(|run| run.last <= self.start));
-        self.weighings.retain(|&index| index > self.start);
-        self.formers.retain(|&(_, index)| index > self.start);
-        self.runs.shrink_to_fit();
-        self.closes.shrink_to_fit();
-        LogIndex(self.start)
+        let dropped = self.closes().take_while(|(_, job)| job.batch <= batch);
+        let (start, _) = dropped.last().expect("a pending checkpoint has a job");
+        let formers = self.formers.iter().copied().filter(|&(_, index)| index > start).collect();
+        *self = Self { formers, ..Self::of(start, self.spans_after(start)) };
+        LogIndex(start)
     }
 
     /// The first marks after an entry, in a ledger that has applied the log through `applied`.
-    pub fn stretch(&self, LogIndex(after): LogIndex, applied: u64) -> Result<Stretch, FeedError> {
+    pub fn stretch(&self, LogIndex(after): LogIndex, applied: u64, skips: &Skips) -> Result<Stretch, FeedError> {
         if after < self.start {
             return Err(FeedError::Cut);
         }
-        let runs = self.runs.range(self.runs.partition_point(|run| run.last <= after)..);
-        let saves = runs.flat_map(|&Run { first, last, skipped }| {
-            (first.max(after + 1)..=last).map(move |index| (LogIndex(index), Mark::Saved { skipped }))
+        let mark = |kind, index| match kind {
+            Kind::Run(_) => Mark::Saved { skipped: skips.of(index) },
+            Kind::Weighed => Mark::Weighed,
+            Kind::Closed(job) => Mark::Closed(job),
+        };
+        let marks = self.spans_after(after).flat_map(|span| {
+            (span.first.max(after + 1)..=span.last()).map(move |index| (LogIndex(index), mark(span.kind, index)))
         });
-        let closes = self.closes.range(self.closes.partition_point(|&(index, _)| index <= after)..);
-        let closes = closes.map(|&(index, job)| (LogIndex(index), Mark::Closed(job)));
-        let mut marks: Vec<_> = saves.take(STRETCH_MARKS_MAX).chain(closes.take(STRETCH_MARKS_MAX)).collect();
-        let weighings = self.weighings.range(self.weighings.partition_point(|&index| index <= after)..);
-        marks.extend(weighings.take(STRETCH_MARKS_MAX).map(|&index| (LogIndex(index), Mark::Weighed)));
-        marks.sort_by_key(|&(index, _)| index);
-        marks.truncate(STRETCH_MARKS_MAX);
+        let marks = Vec::from_iter(marks.take(STRETCH_MARKS_MAX));
         let through = marks.get(STRETCH_MARKS_MAX - 1).map_or(LogIndex(applied.max(after)), |&(index, _)| index);
         Ok(Stretch { marks, through, formers: self.formers.clone() })
+    }
+
+    fn of(start: u64, spans: impl Iterator<Item = Span>) -> Self {
+        let mut trail = Self { start, ..Self::default() };
+        spans.for_each(|span| trail.pack(span));
+        trail
+    }
+
+    fn pack(&mut self, span: Span) {
+        match span.kind {
+            Kind::Run(_) => self.first_needed = self.first_needed.or(Some(span.first)),
+            Kind::Closed(_) => self.job_count += 1,
+            Kind::Weighed => {}
+        }
+        let head = 2 * (span.first - self.packed_through);
+        let packed = match span.kind {
+            Kind::LONE_ENTRY => postcard::to_stdvec(&head),
+            kind => postcard::to_stdvec(&(head + 1, kind)),
+        };
+        let packed = packed.expect("it is plain data");
+        self.len_bytes += packed.len();
+        match self.pages.last_mut().filter(|page| page.bytes.len() < PAGE_BYTES) {
+            Some(page) => {
+                page.bytes.reserve_exact(packed.len());
+                page.bytes.extend(packed);
+            }
+            None => self.pages.push(Page { after: self.packed_through, bytes: packed }),
+        }
+        self.packed_through = span.last();
+    }
+
+    /// The spans that end after the entry `after`.
+    fn spans_after(&self, after: u64) -> impl Iterator<Item = Span> {
+        let first_page = self.pages.partition_point(|page| page.after <= after).saturating_sub(1);
+        let pages = if after < self.packed_through { &self.pages[first_page..] } else { &[] };
+        pages.iter().flat_map(Page::spans).chain(self.running).filter(move |span| span.last() > after)
+    }
+
+    fn closes(&self) -> impl Iterator<Item = (u64, Job)> {
+        let close = |span: Span| if let Kind::Closed(job) = span.kind { Some((span.first, job)) } else { None };
+        self.spans_after(self.start).filter_map(close)
     }
 }

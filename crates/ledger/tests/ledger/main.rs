@@ -13,6 +13,7 @@ mod producers;
 mod reclaim;
 mod results;
 mod room;
+mod size;
 mod sources;
 mod tickets;
 mod zones;

@@ -1,0 +1,102 @@
+//! The ledger stays small, whatever a manual batch is filled with.
+
+use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph};
+use roundhouse_model::{Grid, MeasureId};
+use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_protocol::LogIndex;
+use roundhouse_rounds::Definition;
+
+use crate::bench::{Bench, delete, from, outcome, report};
+
+fn manual_graphs(count: u32) -> Bench {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    for number in 2..count {
+        let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
+        let definition = Definition { measure: "matching".into(), is_weighted: false };
+        let new = NewGraph { name: format!("g{number}"), definition, layout, policy, empty: outcome(0), ticket: None };
+        assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));
+    }
+    bench
+}
+
+fn len_bytes(bench: &Bench) -> u64 {
+    postcard::to_stdvec(&bench.ledger).unwrap().len() as u64
+}
+
+/// The entries whose requests a relay of `measure` is to read, each with those that it is to skip.
+fn saved(bench: &Bench, measure: MeasureId) -> Vec<(u64, u64)> {
+    let (mut saved, mut after) = (Vec::new(), LogIndex(0));
+    while after.0 < bench.ledger.stamp().committed {
+        let stretch = bench.ledger.stretch(measure, after).unwrap();
+        saved.extend(stretch.marks.into_iter().filter_map(|(index, mark)| match mark {
+            Mark::Saved { skipped } => Some((index.0, skipped)),
+            Mark::Weighed | Mark::Closed(_) => None,
+        }));
+        after = stretch.through;
+    }
+    saved
+}
+
+#[test]
+fn requests_that_all_come_twice_take_a_few_bytes_each_and_are_fed_once() {
+    let (mut bench, mut owed) = (manual_graphs(100), Vec::new());
+    for seq in 1..=200_000 {
+        let request = from("p", seq, 0, delete(MeasureId(seq as u32 % 100)));
+        let Answer::Saved(fates) = bench.commit(Command::Save(vec![request; 2])) else { panic!() };
+        assert!(fates[0].is_ok() && fates[0] == fates[1]);
+        owed.extend((seq % 100 == 7).then(|| (bench.ledger.stamp().committed, 0b10)));
+    }
+    assert!(len_bytes(&bench) < MIB, "{}", len_bytes(&bench));
+    assert_eq!(saved(&bench, MeasureId(7)), owed);
+}
+
+#[test]
+fn trails_stop_growing_and_still_name_every_entry() {
+    let (mut bench, mut owed) = (manual_graphs(256), Vec::new());
+    let first_bytes = len_bytes(&bench);
+    // Each graph has a request in every 128th entry.
+    for entry in 0..390_000 {
+        let graphs = [2 * entry % 256, 2 * entry % 256 + 1].map(MeasureId);
+        let Answer::Saved(fates) = bench.commit(Command::Save(graphs.map(delete).into())) else { panic!() };
+        assert!(fates.iter().all(Result::is_ok));
+        owed.extend(graphs.contains(&MeasureId(7)).then(|| (bench.ledger.stamp().committed, 0)));
+    }
+    assert!(len_bytes(&bench) - first_bytes < 5 * MIB / 4, "{}", len_bytes(&bench));
+    let saved = saved(&bench, MeasureId(7));
+    assert!(owed.iter().all(|mark| saved.binary_search(mark).is_ok()));
+}
+
+#[test]
+fn refusals_take_only_so_much_and_are_never_fed() {
+    let mut bench = manual_graphs(2);
+    let stale = || from("p", 9, 0, delete(MATCHING));
+    let entry = || Command::Save([vec![delete(MATCHING)], vec![stale(); 63]].concat());
+    let mut taken = 0;
+    while matches!(bench.commit(entry()), Answer::Saved(fates) if fates[0].is_ok()) {
+        taken += 1;
+    }
+    let full_bytes = len_bytes(&bench);
+    (0..1_000).for_each(|_| drop(bench.commit(entry())));
+    assert!(full_bytes < MIB && len_bytes(&bench) <= full_bytes + 8, "{full_bytes}");
+    assert!(saved(&bench, MATCHING).iter().map(|&(_, skipped)| skipped).eq(vec![!1; taken]));
+
+    let batch = bench.run(false, [0, 0]);
+    bench.commit(Command::Stabilize(MATCHING, batch));
+    assert_eq!(bench.status(delete(MATCHING)), 200);
+    assert!(len_bytes(&bench) < 10_000);
+}
+
+#[test]
+fn graphs_whose_checkpoints_are_held_up_share_one_cap_on_jobs() {
+    let (mut bench, mut job_count) = (manual_graphs(64), 0);
+    while let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(Closing::default())) {
+        for measure in bench.ledger.measures() {
+            bench.commit(Command::Publish(report(measure, batch, 0)));
+            job_count += 1;
+        }
+        bench.pass_ms(1_000);
+        assert!(job_count < 40_000);
+    }
+    assert!(job_count > 32_000, "{job_count}");
+}
