@@ -12,8 +12,9 @@
 //! the first to be full, so its log is given little. Out of the work, each relay takes 1, and each copy of a cell 1 for
 //! its view and its kept messages. Beyond three of each they are those of small graphs, and take an eighth of that.
 //!
-//! What remains is *room*, which the log hands out to cells before it acknowledges an insert. With more memory only
-//! the room grows; with less, all but the process shrink, a little faster than in proportion.
+//! What remains is *room*, which the log hands out to cells before it acknowledges an insert. Of any more memory, a
+//! sixteenth is for the allocator's waste and the rest is room. With less, all but the process shrink, a little faster
+//! than in proportion.
 
 use roundhouse_protocol::Roles;
 use serde::{Deserialize, Serialize};
@@ -56,7 +57,9 @@ impl Budget {
         // The program's file can take a few MiB more than that. At the usual size the parts' slack covers it, as they are
         // never all full at once. But that slack shrinks with them, so a smaller node keeps some memory back.
         let kept_bytes = USUAL_MEMORY_BYTES.saturating_sub(memory_bytes) / 8;
-        let heap_bytes = memory_bytes - process_bytes - kept_bytes;
+        // A larger one does too. Freed blocks leave holes in the heap that stay resident, in proportion to its size.
+        let waste_bytes = memory_bytes.saturating_sub(USUAL_MEMORY_BYTES) / 16;
+        let heap_bytes = memory_bytes - process_bytes - kept_bytes - waste_bytes;
         let usual_heap_bytes = USUAL_MEMORY_BYTES - process_bytes;
         let share = |usual_mib: u64| usual_mib * MIB * heap_bytes.min(usual_heap_bytes) / usual_heap_bytes;
         let (network_bytes, log_bytes) = match roles {

@@ -70,6 +70,33 @@ fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
     cluster.down();
 }
 
+/// What the allocator wastes grows with the heap, so nodes of 64 MiB do not show it.
+#[test]
+fn a_larger_node_stays_within_its_cap_when_lone_edges_take_the_room_of_deleted_hubs() {
+    const LOADS_PER_REQUEST: u64 = 128;
+    let cluster = Cluster::new(1, "--memory 192MiB");
+    let (gateway, mut seq, mut batch) = (cluster.gateway(0), 0, 0);
+    let mut is_saved = |updates: Vec<Update>| {
+        let answer = gateway.insist("hubs", seq + 1, &lines(&updates));
+        assert!([200, 507].contains(&answer.status));
+        if answer.status == 200 {
+            (seq, batch) = (seq + 1, answer.number("batch"));
+        }
+        answer.status == 200
+    };
+    let loads = |request: u64| request * LOADS_PER_REQUEST..(request + 1) * LOADS_PER_REQUEST;
+    let edges = |load: u64| (0..300).map(move |at| Update::insert(load, (load * 7919 + at * 33) % 10_007));
+    let full = (0..).find(|&request| !is_saved(loads(request).flat_map(edges).collect())).unwrap();
+    let every_other = (0..full * LOADS_PER_REQUEST).step_by(2);
+    assert!(is_saved(every_other.map(|load| Update::on_vertex(Op::DeleteLeft, load)).collect()));
+    // Their room comes back over some jobs.
+    (1..60).for_each(|request| eventually("room", || is_saved(lone_edges(request)).then_some(())));
+    let refilled = (60..).find(|&request| !is_saved(lone_edges(request))).unwrap();
+    gateway.await_batch(batch);
+    println!("{full} requests of hubs and {refilled} of lone edges; the peak was {} KiB", cluster.peak_kib(0));
+    assert!(full > 250 && cluster.peak_kib(0) <= 192 << 10);
+}
+
 /// Its worst case is 14 MB, which the last batches have no room for.
 #[test]
 fn a_manual_batch_beside_a_large_graph_takes_200_000_edges_among_known_vertices() {

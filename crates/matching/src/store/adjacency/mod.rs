@@ -18,7 +18,7 @@ mod tests;
 
 use std::{io, slice};
 
-use hub::{Hub, Leaf};
+use hub::{Hubs, Leaves};
 pub use link::Link;
 use link::position;
 use prefetch_index::prefetch_index;
@@ -65,7 +65,7 @@ impl Place {
 /// The links of one slot.
 pub struct Links<'a, W> {
     run: slice::Iter<'a, Link<W>>,
-    leaves: slice::Iter<'a, Leaf<W>>,
+    leaves: Leaves<'a, W>,
 }
 
 impl<W: Weight> Iterator for Links<'_, W> {
@@ -77,21 +77,21 @@ impl<W: Weight> Iterator for Links<'_, W> {
             if let Some(&link) = self.run.next() {
                 return Some(link);
             }
-            self.run = self.leaves.next()?.links.iter();
+            self.run = self.leaves.next()?.iter();
         }
     }
 
     #[inline]
     fn fold<B, F: FnMut(B, Link<W>) -> B>(self, start: B, mut step: F) -> B {
         let folded = self.run.copied().fold(start, &mut step);
-        self.leaves.fold(folded, |folded, leaf| leaf.links.iter().copied().fold(folded, &mut step))
+        self.leaves.fold(folded, |folded, leaf| leaf.iter().copied().fold(folded, &mut step))
     }
 }
 
 pub struct Adjacency<W> {
     heads: Paged<Link<W>>,
     slabs: [Slab<W>; ROOMS.len()],
-    hubs: Vec<Hub<W>>,
+    hubs: Hubs<W>,
     lone_count: u64,
     /// A vertex's links on their way from one place to another.
     lifted: Vec<Link<W>>,
@@ -100,7 +100,7 @@ pub struct Adjacency<W> {
 impl<W: Weight> Default for Adjacency<W> {
     fn default() -> Self {
         let lifted = Vec::with_capacity(LIST_LEN_MAX + 1);
-        Self { heads: Paged::default(), slabs: ROOMS.map(Slab::new), hubs: Vec::new(), lone_count: 0, lifted }
+        Self { heads: Paged::default(), slabs: ROOMS.map(Slab::new), hubs: Hubs::default(), lone_count: 0, lifted }
     }
 }
 
@@ -122,28 +122,27 @@ impl<W: Weight> Adjacency<W> {
 
     /// How many slots have more than one link.
     pub fn list_count(&self) -> u64 {
-        self.slabs.iter().map(|slab| u64::from(slab.count())).sum::<u64>() + self.hubs.len() as u64
+        self.slabs.iter().map(|slab| u64::from(slab.count())).sum::<u64>() + self.hubs.count() as u64
     }
 
     /// The links of `slot`. Their order follows from the updates so far, and is the same in every copy of the cell.
     #[inline]
     pub fn links(&self, slot: Slot) -> Links<'_, W> {
         let head = &self.heads[slot];
-        let (run, leaves): (&[Link<W>], &[Leaf<W>]) = match Place::of(*head) {
-            Place::Bare => (&[], &[]),
-            Place::Lone => (slice::from_ref(head), &[]),
-            Place::List { len, at } => (self.slabs[slab_for(len)].links(at, len), &[]),
-            Place::Hub { at } => (&[], self.hubs[at].leaves()),
+        let run: &[Link<W>] = match Place::of(*head) {
+            Place::Bare => &[],
+            Place::Lone => slice::from_ref(head),
+            Place::List { len, at } => self.slabs[slab_for(len)].links(at, len),
+            Place::Hub { at } => return Links { run: [].iter(), leaves: self.hubs.leaves(at) },
         };
-        Links { run: run.iter(), leaves: leaves.iter() }
+        Links { run: run.iter(), leaves: self.hubs.no_leaves() }
     }
 
     /// The same, but of a hub only one leaf's, which `luck` chooses.
     #[inline]
     pub fn some_links(&self, slot: Slot, luck: u64) -> Links<'_, W> {
         let Links { run, leaves } = self.links(slot);
-        let at = luck as usize % leaves.len().max(1);
-        Links { run: leaves.as_slice().get(at).map_or(run, |leaf| leaf.links.iter()), leaves: [].iter() }
+        Links { run: leaves.any_one(luck).map_or(run, <[_]>::iter), leaves: self.hubs.no_leaves() }
     }
 
     /// How many links `slot` has.
@@ -153,7 +152,7 @@ impl<W: Weight> Adjacency<W> {
             Place::Bare => 0,
             Place::Lone => 1,
             Place::List { len, .. } => len,
-            Place::Hub { at } => self.hubs[at].len(),
+            Place::Hub { at } => self.hubs.degree(at),
         }
     }
 
@@ -166,7 +165,7 @@ impl<W: Weight> Adjacency<W> {
     pub fn link(&self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
         let links = self.links(slot).run.as_slice();
         match self.place(slot) {
-            Place::Hub { at } => self.hubs[at].link(neighbour),
+            Place::Hub { at } => self.hubs.link(at, neighbour),
             _ => position(links, neighbour).map(|at| links[at]),
         }
     }
@@ -176,7 +175,7 @@ impl<W: Weight> Adjacency<W> {
             Place::Bare => return None,
             Place::Lone => slice::from_mut(&mut self.heads[slot]),
             Place::List { len, at } => self.slabs[slab_for(len)].links_mut(at, len),
-            Place::Hub { at } => return self.hubs[at].link_mut(neighbour),
+            Place::Hub { at } => return self.hubs.link_mut(at, neighbour),
         };
         position(links, neighbour).map(|at| &mut links[at])
     }
@@ -191,7 +190,7 @@ impl<W: Weight> Adjacency<W> {
                 self.slabs[slab_for(len)].links_mut(at, len + 1)[len] = link;
                 self.heads[slot] = Place::head(len + 1, at);
             }
-            Place::Hub { at } => self.hubs[at].add(link),
+            Place::Hub { at } => self.hubs.add(at, link),
             Place::Lone | Place::List { .. } => self.rehouse(slot, |links| links.push(link)),
         }
     }
@@ -215,8 +214,8 @@ impl<W: Weight> Adjacency<W> {
                 Some(link)
             }
             Place::Hub { at } => {
-                let link = self.hubs[at].remove(neighbour)?;
-                if self.hubs[at].len() < HUB_LEN_MIN {
+                let link = self.hubs.remove(at, neighbour)?;
+                if self.hubs.degree(at) < HUB_LEN_MIN {
                     self.rehouse(slot, |_| {});
                 }
                 Some(link)
@@ -234,11 +233,7 @@ impl<W: Weight> Adjacency<W> {
                 None
             }
             Place::List { len, at } => self.slabs[slab_for(len)].remove(at),
-            Place::Hub { at } => {
-                self.hubs.swap_remove(at);
-                self.hubs.shrink_to(2 * self.hubs.len());
-                self.hubs.get(at).map(|hub| hub.slot)
-            }
+            Place::Hub { at } => self.hubs.remove_hub(at),
         };
         let number = std::mem::take(&mut self.heads[slot]).bits & Place::NUMBER;
         if let Some(moved) = moved {
@@ -251,16 +246,13 @@ impl<W: Weight> Adjacency<W> {
         let mut links = std::mem::take(&mut self.lifted);
         let Links { run, leaves } = self.links(slot);
         links.extend(run);
-        leaves.for_each(|leaf| links.extend(&leaf.links));
+        leaves.for_each(|leaf| links.extend(leaf));
         change(&mut links);
         self.clear(slot);
         match links.len() {
             1 => self.set_lone(slot, links[0]),
             len @ ..=LIST_LEN_MAX => self.heads[slot] = Place::head(len, self.slabs[slab_for(len)].add(slot, &links)),
-            _ => {
-                self.heads[slot] = Place::head(Place::HUB_LEN, self.hubs.len() as u32);
-                self.hubs.push(Hub::new(slot, &links));
-            }
+            _ => self.heads[slot] = Place::head(Place::HUB_LEN, self.hubs.add_hub(slot, &mut links)),
         }
         links.clear();
         self.lifted = links;
@@ -282,12 +274,12 @@ impl<W: Weight> Adjacency<W> {
         self.heads.retain(|slot, _| !is_vacant(slot));
         self.change_every_link(|link| link.moved_to(lower_neighbour(link.neighbour())));
         self.slabs.iter_mut().for_each(|slab| slab.renumber(&lower_slot));
-        self.hubs.iter_mut().for_each(|hub| hub.renumbered(lower_slot(hub.slot)));
+        self.hubs.renumber(lower_slot);
     }
 
     fn change_every_link(&mut self, change: impl Fn(Link<W>) -> Link<W>) {
         let lists = self.slabs.iter_mut().flat_map(Slab::pages_mut);
-        for words in self.heads.pages_mut().chain(lists).chain(self.hubs.iter_mut().flat_map(Hub::leaves_mut)) {
+        for words in self.heads.pages_mut().chain(lists).chain(self.hubs.pages_mut()) {
             words.iter_mut().for_each(|word| *word = if word.is_link() { change(*word) } else { *word });
         }
     }
@@ -304,7 +296,7 @@ impl<W: Weight> Adjacency<W> {
         let links = match self.place(slot) {
             Place::Bare | Place::Lone => return,
             Place::List { len, at } => self.slabs[slab_for(len)].links(at, len),
-            Place::Hub { at } => self.hubs[at].leaf_links(neighbour),
+            Place::Hub { at } => self.hubs.leaf_links(at, neighbour),
         };
         (0..links.len()).step_by(CACHE_LINE_BYTES / size_of::<Link<W>>()).for_each(|at| prefetch_index(links, at));
         prefetch_index(links, links.len());
@@ -329,14 +321,13 @@ impl<W: Weight> Adjacency<W> {
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         self.heads.save(saver)?;
         self.slabs.iter().try_for_each(|slab| slab.save(saver))?;
-        saver.record(self.hubs.len() as u32)?;
-        self.hubs.iter().try_for_each(|hub| hub.save(saver))
+        self.hubs.save(saver)
     }
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
         let mut loaded = Self { heads: Paged::load(loader)?, ..Self::default() };
         loaded.slabs.iter_mut().try_for_each(|slab| slab.load(loader))?;
-        loaded.hubs = (0..loader.record::<u32>()?).map(|_| Hub::load(loader)).collect::<io::Result<_>>()?;
+        loaded.hubs = Hubs::load(loader)?;
         loaded.lone_count = loaded.heads.pages_mut().flatten().filter(|head| head.is_link()).count() as u64;
         Ok(loaded)
     }

@@ -65,6 +65,12 @@ impl<W: Weight> Slab<W> {
         &mut self.pages[page][start + 1..start + 1 + len]
     }
 
+    /// Changes the word that [`Slab::remove`] returns for list number `at`.
+    pub fn set_owner(&mut self, at: u32, owner: u32) {
+        let (page, start) = self.locate(at);
+        self.pages[page][start] = Link::word(owner);
+    }
+
     /// Adds the list of `slot`, and returns its number.
     pub fn add(&mut self, slot: Slot, links: &[Link<W>]) -> u32 {
         let (page, start) = self.locate(self.count);

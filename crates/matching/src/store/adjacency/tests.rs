@@ -50,5 +50,5 @@ fn check(adjacency: &Adjacency<u32>, expected: &BTreeSet<(Slot, Slot)>) {
             .into_iter()
             .all(|slot| adjacency.degree(slot) == adjacency.links(slot).filter(|link| link.weight() == 7).count())
     );
-    assert!(adjacency.hubs.iter().all(Hub::has_full_leaves));
+    assert!(adjacency.hubs.has_full_leaves());
 }
