@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use roundhouse_host::{Disk, File};
+use roundhouse_machine::{Folder, Identity};
 use roundhouse_matching::Matching;
-use roundhouse_model::{Batch, CellId, Coin, Grid, MeasureId};
+use roundhouse_model::{Batch, CellId, Coin, Grid, MeasureId, NodeId};
 use roundhouse_protocol::Holding;
 use roundhouse_rounds::{Change, Key, Measure, Setup, View};
 use roundhouse_sim_machine::SimDisk;
@@ -147,4 +148,30 @@ fn a_pair_that_has_come_and_gone_names_its_ends_once() {
         history.commit().unwrap();
     }
     assert!(saved(&disk, &history, 2).1.len() - empty_bytes < 1_000 * (16 + 2 * 7));
+}
+
+/// On a real disk, as a simulated one keeps its files in memory.
+#[test]
+fn a_large_view_takes_next_to_no_memory_and_finds_every_key() {
+    const KEY_COUNT: u64 = 1_500_000;
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Folder::open(folder.path(), Identity { cluster: 1, node: NodeId(0) }).unwrap();
+    let mut history = History::new(Arc::new(disk));
+    let key = |number: u64| Key::first(0, number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let counted = allocation_counter::measure(|| {
+        history.begin(Batch(1));
+        (0..KEY_COUNT).for_each(|at| history.record(Change { key: key(at), old: None, new: Some(!at) }));
+        history.commit().unwrap();
+    });
+    assert!(counted.bytes_current < 64 << 10, "{counted:?}");
+    let results = history.results();
+    for number in (0..KEY_COUNT + 100_000).step_by(997) {
+        assert_eq!(results.lookup(Batch(1), key(number)).unwrap(), (number < KEY_COUNT).then_some(!number));
+    }
+    let (mut start, mut count) = (Some(Key::default()), 0);
+    while let Some(key) = start {
+        let page = results.scan(Batch(0), Batch(1), key, usize::MAX).unwrap();
+        (start, count) = (page.next, count + page.changes.iter().count() as u64);
+    }
+    assert_eq!(count, KEY_COUNT);
 }

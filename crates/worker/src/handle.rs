@@ -32,7 +32,7 @@ pub(crate) struct CopyHandle {
     /// A cell's view, once it is loaded.
     pub(crate) results: watch::Sender<Option<Results>>,
     pub(crate) edges: EdgeReader,
-    pub(crate) pins: Mutex<Pins<Results>>,
+    pub(crate) pins: Arc<Mutex<Pins<Results>>>,
     /// A cell's latest weight in the open batch, and the entry that asked for it.
     pub(crate) weight: watch::Sender<Option<(LogIndex, Bytes)>>,
     /// The export of an old layout's cell, unless that is saved as a checkpoint.
@@ -61,7 +61,7 @@ impl CopyHandle {
             twin: Twin::default(),
             results: watch::Sender::new(None),
             edges: EdgeReader::default(),
-            pins: Mutex::new(Pins::new()),
+            pins: Arc::new(Mutex::new(Pins::new())),
             weight: watch::Sender::new(None),
             export: watch::Sender::new(None),
             reached: AtomicU64::new(start.0),

@@ -3,18 +3,24 @@
 //! A view forgets by the log's orders alone, so that its checkpoints are the same everywhere. But what could be read
 //! of it at one moment stays readable for whoever holds on to that, at the price of its old files. That is a pin.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use roundhouse_model::Batch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 /// At the cap, a stream of yet another batch has only the time that the contract promises.
 const PINS_MAX: usize = 2;
-/// A stream that has not been back for this long is taken to have ended. Its pin goes with the next scan.
+/// A stream that has not been back for this long is taken to have ended.
 const LEASE: Duration = Duration::from_secs(60);
 
 /// Some batches, each with a view `V` that remembers it.
-pub(crate) struct Pins<V>(Vec<Pin<V>>);
+pub(crate) struct Pins<V> {
+    held: Vec<Pin<V>>,
+    /// Whether a task is waiting for them to expire.
+    is_watched: bool,
+}
 
 struct Pin<V> {
     batch: Batch,
@@ -24,29 +30,61 @@ struct Pin<V> {
 
 impl<V: Clone> Pins<V> {
     pub(crate) fn new() -> Self {
-        Self(Vec::new())
+        Self { held: Vec::new(), is_watched: false }
     }
 
     /// Notes that a page of `batch` was served from the current `view`, and whether more follow.
     pub(crate) fn note(&mut self, batch: Batch, view: &V, has_more: bool, now: Instant) {
-        self.0.retain(|pin| pin.batch != batch && now < pin.used_at + LEASE);
-        if has_more && self.0.len() < PINS_MAX {
-            self.0.push(Pin { batch, view: view.clone(), used_at: now });
+        self.held.retain(|pin| pin.batch != batch && now < pin.used_at + LEASE);
+        if has_more && self.held.len() < PINS_MAX {
+            self.held.push(Pin { batch, view: view.clone(), used_at: now });
         }
     }
 
     /// The view that was pinned for `batch`, which the current one has forgotten.
     pub(crate) fn renew(&mut self, batch: Batch, now: Instant) -> Option<V> {
-        self.0.retain(|pin| now < pin.used_at + LEASE);
-        let pin = self.0.iter_mut().find(|pin| pin.batch == batch)?;
+        self.held.retain(|pin| now < pin.used_at + LEASE);
+        let pin = self.held.iter_mut().find(|pin| pin.batch == batch)?;
         pin.used_at = now;
         Some(pin.view.clone())
+    }
+}
+
+/// Drops each of `pins` when its lease ends, even if no stream ever comes again.
+pub(crate) fn expire_in_time<V: Send + 'static>(pins: &Arc<Mutex<Pins<V>>>) {
+    let next_end = |pins: &Weak<Mutex<Pins<V>>>| {
+        let pins = pins.upgrade()?;
+        let pins = &mut *pins.lock();
+        pins.held.retain(|pin| Instant::now() < pin.used_at + LEASE);
+        pins.is_watched = !pins.held.is_empty();
+        pins.held.iter().map(|pin| pin.used_at + LEASE).min()
+    };
+    let (Pins { held, is_watched }, pins) = (&mut *pins.lock(), Arc::downgrade(pins));
+    if !held.is_empty() && !std::mem::replace(is_watched, true) {
+        tokio::spawn(async move {
+            while let Some(end) = next_end(&pins) {
+                sleep_until(end).await;
+            }
+        });
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pin_goes_even_if_nobody_reads_again() {
+        let (pins, view) = (Arc::new(Mutex::new(Pins::new())), Arc::new(()));
+        for batch in [1, 2] {
+            pins.lock().note(Batch(batch), &view, true, Instant::now());
+            expire_in_time(&pins);
+            tokio::time::sleep(LEASE * 3 / 4).await;
+            assert_eq!(Arc::strong_count(&view), 2);
+        }
+        tokio::time::sleep(LEASE / 2).await;
+        assert_eq!(Arc::strong_count(&view), 1);
+    }
 
     #[test]
     fn a_pin_lasts_while_its_stream_comes_back_and_only_so_many_are_kept() {

@@ -162,6 +162,7 @@ impl Server {
         let page = scan(&current)?;
         if is_whole {
             handle.pins.lock().note(view.batch, &current, page.next.is_some(), Instant::now());
+            crate::pins::expire_in_time(&handle.pins);
         }
         Ok(page)
     }

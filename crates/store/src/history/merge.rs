@@ -10,13 +10,14 @@ use roundhouse_model::Batch;
 use roundhouse_rounds::{Change, Key};
 
 use super::block::Unpacker;
+use super::index::Walk;
 use super::run::Run;
 use super::version::Version;
 
 /// A place in a run.
 struct Cursor<'a> {
     run: &'a Run,
-    next_block: usize,
+    blocks: Walk<'a>,
     unpacker: Unpacker,
 }
 
@@ -25,10 +26,9 @@ impl Cursor<'_> {
     #[inline]
     fn advance(&mut self) -> io::Result<bool> {
         while !self.unpacker.advance() {
-            if !self.run.read_block(self.next_block, &mut self.unpacker)? {
+            if !self.run.read_block(&mut self.blocks, &mut self.unpacker)? {
                 return Ok(false);
             }
-            self.next_block += 1;
         }
         Ok(true)
     }
@@ -61,8 +61,7 @@ pub(super) struct Merge<'a> {
 impl<'a> Merge<'a> {
     /// Merges `runs`, which are oldest first, from the key `start` on.
     pub(super) fn new(runs: &'a [Arc<Run>], start: Key) -> io::Result<Self> {
-        let cursor =
-            |run: &'a Arc<Run>| Cursor { run, next_block: run.block_for(start), unpacker: Unpacker::default() };
+        let cursor = |run: &'a Arc<Run>| Cursor { run, blocks: run.blocks_from(start), unpacker: Unpacker::default() };
         let (mut cursors, mut turns) = (runs.iter().map(cursor).collect::<Vec<_>>(), Vec::with_capacity(runs.len()));
         for (place, cursor) in cursors.iter_mut().enumerate() {
             while cursor.advance()? {

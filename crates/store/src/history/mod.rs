@@ -6,6 +6,7 @@
 
 mod block;
 mod handover;
+mod index;
 mod merge;
 mod results;
 mod run;

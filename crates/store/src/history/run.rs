@@ -8,6 +8,7 @@ use roundhouse_model::Batch;
 use roundhouse_rounds::Key;
 
 use super::block::{Packer, Unpacker};
+use super::index::{Builder, Entry, Walk};
 use super::version::Version;
 use crate::damaged;
 
@@ -16,7 +17,9 @@ const MEMORY_BYTES_MAX: usize = 64 << 10;
 
 pub(super) struct Run {
     body: Body,
-    blocks: Vec<Block>,
+    roots: Box<[Entry]>,
+    /// What its blocks take.
+    len_bytes: u64,
     /// The batch of its newest version.
     pub(super) newest: Batch,
     pub(super) version_count: u64,
@@ -29,24 +32,16 @@ enum Body {
     File(Arc<dyn File>),
 }
 
-struct Block {
-    last_key: Key,
-    end: u64,
-    checksum: u32,
-}
-
 /// Takes the next version of a run.
 pub(super) type Push<'a> = &'a mut dyn FnMut(&Version) -> io::Result<()>;
 
 impl Run {
     /// The run of the versions that `fill` pushes.
     pub(super) fn write(disk: &dyn Disk, fill: impl FnOnce(Push) -> io::Result<()>) -> io::Result<Self> {
-        let (mut blocks, mut end, mut newest) = (Vec::new(), 0, Batch(0));
+        let (mut index, mut len_bytes, mut newest) = (Builder::default(), 0, Batch(0));
         let (mut version_count, mut dated_count) = (0, 0);
         let (mut buffer, mut file) = (Vec::new(), None);
-        let mut packer = Packer::new(|bytes, last_key| {
-            end += bytes.len() as u64;
-            blocks.push(Block { last_key, end, checksum: crc32fast::hash(bytes) });
+        let mut append = |bytes: &[u8]| {
             if buffer.len() + bytes.len() > MEMORY_BYTES_MAX {
                 let spill = file.take().map_or_else(|| disk.scratch(), Ok)?;
                 file.insert(spill).append(&buffer)?;
@@ -54,6 +49,10 @@ impl Run {
             }
             buffer.extend_from_slice(bytes);
             Ok(())
+        };
+        let mut packer = Packer::new(|block, last_key| {
+            len_bytes += block.len() as u64;
+            index.add(block, last_key, &mut append)
         });
         fill(&mut |version| {
             newest = newest.max(version.batch);
@@ -66,28 +65,29 @@ impl Run {
             Some(file) => file.append(&buffer).map(|()| Body::File(file))?,
             None => Body::Memory(buffer.into()),
         };
-        blocks.shrink_to_fit();
-        Ok(Self { body, blocks, newest, version_count, dated_count })
+        Ok(Self { body, roots: index.finish(), len_bytes, newest, version_count, dated_count })
     }
 
     pub(super) fn len_bytes(&self) -> u64 {
-        self.blocks.last().map_or(0, |block| block.end)
+        self.len_bytes
     }
 
-    /// The number of the first block that has `key` or a later one.
-    pub(super) fn block_for(&self, key: Key) -> usize {
-        self.blocks.partition_point(|block| block.last_key < key)
+    /// Its blocks, from the first that has `key` or a later one.
+    pub(super) fn blocks_from(&self, key: Key) -> Walk<'_> {
+        Walk::new(&self.roots, key)
     }
 
-    /// Reads a block, and says whether there is one of that number.
-    pub(super) fn read_block(&self, number: usize, into: &mut Unpacker) -> io::Result<bool> {
-        let Some(block) = self.blocks.get(number) else { return Ok(false) };
-        let start = self.blocks[..number].last().map_or(0, |before| before.end);
-        let bytes = into.reload((block.end - start) as usize);
+    /// Reads the next of its `blocks`, and says whether there is one.
+    pub(super) fn read_block(&self, blocks: &mut Walk, into: &mut Unpacker) -> io::Result<bool> {
+        let Some(block) = blocks.next(|page, bytes| self.read(page, bytes))? else { return Ok(false) };
+        self.read(&block, into.reload(block.len.into())).map(|()| true)
+    }
+
+    fn read(&self, entry: &Entry, bytes: &mut [u8]) -> io::Result<()> {
         match &self.body {
-            Body::Memory(all) => bytes.copy_from_slice(&all[start as usize..block.end as usize]),
-            Body::File(file) => file.read_at(start, bytes)?,
+            Body::Memory(all) => bytes.copy_from_slice(&all[entry.start as usize..][..bytes.len()]),
+            Body::File(file) => file.read_at(entry.start, bytes)?,
         }
-        if crc32fast::hash(bytes) == block.checksum { Ok(true) } else { Err(damaged("a view's history")) }
+        if crc32fast::hash(bytes) == entry.checksum { Ok(()) } else { Err(damaged("a view's history")) }
     }
 }
