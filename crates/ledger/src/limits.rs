@@ -51,6 +51,14 @@ pub(crate) const CHECKPOINT_EVERY_ENTRIES: u64 = 8_192;
 /// It is also due after this many jobs.
 pub(crate) const CHECKPOINT_EVERY_JOBS: u32 = 256;
 
+/// It is also due once the results of so many updates have expired, in a graph that takes `state_bytes`.
+///
+/// Cells forget old results only at a checkpoint, so a graph that goes quiet would keep its last busy minute for ever.
+/// Updates that only build the graph never come to this many, and leave nothing to forget.
+pub(crate) fn checkpoint_every_expired_updates(state_bytes: u64) -> u64 {
+    (state_bytes / 8).max(500_000)
+}
+
 /// It is also due after this much work, which a replay would repeat, by cells that take `cell_bytes`.
 ///
 /// Small cells are cheap to save, so they are saved often. Without a twin, every cell waits for the replay, and a

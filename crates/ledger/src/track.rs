@@ -9,7 +9,7 @@ use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::cuts::Point;
-use crate::limits::USUAL_JOB_MS_MAX;
+use crate::limits::{USUAL_JOB_MS_MAX, checkpoint_every_expired_updates};
 use crate::needs::Needs;
 use crate::results::Results;
 use crate::sources::Sources;
@@ -54,6 +54,10 @@ pub(crate) struct Track {
     /// About how long a close takes to reach the cells and their report to come back, together.
     pub travel_ms: u64,
     pub wear: Wear,
+    /// The newest result that came after very many updates, until the cells are told to forget those before it.
+    churned: Option<Batch>,
+    /// What [`Track::published_updates`] was then.
+    churned_updates: u64,
     pub needs: Needs,
     pub results: Results,
     pub trail: Trail,
@@ -115,6 +119,8 @@ impl Track {
             timings: VecDeque::new(),
             travel_ms: 0,
             wear: Wear::default(),
+            churned: None,
+            churned_updates: 0,
             needs: Needs::new(policy.grid.cell_count(), empty),
             results: Results::new(Published { batch: created, summary: empty.summary.clone(), rounds: 0 }, index),
             trail: Trail::default(),
@@ -147,6 +153,11 @@ impl Track {
     /// Whether the cells may be about to need less. They give back the room of a great deletion over several jobs.
     pub fn is_freeing(&self) -> bool {
         self.was_deleting && self.is_unfinished
+    }
+
+    /// Whether the cells remember much that can no longer be read.
+    pub fn has_expired_history(&self) -> bool {
+        self.churned.is_some_and(|batch| batch <= self.results.oldest())
     }
 
     /// The median of some figure of the latest jobs, which ignores one that met a fault.
@@ -206,6 +217,7 @@ impl Track {
         self.wear.jobs += 1;
         if checkpoint {
             self.wear = Wear { since: batch, ..Wear::default() };
+            self.churned = self.churned.filter(|_| !self.has_expired_history());
         }
     }
 
@@ -226,6 +238,10 @@ impl Track {
         }
         self.is_unfinished = report.outcome.unfinished;
         self.needs.settle(&report.outcome, job.checkpoint_keeping.is_some());
+        let state_bytes = self.needs.settled_bytes() * self.policy.grid.cell_count() as u64;
+        if saved_updates - self.churned_updates >= checkpoint_every_expired_updates(state_bytes) {
+            (self.churned, self.churned_updates) = (Some(job.batch), saved_updates);
+        }
         let result = Published { batch: job.batch, summary: report.outcome.summary.clone(), rounds: report.rounds };
         self.results.push(result.clone(), index, now_ms);
         Some(result)

@@ -170,6 +170,27 @@ fn a_quiet_measure_does_not_pin_the_log() {
 }
 
 #[test]
+fn a_graph_that_goes_quiet_is_told_once_to_forget_its_busy_minute() {
+    for (update_count, checkpoint_count) in [(1_000, 0), (1_000_000, 1)] {
+        let mut bench = Bench::new(Cluster::of_size(3));
+        bench.save(Request { update_count, ..delete(MATCHING) }).unwrap();
+        settle(&mut bench);
+        let (last, mut close_count) = (bench.ledger.newest(MATCHING), 0);
+        for _ in 0..100 {
+            bench.pass_ms(10_000);
+            if let Turn::Close(closing) = Pace::default().turn(&bench.ledger, bench.now_ms) {
+                bench.commit(Command::Close(closing));
+                let newest = marks(&bench, MATCHING).pop();
+                assert!(matches!(newest, Some((_, Mark::Closed(job))) if job.checkpoint_keeping == Some(last)));
+                close_count += 1;
+                settle(&mut bench);
+            }
+        }
+        assert_eq!(close_count, checkpoint_count);
+    }
+}
+
+#[test]
 fn entries_are_spared_before_a_long_job_of_betweenness_lets_them_run_out() {
     let mut bench = Bench::new(Cluster::of_size(3));
     bench.save(delete(BETWEENNESS)).unwrap();
