@@ -77,6 +77,14 @@ impl Error {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
     }
 
+    /// This error if a body was too long, and otherwise one that has the client send it again.
+    pub fn or_unreadable(self, cause: axum::Error) -> Self {
+        match cause.into_inner() {
+            cause if cause.is::<http_body_util::LengthLimitError>() => self,
+            cause => Self::unavailable(format!("the body could not be read: {cause}")),
+        }
+    }
+
     pub fn unavailable(message: impl AsRef<str>) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use roundhouse_host::{Disk, File};
 use roundhouse_protocol::PackedChanges;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// What all backlogs share.
 #[derive(Clone)]
@@ -29,7 +30,7 @@ pub(super) struct Backlog {
 
 enum Kept {
     Memory { changes: PackedChanges, _allowance: OwnedSemaphorePermit },
-    File { file: Arc<dyn File>, start: usize, end: usize },
+    File { file: Arc<dyn File>, start: usize, end: usize, checksum: u64 },
 }
 
 impl Backlogs {
@@ -62,7 +63,7 @@ impl Backlog {
             Err(_) => {
                 let (file, start) = self.file_with_room()?;
                 file.append(&changes.0)?;
-                Kept::File { file, start, end: start + len_bytes }
+                Kept::File { file, start, end: start + len_bytes, checksum: xxh3_64(&changes.0) }
             }
         };
         self.pages.push_back(kept);
@@ -75,9 +76,12 @@ impl Backlog {
         let changes = match self.pages.pop_front() {
             None => return Ok(None),
             Some(Kept::Memory { changes, .. }) => changes,
-            Some(Kept::File { file, start, end }) => {
+            Some(Kept::File { file, start, end, checksum }) => {
                 let mut bytes = vec![0; end - start];
                 file.read_at(start as u64, &mut bytes)?;
+                if xxh3_64(&bytes) != checksum {
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, "a temporary file is damaged"));
+                }
                 PackedChanges(bytes.into())
             }
         };
@@ -95,5 +99,21 @@ impl Backlog {
             Some(newest) => Ok(newest),
             None => Ok((self.shared.disk.scratch()?, 0)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_sim_machine::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_page_that_has_changed_in_its_file_is_never_handed_on() {
+        let mut backlog = Backlog::new(Backlogs::new(SimDisk::new(0).mount(), 0, 100));
+        ["sound", "rots"].into_iter().for_each(|page| backlog.push(PackedChanges(page.into())).unwrap());
+        backlog.file_with_room().unwrap().0.write_at(6, b"a").unwrap();
+        assert_eq!(backlog.pop().unwrap().unwrap().0, "sound");
+        assert!(backlog.pop().is_err());
     }
 }

@@ -126,7 +126,8 @@ pub(super) async fn claim(
 ) -> Result<Response, Error> {
     let (sender, deadline) = (sender.checked()?, Instant::now() + OUTCOME_TIMEOUT);
     format.must_be(Format::Json, "application/json")?;
-    let claim = parse_claim(&to_bytes(body, CLAIM_BYTES_MAX).await.map_err(|_| Error::larger_than(CLAIM_BYTES_MAX))?)?;
+    let unread = |cause| Error::larger_than(CLAIM_BYTES_MAX).or_unreadable(cause);
+    let claim = parse_claim(&to_bytes(body, CLAIM_BYTES_MAX).await.map_err(unread)?)?;
     let graph = match graph {
         Ok(OfMatching(graph)) => graph,
         Err(absence) => {
@@ -257,7 +258,8 @@ pub(super) async fn import(
 ) -> Result<Json<Receipt>, Error> {
     let sender = sender.checked()?;
     format.must_be(Format::Csv, "text/csv")?;
-    let body = to_bytes(body, IMPORT_BYTES_MAX).await.map_err(|_| Error::larger_than(IMPORT_BYTES_MAX))?;
+    let unread = |cause| Error::larger_than(IMPORT_BYTES_MAX).or_unreadable(cause);
+    let body = to_bytes(body, IMPORT_BYTES_MAX).await.map_err(unread)?;
     let claims = parse_lines(&body)?;
     drop(body);
     let receipt = match graph {

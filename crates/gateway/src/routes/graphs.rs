@@ -62,7 +62,8 @@ pub(super) async fn create_graph(
         return Err(Error::bad_request("a graph's name is 1 to 64 of a-z0-9_-"));
     }
     let example = r#"a definition is like {"measure": "matching", "weighted": true}"#;
-    let body = to_bytes(body, DEFINITION_BYTES_MAX).await.map_err(|_| Error::bad_request(example))?;
+    let unread = |cause| Error::bad_request(example).or_unreadable(cause);
+    let body = to_bytes(body, DEFINITION_BYTES_MAX).await.map_err(unread)?;
     let Definition { measure, weighted } =
         serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
     let definition = gateway.graphs.kinds.define(&measure, weighted).map_err(Error::bad_request)?;

@@ -1,4 +1,6 @@
 //! Bytes that wait for a client: in memory while a shared allowance lasts, and otherwise in a scratch file.
+//!
+//! What comes back from a file is checked. One changed byte of an upload would be saved as another edge.
 
 use std::io;
 use std::pin::Pin;
@@ -27,7 +29,42 @@ pub(super) struct Spool {
 
 enum Store {
     Memory { bytes: Vec<u8>, _allowance: OwnedSemaphorePermit },
-    File(Arc<dyn File>),
+    File(Checked),
+}
+
+/// A file, and a checksum for each [`PIECE_BYTES`] of it.
+struct Checked {
+    file: Arc<dyn File>,
+    checksums: Vec<u32>,
+}
+
+impl Checked {
+    /// Adds `more` to the `len_bytes` that it has.
+    fn append(&mut self, mut len_bytes: usize, mut more: &[u8]) -> io::Result<()> {
+        self.file.append(more)?;
+        while !more.is_empty() {
+            let begun = if len_bytes.is_multiple_of(PIECE_BYTES) { None } else { self.checksums.pop() };
+            let mut checksum = crc32fast::Hasher::new_with_initial(begun.unwrap_or(0));
+            let (part, rest) = more.split_at(more.len().min(PIECE_BYTES - len_bytes % PIECE_BYTES));
+            checksum.update(part);
+            self.checksums.push(checksum.finalize());
+            (len_bytes, more) = (len_bytes + part.len(), rest);
+        }
+        Ok(())
+    }
+
+    /// Up to `count` of its `len_bytes` from `start` on, as far as they lie in one piece.
+    fn read(&self, len_bytes: usize, start: usize, count: usize) -> io::Result<Vec<u8>> {
+        let piece_start = start - start % PIECE_BYTES;
+        let mut piece = vec![0; PIECE_BYTES.min(len_bytes - piece_start)];
+        self.file.read_at(piece_start as u64, &mut piece)?;
+        if self.checksums.get(start / PIECE_BYTES).is_some_and(|&checksum| checksum != crc32fast::hash(&piece)) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a temporary file is damaged"));
+        }
+        piece.drain(..start - piece_start);
+        piece.truncate(count);
+        Ok(piece)
+    }
 }
 
 impl Spooler {
@@ -39,7 +76,7 @@ impl Spooler {
     pub fn spool(&self, bytes_max: usize) -> io::Result<Spool> {
         let store = match self.allowance.clone().try_acquire_many_owned(bytes_max as u32) {
             Ok(_allowance) => Store::Memory { bytes: Vec::with_capacity(bytes_max), _allowance },
-            Err(_) => Store::File(self.disk.scratch()?),
+            Err(_) => Store::File(Checked { file: self.disk.scratch()?, checksums: Vec::new() }),
         };
         Ok(Spool { store, written_bytes: 0, read_bytes: 0 })
     }
@@ -49,7 +86,7 @@ impl Spool {
     pub fn append(&mut self, more: &[u8]) -> io::Result<()> {
         match &mut self.store {
             Store::Memory { bytes, .. } => bytes.extend_from_slice(more),
-            Store::File(file) => file.append(more)?,
+            Store::File(file) => file.append(self.written_bytes, more)?,
         }
         self.written_bytes += more.len();
         Ok(())
@@ -59,15 +96,12 @@ impl Spool {
         self.written_bytes - self.read_bytes
     }
 
-    /// The next bytes, up to 64 KiB of them, without using them up.
+    /// The next bytes, without using them up. They may end early at a multiple of 64 KiB.
     pub fn peek(&self, count_max: usize) -> io::Result<Vec<u8>> {
         let count = count_max.min(PIECE_BYTES).min(self.unread_bytes());
         match &self.store {
             Store::Memory { bytes, .. } => Ok(bytes[self.read_bytes..][..count].to_vec()),
-            Store::File(file) => {
-                let mut piece = vec![0; count];
-                file.read_at(self.read_bytes as u64, &mut piece).map(|()| piece)
-            }
+            Store::File(file) => file.read(self.written_bytes, self.read_bytes, count),
         }
     }
 
@@ -75,7 +109,7 @@ impl Spool {
         self.read_bytes += count;
     }
 
-    /// The next bytes, up to 64 KiB of them.
+    /// The same, and uses them up.
     pub fn take(&mut self, count_max: usize) -> io::Result<Vec<u8>> {
         self.peek(count_max).inspect(|piece| self.advance(piece.len()))
     }
@@ -99,5 +133,32 @@ impl http_body::Body for Spool {
 
     fn size_hint(&self) -> SizeHint {
         SizeHint::with_exact(self.unread_bytes() as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::{Body, to_bytes};
+    use axum::http::StatusCode;
+    use futures::executor::block_on;
+    use roundhouse_sim_machine::SimDisk;
+
+    use super::*;
+    use crate::error::Error;
+
+    #[test]
+    fn a_body_comes_back_from_its_file_as_it_was_or_not_at_all() {
+        let sent = Vec::from_iter((0..3 * PIECE_BYTES + 100).map(|at| (at % 251) as u8));
+        for damaged_at in [None, Some(PIECE_BYTES), Some(2 * PIECE_BYTES - 1), Some(sent.len() - 1)] {
+            let mut spool = Spooler::new(SimDisk::new(0).mount(), 0).spool(sent.len()).unwrap();
+            sent.chunks(50_000).for_each(|chunk| spool.append(chunk).unwrap());
+            let Store::File(Checked { file, .. }) = &spool.store else { panic!("there is no allowance") };
+            damaged_at.inspect(|&at| file.write_at(at as u64, &[sent[at] ^ 1]).unwrap());
+            assert_eq!(spool.take(70).unwrap(), sent[..70]);
+            let body = block_on(to_bytes(Body::new(spool), sent.len()));
+            let status =
+                body.map(|body| body == sent[70..]).map_err(|it| Error::too_large().or_unreadable(it).status());
+            assert_eq!(status, damaged_at.map_or(Ok(true), |_| Err(StatusCode::SERVICE_UNAVAILABLE)));
+        }
     }
 }
