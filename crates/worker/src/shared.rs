@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use crate::Parts;
 use crate::ailments::Ailments;
-use crate::checkpoints::CheckpointFiles;
+use crate::checkpoints::{CheckpointFiles, FetchTurns};
 use crate::detour::Detours;
 use crate::handle::CopyHandle;
 use crate::mail::EarlyBytes;
@@ -31,6 +31,7 @@ pub(crate) struct Shared {
     pub(crate) kinds: Kinds,
     pub(crate) round_delay: Duration,
     pub(crate) checkpoint_files: Arc<CheckpointFiles>,
+    pub(crate) fetch_turns: FetchTurns,
     /// The copies that run here. Only the supervisor changes it.
     pub(crate) handles: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
     /// The board that the supervisor last acted on.
@@ -46,6 +47,7 @@ impl Shared {
     pub(crate) fn new(Parts { host, log, board, is_at_rest, kinds, round_delay }: Parts) -> Self {
         Self {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
+            fetch_turns: FetchTurns::default(),
             handles: Mutex::default(),
             board_version: AtomicU64::new(0),
             restart_wanted: Arc::default(),

@@ -9,6 +9,7 @@ use roundhouse_host::File;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece};
 use roundhouse_store::checkpoint;
+use tokio::sync::Semaphore;
 
 use super::Claim;
 use super::commit::commit_gently;
@@ -19,6 +20,20 @@ const PIECES_IN_FLIGHT: usize = 8;
 const PIECE_TIMEOUT: Duration = Duration::from_secs(2);
 const PIECE_ATTEMPTS: usize = 3;
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What bounds the pieces on their way to a node. One that has lost its disk wants those of all its cells at once.
+pub(crate) struct FetchTurns {
+    /// Each has the first piece from every source.
+    fetches: Semaphore,
+    /// Of those, the ones that have more to come. Each has [`PIECES_IN_FLIGHT`].
+    downloads: Semaphore,
+}
+
+impl Default for FetchTurns {
+    fn default() -> Self {
+        Self { fetches: Semaphore::new(6), downloads: Semaphore::new(2) }
+    }
+}
 
 /// A sound copy that is not synced yet.
 type Fetched = (Claim, Arc<dyn File>);
@@ -62,12 +77,15 @@ fn keepers(shared: &Shared, which: Holding) -> Vec<NodeId> {
 ///
 /// They are all asked at once. A cell is most often waiting just because some of them are dead, and nobody knows which.
 async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option<Fetched> {
+    let _turn = shared.fetch_turns.fetches.acquire().await;
     let others = sources.iter().copied().filter(|&node| node != shared.host.id());
     let mut offers = stream::iter(others.collect::<Vec<_>>())
         .map(|source| async move { (source, piece(shared, source, which, 0, 1).await) })
         .buffer_unordered(PIECES_IN_FLIGHT);
     while let Some((source, first)) = offers.next().await {
         let Some(first) = first else { continue };
+        let is_large = first.file_bytes > Piece::BYTES_MAX;
+        let _turn = if is_large { shared.fetch_turns.downloads.acquire().await.ok() } else { None };
         // Only now. A claim held while a dead source times out would keep a replay that passes by from writing the file
         // itself. If nobody else has it, that replay is then started again, and may meet the same claim each time.
         let claim = shared.checkpoint_files.claim(which)?;
@@ -102,4 +120,47 @@ async fn piece(shared: &Shared, source: NodeId, checkpoint: Holding, offset: u64
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use roundhouse_model::{Batch, CellId, MeasureId};
+    use roundhouse_protocol::LogClient;
+    use roundhouse_sim_machine::World;
+    use tokio::sync::watch;
+
+    use super::*;
+    use crate::Parts;
+
+    #[test]
+    fn a_node_that_wants_many_checkpoints_at_once_has_few_pieces_on_their_way() {
+        let (mut world, source, wiped) = (World::new(1), NodeId(0), NodeId(1));
+        let counts = Arc::new([0, 0, 0].map(AtomicUsize::new));
+        let served = counts.clone();
+        let serve = move |_, _: FetchPiece| {
+            let counts = served.clone();
+            async move {
+                let [now, most, all] = &*counts;
+                most.fetch_max(now.fetch_add(1, Ordering::Relaxed) + 1, Ordering::Relaxed);
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                now.fetch_sub(1, Ordering::Relaxed);
+                all.fetch_add(1, Ordering::Relaxed);
+                Some(Piece { bytes: "piece".into(), file_bytes: 20 * Piece::BYTES_MAX })
+            }
+        };
+        world.start(source, |host| host.serve(serve));
+        world.start(wiped, drop);
+        world.run(wiped, |host| async move {
+            let (log, kinds) = (LogClient::start(host.clone(), vec![source]), Default::default());
+            let (board, is_at_rest) = (watch::channel(None).1, watch::channel(false).1);
+            let shared = &Shared::new(Parts { host, log, board, is_at_rest, kinds, round_delay: Duration::ZERO });
+            let which = |number| Holding { measure: MeasureId(number), cell: CellId(0), batch: Batch(1) };
+            let fetch = |number| async move { from_any(shared, which(number), &[source]).await.is_some() };
+            futures::future::join_all((0..50).map(fetch)).await
+        });
+        let [_, most, all] = counts.each_ref().map(|count| count.load(Ordering::Relaxed));
+        assert!(most <= 20 && all == 50 * 20, "{most} of {all} at once");
+    }
 }

@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use crate::shared::Shared;
 pub(crate) use commit::{commit_gently, finish_in_turn};
+pub(crate) use fetch::FetchTurns;
 pub(crate) use files::{CheckpointFiles, Claim};
 pub(crate) use keeper::keep;
 
