@@ -48,9 +48,17 @@ impl Partition {
         }
     }
 
-    /// The same with all carriers of this column at the first solver.
-    pub fn with_one_solver(self) -> Self {
-        Self { is_split: [self.is_split[Side::Left], false], count: 1, ..self }
+    /// The same with all vertices at the first solver, of the row and of the column if it takes the graph to be `whole`.
+    pub fn with_one_solver(self, whole: [bool; 2]) -> Self {
+        let is_split = Side::BOTH.map(|side| self.is_split[side] && !whole[side]);
+        Self { is_split, count: if whole[Side::Right] { 1 } else { self.count }, ..self }
+    }
+
+    /// The same with all that a line decides left to the `coins` of the row and the column.
+    #[cfg(feature = "planted-bugs")]
+    pub fn scrambled(self, coins: [roundhouse_model::Coin; 2], rows: u16, may_split: bool) -> Self {
+        let is_split = coins.map(|coin| may_split && self.columns[0] != self.columns[1] && coin.below(0, 2) == 0);
+        Self { is_split, count: 1 + coins[Side::Right].below(1, rows.into()) as u8, ..self }
     }
 
     /// Which of the two columns a vertex goes to.

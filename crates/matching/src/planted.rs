@@ -1,8 +1,12 @@
-//! Known bugs that a test can switch on, to prove that the checkers notice them.
+//! Known bugs that a test can switch on, to prove that the checkers notice them, and a way to make the lines disagree.
 
 use std::cell::Cell;
 
-/// A mistake that the judging of claims could make.
+use roundhouse_model::Coin;
+
+use crate::layout::{Position, Side};
+
+/// A mistake that a cell could make.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
     /// The claims on a carrier are counted for each row by itself, so two cells can both grant its last place.
@@ -13,6 +17,7 @@ pub enum Bug {
 
 thread_local! {
     static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
+    static ARE_LINES_SCRAMBLED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Sets the bug of the cells that this thread runs.
@@ -22,4 +27,17 @@ pub fn plant(bug: Option<Bug>) {
 
 pub(crate) fn is_planted(bug: Bug) -> bool {
     PLANTED.get() == Some(bug)
+}
+
+/// Has each row and each column of this thread's grids toss a coin for all that it may decide by itself.
+///
+/// That is no bug: every result must still be right. Real lines disagree only on rare inputs, which tests would miss.
+pub fn scramble_lines(is_on: bool) {
+    ARE_LINES_SCRAMBLED.set(is_on);
+}
+
+/// The coins of the row and the column of the cell that is `here`, if lines are scrambled.
+pub(crate) fn line_coins(step_coin: Coin, here: [Position; 2]) -> Option<[Coin; 2]> {
+    let coin = |side: Side| step_coin.with(side as u64).with(here[side.other()].into());
+    ARE_LINES_SCRAMBLED.get().then(|| Side::BOTH.map(coin))
 }

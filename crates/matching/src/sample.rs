@@ -37,6 +37,22 @@ pub struct Sampler {
     pub is_whole: bool,
 }
 
+/// The edges that a cell has chosen for each of its row's two relays.
+struct Samples {
+    partition: Partition,
+    lists: [Shortlist<u64>; 2],
+}
+
+impl Samples {
+    /// The load alone decides the relay, whatever the edge was chosen for. All cells of a row agree about a load, but not
+    /// about what is worth sending. If two relays got a load's edges, two solvers could each give it a pair.
+    #[inline]
+    fn offer<W: Weight>(&mut self, store: &Store<W>, packed: u64) {
+        let load = store.sides[Side::Left].record(unpack(packed)[Side::Left]);
+        self.lists[self.partition.half(Side::Left, load)].offer(packed);
+    }
+}
+
 impl Sampler {
     /// Sends the sample to the relay. The carriers in `claimed` may have to give up so many pairs to claims.
     pub fn send<W: Weight>(
@@ -45,11 +61,11 @@ impl Sampler {
         claimed: impl Iterator<Item = (Slot, usize)>,
         outbox: &mut Outbox,
     ) {
-        let mut samples = [(); 2].map(|()| Shortlist::new(self.most));
+        let mut samples = Samples { partition: self.partition, lists: [(); 2].map(|()| Shortlist::new(self.most)) };
         if self.is_whole {
-            self.offer_all(store, &mut samples[0]);
+            self.offer_all(store, &mut samples);
         }
-        claimed.for_each(|(carrier, claims)| offer_evictions(store, carrier, claims, &mut samples[0]));
+        claimed.for_each(|(carrier, claims)| offer_evictions(store, carrier, claims, &mut samples));
         let mut best = [Shortlist::new(0), Shortlist::new(0)];
         for side in Side::BOTH {
             let queues = &mut store.sides[side].queues;
@@ -61,13 +77,13 @@ impl Sampler {
             for (at, &slot) in slots.iter().enumerate() {
                 store.prefetch_ahead(side, &slots[at..]);
                 if side == Side::Right && store.sides[side].usage(slot).spare() < 0 {
-                    offer_evictions(store, slot, 0, &mut samples[0]);
+                    offer_evictions(store, slot, 0, &mut samples);
                 } else if !self.offer_best(store, side, slot, &mut best, &mut samples) {
                     store.sides[side].queues.dirty.clear(slot);
                 }
             }
         }
-        for (sample, relay) in samples.into_iter().zip(self.partition.columns) {
+        for (sample, relay) in samples.lists.into_iter().zip(self.partition.columns) {
             for packed in sample.into_sorted() {
                 let is_eviction = (packed >> 48) as u16 / RANKS == Purpose::Eviction as u16;
                 outbox.send(Side::Left, relay, edges(), self.edge(store, unpack(packed), is_eviction));
@@ -75,12 +91,12 @@ impl Sampler {
         }
     }
 
-    fn offer_all<W: Weight>(&self, store: &Store<W>, sample: &mut Shortlist<u64>) {
+    fn offer_all<W: Weight>(&self, store: &Store<W>, samples: &mut Samples) {
         let loads = &store.sides[Side::Left];
         for load in loads.occupied().filter(|&load| !loads.record(load).is(Flag::Booked)) {
             for link in loads.adjacency.links(load) {
                 let purpose = if link.is_paired() { Purpose::Pair } else { Purpose::Path };
-                sample.offer(pack(purpose as u16 * RANKS + RANKS - 1, [load, link.neighbour()]));
+                samples.offer(store, pack(purpose as u16 * RANKS + RANKS - 1, [load, link.neighbour()]));
             }
         }
     }
@@ -95,17 +111,16 @@ impl Sampler {
         side: Side,
         slot: Slot,
         best: &mut [Shortlist<u64>; 2],
-        samples: &mut [Shortlist<u64>; 2],
+        samples: &mut Samples,
     ) -> bool {
         let (near, far) = (&store.sides[side], &store.sides[side.other()]);
         let (record, is_dirty) = (near.record(slot), near.queues.dirty.has(slot));
         let (has_room, half) = (!record.is(Flag::Full), self.partition.half(side, record));
-        let sample = &mut samples[half];
         if record.is(Flag::Booked) || !(has_room || near.queues.active.has(slot)) {
             return false;
         }
         if let Some(carrier) = (side == Side::Left && !has_room).then(|| store.mate(slot)).flatten() {
-            sample.offer(pack(Purpose::Pair as u16 * RANKS, [slot, carrier]));
+            samples.offer(store, pack(Purpose::Pair as u16 * RANKS, [slot, carrier]));
         }
         let places = if record.is(Flag::Fleet) { near.usage(slot).spare().max(1) as usize } else { 1 };
         let picks = (CHOICES + 2 * (places - 1)).div_ceil(store.layout.line_len(side));
@@ -131,7 +146,7 @@ impl Sampler {
                 packed.into_iter().for_each(|packed| best[usize::from(is_open)].offer(packed));
             }
         });
-        best.iter_mut().flat_map(Shortlist::drain).for_each(|packed| sample.offer(packed));
+        best.iter_mut().flat_map(Shortlist::drain).for_each(|packed| samples.offer(store, packed));
         has_match
     }
 
@@ -207,9 +222,9 @@ impl Sampler {
 }
 
 /// Offers the lightest unclaimed pairs of a carrier: as many as must go if it gets `claims` more.
-fn offer_evictions<W: Weight>(store: &Store<W>, carrier: Slot, claims: usize, sample: &mut Shortlist<u64>) {
+fn offer_evictions<W: Weight>(store: &Store<W>, carrier: Slot, claims: usize, samples: &mut Samples) {
     let [loads, carriers] = &store.sides;
-    let count = (claims as i64 - carriers.usage(carrier).spare()).clamp(0, sample.most() as i64);
+    let count = (claims as i64 - carriers.usage(carrier).spare()).clamp(0, samples.lists[0].most() as i64);
     if count == 0 {
         return;
     }
@@ -217,5 +232,7 @@ fn offer_evictions<W: Weight>(store: &Store<W>, carrier: Slot, claims: usize, sa
     let pairs = carriers.adjacency.links(carrier).filter(|link| link.is_paired());
     let unclaimed = pairs.filter(|link| !loads.record(link.neighbour()).is(Flag::Booked));
     unclaimed.for_each(|link| lightest.offer((link.weight(), link.neighbour())));
-    lightest.drain().for_each(|(_, load)| sample.offer(pack(Purpose::Eviction as u16 * RANKS, [load, carrier])));
+    lightest
+        .drain()
+        .for_each(|(_, load)| samples.offer(store, pack(Purpose::Eviction as u16 * RANKS, [load, carrier])));
 }

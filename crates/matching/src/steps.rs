@@ -164,15 +164,23 @@ impl<W: Weight> Turn<'_, W> {
 
     fn sampler(&self) -> Sampler {
         let (job, heard, State { measure, carried, .. }) = (&self.progress.job, &self.heard, &*self.state);
-        // All cells of a column must agree on this, so it depends on nothing that only a row has heard.
-        let inserted = heard.lines[Side::Right].inserted.max(heard.grid.inserted);
-        let is_whole = job.passes == 0 && fits_one_solver(self.state, inserted);
+        // All cells of a line must agree on this, so each line goes by nothing that only the other has heard.
+        let inserted = heard.lines.map(|line| line.inserted.max(heard.grid.inserted));
+        let whole = inserted.map(|inserted| job.passes == 0 && fits_one_solver(self.state, inserted));
         let partition = Partition::new(measure, self.first_solver()[Side::Left], carried.items, heard, job.passes == 0);
+        #[cfg(feature = "planted-bugs")]
+        let (whole, partition) = match crate::planted::line_coins(self.gauge().coin, self.state.store.here) {
+            Some(coins) => (
+                coins.map(|coin| job.passes == 0 && coin.below(2, 2) == 0),
+                partition.scrambled(coins, measure.setup.grid.rows, job.passes == 0),
+            ),
+            None => (whole, partition),
+        };
         Sampler {
             gauge: self.gauge(),
-            partition: if is_whole { partition.with_one_solver() } else { partition },
+            partition: partition.with_one_solver(whole),
             most: self.quotas.sample_bytes / Edge::<W>::BYTES,
-            is_whole,
+            is_whole: whole[Side::Right],
         }
     }
 

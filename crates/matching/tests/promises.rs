@@ -54,6 +54,16 @@ fn p4_and_p9_hold_with_weights_capacities_and_claims() {
     any_updates(true, true);
 }
 
+/// The hub's column finds so much of the graph new that it samples all of it. The others, and the row, use two relays.
+#[test]
+fn p4_holds_when_one_column_samples_whole_and_the_others_split() {
+    let mut grid = Checked::new(setup(1, (1, 3), 34 << 20));
+    let sharing = (26_000..30_000).flat_map(|i| (0..4).map(move |j| (i, i / 4 * 4 + j)));
+    grid.run(&inserts((0..26_000).map(|i| (i, i)).chain(sharing)));
+    let deletes = grid.pairs.iter().map(|&(left, right)| Update::delete(left, right));
+    grid.run(&Vec::from_iter(deletes.chain(inserts((0..5000).map(|i| (i, 999_999))))));
+}
+
 #[test]
 fn p6_a_reloaded_cell_behaves_as_the_saved_one_would() {
     for (seed, shape) in (0..12).zip(SHAPES.into_iter().cycle()) {

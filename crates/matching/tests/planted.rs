@@ -1,0 +1,55 @@
+//! The matching under switches that only tests have: lines that decide at random, and known bugs.
+#![cfg(feature = "planted-bugs")]
+
+#[allow(dead_code, reason = "the other tests use the rest")]
+mod common;
+
+use common::{Checked, ROOMY, TINY, setup};
+use rayon::prelude::*;
+use roundhouse_matching::planted::scramble_lines;
+use roundhouse_model::{Coin, Update};
+use roundhouse_rounds::Setup;
+
+/// Runs batches of every kind on a grid, in a room and of a size that `seed` chooses.
+fn fuzz(seed: u64) {
+    let coin = Coin::new(seed);
+    let choose = |item, among: &[u64]| among[coin.below(item, among.len() as u64) as usize];
+    let shape = [0, 1].map(|item| choose(item, &[1, 1, 2, 2, 3, 3, 4, 5, 7]) as u16).into();
+    let room = choose(2, &[TINY, TINY, 300 << 10, 1 << 20, 4 << 20, ROOMY]);
+    let setup = Setup { epsilon_thousandths: choose(3, &[0, 100, 100]) as _, ..setup(seed, shape, room) };
+    let (is_weighted, is_market) = (coin.below(4, 3) > 0, coin.below(5, 3) > 0);
+    let (mut grid, vertices) = (Checked::with_weights(setup, is_weighted), choose(6, &[8, 40, 200, 200, 1200]));
+    scramble_lines(coin.below(7, 4) > 0);
+    for batch in (0..12).map(|batch| coin.with(8).with(batch)) {
+        let updates = match batch.below(100, 6) {
+            0 => storm_with_a_hub(&grid, batch, vertices),
+            1 if is_weighted => outbidding(&grid, batch),
+            _ => grid.chaos(batch, vertices, 4 * vertices, is_market),
+        };
+        // `Checked` compares the result with an exact solver's, and fails a job that takes a thousand exchanges.
+        grid.run(&updates);
+    }
+}
+
+/// Deletes every pair, and gives one new carrier an edge to many loads.
+fn storm_with_a_hub(grid: &Checked, coin: Coin, vertices: u64) -> Vec<Update> {
+    let deletes = grid.pairs.iter().map(|&(left, right)| Update::delete(left, right));
+    deletes.chain((0..coin.below(0, vertices)).map(|left| Update::insert(left, coin.toss(1)))).collect()
+}
+
+/// Has the loads with the lighter half of the pairs bid more than any pair is worth for the carriers of the others.
+fn outbidding(grid: &Checked, coin: Coin) -> Vec<Update> {
+    let mut pairs = Vec::from_iter(grid.pairs.iter().map(|&pair| (grid.graph.weight(pair.0, pair.1).unwrap(), pair)));
+    pairs.sort_unstable();
+    let bid = pairs.last().map_or(1, |pair| pair.0).saturating_mul(4 + coin.below(0, 60) as u32);
+    let (light, heavy) = pairs.split_at(pairs.len() / 2);
+    light.iter().zip(heavy).map(|((_, (left, _)), (_, (_, right)))| Update::weighted(*left, *right, bid)).collect()
+}
+
+/// To look further: `MATCHING_FIRST_SEED=100000 MATCHING_SEEDS=20000`.
+#[test]
+fn every_result_is_right_and_every_job_ends_whatever_each_line_decides() {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse::<u64>().unwrap());
+    let first = number("MATCHING_FIRST_SEED", 0);
+    (first..first + number("MATCHING_SEEDS", 1000)).into_par_iter().for_each(fuzz);
+}
