@@ -4,6 +4,7 @@ use roundhouse_model::Round;
 use roundhouse_rounds::Outcome;
 
 use crate::Summary;
+use crate::audit::Audits;
 use crate::budget::Quotas;
 use crate::cell::State;
 use crate::money::PARTS;
@@ -36,6 +37,7 @@ pub struct Job {
     /// How many passes have ended.
     pub passes: u64,
     pub is_audit: bool,
+    pub audits: Audits,
     /// The most that any one cell is known to have inserted, and the claims that there are known to be.
     ///
     /// These differ from cell to cell until the first totals come, but are never more than room was reserved for.
@@ -85,6 +87,7 @@ impl Job {
             Stage::Relay => {
                 self.before = totals.sums.pairs;
                 if self.is_audit {
+                    self.audits.hear(totals);
                     self.bound = self.bound.min(totals.audited_bound);
                     if self.is_proved(state, totals) {
                         return false;
@@ -114,6 +117,7 @@ impl Job {
         self.bound = bounds.into_iter().fold(self.bound, u64::min);
         let (gain, was_whole) = (pairs.weight.saturating_sub(self.before.weight), self.is_whole(state));
         (self.passes, self.gained) = (self.passes + 1, self.gained + gain);
+        self.audits.end_pass(self.is_audit && gain == 0);
 
         let solvers = if was_whole { 1 } else { state.store.layout.grid.rows };
         let loads_max = usize::from(solvers) * quotas.solver_bytes / (LOAD_BYTES + EDGE_BYTES);

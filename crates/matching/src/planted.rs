@@ -13,6 +13,8 @@ pub enum Bug {
     DoubleGrant,
     /// A cell that is loaded from a checkpoint overlooks the claims of the first job that it replays.
     ClaimLostOnReplay,
+    /// A cap drops all that an audit invites, unless that is a single edge.
+    WideAuditsCut,
 }
 
 thread_local! {

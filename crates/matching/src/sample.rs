@@ -35,6 +35,8 @@ pub struct Sampler {
     pub most: usize,
     /// Whether the whole graph fits one solver, and so is sent.
     pub is_whole: bool,
+    /// Whether the dirty vertices must wait, so that they cannot crowd out the one edge that an audit has invited.
+    pub is_narrow: bool,
 }
 
 /// The edges that a cell has chosen for each of its row's two relays.
@@ -61,6 +63,10 @@ impl Sampler {
         claimed: impl Iterator<Item = (Slot, usize)>,
         outbox: &mut Outbox,
     ) {
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted::is_planted(crate::planted::Bug::WideAuditsCut) && self.gauge.is_audit && !self.is_narrow {
+            return;
+        }
         let mut samples = Samples { partition: self.partition, lists: [(); 2].map(|()| Shortlist::new(self.most)) };
         if self.is_whole {
             self.offer_all(store, &mut samples);
@@ -69,11 +75,12 @@ impl Sampler {
         let mut best = [Shortlist::new(0), Shortlist::new(0)];
         for side in Side::BOTH {
             let queues = &mut store.sides[side].queues;
-            let mut slots =
-                Vec::from_iter(queues.active.iter().filter(|&slot| !queues.dirty.has(slot)).take(2 * self.most));
+            let active = queues.active.iter().filter(|&slot| self.is_narrow || !queues.dirty.has(slot));
+            let (mut slots, dirty_max) =
+                (Vec::from_iter(active.take(2 * self.most)), if self.is_narrow { 0 } else { 4 * self.most });
             // What is left of a long queue takes its turn in the next pass.
             let mut lap = queues.dirty.lap();
-            slots.extend(std::iter::from_fn(|| queues.dirty.next(&mut lap)).take(4 * self.most));
+            slots.extend(std::iter::from_fn(|| queues.dirty.next(&mut lap)).take(dirty_max));
             for (at, &slot) in slots.iter().enumerate() {
                 store.prefetch_ahead(side, &slots[at..]);
                 if side == Side::Right && store.sides[side].usage(slot).spare() < 0 {

@@ -153,8 +153,10 @@ pub fn invite_neighbours<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: us
 /// Has the vertices that were invited as neighbours invite their partners in this cell, `most` in all.
 pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usize, outbox: &mut Outbox) {
     let mut best = Shortlist::new(most);
+    // An invited load sends its pair anyway. In an audit, its carrier would take the place of a pair that must be displaced.
+    let are_loads_inviting = !gauge.is_audit;
     while let Some(load) = store.sides[Side::Left].queues.to_partners.pop() {
-        if let Some(carrier) = store.mate(load) {
+        if let Some(carrier) = store.mate(load).filter(|_| are_loads_inviting) {
             let weight = store.sides[Side::Left].record(load).weight.get();
             best.offer((0, (reluctance(store, gauge, [load, carrier], weight), [load, carrier]), Side::Left));
         }

@@ -152,7 +152,8 @@ impl<W: Weight> Turn<'_, W> {
             search::clear(store);
         }
         if is_audit {
-            self.own.audited_bound = audit::audit(store, sampler.gauge, invitations, outbox);
+            let most = self.progress.job.audits.invitations(store.cell(), invitations);
+            audit::audit(store, sampler.gauge, most, &mut self.own, outbox);
         } else {
             search::plant(store, width, &self.inbox);
             search::invite_neighbours(store, sampler.gauge, width, outbox);
@@ -181,6 +182,7 @@ impl<W: Weight> Turn<'_, W> {
             partition: partition.with_one_solver(whole),
             most: self.quotas.sample_bytes / Edge::<W>::BYTES,
             is_whole: whole[Side::Right],
+            is_narrow: job.audits.is_narrow(),
         }
     }
 

@@ -38,10 +38,12 @@ pub struct Tally {
     pub inserted: u64,
     pub stored_bytes: u64,
     pub peak_stored_bytes: u64,
+    /// In the step that audits, one more than the cell's number if it has an edge with a gain.
+    pub gainer: u64,
 }
 
 /// How many words at the end are maxima. All others but the first two are wrapping sums.
-const MAXIMA: usize = 3;
+const MAXIMA: usize = 4;
 
 impl Tally {
     pub fn plus(mut self, other: Self) -> Self {

@@ -4,9 +4,9 @@
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
-use common::{Checked, ROOMY, TINY, setup};
+use common::{Checked, ROOMY, TINY, inserts, lighter_bidders, setup};
 use rayon::prelude::*;
-use roundhouse_matching::planted::scramble_lines;
+use roundhouse_matching::planted::{Bug, plant, scramble_lines};
 use roundhouse_model::{Coin, Update};
 use roundhouse_rounds::Setup;
 
@@ -52,4 +52,27 @@ fn every_result_is_right_and_every_job_ends_whatever_each_line_decides() {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse::<u64>().unwrap());
     let first = number("MATCHING_FIRST_SEED", 0);
     (first..first + number("MATCHING_SEEDS", 1000)).into_par_iter().for_each(fuzz);
+}
+
+/// In the least room, so that it would show if any cap could cut a single edge from its pairs.
+#[test]
+fn every_job_ends_even_if_only_audits_of_a_single_edge_get_through() {
+    plant(Some(Bug::WideAuditsCut));
+    for (seed, shape) in (0..60).zip([(1, 1), (1, 3), (3, 1), (2, 2), (3, 4), (7, 7)].into_iter().cycle()) {
+        let mut grid = Checked::with_weights(Setup { epsilon_thousandths: 0, ..setup(seed, shape, TINY) }, true);
+        let [mut pairs, mut bids] = lighter_bidders(40);
+        if seed >= 30 {
+            // The carriers that are bid for are one fleet.
+            pairs.iter_mut().chain(&mut bids).for_each(|update| update.dst = update.dst.min(40));
+            pairs.push(Update::capacity(40, 40));
+        }
+        // With this star beside it, the graph is too large to be solved whole.
+        grid.run(&[pairs, inserts((1000..2000).map(|i| (i, 1000)))].concat());
+        grid.rest();
+        assert!(grid.run(&bids).exchanges > 100, "seed {seed} needs no such audits");
+        for batch in (0..4).map(|batch| Coin::new(seed).with(batch)) {
+            grid.run(&grid.chaos(batch, 100, 600, true));
+            grid.run(&outbidding(&grid, batch));
+        }
+    }
 }

@@ -102,6 +102,18 @@ fn an_audit_ends_when_every_load_has_a_pair_and_a_better_offer_from_a_full_fleet
     assert!(grid.run(&Vec::from_iter(bids(7, 1000))).exchanges <= 150);
 }
 
+/// The bidders' own pairs must not take all the invitations that the pairs which they would displace need.
+#[test]
+fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
+    for (shape, room, count) in [((1, 1), 22 << 20, 20_000), ((1, 3), 2 << 20, 3000), ((3, 4), 2 << 20, 3000)] {
+        let mut grid = Checked::with_weights(setup(1, shape, room), true);
+        let [pairs, bids] = common::lighter_bidders(count);
+        grid.run(&pairs);
+        let exchanges = grid.run(&bids).exchanges;
+        assert!(exchanges < 30, "{shape:?}: {exchanges}");
+    }
+}
+
 /// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
 ///
 /// A pass can match only as many loads as a column of solvers holds, so a grid with few rows needs many. The limits are one

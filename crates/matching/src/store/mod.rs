@@ -94,6 +94,10 @@ impl<W: Weight> Store<W> {
         Self { layout, here: layout.positions(cell), sides, sums: Sums::default(), mates: Paged::default() }
     }
 
+    pub fn cell(&self) -> CellId {
+        self.layout.cell(Side::Left, self.here[Side::Right], self.here[Side::Left])
+    }
+
     #[inline]
     pub fn ids(&self, slots: [Slot; 2]) -> [u64; 2] {
         [self.sides[0].ids.id(slots[0]), self.sides[1].ids.id(slots[1])]

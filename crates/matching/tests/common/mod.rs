@@ -21,6 +21,12 @@ pub fn inserts(edges: impl IntoIterator<Item = Edge>) -> Vec<Update> {
     edges.into_iter().map(|(left, right)| Update::insert(left, right)).collect()
 }
 
+/// So many lone pairs of weight 10 and as many of 20, and then bids of 1000 from the former's loads for the latter's carriers.
+pub fn lighter_bidders(count: u64) -> [Vec<Update>; 2] {
+    let pairs = (0..count).flat_map(|i| [Update::weighted(i, i, 10), Update::weighted(count + i, count + i, 20)]);
+    [pairs.collect(), (0..count).map(|i| Update::weighted(i, count + i, 1000)).collect()]
+}
+
 pub struct Checked {
     pub grid: Lockstep,
     pub measure: Matching,
