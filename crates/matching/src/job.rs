@@ -3,7 +3,6 @@
 use roundhouse_model::Round;
 use roundhouse_rounds::Outcome;
 
-use crate::Summary;
 use crate::audit::Audits;
 use crate::budget::Quotas;
 use crate::cell::State;
@@ -12,6 +11,7 @@ use crate::solver::{EDGE_BYTES, LOAD_BYTES};
 use crate::store::Sum;
 use crate::tally::{Heard, Tally};
 use crate::weight::Weight;
+use crate::{Side, Summary};
 
 /// A graph that fits one solver is sampled whole if it has up to so many edges, which takes about a millisecond, or if a
 /// quarter of it is new.
@@ -112,6 +112,8 @@ impl Job {
     /// Notes what a pass has come to, and says whether another would probably gain much.
     fn end_pass<W: Weight>(&mut self, state: &State<W>, totals: &Tally, quotas: Quotas) -> bool {
         let (pairs, priced_bound) = (totals.sums.pairs, totals.bound_parts / u128::from(PARTS));
+        #[cfg(feature = "planted-bugs")]
+        let priced_bound = priced_bound >> u8::from(crate::planted::is_planted(crate::planted::Bug::BoundHalved));
         let last_bound = if totals.updates == 0 { state.carried.pace.last_bound() } else { u64::MAX };
         let bounds = [priced_bound.try_into().unwrap_or(u64::MAX), totals.sums.edges.weight, last_bound];
         self.bound = bounds.into_iter().fold(self.bound, u64::min);
@@ -134,6 +136,13 @@ impl Job {
     /// Ends the job, and sets the next one's pace.
     pub fn finish<W: Weight>(&self, state: &mut State<W>, totals: &Tally, quotas: Quotas) -> Outcome {
         let (sums, budget) = (totals.sums, state.measure.budget);
+        // The totals have these from the solvers' own accounts. Here they are held against what the vertices have heard.
+        assert_eq!(
+            state.store.sides[Side::Right].excess(),
+            0,
+            "the matching would be invalid: a fleet has too many pairs"
+        );
+        assert!(sums.pairs.weight <= self.bound, "the matching would be invalid: it outweighs its bound");
         let peak_bytes = totals.peak_stored_bytes + self.working_bytes(state);
         let items = sums.edges.count + sums.capacities.count;
         let is_searching = state.carried.pace.advance(totals, self.gained, self.bound, state.store.layout.grid, quotas);

@@ -102,8 +102,8 @@ fn changes<W: Weight>(store: &Store<W>, load: Slot) -> impl Iterator<Item = News
     old.into_iter().chain(new)
 }
 
-/// Learns the news of both lines.
-pub fn hear<W: Weight>(store: &mut Store<W>, inbox: &Inbox, view: &mut dyn View) {
+/// Learns the news of both lines, which `is_solved` if it comes from solvers.
+pub fn hear<W: Weight>(store: &mut Store<W>, inbox: &Inbox, is_solved: bool, view: &mut dyn View) {
     for side in Side::BOTH {
         store.for_each(
             side,
@@ -111,6 +111,7 @@ pub fn hear<W: Weight>(store: &mut Store<W>, inbox: &Inbox, view: &mut dyn View)
             |news| news.ids[side],
             |store, slot, news| {
                 if store.layout.home_position(side, news.ids[side]) == store.here[side] {
+                    check(store, side, slot, news, is_solved);
                     show(side, news, view);
                 }
                 if let Some(slot) = slot {
@@ -122,6 +123,28 @@ pub fn hear<W: Weight>(store: &mut Store<W>, inbox: &Inbox, view: &mut dyn View)
             },
         );
     }
+}
+
+/// Stops the job rather than let news make the matching invalid, whatever bug has sent it. A home has the truth about its vertex.
+///
+/// A fleet may have too many pairs for a while, so those are counted when the job ends.
+fn check<W: Weight>(store: &Store<W>, side: Side, slot: Option<Slot>, news: News, is_solved: bool) {
+    #[cfg(feature = "planted-bugs")]
+    if crate::planted::is_planted(crate::planted::Bug::DoubleGrant) {
+        return;
+    }
+    let (vertices, [left, right]) = (&store.sides[side], news.ids);
+    let slot = slot.expect("a home knows the vertex of every pair");
+    let (usage, is_claimed) = (vertices.usage(slot), news.owner.is_some());
+    let is_valid = match (news.has_begun, vertices.record(slot).is(Flag::Fleet)) {
+        (false, _) if is_claimed => usage.claims > 0,
+        (false, _) => usage.pairs > usage.claims,
+        (true, false) => usage.pairs == 0,
+        // Claims that a lower capacity has left are announced again with each new weight.
+        (true, true) => !(is_solved && is_claimed) || usage.room() > 0,
+    };
+    let verb = if news.has_begun { "begin" } else { "end" };
+    assert!(is_valid, "the matching would be invalid: the pair of {left} and {right} cannot {verb}");
 }
 
 /// Writes news into the view of one end's home.
@@ -176,7 +199,10 @@ fn hold<W: Weight>(store: &mut Store<W>, News { ids, weight, owner, has_begun, .
     if owner.is_some() {
         store.sums.claims.note(weight, 0, has_begun);
     }
-    if let Some(slots) = store.find(ids) {
+    let slots = store.find(ids);
+    let is_edge = || slots.and_then(|slots| store.link(slots)).is_some_and(|link| link.weight() == weight);
+    assert!(!has_begun || is_edge(), "the matching would be invalid: {ids:?} is no edge of weight {weight}");
+    if let Some(slots) = slots {
         store.set_paired(slots, has_begun);
         if let Some(owner) = owner.filter(|_| has_begun) {
             store.set_owner(slots[Side::Left], owner);

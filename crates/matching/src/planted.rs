@@ -15,6 +15,12 @@ pub enum Bug {
     ClaimLostOnReplay,
     /// A cap drops all that an audit invites, unless that is a single edge.
     WideAuditsCut,
+    /// The cells of one column send their whole samples to the first relay, so two solvers can both give a load a pair.
+    LoadAtTwoSolvers,
+    /// Both columns of solvers take a carrier's spare places for their own.
+    PlacesAtTwoSolvers,
+    /// The dual values come to half of what they should.
+    BoundHalved,
 }
 
 thread_local! {

@@ -9,6 +9,8 @@ use crate::mail::Outbox;
 use crate::messages::{Edge, FREE_LOADS, OPEN_CARRIERS, OpenCarrier, UNKNOWN_SPARE, edges, short_spare};
 use crate::money::log2;
 use crate::partition::Partition;
+#[cfg(feature = "planted-bugs")]
+use crate::planted::{Bug, is_planted};
 use crate::store::{Flag, Link, Slot, Store};
 use crate::weight::Weight;
 
@@ -51,7 +53,10 @@ impl Samples {
     #[inline]
     fn offer<W: Weight>(&mut self, store: &Store<W>, packed: u64) {
         let load = store.sides[Side::Left].record(unpack(packed)[Side::Left]);
-        self.lists[self.partition.half(Side::Left, load)].offer(packed);
+        let half = self.partition.half(Side::Left, load);
+        #[cfg(feature = "planted-bugs")]
+        let half = if is_planted(Bug::LoadAtTwoSolvers) && store.here[Side::Left] == 0 { 0 } else { half };
+        self.lists[half].offer(packed);
     }
 }
 
@@ -64,7 +69,7 @@ impl Sampler {
         outbox: &mut Outbox,
     ) {
         #[cfg(feature = "planted-bugs")]
-        if crate::planted::is_planted(crate::planted::Bug::WideAuditsCut) && self.gauge.is_audit && !self.is_narrow {
+        if is_planted(Bug::WideAuditsCut) && self.gauge.is_audit && !self.is_narrow {
             return;
         }
         let mut samples = Samples { partition: self.partition, lists: [(); 2].map(|()| Shortlist::new(self.most)) };
@@ -194,6 +199,8 @@ impl Sampler {
             right,
             weight: link.weight,
             spare: match carrier.is(Flag::Sure) {
+                #[cfg(feature = "planted-bugs")]
+                true if is_planted(Bug::PlacesAtTwoSolvers) => short_spare(carriers.usage(slots[1])),
                 true if self.partition.half(Side::Left, load) != self.partition.half(Side::Right, carrier) => 0,
                 true => short_spare(carriers.usage(slots[1])),
                 false => UNKNOWN_SPARE,

@@ -90,7 +90,7 @@ impl<W: Weight> Turn<'_, W> {
         let joined = Side::BOTH.map(|side| homes::hear_joins(store, side, inbox));
         // What a solver has sent is only on its way to the lines.
         if progress.job.stage != Stage::Solve {
-            news::hear(store, inbox, view);
+            news::hear(store, inbox, progress.job.stage == Stage::Spread, view);
             claims.hear(&store.layout, store.here[Side::Left], inbox);
         }
         search::hear(store, inbox);

@@ -76,3 +76,24 @@ fn every_job_ends_even_if_only_audits_of_a_single_edge_get_through() {
         }
     }
 }
+
+/// A cell must stop a job before `Checked` sees its result. A seed that the bug does not touch passes.
+#[test]
+fn a_bug_that_would_make_the_matching_invalid_stops_the_job() {
+    for bug in [Bug::LoadAtTwoSolvers, Bug::PlacesAtTwoSolvers] {
+        plant(Some(bug));
+        let panics = Vec::from_iter((0..60).filter_map(|seed| std::panic::catch_unwind(|| fuzz(seed)).err()));
+        assert!(panics.len() >= 5, "{bug:?} shows in only {} seeds", panics.len());
+        for panic in panics {
+            let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            assert!(words.is_some_and(|it| it.contains("the matching would be invalid")), "{bug:?}: {words:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic = "it outweighs its bound"]
+fn a_bound_below_the_weight_stops_the_job() {
+    plant(Some(Bug::BoundHalved));
+    Checked::new(setup(1, (2, 2), ROOMY)).run(&inserts((0..100).map(|i| (i, i))));
+}
