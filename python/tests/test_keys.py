@@ -39,10 +39,7 @@ def test_python_needs_the_right_token_and_a_known_issuer(gateway: str) -> None:
         for right in ("write", "read")
     )
     edges = [(vertex, vertex) for vertex in range(30_000)]
-    receipt = writer.insert("compat", edges)
-    # The first result after a large batch need only be within the bound. Later jobs find the rest.
-    eventually("every pair", lambda: reader.matching(after=receipt).size == 30_000)
-    assert len(reader.pairs(after=receipt)) == len(next(reader.subscribe()).added) == 30_000
+    assert len(reader.pairs(after=writer.insert("compat", edges))) == len(next(reader.subscribe()).added) == 30_000
     with pytest.raises(Refused, match="403"):
         reader.insert("compat", edges)
     with pytest.raises(Refused, match="403"):

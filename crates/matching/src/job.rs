@@ -121,10 +121,12 @@ impl Job {
         (self.passes, self.gained) = (self.passes + 1, self.gained + gain);
         self.audits.end_pass(self.is_audit && gain == 0);
 
-        let solvers = if was_whole { 1 } else { state.store.layout.grid.rows };
-        let loads_max = usize::from(solvers) * quotas.solver_bytes / (LOAD_BYTES + EDGE_BYTES);
+        if was_whole {
+            return totals.partial > 0;
+        }
+        let loads_max = usize::from(state.store.layout.grid.rows) * quotas.solver_bytes / (LOAD_BYTES + EDGE_BYTES);
         let were_solvers_full = pairs.count > self.before.count + loads_max as u64 * 2 / 3;
-        were_solvers_full || (self.passes == 1 && gain > pairs.weight / STORM_SHARE && !was_whole)
+        were_solvers_full || (self.passes == 1 && gain > pairs.weight / STORM_SHARE)
     }
 
     /// Whether the matching is valid and within 2 + ε.
@@ -171,7 +173,7 @@ pub fn fits_one_solver<W: Weight>(state: &State<W>, inserted: u64) -> bool {
     let (budget, cells) = (state.measure.budget, state.store.layout.grid.cell_count() as u64);
     let edges_max = state.carried.items + inserted * cells;
     let solver_bytes = budget.quotas(budget.working_bytes(edges_max, 0), 0).solver_bytes;
-    // That is with three edges to a load. If there are fewer, the solver is full, and another pass follows.
+    // That is with three edges to a load. If there are fewer, the relays leave loads out, and another pass follows.
     let fitting_edges = (solver_bytes / (EDGE_BYTES + LOAD_BYTES / 3)) as u64;
     edges_max <= fitting_edges.min(WHOLE_EDGES_MAX.max(4 * inserted * cells))
 }

@@ -33,13 +33,15 @@ impl Relay {
     }
 
     /// Passes the sample on. The loads of `claims`, which are in order, go to the first solver with nothing but their pairs.
-    pub fn pass_on<W: Weight>(&self, claims: &[Claim], has_sample: bool, inbox: &Inbox, outbox: &mut Outbox) {
+    ///
+    /// Returns whether some load's solver had no room for it.
+    pub fn pass_on<W: Weight>(&self, claims: &[Claim], has_sample: bool, inbox: &Inbox, outbox: &mut Outbox) -> bool {
         let mut pairs = collect(|| inbox.read(Side::Left, contested::<W>()));
         pairs.sort_unstable_by_key(|edge| edge.left);
         pairs.dedup_by_key(|edge| edge.left);
         pairs.iter().for_each(|&edge| outbox.send(Side::Right, self.row_of(0), edges(), for_solver(0, edge)));
         if !has_sample {
-            return;
+            return false;
         }
         let is_contested = |left| {
             pairs.binary_search_by_key(&left, |edge| edge.left).is_ok()
@@ -63,6 +65,7 @@ impl Relay {
         for (solver, of_load) in loads() {
             of_load.enumerate().for_each(|(rank, _)| wanted_bytes[usize::from(solver)][class(rank)] += bytes(rank));
         }
+        let is_partial = wanted_bytes.iter().any(|by_rank| by_rank[0] > self.solver_bytes);
         for by_rank in &mut wanted_bytes {
             let mut left_bytes = self.solver_bytes;
             by_rank.iter_mut().for_each(|bytes| (*bytes, left_bytes) = (left_bytes, left_bytes.saturating_sub(*bytes)));
@@ -82,6 +85,7 @@ impl Relay {
                 outbox.send(Side::Right, self.row_of(open.solver), OPEN_CARRIERS, open);
             }
         }
+        is_partial
     }
 }
 

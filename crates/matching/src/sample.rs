@@ -62,15 +62,17 @@ impl Samples {
 
 impl Sampler {
     /// Sends the sample to the relay. The carriers in `claimed` may have to give up so many pairs to claims.
+    ///
+    /// Returns whether it may have left edges out of a graph that is to be solved whole.
     pub fn send<W: Weight>(
         &self,
         store: &mut Store<W>,
         claimed: impl Iterator<Item = (Slot, usize)>,
         outbox: &mut Outbox,
-    ) {
+    ) -> bool {
         #[cfg(feature = "planted-bugs")]
         if is_planted(Bug::WideAuditsCut) && self.gauge.is_audit && !self.is_narrow {
-            return;
+            return false;
         }
         let mut samples = Samples { partition: self.partition, lists: [(); 2].map(|()| Shortlist::new(self.most)) };
         if self.is_whole {
@@ -95,12 +97,15 @@ impl Sampler {
                 }
             }
         }
-        for (sample, relay) in samples.lists.into_iter().zip(self.partition.columns) {
-            for packed in sample.into_sorted() {
+        let samples = samples.lists.map(Shortlist::into_sorted);
+        let is_partial = self.is_whole && (samples[0].len() == self.most || !samples[1].is_empty());
+        for (sample, relay) in samples.into_iter().zip(self.partition.columns) {
+            for packed in sample {
                 let is_eviction = (packed >> 48) as u16 / RANKS == Purpose::Eviction as u16;
                 outbox.send(Side::Left, relay, edges(), self.edge(store, unpack(packed), is_eviction));
             }
         }
+        is_partial
     }
 
     fn offer_all<W: Weight>(&self, store: &Store<W>, samples: &mut Samples) {

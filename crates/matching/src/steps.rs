@@ -31,6 +31,8 @@ pub struct Progress {
     /// How much it has yet to announce.
     backlog: u64,
     own_claims: u64,
+    /// Whether it has left loads out of this pass's sample.
+    is_partial: bool,
     peak_stored_bytes: u64,
     joins: [Pending; 2],
     quotes: [Pending; 2],
@@ -53,7 +55,15 @@ impl Progress {
     pub fn new<W: Weight>(state: &State<W>) -> Self {
         let pending = || Side::BOTH.map(|side| Pending::new(state.store.layout.line_len(side)));
         let (own_claims, peak_stored_bytes) = (state.claims.own_count(), state.peak_stored_bytes());
-        Self { job: Job::new(state), backlog: 0, own_claims, peak_stored_bytes, joins: pending(), quotes: pending() }
+        Self {
+            job: Job::new(state),
+            backlog: 0,
+            own_claims,
+            is_partial: false,
+            peak_stored_bytes,
+            joins: pending(),
+            quotes: pending(),
+        }
     }
 
     pub fn step<W: Weight>(&mut self, state: &mut State<W>, at: Moment, inbox: Inbox, view: &mut dyn View) -> Step {
@@ -144,7 +154,7 @@ impl<W: Weight> Turn<'_, W> {
         let claimed = claims.regroup(store);
         // If any cell is behind, no relay will use the sample.
         if !is_first || row.backlog + row.unready + column.backlog + column.unready == 0 {
-            sampler.send(store, claimed.iter().copied(), outbox);
+            self.progress.is_partial = sampler.send(store, claimed.iter().copied(), outbox);
             claims.send(store, &claimed, &sampler, outbox);
             Side::BOTH.into_iter().for_each(|side| sampler.vouch(store, side, &joined[side], outbox));
         }
@@ -197,7 +207,8 @@ impl<W: Weight> Turn<'_, W> {
         firsts.iter().for_each(|&claim| outbox.send(Side::Right, relay.row_of(0), CLAIMS, claim));
         // Pairs that come from another grid are published as they are.
         let is_first = self.progress.job.passes == 0;
-        relay.pass_on::<W>(&firsts, !is_first || self.heard.grid.imported == 0, inbox, outbox);
+        self.progress.is_partial |=
+            relay.pass_on::<W>(&firsts, !is_first || self.heard.grid.imported == 0, inbox, outbox);
         search::invite_partners(store, gauge, invitations, outbox);
         if is_first {
             // All copies agree now, and no answer is under way that names a slot.
@@ -269,6 +280,7 @@ impl<W: Weight> Turn<'_, W> {
             bound_parts: loads.bound_parts() + carriers.bound_parts() + claimed_parts,
             sums: store.sums,
             backlog: progress.backlog,
+            partial: progress.is_partial.into(),
             excess: carriers.excess(),
             active: loads.queues.active.count(),
             dirty: loads.queues.dirty.count() + carriers.queues.dirty.count(),

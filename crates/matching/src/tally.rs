@@ -23,6 +23,8 @@ pub struct Tally {
     pub backlog: u64,
     /// Cells that need their joins answered before a sample can be used.
     pub unready: u64,
+    /// Cells that have left loads out of this pass's sample. It matters only for a graph that is to be solved whole.
+    pub partial: u64,
     /// Pairs that carriers have too many. A solver counts those that it ends as negative.
     pub excess: u64,
     /// Loads that the search has reached.

@@ -90,6 +90,19 @@ fn a_batch_that_is_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
     }
 }
 
+/// The second batch is large enough for the graph to be sampled whole, but the old pairs then take most of the solver.
+#[test]
+fn lone_edges_are_matched_in_their_own_job_also_beside_older_pairs() {
+    let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
+    for (shape, room_mib) in shapes.into_iter().flat_map(|shape| [16, 22, 28, 33].map(|mib| (shape, mib))) {
+        let mut grid = Checked::new(setup(7, shape, room_mib << 20));
+        for edges in [0..20_000, 20_000..30_000] {
+            grid.run(&inserts(edges.map(|i| (i, i))));
+            assert_eq!(grid.waiting_count(), 0, "{shape:?}, {room_mib} MiB");
+        }
+    }
+}
+
 /// The pairs that an audit invites must leave a solver room for the edges that are to replace them.
 #[test]
 fn an_audit_ends_when_every_load_has_a_pair_and_a_better_offer_from_a_full_fleet() {
