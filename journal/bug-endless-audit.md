@@ -7,7 +7,7 @@ never published, even after a restart. The job pinned the log, and its messages 
 The bidders' own pairs took every place. So no pair that had to give way was ever sampled, and each pass repeated the last.
 
 **Fix.** In an audit a load invites nobody, as it sends its pair anyway. That alone would leave the end of a job to four caps that know
-nothing of each other. So after two fruitless passes an audit narrows to one edge in the whole grid, which no cap can cut from its pairs.
+nothing of each other. So after a fruitless pass an audit narrows to one edge in the whole grid, which no cap can cut from its pairs.
 `matching/src/audit.rs` has the argument.
 
 **Cost.** Eight bytes more in each tally, which changes the messages between cells.

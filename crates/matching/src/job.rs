@@ -19,11 +19,12 @@ const WHOLE_EDGES_MAX: u64 = 8192;
 /// A first pass that gains one part in this many of the weight has met a storm, and has probably left much.
 const STORM_SHARE: u64 = 16;
 
-/// What a step sends. A *pass* is the last four.
+/// What a step sends. A *pass* is the last four, and an audit may come before it.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Stage {
     #[default]
     Announce,
+    Audit,
     Sample,
     Relay,
     Solve,
@@ -83,27 +84,28 @@ impl Job {
             Stage::Announce | Stage::Sample if totals.backlog > 0 => Stage::Announce,
             Stage::Announce => Stage::Sample,
             Stage::Sample if totals.unready > 0 => Stage::Sample,
+            Stage::Audit => Stage::Sample,
+            Stage::Sample if self.is_audit => {
+                (self.bound, self.audits.gainer) = (self.bound.min(totals.audited_bound), totals.gainer);
+                if self.is_proved(state, totals) {
+                    return false;
+                }
+                Stage::Relay
+            }
             Stage::Sample => Stage::Relay,
             Stage::Relay => {
                 self.before = totals.sums.pairs;
-                if self.is_audit {
-                    self.audits.hear(totals);
-                    self.bound = self.bound.min(totals.audited_bound);
-                    if self.is_proved(state, totals) {
-                        return false;
-                    }
-                }
                 Stage::Solve
             }
             Stage::Solve => Stage::Spread,
             Stage::Spread => {
-                let is_worth_another = self.end_pass(state, totals, quotas);
-                let is_proved = self.is_proved(state, totals);
-                if is_proved && !is_worth_another {
-                    return false;
+                let needs_plain_pass = self.end_pass(state, totals, quotas) || totals.excess > 0;
+                self.is_audit = !needs_plain_pass && !self.is_proved(state, totals);
+                match (needs_plain_pass, self.is_audit) {
+                    (true, _) => Stage::Sample,
+                    (_, true) => Stage::Audit,
+                    _ => return false,
                 }
-                self.is_audit = !is_proved && totals.excess == 0;
-                Stage::Sample
             }
         };
         true
@@ -119,7 +121,7 @@ impl Job {
         self.bound = bounds.into_iter().fold(self.bound, u64::min);
         let (gain, was_whole) = (pairs.weight.saturating_sub(self.before.weight), self.is_whole(state));
         (self.passes, self.gained) = (self.passes + 1, self.gained + gain);
-        self.audits.end_pass(self.is_audit && gain == 0);
+        self.audits.is_narrow = self.is_audit && gain == 0;
 
         if was_whole {
             return totals.partial > 0;

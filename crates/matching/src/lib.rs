@@ -47,7 +47,8 @@
 //! | 5 | the same, along those lines | invitations |
 //!
 //! Totals ride on every message (`tally`), so the cells decide alike with no coordinator. Exchanges 2 to 5 are a *pass*. It is
-//! repeated after a storm of deletions, while the solvers are full, or if the bound is not yet proved. Exchange 1 is repeated until
+//! repeated after a storm of deletions, or while the solvers are full. If the bound is not yet proved, an audit takes one more exchange
+//! and chooses the sample of a further pass. Exchange 1 is repeated until
 //! all is announced. A claim is an edge that the solver must take if it can (`claims`).
 //!
 //! # What holds

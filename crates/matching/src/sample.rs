@@ -3,21 +3,23 @@
 //! Those are the *dirty* vertices, which may have a neighbour with room, and those that the search has reached. An edge is
 //! worth sending only if its other end has room or has been reached too, since a solver can move nobody else.
 
+use crate::audit;
 use crate::gauge::{CHOICES, Gauge, STEPS, Shortlist, pack, plain_cost, unpack};
 use crate::layout::{Position, Side};
-use crate::mail::Outbox;
-use crate::messages::{Edge, FREE_LOADS, OPEN_CARRIERS, OpenCarrier, UNKNOWN_SPARE, edges, short_spare};
+use crate::mail::{Inbox, Outbox};
+use crate::messages::{Edge, FREE_LOADS, NEIGHBOURS, OPEN_CARRIERS, OpenCarrier, UNKNOWN_SPARE, edges, short_spare};
 use crate::money::log2;
 use crate::partition::Partition;
 #[cfg(feature = "planted-bugs")]
 use crate::planted::{Bug, is_planted};
+use crate::relay::collect;
 use crate::store::{Flag, Link, Slot, Store};
 use crate::weight::Weight;
 
 /// What an edge is sent for. When not all fit, the first kinds go first.
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
-    /// It is a pair of a carrier that has too many.
+    /// It is a pair that may have to give way: its carrier has too many, or has claims or better bids.
     Eviction,
     /// Both its ends have room.
     Match,
@@ -37,8 +39,6 @@ pub struct Sampler {
     pub most: usize,
     /// Whether the whole graph fits one solver, and so is sent.
     pub is_whole: bool,
-    /// Whether the dirty vertices must wait, so that they cannot crowd out the one edge that an audit has invited.
-    pub is_narrow: bool,
 }
 
 /// The edges that a cell has chosen for each of its row's two relays.
@@ -48,6 +48,10 @@ struct Samples {
 }
 
 impl Samples {
+    fn new(sampler: &Sampler) -> Self {
+        Self { partition: sampler.partition, lists: [(); 2].map(|()| Shortlist::new(sampler.most)) }
+    }
+
     /// The load alone decides the relay, whatever the edge was chosen for. All cells of a row agree about a load, but not
     /// about what is worth sending. If two relays got a load's edges, two solvers could each give it a pair.
     #[inline]
@@ -70,11 +74,7 @@ impl Sampler {
         claimed: impl Iterator<Item = (Slot, usize)>,
         outbox: &mut Outbox,
     ) -> bool {
-        #[cfg(feature = "planted-bugs")]
-        if is_planted(Bug::WideAuditsCut) && self.gauge.is_audit && !self.is_narrow {
-            return false;
-        }
-        let mut samples = Samples { partition: self.partition, lists: [(); 2].map(|()| Shortlist::new(self.most)) };
+        let mut samples = Samples::new(self);
         if self.is_whole {
             self.offer_all(store, &mut samples);
         }
@@ -82,12 +82,11 @@ impl Sampler {
         let mut best = [Shortlist::new(0), Shortlist::new(0)];
         for side in Side::BOTH {
             let queues = &mut store.sides[side].queues;
-            let active = queues.active.iter().filter(|&slot| self.is_narrow || !queues.dirty.has(slot));
-            let (mut slots, dirty_max) =
-                (Vec::from_iter(active.take(2 * self.most)), if self.is_narrow { 0 } else { 4 * self.most });
+            let mut slots =
+                Vec::from_iter(queues.active.iter().filter(|&slot| !queues.dirty.has(slot)).take(2 * self.most));
             // What is left of a long queue takes its turn in the next pass.
             let mut lap = queues.dirty.lap();
-            slots.extend(std::iter::from_fn(|| queues.dirty.next(&mut lap)).take(dirty_max));
+            slots.extend(std::iter::from_fn(|| queues.dirty.next(&mut lap)).take(4 * self.most));
             for (at, &slot) in slots.iter().enumerate() {
                 store.prefetch_ahead(side, &slots[at..]);
                 if side == Side::Right && store.sides[side].usage(slot).spare() < 0 {
@@ -97,15 +96,56 @@ impl Sampler {
                 }
             }
         }
+        let counts = self.post(store, samples, outbox);
+        self.is_whole && (counts[0] == self.most || counts[1] > 0)
+    }
+
+    /// Sends what the audit has invited: each load's pair and a few of its gaining edges, and the pairs that those would replace.
+    pub fn send_for_audit<W: Weight>(&self, store: &Store<W>, inbox: &Inbox, outbox: &mut Outbox) {
+        let (mut samples, [loads, carriers]) = (Samples::new(self), &store.sides);
+        let mut invited = collect(|| inbox.read(Side::Right, NEIGHBOURS).filter_map(|it| carriers.ids.find(it.id)));
+        invited.sort_unstable();
+        for bids in invited.chunk_by(|a, b| a == b) {
+            // A fleet's pairs are spread over its column by their loads, as the bids are, but not quite evenly.
+            let wanted = (bids.len() as i64 - carriers.usage(bids[0]).spare()).max(0) as usize;
+            let share = (wanted + wanted / 4).div_ceil(store.layout.line_len(Side::Right));
+            offer_lightest_pairs(store, bids[0], share.min(wanted), &mut samples);
+        }
+        let mut best = Shortlist::new(CHOICES.div_ceil(store.layout.line_len(Side::Left)));
+        for load in loads.queues.active.iter() {
+            if let Some(carrier) = store.mate(load) {
+                samples.offer(store, pack(Purpose::Pair as u16 * RANKS, [load, carrier]));
+            }
+            let solver = self.partition.solver(loads.record(load));
+            loads.adjacency.links(load).for_each(|link| {
+                let (slots, carrier) = ([load, link.neighbour()], carriers.record(link.neighbour()));
+                let is_offered = !carrier.is(Flag::Full) || carriers.queues.invited.has(link.neighbour());
+                if let Some(gain) = is_offered.then(|| audit::gain(store, slots, link.weight())).flatten() {
+                    best.offer((
+                        self.partition.solver(carrier) != solver,
+                        audit::lot(self.gauge.coin, slots, gain),
+                        slots,
+                    ));
+                }
+            });
+            for (_, _, slots) in best.drain() {
+                let ranked = store.link(slots).and_then(|link| self.rank(store, slots, link, Purpose::Path));
+                samples.offer(store, ranked.expect("a gaining edge has a rank"));
+            }
+        }
+        self.post(store, samples, outbox);
+    }
+
+    /// Returns how many edges it has sent to each relay.
+    fn post<W: Weight>(&self, store: &Store<W>, samples: Samples, outbox: &mut Outbox) -> [usize; 2] {
         let samples = samples.lists.map(Shortlist::into_sorted);
-        let is_partial = self.is_whole && (samples[0].len() == self.most || !samples[1].is_empty());
-        for (sample, relay) in samples.into_iter().zip(self.partition.columns) {
-            for packed in sample {
+        for (sample, relay) in samples.iter().zip(self.partition.columns) {
+            for &packed in sample {
                 let is_eviction = (packed >> 48) as u16 / RANKS == Purpose::Eviction as u16;
                 outbox.send(Side::Left, relay, edges(), self.edge(store, unpack(packed), is_eviction));
             }
         }
-        is_partial
+        samples.map(|sample| sample.len())
     }
 
     fn offer_all<W: Weight>(&self, store: &Store<W>, samples: &mut Samples) {
@@ -144,8 +184,7 @@ impl Sampler {
         best.iter_mut().for_each(|list| list.keep(picks.min(self.most)));
         // A hub's edges are all looked at only when that is needed to find a neighbour with room.
         let luck = self.gauge.coin.toss(slot.into());
-        let is_thorough = is_dirty || self.gauge.is_audit;
-        let links = || if is_thorough { near.adjacency.links(slot) } else { near.adjacency.some_links(slot, luck) };
+        let links = || if is_dirty { near.adjacency.links(slot) } else { near.adjacency.some_links(slot, luck) };
         let mut has_match = false;
         links().for_each(|link| {
             let (other, other_record) = (link.neighbour(), far.record(link.neighbour()));
@@ -242,12 +281,16 @@ impl Sampler {
 
 /// Offers the lightest unclaimed pairs of a carrier: as many as must go if it gets `claims` more.
 fn offer_evictions<W: Weight>(store: &Store<W>, carrier: Slot, claims: usize, samples: &mut Samples) {
+    let count = claims as i64 - store.sides[Side::Right].usage(carrier).spare();
+    offer_lightest_pairs(store, carrier, count.max(0) as usize, samples);
+}
+
+fn offer_lightest_pairs<W: Weight>(store: &Store<W>, carrier: Slot, count: usize, samples: &mut Samples) {
     let [loads, carriers] = &store.sides;
-    let count = (claims as i64 - carriers.usage(carrier).spare()).clamp(0, samples.lists[0].most() as i64);
     if count == 0 {
         return;
     }
-    let mut lightest = Shortlist::new(count as usize);
+    let mut lightest = Shortlist::new(count.min(samples.lists[0].most()));
     let pairs = carriers.adjacency.links(carrier).filter(|link| link.is_paired());
     let unclaimed = pairs.filter(|link| !loads.record(link.neighbour()).is(Flag::Booked));
     unclaimed.for_each(|link| lightest.offer((link.weight(), link.neighbour())));

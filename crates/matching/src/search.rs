@@ -153,10 +153,8 @@ pub fn invite_neighbours<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: us
 /// Has the vertices that were invited as neighbours invite their partners in this cell, `most` in all.
 pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usize, outbox: &mut Outbox) {
     let mut best = Shortlist::new(most);
-    // An invited load sends its pair anyway. In an audit, its carrier would take the place of a pair that must be displaced.
-    let are_loads_inviting = !gauge.is_audit;
     while let Some(load) = store.sides[Side::Left].queues.to_partners.pop() {
-        if let Some(carrier) = store.mate(load).filter(|_| are_loads_inviting) {
+        if let Some(carrier) = store.mate(load) {
             let weight = store.sides[Side::Left].record(load).weight.get();
             best.offer((0, (reluctance(store, gauge, [load, carrier], weight), [load, carrier]), Side::Left));
         }
@@ -166,12 +164,12 @@ pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usiz
     for (at, &carrier) in invited.iter().enumerate() {
         invited.get(at + 8).inspect(|&&carrier| carriers.prefetch(carrier));
         invited.get(at + 4).inspect(|&&carrier| carriers.adjacency.prefetch_links(carrier, 0));
-        let links = match carriers.record(carrier).is(Flag::Fleet) && !gauge.is_audit {
+        let links = match carriers.record(carrier).is(Flag::Fleet) {
             true => carriers.adjacency.some_links(carrier, gauge.coin.toss(carrier.into())),
             false => carriers.adjacency.links(carrier),
         };
         // A large fleet has many loads to trade. All carriers' first choices go before any second one.
-        let traded = if gauge.is_audit { most } else { CHOICES + carriers.usage(carrier).pairs as usize / 64 };
+        let traded = CHOICES + carriers.usage(carrier).pairs as usize / 64;
         let mut of_carrier = Shortlist::new(traded.div_ceil(store.layout.line_len(Side::Right)).min(most));
         links.filter(|link| link.is_paired() && !loads.record(link.neighbour()).is(Flag::Booked)).for_each(|link| {
             let slots = [link.neighbour(), carrier];
@@ -184,12 +182,9 @@ pub fn invite_partners<W: Weight>(store: &mut Store<W>, gauge: Gauge, most: usiz
     }
 }
 
-/// Orders pairs by how willingly they would part: the slackest first, or in an audit the lightest.
-fn reluctance<W: Weight>(store: &Store<W>, gauge: Gauge, slots: [Slot; 2], weight: u32) -> i64 {
-    match gauge.is_audit {
-        true => weight.into(),
-        false => (noise(gauge.coin.toss(pack(0, slots))) - i32::from(plain_cost(store, slots, weight))).into(),
-    }
+/// Orders pairs by how willingly they would part: the slackest first.
+fn reluctance<W: Weight>(store: &Store<W>, gauge: Gauge, slots: [Slot; 2], weight: u32) -> i32 {
+    noise(gauge.coin.toss(pack(0, slots))) - i32::from(plain_cost(store, slots, weight))
 }
 
 /// The invitation that the end of an edge on `side` sends to the other.

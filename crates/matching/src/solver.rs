@@ -165,8 +165,13 @@ pub fn solve<W: Weight>(
             }
         }
         // Loads with pairs go first, and mostly keep them at once. The searches of the others then find a full market.
+        // But in an audit the bidders do. Once many of them were in a fleet, a search would be cut short before it found an old pair.
+        let goes_first = |load: u32| match aim {
+            Aim::Weight => problem.offers_of(load).len() > usize::from(old(load).is_some()),
+            _ => old(load).is_some(),
+        };
         let order =
-            [true, false].into_iter().flat_map(|first| all_loads().filter(move |&load| old(load).is_some() == first));
+            [true, false].into_iter().flat_map(|first| all_loads().filter(move |&load| goes_first(load) == first));
         drop(new);
         new = problem.solve(
             share.spares.iter().map(|&spare| spare.max(0) as u32),

@@ -81,6 +81,8 @@ impl Progress {
         }
         match turn.progress.job.stage {
             Stage::Announce => turn.announce(quotas.news_bytes),
+            Stage::Audit => turn.audit(),
+            Stage::Sample if turn.progress.job.is_audit => turn.sample_for_audit(),
             Stage::Sample => turn.sample(&joined),
             Stage::Relay => turn.relay(),
             Stage::Solve => turn.solve(),
@@ -146,11 +148,27 @@ impl<W: Weight> Turn<'_, W> {
         }
     }
 
+    fn audit(&mut self) {
+        let (coin, store) = (self.gauge().coin, &mut self.state.store);
+        let most = self.progress.job.audits.invitations(store.cell(), self.quotas.invitations);
+        search::clear(store);
+        audit::audit(store, coin, most, &mut self.own, &mut self.outbox);
+        // The job may end two steps on. By then every copy of a carrier must have heard if its dual value has fallen.
+        self.quote(Side::Right);
+    }
+
+    fn sample_for_audit(&mut self) {
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted::is_planted(crate::planted::Bug::WideAuditsCut) && !self.progress.job.audits.is_narrow {
+            return;
+        }
+        self.sampler().send_for_audit(&self.state.store, &self.inbox, &mut self.outbox);
+    }
+
     fn sample(&mut self, joined: &Joined) {
-        let (sampler, width, invitations, [row, column]) =
-            (self.sampler(), self.width(), self.invitations(), self.heard.lines);
+        let (sampler, width, [row, column]) = (self.sampler(), self.width(), self.heard.lines);
         let (State { store, claims, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
-        let (is_first, is_audit) = (self.at.round == Round(1), sampler.gauge.is_audit);
+        let is_first = self.at.round == Round(1);
         let claimed = claims.regroup(store);
         // If any cell is behind, no relay will use the sample.
         if !is_first || row.backlog + row.unready + column.backlog + column.unready == 0 {
@@ -158,16 +176,11 @@ impl<W: Weight> Turn<'_, W> {
             claims.send(store, &claimed, &sampler, outbox);
             Side::BOTH.into_iter().for_each(|side| sampler.vouch(store, side, &joined[side], outbox));
         }
-        if is_audit || (is_first && !carried.pace.is_deepening()) {
+        if is_first && !carried.pace.is_deepening() {
             search::clear(store);
         }
-        if is_audit {
-            let most = self.progress.job.audits.invitations(store.cell(), invitations);
-            audit::audit(store, sampler.gauge, most, &mut self.own, outbox);
-        } else {
-            search::plant(store, width, &self.inbox);
-            search::invite_neighbours(store, sampler.gauge, width, outbox);
-        }
+        search::plant(store, width, &self.inbox);
+        search::invite_neighbours(store, sampler.gauge, width, outbox);
         if self.progress.job.passes > 0 {
             self.quote(Side::Right);
         }
@@ -192,13 +205,11 @@ impl<W: Weight> Turn<'_, W> {
             partition: partition.with_one_solver(whole),
             most: self.quotas.sample_bytes / Edge::<W>::BYTES,
             is_whole: whole[Side::Right],
-            is_narrow: job.audits.is_narrow(),
         }
     }
 
     fn relay(&mut self) {
-        let (gauge, invitations, rows) =
-            (self.gauge(), self.invitations(), usize::from(self.state.store.layout.grid.rows));
+        let (gauge, rows) = (self.gauge(), usize::from(self.state.store.layout.grid.rows));
         let (first_row, solver_bytes) = (self.first_solver()[Side::Right], self.quotas.solver_bytes / rows);
         let relay = Relay { first_row, rows, solver_bytes, luck: gauge.coin.toss(0) };
         let (State { store, claims, .. }, inbox, outbox) = (&mut *self.state, &self.inbox, &mut self.outbox);
@@ -209,8 +220,9 @@ impl<W: Weight> Turn<'_, W> {
         let is_first = self.progress.job.passes == 0;
         self.progress.is_partial |=
             relay.pass_on::<W>(&firsts, !is_first || self.heard.grid.imported == 0, inbox, outbox);
-        search::invite_partners(store, gauge, invitations, outbox);
+        self.invite_partners();
         if is_first {
+            let store = &mut self.state.store;
             // All copies agree now, and no answer is under way that names a slot.
             store.sides[Side::Right].dissolve_fleets();
             Side::BOTH.into_iter().for_each(|side| homes::forget_unused(store, side));
@@ -235,10 +247,9 @@ impl<W: Weight> Turn<'_, W> {
     }
 
     fn spread(&mut self) {
-        let (gauge, invitations) = (self.gauge(), self.invitations());
         news::spread::<W>(&self.inbox, &mut self.outbox);
         claims::spread(&self.inbox, &mut self.outbox);
-        search::invite_partners(&mut self.state.store, gauge, invitations, &mut self.outbox);
+        self.invite_partners();
     }
 
     fn quote(&mut self, side: Side) {
@@ -251,12 +262,12 @@ impl<W: Weight> Turn<'_, W> {
         Gauge { is_audit: self.progress.job.is_audit, coin }
     }
 
-    /// The most that this cell may invite in one step.
-    ///
-    /// All that an audit invites goes to one solver. If pairs filled that, the edges that are to replace them would be cut.
-    fn invitations(&self) -> usize {
-        let sharing = if self.progress.job.is_audit { self.state.store.layout.grid.rows } else { 1 };
-        self.quotas.invitations.div_ceil(sharing.into())
+    /// Lets the search go on over pairs. An audit has no search.
+    fn invite_partners(&mut self) {
+        let gauge = self.gauge();
+        if !gauge.is_audit {
+            search::invite_partners(&mut self.state.store, gauge, self.quotas.invitations, &mut self.outbox);
+        }
     }
 
     /// This cell's share of each level of the search.

@@ -4,7 +4,7 @@
 mod common;
 
 use common::{Checked, ROOMY, inserts, setup};
-use roundhouse_model::{Op, Update};
+use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::{Edge, Workload, adversarial};
 
 fn at_rest(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> Checked {
@@ -124,6 +124,36 @@ fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
         grid.run(&pairs);
         let exchanges = grid.run(&bids).exchanges;
         assert!(exchanges < 30, "{shape:?}: {exchanges}");
+    }
+}
+
+/// Deletes the contracts of `count` loads, each of which could also displace a cheap pair at the carriers that it `fits`.
+fn exchanges_after_losing_contracts(shape: (u16, u16), count: u64, is_fleet: bool, fits: u64) -> u32 {
+    let (mut grid, other) = (Checked::with_weights(setup(1, shape, 34 << 20), true), 1 << 30);
+    let carrier = |number| if is_fleet { 0 } else { number % count };
+    let edges = |i: u64| {
+        let options = (0..fits).map(move |j| carrier(i + j * (count / fits)));
+        let options = options.map(move |right| Update::weighted(i, right, 1000 + (mix(right) % 200) as u32));
+        options.chain([Update::weighted(i, other + i, 2000), Update::weighted(other + i, carrier(i), 100)])
+    };
+    // With the lone edges, the graph is too large to be solved whole.
+    let lone = inserts((2 * other..2 * other + 8000).map(|i| (i, i)));
+    let capacity = Update::capacity(0, if is_fleet { count as u32 } else { 1 });
+    grid.run(&Vec::from_iter((0..count).flat_map(edges).chain(lone).chain([capacity])));
+    (0..5).for_each(|_| drop(grid.run(&[])));
+    grid.run(&Vec::from_iter((0..count).map(|i| Update::delete(i, other + i)))).exchanges
+}
+
+/// The brief names 30 rounds as a failure. The report of a result is one more than these exchanges.
+#[test]
+fn deleting_thousands_of_pairs_in_a_market_or_beside_a_full_fleet_takes_under_thirty_rounds() {
+    for shape in [(1, 1), (1, 3), (17, 17)] {
+        for (count, is_fleet, fits) in
+            [(40, false, 40), (500, false, 500), (10_000, false, 20), (3000, true, 1), (10_000, true, 1)]
+        {
+            let exchanges = exchanges_after_losing_contracts(shape, count, is_fleet, fits);
+            assert!(exchanges < 29, "{shape:?}, {count} loads that fit {fits}: {exchanges}");
+        }
     }
 }
 
