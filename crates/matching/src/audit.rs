@@ -19,6 +19,7 @@
 //! rises at least in every second pass, and it cannot rise for ever.
 
 use roundhouse_model::{CellId, Coin};
+use serde::{Deserialize, Serialize};
 
 use crate::gauge::{Shortlist, pack};
 use crate::layout::Side;
@@ -41,6 +42,55 @@ impl Audits {
     /// How many edges `cell` may invite, if it usually may `most`. Nothing has changed since the gainer was named, so it still has one.
     pub fn invitations(self, cell: CellId, most: usize) -> usize {
         if self.is_narrow { usize::from(self.gainer == u64::from(cell.0) + 1) } else { most }
+    }
+}
+
+/// When a weighted matching that is within 2 + ε is audited all the same. Every cell has the same copy of this.
+///
+/// The search follows the prices, and those can hide a gain for good. An outbid fleet's price rises to the bids, so that none of
+/// the bidders who wait looks worth a search. The gap between the weight and the bound still shows it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Schedule {
+    /// How many more jobs must pass first, since the last audit found little.
+    pause: u8,
+    /// Whether there have been updates since such an audit.
+    is_owed: bool,
+}
+
+/// How a job has done.
+#[derive(Clone, Copy)]
+pub struct Standing {
+    pub weight: u64,
+    pub bound: u64,
+    pub gained: u64,
+    pub is_idle: bool,
+}
+
+impl Standing {
+    /// Whether the gap is more than the blur of the prices. Updates wait for an audit, so among them it must be much more.
+    fn is_loose(self) -> bool {
+        self.bound.saturating_sub(self.weight) > self.weight / if self.is_idle { 32 } else { 8 }
+    }
+
+    fn is_stalled(self) -> bool {
+        self.gained.saturating_mul(64) < self.bound.saturating_sub(self.weight)
+    }
+}
+
+impl Schedule {
+    const PAUSE_JOBS: u8 = 16;
+
+    pub fn is_due(self, standing: Standing) -> bool {
+        self.pause == 0 && standing.is_loose() && standing.is_stalled()
+    }
+
+    /// Notes a job that has ended, and returns whether the grid must not rest before another audit.
+    pub fn advance(&mut self, standing: Standing, has_audited: bool) -> bool {
+        *self = match has_audited && standing.is_stalled() {
+            true => Self { pause: Self::PAUSE_JOBS, is_owed: false },
+            false => Self { pause: self.pause.saturating_sub(1), is_owed: self.is_owed || !standing.is_idle },
+        };
+        self.is_owed && standing.is_loose()
     }
 }
 

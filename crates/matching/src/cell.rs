@@ -8,6 +8,7 @@ use roundhouse_rounds::{Cell, EdgeChange, Format, Loader, Moment, Neighbour, Sav
 use serde::{Deserialize, Serialize};
 
 use crate::Matching;
+use crate::audit::Schedule;
 use crate::claims::Claims;
 use crate::layout::Side;
 use crate::mail::{Inbox, Peers};
@@ -17,7 +18,7 @@ use crate::steps::Progress;
 use crate::store::{Flag, Slot, Store};
 use crate::weight::Weight;
 
-const FORMAT: Format = *b"priced/1";
+const FORMAT: Format = *b"priced/2";
 
 /// What a cell has from one job to the next, beside its store.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub struct Carried {
     /// The edges and capacities of the whole graph.
     pub items: u64,
     pub pace: Pace,
+    pub schedule: Schedule,
 }
 
 /// What the updates of the coming job have done here.

@@ -3,7 +3,7 @@
 use roundhouse_model::Round;
 use roundhouse_rounds::Outcome;
 
-use crate::audit::Audits;
+use crate::audit::{Audits, Standing};
 use crate::budget::Quotas;
 use crate::cell::State;
 use crate::money::PARTS;
@@ -39,6 +39,9 @@ pub struct Job {
     pub passes: u64,
     pub is_audit: bool,
     pub audits: Audits,
+    has_audited: bool,
+    /// Whether the audit under way is for a better matching, and not for the bound.
+    is_audit_scheduled: bool,
     /// The most that any one cell is known to have inserted, and the claims that there are known to be.
     ///
     /// These differ from cell to cell until the first totals come, but are never more than room was reserved for.
@@ -87,7 +90,8 @@ impl Job {
             Stage::Audit => Stage::Sample,
             Stage::Sample if self.is_audit => {
                 (self.bound, self.audits.gainer) = (self.bound.min(totals.audited_bound), totals.gainer);
-                if self.is_proved(state, totals) {
+                self.has_audited = true;
+                if self.is_proved(state, totals) && !(self.is_audit_scheduled && totals.gainer > 0) {
                     return false;
                 }
                 Stage::Relay
@@ -100,7 +104,9 @@ impl Job {
             Stage::Solve => Stage::Spread,
             Stage::Spread => {
                 let needs_plain_pass = self.end_pass(state, totals, quotas) || totals.excess > 0;
-                self.is_audit = !needs_plain_pass && !self.is_proved(state, totals);
+                let is_proved = self.is_proved(state, totals);
+                self.is_audit_scheduled = is_proved && self.is_audit_due(state, totals);
+                self.is_audit = !needs_plain_pass && (!is_proved || self.is_audit_scheduled);
                 match (needs_plain_pass, self.is_audit) {
                     (true, _) => Stage::Sample,
                     (_, true) => Stage::Audit,
@@ -131,6 +137,23 @@ impl Job {
         were_solvers_full || (self.passes == 1 && gain > pairs.weight / STORM_SHARE)
     }
 
+    /// With equal weights an audit finds only edges with room at both ends, as any pass does. Imported pairs must stay as they are.
+    fn is_audit_due<W: Weight>(&self, state: &State<W>, totals: &Tally) -> bool {
+        W::IS_STORED
+            && !self.has_audited
+            && totals.imported == 0
+            && state.carried.schedule.is_due(self.standing(totals))
+    }
+
+    fn standing(&self, totals: &Tally) -> Standing {
+        Standing {
+            weight: totals.sums.pairs.weight,
+            bound: self.bound,
+            gained: self.gained,
+            is_idle: totals.updates == 0,
+        }
+    }
+
     /// Whether the matching is valid and within 2 + ε.
     fn is_proved<W: Weight>(&self, state: &State<W>, totals: &Tally) -> bool {
         let thousandths = 2000 + u128::from(state.measure.setup.epsilon_thousandths);
@@ -150,6 +173,7 @@ impl Job {
         let peak_bytes = totals.peak_stored_bytes + self.working_bytes(state);
         let items = sums.edges.count + sums.capacities.count;
         let is_searching = state.carried.pace.advance(totals, self.gained, self.bound, state.store.layout.grid, quotas);
+        let is_audit_owed = W::IS_STORED && state.carried.schedule.advance(self.standing(totals), self.has_audited);
         state.carried.items = items;
         let summary = Summary {
             size: sums.pairs.count,
@@ -165,7 +189,7 @@ impl Job {
             cell_bytes: totals.stored_bytes + budget.working_bytes(items, 0),
             peak_bytes,
             ramp: budget.ramp(items),
-            unfinished: self.bound > sums.pairs.weight && (is_searching || totals.dirty > 0),
+            unfinished: self.bound > sums.pairs.weight && (is_searching || is_audit_owed || totals.dirty > 0),
         }
     }
 }

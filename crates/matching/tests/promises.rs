@@ -25,12 +25,7 @@ fn any_updates(is_weighted: bool, is_market: bool) {
             grid.run(&grid.chaos(coin.with(batch), vertices, 2 * vertices, is_market));
         }
         grid.rest();
-        // With small quotas, weights of all magnitudes and fleets, some seeds come to rest at 0.92 to 0.94.
-        assert!(
-            grid.quality() >= if is_weighted && is_market && room != ROOMY { 0.9 } else { 0.95 },
-            "seed {seed}: {}",
-            grid.quality()
-        );
+        assert!(grid.quality() >= 0.95, "seed {seed}: {}", grid.quality());
     }
 }
 

@@ -4,6 +4,7 @@
 mod common;
 
 use common::{Checked, ROOMY, inserts, setup};
+use roundhouse_model::Update;
 use roundhouse_workload::{Workload, adversarial};
 
 #[test]
@@ -56,5 +57,20 @@ fn a_great_batch_on_a_modest_graph_is_solved_whole() {
                 assert!(grid.quality() >= 0.998, "{shape:?}: {}", grid.quality());
             }
         }
+    }
+}
+
+/// The fleet's price rises to the bids, so no waiting bidder looks worth a search. Only an audit finds them in numbers.
+#[test]
+fn an_outbid_fleet_climbs_to_the_best_at_rest_and_under_a_trickle_of_updates() {
+    for (shape, is_quiet) in [((1, 1), true), ((1, 3), true), ((1, 3), false), ((3, 3), false)] {
+        let (mut grid, places) = (Checked::with_weights(setup(1, shape, 12 << 20), true), 8000);
+        let bids = |first: u64, weight| (first..first + places).map(move |load| Update::weighted(load, 0, weight));
+        grid.run(&Vec::from_iter(bids(1 << 30, 100).chain([Update::capacity(0, places as u32)])));
+        grid.run(&Vec::from_iter(bids(0, 1000)));
+        for job in 1..=20 {
+            grid.run(&inserts((!is_quiet).then_some((job << 40, job))));
+        }
+        assert!(grid.quality() >= if is_quiet { 0.95 } else { 0.85 }, "{shape:?}, {is_quiet}: {}", grid.quality());
     }
 }
