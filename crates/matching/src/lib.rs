@@ -47,13 +47,14 @@
 //! | 5 | the same, along those lines | invitations |
 //!
 //! Totals ride on every message (`tally`), so the cells decide alike with no coordinator. Exchanges 2 to 5 are a *pass*. It is
-//! repeated after a storm of deletions, or while the solvers are full. If the bound is not yet proved, an audit takes one more exchange
-//! and chooses the sample of a further pass. Exchange 1 is repeated until
-//! all is announced. A claim is an edge that the solver must take if it can (`claims`).
+//! repeated after a storm of deletions, or while the solvers are full. If the bound is not yet proved, or the weight has stalled far
+//! below it, an audit takes one more exchange and chooses the sample of a further pass. Exchange 1 is repeated until all is announced.
+//! A claim is an edge that the solver must take if it can (`claims`).
 //!
 //! # What holds
 //!
 //! - **Valid.** A load goes to one solver, with its pair. A carrier's spare places go to one. So solvers cannot collide.
+//!   Every vertex's home checks that all the same (`news`).
 //! - **Within 2+ε.** A job ends only when the bound is at most (2+ε) times the weight. If the prices are too stale for that, it
 //!   takes the pairs' own weights as dual values, which greedy steps always bring within a factor of two (`audit`).
 //! - **Steady.** A solver's changes are dropped unless they raise its weight, or a claim or a lower capacity forces them.

@@ -3,11 +3,12 @@
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use common::{Checked, ROOMY, TINY, inserts, setup};
 use roundhouse_matching::{Matching, Table};
-use roundhouse_model::{CellId, Coin, Op, Update};
+use roundhouse_model::{CellId, Coin, Op, Update, mix};
 use roundhouse_rounds::{Measure, Setup};
 use roundhouse_workload::adversarial;
 
@@ -57,6 +58,25 @@ fn p4_holds_when_one_column_samples_whole_and_the_others_split() {
     grid.run(&inserts((0..26_000).map(|i| (i, i)).chain(sharing)));
     let deletes = grid.pairs.iter().map(|&(left, right)| Update::delete(left, right));
     grid.run(&Vec::from_iter(deletes.chain(inserts((0..5000).map(|i| (i, 999_999))))));
+}
+
+/// Every third job breaks fewer pairs than the last such job, past the borders at which a line chooses its columns and its solvers.
+#[test]
+fn p4_holds_when_rows_guess_differently_about_a_job() {
+    for shape in [(2, 3), (4, 4), (3, 1)] {
+        let mut grid = Checked::new(setup(2, shape, 6 << 20));
+        let edges = |from: u64, count| inserts((from..from + count).map(|i| (mix(i) % 30_000, mix(!i) % 30_000)));
+        grid.run(&edges(0, 120_000));
+        let mut borderline_exchanges = BTreeSet::new();
+        for job in 0..30 {
+            let share = if job % 3 == 2 { 2 + job / 3 * 2 } else { 1000 };
+            let broken = grid.pairs.iter().step_by(share).map(|&(left, right)| Update::delete(left, right));
+            let updates = Vec::from_iter(broken.chain(edges(120_000 + 1000 * job as u64, 1000)));
+            let exchanges = grid.run(&updates).exchanges;
+            borderline_exchanges.extend((job % 3 == 2).then_some(exchanges));
+        }
+        assert!([5, 9].iter().all(|count| borderline_exchanges.contains(count)), "{borderline_exchanges:?}");
+    }
 }
 
 #[test]

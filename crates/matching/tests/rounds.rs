@@ -157,21 +157,61 @@ fn deleting_thousands_of_pairs_in_a_market_or_beside_a_full_fleet_takes_under_th
     }
 }
 
-/// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
+/// The most exchanges that any of three storms takes, each of which deletes 10,000 pairs of some hard graph.
 ///
+/// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
+fn most_exchanges_of_storms(shape: (u16, u16)) -> u32 {
+    let mut most = 0;
+    for graph in [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered] {
+        let mut grid = Checked::new(setup(3, shape, (44 << 20) / 50));
+        graph(50_000, 3).chunks(10_000).for_each(|piece| drop(grid.run(&inserts(piece.iter().copied()))));
+        for _ in 0..3 {
+            let pairs = grid.pairs.iter().take(10_000);
+            let updates = Vec::from_iter(pairs.map(|&(left, right)| Update::delete(left, right)));
+            most = most.max(grid.run(&updates).exchanges);
+        }
+    }
+    most
+}
+
 /// A pass can match only as many loads as a column of solvers holds, so a grid with few rows needs many. The limits are one
 /// pass over what was measured, and are here so that it gets no worse.
 #[test]
 fn deleting_pairs_again_and_again_takes_as_many_passes_as_fill_the_solvers() {
     for (shape, limit) in [((1, 3), 62), ((2, 2), 37), ((3, 3), 27), ((4, 6), 23), ((9, 9), 18)] {
-        for graph in [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered] {
-            let mut grid = Checked::new(setup(3, shape, (44 << 20) / 50));
-            graph(50_000, 3).chunks(10_000).for_each(|piece| drop(grid.run(&inserts(piece.iter().copied()))));
-            for _ in 0..3 {
-                let pairs = grid.pairs.iter().take(10_000);
-                let updates = Vec::from_iter(pairs.map(|&(left, right)| Update::delete(left, right)));
-                assert!(grid.run(&updates).exchanges <= limit, "{shape:?}");
+        assert!(most_exchanges_of_storms(shape) <= limit, "{shape:?}");
+    }
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "over nine exchanges"]
+fn deleting_pairs_again_and_again_never_takes_over_nine_exchanges() {
+    for shape in [(1, 3), (2, 2), (2, 3), (3, 3), (4, 6), (9, 9)] {
+        assert!(most_exchanges_of_storms(shape) <= 9, "{shape:?} takes over nine exchanges");
+    }
+}
+
+/// Expected to fail, for the same reason.
+///
+/// Three nodes have less room, and four to nine have four cells. These graphs fill them, again at a fiftieth of the size.
+#[test]
+#[should_panic = "over nine exchanges"]
+fn nor_does_a_full_small_grid_when_one_batch_takes_all_its_pairs_or_brings_them_back() {
+    let graphs = [(0..15_000).map(|i| (i, i)).collect(), adversarial::paths(22_000, 4), adversarial::stars(45_000, 4)];
+    let deletions: [fn(Edge) -> Update; 3] = [
+        |(left, right)| Update::delete(left, right),
+        |(left, _)| Update::on_vertex(Op::DeleteLeft, left),
+        |(_, right)| Update::on_vertex(Op::DeleteRight, right),
+    ];
+    for (shape, room_bytes) in [((1, 3), 27 << 20), ((2, 2), 48 << 20), ((2, 3), 48 << 20)] {
+        for edges in &graphs {
+            let (mut grid, mut exchanges) = (Checked::new(setup(4, shape, room_bytes / 50)), Vec::new());
+            for deletion in deletions {
+                exchanges.extend(edges.chunks(15_000).map(|piece| grid.run(&inserts(piece.iter().copied())).exchanges));
+                exchanges.push(grid.run(&Vec::from_iter(grid.pairs.iter().copied().map(deletion))).exchanges);
             }
+            assert!(exchanges.iter().all(|&count| count <= 9), "{shape:?} takes over nine exchanges: {exchanges:?}");
         }
     }
 }
