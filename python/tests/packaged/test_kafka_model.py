@@ -11,9 +11,9 @@ import pytest
 import urllib3
 from conftest import PATIENCE_S, Cluster, eventually, is_still
 from model_broker import ModelBroker, Partition
-from services import Connect
+from services import Connect, digest
 from services import connect as connect
-from test_kafka import on
+from test_kafka import change, on
 
 from roundhouse import Client
 
@@ -103,6 +103,22 @@ def test_it_stops_at_a_gap_if_deletes_may_have_expired(
     else:
         eventually("a newer position", lambda: saved()[1]["caught_up_s"] > time.time() - 3600)
         assert cluster.saved_updates() == 2
+
+
+def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    def key(load: int) -> str:
+        return json.dumps({"load": load, "carrier": 40})
+
+    broker.create("offers")
+    broker.write("offers", [(key(load), json.dumps(change("c", None, (load, 40)))) for load in (1, 2, 3)])
+    broker.write("offers", [(key(1), json.dumps(change("d", (1, 40), None))), (key(1), None)])
+    broker.topics["offers"][0].end += 1
+    broker.write("offers", [(key(2), None)])
+    connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "debezium", "--src", "load", "--dst", "carrier")
+    eventually("the edges", lambda: client.matching().graph_digest == digest([(3, 40)]))
+    assert cluster.saved_updates() == 5
 
 
 def pairs(broker: ModelBroker, isolation: str = "read_committed") -> dict[int, int]:

@@ -113,6 +113,13 @@ impl Decoder {
         }
     }
 
+    /// The delete that Debezium's record without a value stands for, if its key says. Compaction leaves only that record.
+    #[cfg(feature = "kafka")]
+    pub fn compacted_delete(&self, key: Option<&[u8]>) -> Option<Routed> {
+        let key = Object::payload(key.filter(|_| self.mapping.format == Format::Debezium)?).ok()?;
+        self.update(Some(Op::Delete), |name| key.field(name)).ok()
+    }
+
     fn json(&self, bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), String> {
         for object in serde_json::Deserializer::from_str(text(bytes)?).into_iter::<Object>() {
             let object = object.map_err(|error| format!("it is no JSON object: {error}"))?;

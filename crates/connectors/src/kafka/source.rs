@@ -325,7 +325,8 @@ impl Reader {
         if offset < chunk.offsets[partition] {
             return Ok(());
         }
-        if offset > chunk.offsets[partition] && chunk.retention.has_passed(chunk.caught_up_s, &self.brokers)? {
+        let follows_gap = offset > chunk.offsets[partition];
+        if follows_gap && chunk.retention.has_passed(chunk.caught_up_s, &self.brokers)? {
             let topic = record.topic();
             lost!(
                 "{topic} was left unread for longer than its delete.retention.ms, and may have lost deletes. {START_AFRESH}"
@@ -334,7 +335,8 @@ impl Reader {
         let place = || format!("the record at offset {offset} of partition {partition} of {}", record.topic());
         if let Err(flaw) = self.decoder.decode(record.key(), record.payload(), routed) {
             let why = match flaw {
-                Flaw::Gap(why) => fatal!("{} {why}", place()),
+                // Compaction may take the record away, and the edges would still be there.
+                Flaw::Gap(why) => lost!("{} {why}. {START_AFRESH}", place()),
                 Flaw::HalfBad(why) => why,
                 Flaw::Bad(why) => {
                     routed.clear();
@@ -343,6 +345,9 @@ impl Reader {
             };
             let [key, value] = [record.key(), record.payload()].map(|bytes| bytes.map(String::from_utf8_lossy));
             self.rejects.reject(&place(), &why, json!({ "key": key, "value": value }))?;
+        }
+        if follows_gap && record.payload().is_none() {
+            routed.extend(self.decoder.compacted_delete(record.key()));
         }
         if chunk.updates.iter().any(|updates| updates.len() + routed.len() > Body::UPDATES_MAX) {
             self.send(chunk, chunks)?;
