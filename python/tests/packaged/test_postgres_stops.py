@@ -191,7 +191,7 @@ def test_it_stops_when_its_table_changes_under_it(cluster: Cluster, postgres: Po
     columns = "(src bigint, dst bigint, weight int, CONSTRAINT {0}_ends PRIMARY KEY (src, dst))"
     cases = {
         "swapped": ("another table", "ALTER TABLE {0} RENAME TO retired; CREATE TABLE {0} (LIKE retired)", ""),
-        "remade": ("another table", "DROP TABLE {0}; CREATE TABLE {0} " + columns, ""),
+        "remade": ("is of another", "DROP TABLE {0}; CREATE TABLE {0} " + columns, ""),
         "left_out": ("publication", "ALTER PUBLICATION {1} DROP TABLE {0}; ALTER PUBLICATION {1} ADD TABLE {0}", ""),
         "muted": (
             "publication",
