@@ -50,7 +50,7 @@ const BEST_RANK: Rank =
 enum Need {
     /// Work has stopped, or has yet to begin. Any room will do, even on a node that is benched.
     Rescue,
-    /// A checkpoint is short of copies, or an operator wants a node back. Any room will do.
+    /// A checkpoint is short of copies, an operator wants a node back, or a job never gets to its end. Any room will do.
     Pressing,
     /// A twin is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
     Twin,
@@ -200,7 +200,9 @@ impl Survey<'_> {
 
     /// The holders of `duty` on whose strength another may be dropped.
     fn dependable(&self, duty: Duty) -> Vec<NodeId> {
-        self.holders_where(duty, |node| self.is_reliable(node, duty.task) && self.is_doing(node, duty))
+        self.holders_where(duty, |node| {
+            self.is_reliable(node, duty.task) && self.is_doing(node, duty) && !self.keeps_restarting(node, duty)
+        })
     }
 }
 
@@ -230,9 +232,11 @@ impl<'a> Planner<'a> {
         let copies = survey.ledger.track(duty.measure).policy.copies;
         let doing = survey.dependable(duty);
         let worst = self.worst(duty, holders).expect("a duty always has a holder");
-        if survey.holders_where(duty, |node| survey.is_trusted(node, duty.task)).len() < copies {
-            let is_drain = holders.iter().any(|node| self.members[node].is_draining);
-            self.add_copy(duty, if is_drain { Need::Pressing } else { Need::Twin });
+        let is_trusted = |node| survey.is_trusted(node, duty.task) && !survey.keeps_restarting(node, duty);
+        if survey.holders_where(duty, is_trusted).len() < copies {
+            let is_pressing =
+                holders.iter().any(|&node| self.members[&node].is_draining || survey.keeps_restarting(node, duty));
+            self.add_copy(duty, if is_pressing { Need::Pressing } else { Need::Twin });
         } else if without(&doing, worst).len() >= copies {
             self.take(worst, duty);
         } else if holders.len() == copies
@@ -321,7 +325,8 @@ impl<'a> Planner<'a> {
         let holders = survey.ledger.seats.holders(duty);
         nodes.iter().copied().max_by_key(|&node| {
             let rank = self.rank(node, duty, &without(holders, node));
-            (!survey.is_live(node), !survey.is_reliable(node, duty.task), rank, !survey.is_doing(node, duty))
+            let is_doubtful = !survey.is_reliable(node, duty.task) || survey.keeps_restarting(node, duty);
+            (!survey.is_live(node), is_doubtful, rank, !survey.is_doing(node, duty))
         })
     }
 
@@ -339,13 +344,16 @@ impl<'a> Planner<'a> {
                     survey.is_reliable(node, duty.task) && is_steady(node) && !self.unsettled.contains(&node)
                 }
             };
-            is_suited && !member.duties.contains(&duty)
+            is_suited
+                && (need == Need::Rescue || !survey.keeps_restarting(node, duty))
+                && !member.duties.contains(&duty)
         });
         // Among equals, a node that has the checkpoint starts sooner.
         let mut ranked: Vec<_> = candidates
             .map(|(&node, member)| {
                 let lacks_checkpoint = !member.duties.contains(&duty.with(Task::Keep));
-                let (is_doubtful, rank) = (!survey.is_reliable(node, duty.task), self.rank(node, duty, others));
+                let is_doubtful = !survey.is_reliable(node, duty.task) || survey.keeps_restarting(node, duty);
+                let rank = self.rank(node, duty, others);
                 (is_doubtful, rank, duty.task == Task::Run && lacks_checkpoint, member.duties.len(), node)
             })
             .collect();

@@ -53,13 +53,22 @@ pub(super) struct Heard {
     unwell_ms: u64,
     /// Since when it has neither restarted nor been silent.
     pub steady_since_ms: u64,
+    /// When its last two restarts were noticed, the earlier first.
+    pub restarted_ms: [Option<u64>; 2],
 }
 
 impl Heard {
     /// A pulse that comes at `now_ms`, and follows `last` in the same life of its node.
     fn new(pulse: Pulse, made_after_ms: Option<u64>, last: Option<&Heard>, now_ms: u64) -> Self {
-        let mut heard =
-            Self { pulse, at_ms: now_ms, leave_ms: 0, made_after_ms, unwell_ms: 0, steady_since_ms: now_ms };
+        let mut heard = Self {
+            pulse,
+            at_ms: now_ms,
+            leave_ms: 0,
+            made_after_ms,
+            unwell_ms: 0,
+            steady_since_ms: now_ms,
+            restarted_ms: [None; 2],
+        };
         let Some(last) = last else { return heard };
         if last.is_live(now_ms) {
             heard.steady_since_ms = last.steady_since_ms;
@@ -140,6 +149,10 @@ impl Roll {
             return;
         }
         let same_life = last.filter(|last| last.pulse.incarnation == pulse.incarnation);
+        let restarted_ms = match last.map(|last| last.restarted_ms) {
+            Some([_, latest_ms]) if same_life.is_none() => [latest_ms, Some(now_ms)],
+            known => known.unwrap_or_default(),
+        };
         if same_life.is_none() {
             self.stragglers.forget(pulse.node);
         }
@@ -153,7 +166,10 @@ impl Roll {
             self.stirred_ms = now_ms;
         }
         let leave_ms = if self.is_at_rest(ledger, now_ms) { Pulse::RESTING_PAUSE_MS - Pulse::PAUSE_MS } else { 0 };
-        self.heard.insert(pulse.node, Heard { leave_ms, ..Heard::new(pulse, made_after_ms, same_life, now_ms) });
+        self.heard.insert(
+            pulse.node,
+            Heard { leave_ms, restarted_ms, ..Heard::new(pulse, made_after_ms, same_life, now_ms) },
+        );
     }
 
     /// Looks at who is behind, and whether they gain. It is meant to be called about twice a second.

@@ -160,6 +160,16 @@ impl<'a> Survey<'a> {
         self.is_ailing(node) || self.roll.silence_ms(node, self.now_ms) >= KEEPER_PATIENCE_MS + self.slack_ms
     }
 
+    /// Whether `node` has restarted twice within the running job of a cell that has no twin.
+    ///
+    /// It may never be silent for long, and has every published batch. But each restart begins the job again.
+    pub(super) fn keeps_restarting(&self, node: NodeId, duty: Duty) -> bool {
+        let earlier_ms = self.roll.heard(node).and_then(|heard| heard.restarted_ms[0]);
+        // A layout that is being placed has no track yet.
+        let track = self.ledger.tracks.get(&duty.measure).filter(|it| duty.task == Task::Run && it.policy.copies == 1);
+        track.and_then(|track| track.running_since_ms()).is_some_and(|since_ms| earlier_ms > Some(since_ms))
+    }
+
     /// Whether no node seems to be doing `duty` at all.
     pub(super) fn is_orphan(&self, duty: Duty) -> bool {
         let is_idle = self.ledger.track(duty.measure).in_flight.is_empty();

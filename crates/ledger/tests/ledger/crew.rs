@@ -18,6 +18,8 @@ pub struct Crew {
     pub bench: Bench,
     pub roll: Roll,
     pub down: BTreeSet<NodeId>,
+    /// How often each node has been restarted.
+    pub restarts: BTreeMap<NodeId, u64>,
     /// When each node was told to run a cell (`true`) or to keep a checkpoint (`false`).
     begun_ms: BTreeMap<NodeId, BTreeMap<(bool, Holding), u64>>,
     /// Every duty given or taken so far.
@@ -34,6 +36,7 @@ impl Crew {
             bench,
             roll: Roll::new(1, None, 0),
             down: BTreeSet::new(),
+            restarts: BTreeMap::new(),
             begun_ms: BTreeMap::new(),
             moves: vec![],
         };
@@ -106,7 +109,7 @@ impl Crew {
         self.begun_ms.insert(node, begun);
         let pulse = Pulse {
             node,
-            incarnation: 0,
+            incarnation: self.restarts.get(&node).copied().unwrap_or(0),
             board_version: ledger.board().version,
             running,
             keeping,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use proptest::prelude::*;
 use roundhouse_ledger::leader::{Roll, Survey};
 use roundhouse_ledger::{Answer, Command, Membership, Move, Task};
-use roundhouse_model::NodeId;
+use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{AdminError, BoardNews, NodeEntry, Progress, Roles};
@@ -330,4 +330,20 @@ fn no_cell_is_moved_to_a_smaller_node_for_the_sake_of_balance() {
     crew.bench.commit(Command::Enrol(Membership::Join(new.clone(), crew.bench.plan.budget_for(&new))));
     crew.run_ms(10_000);
     assert!(crew.bench.ledger.board().measures.values().all(|part| !part.runners.concat().contains(&id)));
+}
+
+#[test]
+fn a_cell_without_a_twin_leaves_a_node_that_keeps_restarting_within_its_job() {
+    for node_count in [3, 5, 16] {
+        let mut crew = Crew::new(Cluster::of_size(node_count), MIB);
+        let runners = |crew: &Crew| crew.bench.ledger.board().measures[&MeasureId(1)].runners.concat();
+        let victim = runners(&crew)[0];
+        crew.bench.try_close(false).unwrap();
+        for restart in 1..=20 {
+            crew.run_ms(100);
+            crew.restarts.insert(victim, restart);
+            crew.run_ms(4_000);
+            assert_eq!(runners(&crew).contains(&victim), restart == 1, "{node_count} nodes, restart {restart}");
+        }
+    }
 }
