@@ -94,6 +94,11 @@ impl Budget {
         [26, 21].map(|bytes| (bytes + 8 * self.link_words).max(self.record_bytes_min))
     }
 
+    /// Whether records are charged for their slots, and not for their memory. More memory then holds no more of them.
+    pub fn is_short_of_slots(&self) -> bool {
+        self.record_bytes()[0] == self.record_bytes_min
+    }
+
     /// Two links, and their share of the slack in lists and leaves.
     pub fn edge_bytes(&self) -> u64 {
         2 * 5 * self.link_words

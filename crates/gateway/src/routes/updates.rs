@@ -8,6 +8,7 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
+use roundhouse_matching::Matching;
 use roundhouse_protocol::{CloseBatch, Refusal, Status};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -178,12 +179,18 @@ fn full(graph: &Graph, status: Option<Status>) -> String {
             mib(all)
         ))
     });
-    format!(
-        "the cluster is full: the graph {} has no room for these inserts.{} Delete edges, drop a graph, add nodes \
-         (roundhouse add), or restart with more memory (roundhouse up --memory)",
-        graph.entry.name,
-        figures.unwrap_or_default()
-    )
+    let (name, figures) = (&graph.entry.name, figures.unwrap_or_default());
+    let remedies = remedies(graph.newest().matching().ok());
+    format!("the cluster is full: the graph {name} has no room for these inserts.{figures} {remedies}")
+}
+
+/// What gives a graph more room, which may be one of a `matching`.
+fn remedies(matching: Option<&Matching>) -> &'static str {
+    if matching.is_some_and(Matching::has_most_vertices) {
+        "Delete edges, drop a graph, or add nodes (roundhouse add). Larger nodes would hold no more of its vertices"
+    } else {
+        "Delete edges, drop a graph, add nodes (roundhouse add), or restart with more memory (roundhouse up --memory)"
+    }
 }
 
 /// The batch that was closed.
@@ -206,4 +213,21 @@ pub(super) struct Closed {
 pub(super) async fn close_batch(State(gateway): Shared) -> Result<Json<Closed>, Error> {
     let batch = gateway.log.ask_once(&CloseBatch, CLOSE_TIMEOUT).await??;
     Ok(Json(Closed { batch: batch.0 }))
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::Grid;
+    use roundhouse_rounds::Setup;
+
+    use super::*;
+
+    #[test]
+    fn more_memory_is_advised_only_while_it_holds_more_vertices() {
+        let advises_memory = |mib: u64| {
+            let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max: mib << 20, epsilon_thousandths: 100 };
+            remedies(Some(&Matching::new(setup))).contains("--memory")
+        };
+        assert_eq!([40, 450, 600, 4000].map(advises_memory), [true, true, false, false]);
+    }
 }
