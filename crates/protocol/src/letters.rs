@@ -1,7 +1,7 @@
 //! Between workers: the messages of the rounds.
 
 use bytes::Bytes;
-use roundhouse_host::Notice;
+use roundhouse_host::{FRAME_BYTES_MAX, Notice};
 use roundhouse_model::{Batch, CellId, MeasureId, Records, Round};
 use serde::{Deserialize, Serialize};
 
@@ -117,8 +117,10 @@ pub struct Resend {
     pub route: Route,
     /// The first that is wanted.
     pub start: Stamp,
-    /// How many bytes are wanted. The first letter is sent whatever its size.
+    /// How many bytes are wanted. The first letter is sent whatever its size, if need be in parts.
     pub bytes_max: u32,
+    /// How much of the first letter's body has come already.
+    pub offset: u64,
 }
 call!(43, Resend => Resent);
 
@@ -129,4 +131,28 @@ pub struct Resent {
     pub letters: Vec<Letter>,
     /// How far this copy of the sender has got.
     pub newest: Option<Stamp>,
+    /// Set if there is only one letter, whose body is a part that more follow.
+    pub has_more: bool,
+}
+
+impl Resent {
+    /// The longest part of a body. A letter that no frame holds cannot be posted, and is asked for like one that was lost.
+    const PART_BYTES_MAX: usize = FRAME_BYTES_MAX / 3 * 2;
+
+    /// Whole `letters`.
+    pub fn new(letters: Vec<Letter>, newest: Option<Stamp>) -> Self {
+        Self { letters, newest, has_more: false }
+    }
+
+    /// The part from `offset` on, if the first letter is one that goes in parts.
+    #[must_use]
+    pub fn part(mut self, offset: u64) -> Self {
+        if let Some(first) = self.letters.first_mut().filter(|first| first.body.len() > Self::PART_BYTES_MAX) {
+            let rest = first.body.slice(first.body.len().min(offset as usize)..);
+            self.has_more = rest.len() > Self::PART_BYTES_MAX;
+            first.body = rest.slice(..rest.len().min(Self::PART_BYTES_MAX));
+            self.letters.truncate(1);
+        }
+        self
+    }
 }

@@ -139,13 +139,13 @@ impl Outbox {
                 let Some(slot) = head.slots.get(receiver).filter(|_| head.stamp >= start) else { continue };
                 total_bytes += (slot.shared.len + slot.rest.len) as usize + size_of::<Letter>();
                 if total_bytes > bytes_max && !letters.is_empty() {
-                    return Ok(Resent { letters, newest });
+                    return Ok(Resent::new(letters, newest));
                 }
                 let body = read_checked(&file, bodies_at, &[slot.shared, slot.rest], slot.checksum)?;
                 letters.push(Letter { stamp: head.stamp, checksum: slot.checksum, body: body.into() });
             }
         }
-        Ok(Resent { letters, newest })
+        Ok(Resent::new(letters, newest))
     }
 }
 

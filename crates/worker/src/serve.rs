@@ -81,17 +81,17 @@ impl Server {
         }
     }
 
-    async fn resend(self: Arc<Self>, Resend { route, start, bytes_max }: Resend) -> Resent {
+    async fn resend(self: Arc<Self>, Resend { route, start, bytes_max, offset }: Resend) -> Resent {
         let Some(handle) = self.shared.handle(route.measure, route.from) else { return Resent::default() };
         let Ok(receiver) = handle.receivers.binary_search(&route.to) else { return Resent::default() };
         let newest = handle.outbox.newest();
         if newest < Some(start) {
-            return Resent { letters: Vec::new(), newest };
+            return Resent::new(Vec::new(), newest);
         }
         let shared = self.shared.clone();
         let read = move || {
             let resent = handle.outbox.read(receiver, start, bytes_max.min(RESENT_BYTES_MAX) as usize);
-            resent.unwrap_or_else(|error| {
+            resent.map(|resent| resent.part(offset)).unwrap_or_else(|error| {
                 shared.ailments.note_disk_error("reading sent letters", &error);
                 handle.ask_for_restart();
                 Resent::default()

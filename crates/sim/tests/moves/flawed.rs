@@ -1,13 +1,17 @@
-//! The measure of degrees, with a bug that only a move shows.
+//! The measure of degrees, with a bug that the runtime must cope with.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use roundhouse_host::FRAME_BYTES_MAX;
 use roundhouse_model::{CellId, Lane, Update, mix};
 use roundhouse_plan::Cluster;
 use roundhouse_rounds::{Cell, Figures, Key, Kind, Kinds, Layout, Measure, Moment, Need, Outcome, Setup, Step, View};
+use roundhouse_sim::Simulation;
+
+use super::{Story, clique};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Flaw {
@@ -15,6 +19,8 @@ pub enum Flaw {
     ExportsInAnotherOrder,
     /// The first edges that cells of a new layout are handed are dropped.
     LosesImportedEdges,
+    /// Every message is padded to more than a frame holds.
+    SendsLongMessages,
 }
 
 /// The program's kinds of measure, with `flaw` in that of degrees.
@@ -124,7 +130,13 @@ impl Cell for Flawed<Box<dyn Cell>> {
     }
 
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
-        self.sound.step(at, inbox, view)
+        match self.sound.step(at, inbox, view) {
+            Step::Send(bodies) if self.bug.flaw == Flaw::SendsLongMessages => {
+                let padding = Vec::from_iter((0..FRAME_BYTES_MAX as u64 / 8).flat_map(|at| mix(at).to_le_bytes()));
+                Step::Send(bodies.into_iter().map(|body| [&body[..], &padding].concat().into()).collect())
+            }
+            step => step,
+        }
     }
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
@@ -138,5 +150,20 @@ impl Cell for Flawed<Box<dyn Cell>> {
             edges.sort_by_cached_key(|edge| mix(mix(edge.src ^ order) ^ edge.dst));
         }
         Box::new(edges.into_iter())
+    }
+}
+
+#[test]
+fn a_message_that_no_frame_holds_still_arrives() {
+    let cluster = Cluster { seed: Some(1), manual_batches: true, ..Cluster::of_size(3) };
+    let mut sim = Simulation::start(&cluster, 1);
+    sim.machines.kinds = Some(with_flaw(&cluster, Flaw::SendsLongMessages));
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.kill(node));
+    sim.machines.start_all();
+    let mut story = Story::within(sim, "degree");
+    assert!(story.layout().1.runners.len() > 1);
+    for edge in clique().take(2) {
+        assert!(story.write(&[edge]));
+        story.publish();
     }
 }

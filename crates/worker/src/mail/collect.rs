@@ -187,9 +187,17 @@ pub(super) async fn ask_copy(shared: &Shared, handle: &CopyHandle, to: CellId, a
         let copies = board.copies(from);
         turn.checked_rem(copies.len()).map(|place| copies[place])
     })?;
-    let call = Resend { route: Route { measure: handle.measure, from, to }, start, bytes_max };
+    let call = Resend { route: Route { measure: handle.measure, from, to }, start, bytes_max, offset: 0 };
     let asked_at = Instant::now();
-    let resent = shared.call(node, &call, RESEND_TIMEOUT).await.ok()?;
+    let mut resent = shared.call(node, &call, RESEND_TIMEOUT).await.ok()?;
     handle.inbox.round_trip.lock().note(asked_at.elapsed().saturating_sub(shared.round_delay));
+    while resent.has_more {
+        let letter = resent.letters.first_mut()?;
+        let call = Resend { start: letter.stamp, offset: letter.body.len() as u64, ..call };
+        let more = shared.call(node, &call, RESEND_TIMEOUT).await.ok()?;
+        let part =
+            more.letters.first().filter(|part| (part.stamp, part.checksum) == (letter.stamp, letter.checksum))?;
+        (letter.body, resent.has_more) = ([&letter.body[..], &part.body].concat().into(), more.has_more);
+    }
     Some(resent)
 }

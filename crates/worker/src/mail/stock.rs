@@ -135,7 +135,7 @@ mod tests {
         let sender = |ask: Ask| async move {
             let letter = |after| Letter { stamp: stamp(after), checksum: 0, body: Bytes::new() };
             let kept = (5..=9).filter(|&after| (stamp(5)..=stamp(after)).contains(&ask.start));
-            Resent { letters: kept.map(letter).collect(), newest: Some(stamp(9)) }
+            Resent::new(kept.map(letter).collect(), Some(stamp(9)))
         };
         let filling = fill(&stock, &inbox, Ask { from: PEERS[0], turn: 0, start: stamp(1), bytes_max: 1000 }, sender);
         let _goes_on = tokio::time::timeout(10 * RETRY_PAUSE, filling).await;
