@@ -81,7 +81,7 @@ impl Source {
     async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
         let board = self.log.ask(&GetBoard, self.patience).await?;
         ensure!(board.handovers.is_empty(), Missed("a graph that is moving to another grid".into()));
-        board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
+        board.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
         let chosen = self.choose(&board, named)?;
         let copying = async {
             let reached = self.reach(&board, &chosen, named).await?;

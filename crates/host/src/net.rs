@@ -19,6 +19,9 @@ pub trait Net: Send + Sync {
     /// Notes the `host:port` that `node` listens on.
     fn learn(&self, node: NodeId, address: &str);
 
+    /// The same, unless an address of `node` is known. The log has only the one that it joined with, which may be old.
+    fn assume(&self, _node: NodeId, _address: &str) {}
+
     /// Says that frames from `nodes`, and from no others now, are not worth waking up for. It is only a hint.
     ///
     /// While any node is hushed, all but other nodes' frames and the ends of computations may be [`HUSH_MAX`] late.

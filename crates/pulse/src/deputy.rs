@@ -104,7 +104,7 @@ impl Deputy {
         let known = self.board.borrow().clone();
         let Some(board) = news.update(known.as_deref()) else { return };
         if known.is_none_or(|known| known.members_version != board.members_version) {
-            board.nodes.iter().for_each(|node| self.host.net().learn(node.id, &node.address));
+            board.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
             self.log.set_log_nodes(board.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect());
         }
         self.board.send_replace(Some(board));

@@ -86,8 +86,8 @@ async fn do_chores(log_node: Arc<LogNode>) {
             let board = ledger.board();
             if ledger.is_founded() && (board.members_version, is_recovered) != learned {
                 learned = (board.members_version, is_recovered);
-                // Until it has recovered, its ledger may be another cluster's.
-                let nodes = board.nodes.iter().filter(|node| is_recovered || log_node.plan.entry(node.id).is_none());
+                // The file's addresses may have been edited. And until it has recovered, its ledger may be another cluster's.
+                let nodes = board.nodes.iter().filter(|node| log_node.plan.entry(node.id).is_none());
                 nodes.for_each(|node| log_node.host.net().learn(node.id, &node.address));
             }
         });

@@ -70,6 +70,10 @@ impl Net for Tcp {
         self.0.peers.lock().learn(node, address);
     }
 
+    fn assume(&self, node: NodeId, address: &str) {
+        self.0.peers.lock().assume(node, address);
+    }
+
     fn hush(&self, nodes: &[NodeId]) {
         if let Some(doze) = &self.0.doze {
             doze.hush(nodes);

@@ -109,6 +109,10 @@ impl Peers {
         self.addresses.insert(node, address.into());
     }
 
+    pub(super) fn assume(&mut self, node: NodeId, address: &str) {
+        self.addresses.entry(node).or_insert_with(|| address.into());
+    }
+
     /// Writes, queues or drops `frame`. If there is no connection, `dial` starts the task that makes one.
     pub(super) fn send(&mut self, to: NodeId, frame: &Bytes, dial: impl Fn(LinkId, String, Instant) -> AbortHandle) {
         let mut queued = self.offer(to, frame, &dial);
