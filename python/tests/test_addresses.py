@@ -1,11 +1,14 @@
 """A cluster on other addresses than those that it was founded with."""
 
 import json
+import shutil
 import signal
+from pathlib import Path
 
-from conftest import Start
+import pytest
+from conftest import Cluster, Start
 
-from roundhouse import Client
+from roundhouse import Client, RoundhouseError
 
 
 def test_nodes_keep_to_edited_addresses(start: Start) -> None:
@@ -27,3 +30,26 @@ def test_nodes_keep_to_edited_addresses(start: Start) -> None:
             assert len(client.pairs(after=receipts[0])) == 101
             assert client.betweenness(after=receipts[1]).edges == 1
     cluster.run("backup", cluster.folder / "backup", "--patience", "60s")
+
+
+def test_a_copied_folder_and_its_original_never_get_each_others_updates(start: Start, tmp_path: Path) -> None:
+    original, copy = start(3, "--memory", "64MiB"), Cluster(tmp_path / "copy")
+    original.client().insert("compat", [(1, 1)])
+    original.run("down")
+    shutil.copytree(original.folder, copy.folder)
+    original.run("up")
+    assert b"is a copy" in copy.run("load", "-", stdin=b"9,9\n", fails=True).stderr
+    with pytest.raises(RoundhouseError, match="is a copy"):
+        copy.client()
+    copy.run("backup", tmp_path / "backup", "--patience", "1s", fails=True)
+    original.run("down")
+    try:
+        copy.run("up")
+        original.run("load", "-", stdin=b"9,9\n", fails=True)
+        original.run("up")
+        copy.run("add")
+        for cluster, load in (original, 2), (copy, 3):
+            client = cluster.client()
+            assert set(client.pairs(after=client.insert("compat", [(load, load)]))) == {(1, 1), (load, load)}
+    finally:
+        copy.run("down")

@@ -93,7 +93,7 @@ class SlowLink:
 
 def checkpoints_of_compat(cluster: Cluster) -> list[int]:
     files = Path(cluster.nodes[0]["data_dir"]).glob("files/0-0-*.checkpoint")
-    return sorted(int(file.stem.split("-")[2]) for file in files)
+    return sorted(int(file.name.split(".")[0].split("-")[2]) for file in files)
 
 
 def test_a_backup_outlasts_the_checkpoint_that_it_began_with(start: Start, tmp_path: Path) -> None:

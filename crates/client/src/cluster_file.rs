@@ -1,5 +1,6 @@
 //! The `cluster.json` that `roundhouse up` writes.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use roundhouse_model::NodeId;
@@ -40,10 +41,22 @@ impl ClusterFile {
     /// Reads the file at `path`, or the `cluster.json` in that folder.
     pub fn read(path: &Path) -> Result<Self, Error> {
         let path = if path.is_dir() { path.join("cluster.json") } else { path.to_owned() };
+        if let Some(original) = Self::original_of(&path.with_file_name(".")) {
+            let words = format!("{} names the nodes in {}", path.display(), original.display());
+            return Err(Error::BadInput(format!("{words}, as its folder is a copy: start that with `roundhouse up`")));
+        }
         let unreadable = |error: &dyn std::fmt::Display| {
             Error::BadInput(format!("{} is no cluster that `roundhouse up` started: {error}", path.display()))
         };
         serde_json::from_slice(&std::fs::read(&path).map_err(|e| unreadable(&e))?).map_err(|e| unreadable(&e))
+    }
+
+    /// The other cluster whose nodes the `cluster.json` in `dir` names, if `dir` is a copy that has not been started yet.
+    pub fn original_of(dir: &Path) -> Option<PathBuf> {
+        let file: Self = serde_json::from_slice(&std::fs::read(dir.join("cluster.json")).ok()?).ok()?;
+        let home = file.nodes.first()?.data_dir.parent()?;
+        let are_clusters = [dir, home].iter().all(|folder| folder.join("config.json").exists());
+        (are_clusters && !is_same_folder(dir, home)).then(|| home.to_owned())
     }
 
     /// The addresses that serve clients.
@@ -57,4 +70,10 @@ impl NodeEntry {
     pub fn has_role(&self, role: &str) -> bool {
         self.roles.iter().any(|own| own == role)
     }
+}
+
+/// Whether two paths lead to one folder, be it by links or by mounts.
+pub fn is_same_folder(one: &Path, other: &Path) -> bool {
+    let [one, other] = [one, other].map(|path| path.metadata().ok().map(|facts| (facts.dev(), facts.ino())));
+    one.is_some() && one == other
 }

@@ -19,6 +19,9 @@ pub struct Cluster {
     pub format: u32,
     /// Tells this cluster's nodes and disks from another's.
     pub id: u64,
+    /// Tells the nodes of a copied folder from those of its original, whose disks they share a past with. `up` sets it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copy: Option<u64>,
     /// The source of all randomness that reaches a result. Unset, the cluster draws a secret one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seed: Option<u64>,
@@ -154,6 +157,7 @@ impl Default for Cluster {
     fn default() -> Self {
         Self {
             format: Self::FORMAT,
+            copy: None,
             id: 0,
             seed: Some(1),
             memory_bytes: 64 * MIB,

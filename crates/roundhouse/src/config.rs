@@ -18,6 +18,7 @@ pub fn read(path: &Path) -> Result<Cluster> {
 pub fn identity_on_the_network(plan: &Plan, node: NodeId) -> Identity {
     let generation = &plan.cluster().generation;
     let facts = (0..generation.number).map(u64::from).chain(generation.lost.iter().map(|lost| !u64::from(lost.0)));
+    let facts = facts.chain(plan.cluster().copy);
     Identity { cluster: facts.fold(plan.fingerprint(), |hash, fact| mix(hash ^ fact)), node }
 }
 

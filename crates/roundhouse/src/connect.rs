@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use roundhouse_client::ClusterFile;
 use roundhouse_host::Host;
 use roundhouse_machine::{Folder, Port};
 use roundhouse_model::NodeId;
@@ -35,10 +36,15 @@ pub struct Target {
 }
 
 impl Target {
-    /// Where its configuration is.
+    /// Where its configuration is. If that is in a copy of a folder, it no longer leads to the original.
     pub fn config_path(&self) -> Result<PathBuf> {
         let path = self.config.clone().or_else(|| Some(local::config_path(&self.dir()?)));
-        path.context("give --dir (ROUNDHOUSE_DIR) or --config")
+        let path = path.context("give --dir (ROUNDHOUSE_DIR) or --config")?;
+        let folder = std::path::absolute(&path)?.with_file_name("");
+        if path.ends_with("config.json") && ClusterFile::original_of(&folder).is_some() {
+            local::copies::separate(&folder)?;
+        }
+        Ok(path)
     }
 
     /// Its folder, if `up` started it. A flag overrides the environment.

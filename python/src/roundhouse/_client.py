@@ -20,7 +20,7 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
 
 from ._edges import Explanation, VertexEdges
-from ._errors import Refused, Unavailable
+from ._errors import Refused, RoundhouseError, Unavailable
 from ._events import changes_of, claims_of, whole_batches
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
 from ._names import Names, Vertex
@@ -99,7 +99,11 @@ class Client:
     @classmethod
     def from_dir(cls, folder: str | os.PathLike[str], **options: Any) -> Self:
         """A client of the cluster that `roundhouse up` started in this folder."""
-        nodes = json.loads((Path(folder).expanduser() / "cluster.json").read_bytes())["nodes"]
+        path = Path(folder).expanduser()
+        nodes = json.loads((path / "cluster.json").read_bytes())["nodes"]
+        home = Path(nodes[0].get("data_dir", path / "node")).parent
+        if all(os.path.exists(each / "config.json") for each in (path, home)) and not path.samefile(home):
+            raise RoundhouseError(f"{path} names the nodes in {home}, as it is a copy: start it with `roundhouse up`")
         return cls([node["http"] for node in nodes if node["http"]], **options)
 
     def close(self) -> None:

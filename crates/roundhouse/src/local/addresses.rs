@@ -25,7 +25,7 @@ const SUBNETS: std::ops::Range<u32> = 16 << 8..255 << 8;
 pub const NODES_MAX: u32 = HOSTS_PER_SUBNET * SUBNETS_PER_BLOCK;
 
 /// A run of loopback addresses.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Block {
     first_subnet: u32,
 }
@@ -47,11 +47,11 @@ impl Block {
         Ok(Self { first_subnet: first.to_bits() >> 8 & 0xffff })
     }
 
-    /// Moves the claim to `dir`, which may have been moved or copied. It fails while another folder's nodes run on the
+    /// Moves the claim to `dir`, which may have been moved. It fails while another folder's nodes run on the
     /// block: they would answer in place of this folder's, and take its clients' updates.
     pub fn reclaim(self, dir: &Path) -> Result<()> {
         let _lock = lock_claims();
-        if let Some(other) = fs::read_link(self.claim_path()).ok().filter(|holder| holder != dir) {
+        if let Some(other) = self.holder().filter(|holder| holder != dir) {
             ensure!(
                 !self.is_in_use() || processes::find(&super::config_path(&other))?.is_empty(),
                 "the cluster in {} is running on this one's addresses: stop it first",
@@ -61,6 +61,24 @@ impl Block {
         }
         self.link(dir);
         Ok(())
+    }
+
+    /// The folder that has claimed it.
+    pub fn holder(self) -> Option<PathBuf> {
+        fs::read_link(self.claim_path()).ok()
+    }
+
+    /// What is to this block as `address` is to `other`. An address outside that block stays as it is.
+    pub fn in_place_of(self, other: Self, address: &str) -> String {
+        let moved = address.parse::<SocketAddrV4>().ok().filter(|old| old.ip().is_loopback()).and_then(|old| {
+            let bits = old.ip().to_bits();
+            let subnet = (bits >> 8 & 0xffff).checked_sub(other.first_subnet).filter(|&it| it < SUBNETS_PER_BLOCK)?;
+            Some(SocketAddrV4::new(
+                Ipv4Addr::from(127 << 24 | (self.first_subnet + subnet) << 8 | bits & 0xff),
+                old.port(),
+            ))
+        });
+        moved.map_or_else(|| address.into(), |new| new.to_string())
     }
 
     /// The address of the node at `place`.

@@ -8,6 +8,7 @@
 //! | `output/node-ID.txt` | its messages |
 
 mod addresses;
+pub mod copies;
 mod down;
 mod manifest;
 pub mod members;

@@ -41,6 +41,7 @@ impl Up {
         let dir = fs::create_dir_all(&self.dir).and_then(|()| self.dir.canonicalize());
         let dir = dir.with_context(|| format!("cannot use {}", self.dir.display()))?;
         ensure!(dir.to_str().is_some(), "the path of the cluster's folder must be UTF-8");
+        super::copies::separate(&dir)?;
         if let Some(memory) = self.settings.memory.filter(|_| super::config_path(&dir).exists()) {
             self.change_memory(&dir, memory.as_u64())?;
         }

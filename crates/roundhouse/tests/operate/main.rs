@@ -142,16 +142,22 @@ fn clusters_that_start_at_once_share_no_address() {
 }
 
 #[test]
-fn a_folder_and_its_copy_never_run_at_once() {
-    let (dir, copy) = (Dir::new(), Dir::new());
-    dir.up("--nodes 1");
+fn a_folder_and_its_copy_never_share_an_address() {
+    let (dir, copy, moved) = (Dir::new(), Dir::new(), Dir::new());
+    let host = dir.up("--nodes 1")[0]["host"].clone();
     fs::copy(dir.0.path().join("config.json"), copy.0.path().join("config.json")).unwrap();
-    for (running, other) in [(&dir, &copy), (&copy, &dir)] {
-        let refused = other.run("up");
-        assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("stop it first"));
-        running.run("down");
-        other.up("");
+    let copys_host = copy.up("")[0]["host"].clone();
+    assert_ne!(copys_host, host);
+    for (stopped, host) in [(&dir, &host), (&copy, &copys_host)] {
+        stopped.run("down");
+        assert_eq!(&stopped.up("")[0]["host"], host);
     }
+    // A folder that is moved keeps its addresses, which its old processes must give up first.
+    fs::rename(dir.0.path().join("config.json"), moved.0.path().join("config.json")).unwrap();
+    let refused = moved.run("up");
+    assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("stop it first"));
+    dir.run("down");
+    assert_eq!(moved.up("")[0]["host"], host);
 }
 
 #[test]
