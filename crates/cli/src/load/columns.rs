@@ -77,7 +77,10 @@ impl Choice {
         }
         let ends = chosen(&self.src)?.zip(chosen(&self.dst)?);
         let ((src, dst), op, weight) = match (heading, ends.or(named("src").zip(named("dst")))) {
-            (Heading::Updates, ends) => (ends.unwrap_or((1, 2)), Some(0), ends.is_none().then_some(3)),
+            (Heading::Updates, ends) => {
+                let ends = ends.unwrap_or((1, 2));
+                (ends, Some(0), Some(3).filter(|&last| last != ends.0 && last != ends.1))
+            }
             (_, Some(ends)) => (ends, named("op"), named("weight").filter(|_| is_weighted)),
             (Heading::Bare(3), None) if is_weighted => ((0, 1), None, Some(2)),
             _ if heading.width() == 2 => ((0, 1), None, None),
@@ -86,6 +89,7 @@ impl Choice {
         ensure!(!self.delete || op.is_none(), "its rows name their own ops, so --delete does not apply");
         ensure!(src != dst, "--src and --dst are the same column");
         if let owner @ Some(_) = chosen(&self.owner)? {
+            ensure!(op.is_none(), "its rows name their own ops, so --owner cannot make claims of them");
             ensure!(definition.is_matching(), "only a matching has claims");
             let [op, weight, capacity] = [None; 3];
             return Ok(Layout { shape, usual_op: Op::Claim, op, src, dst: Some(dst), weight, capacity, owner });

@@ -147,3 +147,15 @@ fn a_truncated_gzip_never_yields_half_a_row() {
         assert!(format!("{whole} ").starts_with(updates), "{outcome}");
     }
 }
+
+#[test]
+fn chosen_columns_change_neither_the_weights_nor_the_ops_of_updates() {
+    check(&[
+        ("--graph routes --src 2 --dst 3", "insert,1,2,30\n", "insert,1,2,30"),
+        (
+            "--src src --dst dst --owner owner",
+            "op,src,dst,owner\nrelease,12,40,7\n",
+            "! its rows name their own ops, so --owner cannot make claims of them",
+        ),
+    ]);
+}
