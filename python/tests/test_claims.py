@@ -12,7 +12,7 @@ import polars as pl
 import pytest
 from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
 
-from roundhouse import Client
+from roundhouse import Client, Refused
 
 TOP = 2**64 - 1
 
@@ -106,3 +106,15 @@ def test_the_dispatch_service_delivers_every_load_once_although_a_node_dies(star
         finally:
             service.kill()
     assert service.returncode == 0 and said.startswith("Delivered 40 loads")
+
+
+def test_a_booking_is_released_though_the_write_that_broke_it_off_is_refused(client: Client) -> None:
+    client.insert("compat", [(12, 40)])
+    with pytest.raises(Refused, match="self-loops"), client.booking(12, 40, 7) as outcome:
+        assert outcome
+        client._gateways.patience_s = 0
+        try:
+            client.insert("routes", [(5, 5)])
+        finally:
+            client._gateways.patience_s = 60
+    assert client.claim(12, 40, 8)

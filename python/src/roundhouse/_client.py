@@ -220,8 +220,10 @@ class Client:
             yield outcome
         except BaseException:
             if outcome:
-                self.resume()
-                self.release(left, right, owner, graph=graph)
+                try:
+                    self.resume()
+                finally:
+                    self.release(left, right, owner, graph=graph)
             raise
 
     def resume(self) -> Receipt | None:
