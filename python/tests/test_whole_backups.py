@@ -216,3 +216,35 @@ def test_a_restore_refuses_what_is_saved_though_no_edge_shows(start: Start, tmp_
     client.set_capacities("compat", {2: 1})
     client.matching(min_batch=client.close_batch())
     cluster.run("restore", tmp_path / "empty")
+
+
+def test_the_most_graphs_restore_beside_a_new_clusters_own(start: Start, tmp_path: Path) -> None:
+    cluster = start(1, "--memory", "512MiB")
+    client, first, names = (
+        cluster.client(),
+        {"compat": "matching", "routes": "betweenness"},
+        [f"g{at}" for at in range(256)],
+    )
+    for graph in first:
+        client.drop_graph(graph)
+    for graph in names:
+        client.create_graph(graph)
+    cluster.run("backup", tmp_path / "most")
+    for graph, (other, measure) in zip(names, first.items(), strict=False):
+        client.drop_graph(graph)
+        client.create_graph(other, measure)
+
+    client.insert("routes", [(1, 2)])
+    assert b"at most 256 graphs" in cluster.run("restore", tmp_path / "most", fails=True).stderr
+    client.betweenness(after=client.delete("routes", [(1, 2)]))
+    cluster.run("restore", tmp_path / "most")
+    assert sorted(client.graphs()) == sorted(names)
+
+
+def test_a_second_restore_sends_no_edge_of_a_graph_that_is_whole(
+    cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    client.matching(after=client.insert("compat", [(load, load) for load in range(100)]))
+    cluster.run("backup", tmp_path / "whole")
+    cluster.run("restore", tmp_path / "whole", "--again")
+    assert cluster.saved_updates() == 101

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Body, Client, Definition, Error, Graph, GraphState, Producer};
+use roundhouse_model::{Update, mix};
 use roundhouse_protocol::RESTORE_PREFIX;
 
 use crate::claims::Reclaim;
@@ -35,35 +36,85 @@ impl Restore {
         self.make_way(&manifest, client).await?;
         let mut producer =
             client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?.taking_over();
-        for contents @ &Contents { graph, .. } in &manifest.graphs {
-            let (definition, mut at) = (definition(contents)?, At::Latest);
-            // Creating takes the admin's token, even if there is nothing to create.
-            if client.definition(graph).await?.is_none() {
-                client.create_graph(graph, &definition).await?;
-            }
-            let mut reclaim = Reclaim::read(archive, contents).await?;
-            let part = async |(count, number)| archive.part(graph, number).await.map(|body| (count, body));
-            let order = (1..).zip(loading_order(contents.parts, manifest.is_unordered));
-            let mut parts = stream::iter(order).map(part).buffered(PARTS_AHEAD);
-            while let Some((count, body)) = parts.try_next().await? {
-                reclaim.note(body.as_ref());
-                at = send_in_pieces(&mut producer, graph, body.as_ref()).await?;
-                if self.closes_batches && (count % PARTS_PER_BATCH == 0 || count == contents.parts) {
-                    client.close_batch().await?;
-                }
-            }
-            if contents.claims > 0 {
-                at = reclaim.run(client, &mut producer, self.closes_batches).await?;
-            }
-            let result = client.on(graph).headline(&definition.measure, at).await?;
-            let found = (result.edges, format!("{:016x}", result.graph_digest));
-            let expected = (contents.edges, contents.graph_digest.clone());
-            ensure!(found == expected, "the edges and the digest of {} are {found:?}, not {expected:?}", graph.name());
+        // All of them first: an empty graph needs room too, and the last might find none beside the full ones.
+        for contents in &manifest.graphs {
+            self.create(contents, &manifest, client).await?;
+        }
+        for contents in &manifest.graphs {
+            self.fill(archive, contents, manifest.is_unordered, client, &mut producer).await?;
         }
         for contents in &manifest.graphs {
             sources::restore(archive, contents, client).await?;
         }
         Ok(manifest)
+    }
+
+    /// Creates a graph if it is missing. A new cluster's first graphs give way, if they are empty and the backup lacks them.
+    async fn create(&self, contents: &Contents, manifest: &Manifest, client: &Client) -> Result<()> {
+        // Creating takes the admin's token, even if there is nothing to create.
+        if client.definition(contents.graph).await?.is_some() {
+            return Ok(());
+        }
+        let is_spare = |&first: &Graph| self.only.is_empty() && manifest.graphs.iter().all(|it| it.graph != first);
+        let mut spares = Graph::FIRST.into_iter().filter(is_spare);
+        loop {
+            let created = client.create_graph(contents.graph, &definition(contents)?).await;
+            let (Err(Error::Refused { status: 507, .. }), Some(spare)) = (&created, spares.next()) else {
+                return created.map(drop).with_context(|| format!("cannot create {}", contents.graph));
+            };
+            if let Some(state) = client.graph_state(spare).await?
+                && held_by(client, spare, &state).await?.is_none()
+            {
+                client.drop_unchanged(spare, &state).await?;
+            }
+        }
+    }
+
+    /// Gives a graph its edges, capacities and claims.
+    async fn fill(
+        &self,
+        archive: &Archive,
+        contents: &Contents,
+        is_unordered: bool,
+        client: &Client,
+        producer: &mut Producer,
+    ) -> Result<()> {
+        let (graph, measure, mut at) = (contents.graph, definition(contents)?.measure, At::Latest);
+        let expected = (contents.edges, contents.graph_digest.clone());
+        let shown = async |at| {
+            let result = client.on(graph).headline(&measure, at).await?;
+            anyhow::Ok((result.edges, format!("{:016x}", result.graph_digest)))
+        };
+        // A full cluster refuses even the inserts that it has already.
+        let mut is_whole = self.is_repeat && contents.parts > 0 && shown(at).await? == expected;
+        if is_whole {
+            // A write that changes nothing ends those of the last run that are still on their way.
+            at = At::showing(producer.send(graph, &[Update::delete(mix(contents.edges), mix(!contents.edges))]).await?);
+            if self.closes_batches {
+                client.close_batch().await?;
+            }
+            is_whole = shown(at).await? == expected;
+        }
+        let mut reclaim = Reclaim::read(archive, contents).await?;
+        let part = async |(count, number)| archive.part(graph, number).await.map(|body| (count, body));
+        let order = (1..).zip(loading_order(contents.parts, is_unordered));
+        let mut parts = stream::iter(order).map(part).buffered(PARTS_AHEAD);
+        while let Some((count, body)) = parts.try_next().await? {
+            reclaim.note(body.as_ref());
+            if is_whole {
+                continue;
+            }
+            at = send_in_pieces(producer, graph, body.as_ref()).await?;
+            if self.closes_batches && (count % PARTS_PER_BATCH == 0 || count == contents.parts) {
+                client.close_batch().await?;
+            }
+        }
+        if contents.claims > 0 {
+            at = reclaim.run(client, producer, self.closes_batches).await?;
+        }
+        let found = shown(at).await?;
+        ensure!(found == expected, "the edges and the digest of {graph} are {found:?}, not {expected:?}");
+        Ok(())
     }
 
     /// Fails, having changed nothing, unless the backup's graphs are empty or missing.
