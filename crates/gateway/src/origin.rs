@@ -4,6 +4,7 @@
 //! `Origin` or `Sec-Fetch-Site`. One that has pointed its own DNS name at the gateway (*DNS rebinding*) counts as the
 //! same site, and gives itself away by `Host`.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -16,14 +17,12 @@ use axum::response::{IntoResponse, Response};
 
 use crate::error::Error;
 
-/// By which names clients may call a gateway.
+/// The names by which clients may call a gateway, beside its addresses and `localhost`, which no stranger can point elsewhere.
+///
+/// Where the gateway listens says nothing: a container's port may be published on the browser's loopback. And a name
+/// without a dot is no safer than another, as anybody on the local network can answer for it.
 #[derive(Clone, Debug)]
-pub enum Names {
-    /// Any: it is on a network whose names it cannot know.
-    Any,
-    /// This `HOST:PORT`'s, and those that nobody can register: addresses, `localhost`, and names without a dot.
-    Local(String),
-}
+pub struct Names(pub BTreeSet<String>);
 
 /// The same routes, for all but the web pages of other sites.
 pub fn same_origin(router: Router, names: Names) -> Router {
@@ -41,7 +40,9 @@ fn objection(names: &Names, headers: &HeaderMap) -> Option<&'static str> {
     let header = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
     let host = header("host");
     if host.is_some_and(|host| !names.include(host)) {
-        return Some("a gateway without tokens answers to its address and to localhost, and not to this Host");
+        return Some(
+            "a gateway without tokens does not answer to this Host: add it to `gateway_names` in the configuration",
+        );
     }
     let is_foreign = match (header("sec-fetch-site"), header("origin")) {
         // The browser's own word, which also holds behind a proxy that changes the host.
@@ -56,13 +57,12 @@ fn objection(names: &Names, headers: &HeaderMap) -> Option<&'static str> {
 
 impl Names {
     fn include(&self, authority: &str) -> bool {
-        let Self::Local(own) = self else { return true };
-        let name_in = |authority: &str| Some(authority.parse::<Authority>().ok()?.host().to_ascii_lowercase());
-        name_in(authority).is_some_and(|name| {
-            !name.contains('.')
+        authority.parse::<Authority>().is_ok_and(|authority| {
+            let name = authority.host().to_ascii_lowercase();
+            name == "localhost"
                 || name.ends_with(".localhost")
                 || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
-                || Some(name) == name_in(own)
+                || self.0.iter().any(|known| known.eq_ignore_ascii_case(&name))
         })
     }
 }
@@ -79,7 +79,7 @@ mod tests {
 
     #[test]
     fn programs_and_the_console_are_served_and_other_pages_are_not() {
-        let local = Names::Local("ash.example:7400".into());
+        let local = Names(["Ash.example".into()].into());
         for head in [
             "",
             "Host: 127.3.0.1:7400",
@@ -90,7 +90,7 @@ mod tests {
             "Host: 127.0.0.1:7400; Origin: https://proxy.example; Sec-Fetch-Site: same-origin",
             "Host: localhost; Sec-Fetch-Site: cross-site; Sec-Fetch-Dest: document",
         ] {
-            assert!(is_served(&local, head) && is_served(&Names::Any, head), "{head}");
+            assert!(is_served(&local, head), "{head}");
         }
         for head in [
             "Host: 127.0.0.1:7400; Origin: http://evil.example",
@@ -99,11 +99,12 @@ mod tests {
             "Host: localhost; Origin: http://evil.example; Sec-Fetch-Site: cross-site; Sec-Fetch-Dest: document",
             "Host: localhost; Sec-Fetch-Site: cross-site; Sec-Fetch-Dest: image",
         ] {
-            assert!(!is_served(&local, head) && !is_served(&Names::Any, head), "{head}");
+            assert!(!is_served(&local, head), "{head}");
         }
-        for name in ["evil.example:7400", "127.0.0.1.evil.example", "localhost.evil.example", "evil."] {
+        for name in ["evil.example:7400", "127.0.0.1.evil.example", "localhost.evil.example", "evil.", "intranet:7400"]
+        {
             let head = format!("Host: {name}; Origin: http://{name}; Sec-Fetch-Site: same-origin");
-            assert!(!is_served(&local, &head) && is_served(&Names::Any, &head), "{head}");
+            assert!(!is_served(&local, &head), "{head}");
         }
     }
 }

@@ -72,6 +72,9 @@ pub struct Cluster {
     /// Lets nodes with no keys listen beyond loopback. Whoever can reach them can then read, change and destroy all data.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub insecure: bool,
+    /// Further names by which clients call the gateways, such as a load balancer's.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub gateway_names: Vec<String>,
     /// Whether nodes write their messages for the operator as lines of JSON.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub json_messages: bool,
@@ -177,6 +180,7 @@ impl Default for Cluster {
             is_compat_weighted: false,
             keys: None,
             insecure: false,
+            gateway_names: Vec::new(),
             json_messages: false,
             generation: Generation::default(),
             nodes: Vec::new(),

@@ -58,6 +58,13 @@ impl Security {
     }
 }
 
+/// The names that the configuration gives: the nodes' hosts, and its `gateway_names`.
+pub fn host_names(cluster: &Cluster) -> BTreeSet<String> {
+    let addresses = cluster.present().flat_map(|node| [node.address.clone(), node.http_address()]);
+    let hosts = addresses.filter_map(|address| Some(address.rsplit_once(':')?.0.trim_matches(['[', ']']).to_owned()));
+    hosts.chain(cluster.gateway_names.iter().cloned()).collect()
+}
+
 /// The flags of `roundhouse keys`.
 #[derive(clap::Args)]
 pub struct MakeKeys {
@@ -89,12 +96,8 @@ impl MakeKeys {
             say!("{}", keys.add_token(right, &graphs)?);
             return Ok(());
         }
-        let mut hosts = BTreeSet::from_iter(self.host);
-        for node in cluster.present() {
-            for address in [&node.address, &node.http_address()] {
-                hosts.extend(address.rsplit_once(':').map(|(host, _port)| host.trim_matches(['[', ']']).to_owned()));
-            }
-        }
+        let mut hosts = host_names(&cluster);
+        hosts.extend(self.host);
         keys.make_missing(&Vec::from_iter(hosts))?.iter().for_each(|name| say!("made {name}"));
         Ok(())
     }

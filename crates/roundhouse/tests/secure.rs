@@ -110,6 +110,24 @@ fn a_node_leaves_loopback_only_with_tls_or_by_the_operators_word() {
     assert!(complaint(site.run("node --dir config.json --id 0")).contains("cannot use config.json/node-0"));
 }
 
+#[test]
+fn an_insecure_gateway_answers_only_to_the_names_that_it_was_given() {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let host = format!("127.77.{high}.{low}");
+    let settings = json!({"hosts": [host], "insecure": true, "gateway_names": ["freight.example"]});
+    let mut site = Site::new(host, &settings);
+    site.nodes.push(site.command("node --dir . --id 0").stderr(Stdio::null()).spawn().unwrap());
+    let status = |name: &str| {
+        let mut connect = (0..1800)
+            .map(|_| TcpStream::connect(site.gateway()).map_err(|_| std::thread::sleep(Duration::from_millis(100))));
+        let mut socket = connect.find_map(Result::ok).expect("the node listens");
+        write!(socket, "GET /openapi.json HTTP/1.0\r\nHost: {name}:7400\r\n\r\n").unwrap();
+        std::io::read_to_string(socket).unwrap()[9..12].to_owned()
+    };
+    assert_eq!(["localhost", &site.host, "freight.example"].map(status), ["200"; 3]);
+    assert_eq!(["evil.example", "intranet"].map(status), ["403"; 2]);
+}
+
 #[tokio::test]
 async fn each_token_allows_its_own_and_no_more() {
     let site = Site::with_keys(11);

@@ -163,6 +163,13 @@ def test_a_file_of_rejects_outlives_its_pod(flags: list[str], folder: str) -> No
     assert [claim["claimName"]] == [each["metadata"]["name"] for each in of_kind(manifests, "PersistentVolumeClaim")]
 
 
+def test_the_charts_gateways_answer_to_the_names_of_their_service() -> None:
+    manifests = render(ZONED | {"config": {"gateway_names": ["freight.example"]}})
+    names = json.loads(of_kind(manifests, "ConfigMap")[0]["data"]["config.json"])["gateway_names"]
+    called = re.findall(r'"ROUNDHOUSE_GATEWAYS", "value": "([^:]+):', json.dumps(manifests))
+    assert called and {*called, "freight.example"} <= set(names)
+
+
 def test_the_charts_configuration_and_commands_run(tmp_path: Path) -> None:
     """On the loopback, with a port in place of each pod's name."""
     manifests = render(ZONED)

@@ -13,7 +13,7 @@ use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 use rustls::ServerConfig;
 
-use crate::security::Security;
+use crate::security::{Security, host_names};
 
 pub(super) struct HttpPort {
     port: Port,
@@ -28,7 +28,7 @@ impl HttpPort {
     /// Reads the keys, so that a node which cannot guard its port never starts.
     pub(super) fn new(port: Port, security: &Security, plan: &Plan, node: NodeId) -> Result<Self> {
         let tokens = security.keys.as_ref().map(Keys::tokens).transpose()?.map(Arc::new);
-        let names = if security.is_local() { Names::Local(port.address().to_owned()) } else { Names::Any };
+        let names = Names(host_names(plan.cluster()));
         let tls = security.keys.as_ref().map_or(Ok(None), Keys::gateway_tls)?;
         if tls.is_none() {
             security.allow_plain(&port)?;

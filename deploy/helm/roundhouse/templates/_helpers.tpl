@@ -51,7 +51,10 @@ gateway, so that all pods answer the same probes and can stand behind one Servic
 {{- end }}
 {{- $access := ternary (dict "insecure" true) (dict "keys" "/etc/roundhouse-keys") .Values.insecure }}
 {{- $memory := dict "memory_bytes" (mul (int .Values.memoryMiB) 1048576) "json_messages" true }}
-{{- mergeOverwrite (dict "nodes" $nodes) $access $memory .Values.config | toJson }}
+{{- $service := printf "%s.%s" .Release.Name .Release.Namespace }}
+{{- $names := list .Release.Name $service (printf "%s.svc" $service) (printf "%s.svc.cluster.local" $service) }}
+{{- $names = concat $names (get .Values.config "gateway_names" | default list) }}
+{{- mergeOverwrite (dict "nodes" $nodes) $access $memory .Values.config (dict "gateway_names" $names) | toJson }}
 {{- end }}
 
 {{/* The addresses of the nodes in a configuration, in order. */}}
