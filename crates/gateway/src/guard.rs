@@ -22,14 +22,15 @@ pub(crate) fn guarded(router: Router, tokens: Arc<Tokens>) -> Router {
 
 /// The trust of a connection that had `trust`, and then sent `bytes`. Any line with a valid token earns it.
 pub(crate) fn trust_after(trust: Trust, tokens: Option<&Tokens>, bytes: &[u8]) -> Trust {
-    let shows_token = |tokens| {
-        bytes.split(|&byte| byte == b'\n').filter_map(|line| str::from_utf8(line).ok()?.split_once(':')).any(
-            |(name, value)| {
-                name.eq_ignore_ascii_case(AUTHORIZATION.as_str()) && granted(tokens, value.trim()).is_some()
-            },
-        )
-    };
+    let shows_token = |tokens| shows_right(tokens, Right::Read, bytes);
     if trust == Trust::Trusted || tokens.is_none_or(shows_token) { Trust::Trusted } else { Trust::Anonymous }
+}
+
+/// Whether any line of `bytes` has a token with at least this `right`.
+pub(crate) fn shows_right(tokens: &Tokens, right: Right, bytes: &[u8]) -> bool {
+    let headers = bytes.split(|&byte| byte == b'\n').filter_map(|line| str::from_utf8(line).ok()?.split_once(':'));
+    let mut credentials = headers.filter(|(name, _)| name.eq_ignore_ascii_case(AUTHORIZATION.as_str()));
+    credentials.any(|(_, value)| granted(tokens, value.trim()).is_some_and(|grant| grant.right >= right))
 }
 
 async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Next) -> Response {

@@ -22,11 +22,11 @@ pub struct Limits {
     pub downloads_max: usize,
     /// Bodies and answers that wait in memory for a client (256 KiB). The rest wait on disk.
     pub spool_bytes: usize,
-    /// Requests with a body that are being worked on (96 of up to 8 KiB). More wait their turn.
+    /// Writes with a body that are being worked on (96 of up to 8 KiB). More wait their turn.
     pub writes_max: usize,
     /// Claims that wait for their outcome (1,024 of 1.5 KiB). At the cap a claim is saved, and gets its 503 early.
     pub claims_max: usize,
-    /// Requests without a body that are being worked on (512 of 3 KiB). More wait their turn.
+    /// Other requests that are being worked on (512 of 3 KiB). More wait their turn.
     pub reads_max: usize,
     /// Those of them that wait for a `min_batch` (384). At the cap the oldest gets its 503 early.
     pub long_polls_max: usize,

@@ -17,6 +17,8 @@ use tokio_rustls::rustls::{ClientConfig, ClientConnection, HandshakeKind, NamedG
 
 const GET: &str = "GET /hello HTTP/1.1\r\n\r\n";
 
+const READ_TOKEN: &str = "fedcba9876543210";
+
 type Client = StreamOwned<ClientConnection, TcpStream>;
 
 /// A server on a thread of its own, whose heap is counted.
@@ -40,6 +42,7 @@ impl Server {
         keys.make_missing(&["gateway".into()]).unwrap();
         let tokens = token.map(|token| {
             std::fs::write(folder.path().join("admin.token"), token).unwrap();
+            std::fs::write(folder.path().join("read.token"), READ_TOKEN).unwrap();
             Arc::new(keys.tokens().unwrap())
         });
         let certificate = keys.gateway_tls().unwrap().unwrap();
@@ -49,6 +52,7 @@ impl Server {
             .route("/echo", post(|body: Bytes| async { body }))
             .route("/long", get(|| async { vec![7; 20_000_000] }))
             .route("/quiet", get(|| async { Body::from_stream(stream::pending::<io::Result<Bytes>>()) }))
+            .route("/poll", get(std::future::pending::<()>))
             .route("/broken", get(broken));
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
@@ -190,4 +194,23 @@ fn clients_without_a_token_displace_nobody_who_has_one() {
         holder.sock.set_nonblocking(true).unwrap();
         assert!(holder.read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock));
     }
+}
+
+#[test]
+fn a_reader_takes_neither_the_turns_of_writers_nor_their_places() {
+    const TOKEN: &str = "0123456789abcdef";
+    let head = |line: &str, token: &str, body_bytes: usize| {
+        format!(
+            "{line} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nConnection: close\r\nContent-Length: {body_bytes}\r\n\r\n"
+        )
+    };
+    let limits = Limits::within(1 << 20);
+    let server = Server::start_with(limits, Some(TOKEN));
+    let mut writer = server.open(head("POST /echo", TOKEN, 9000) + "half");
+    let polls = (0..2 * limits.writes_max).map(|_| head("GET /poll", READ_TOKEN, 1) + "x");
+    let stalled = (0..2 * limits.uploads_max).map(|_| head("POST /echo", READ_TOKEN, 9000) + "half");
+    let _readers = Vec::from_iter(polls.chain(stalled).map(|sent| server.open(sent)));
+    assert!(rest(server.open(head("POST /echo", TOKEN, 2) + "ok")).unwrap().ends_with(b"ok"));
+    writer.write_all(&[b'x'; 8996]).unwrap();
+    assert!(rest(writer).unwrap().starts_with(b"HTTP/1.1 200"));
 }

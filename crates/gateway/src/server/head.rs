@@ -23,6 +23,8 @@ pub(super) struct Framing {
     pub body_bytes: Option<u32>,
     /// The client waits for `100 Continue` before it sends the body.
     pub expects_continue: bool,
+    /// Its method is GET or HEAD.
+    pub is_read: bool,
     pub manners: Manners,
 }
 
@@ -65,8 +67,9 @@ impl From<Malformed> for Error {
 }
 
 impl Framing {
-    pub fn has_body(&self) -> bool {
-        self.body_bytes != Some(0)
+    /// A body does not make a write: any reader can send one with a long poll.
+    pub fn is_write(&self) -> bool {
+        !self.is_read && self.body_bytes != Some(0)
     }
 
     pub fn is_small(&self) -> bool {
@@ -120,7 +123,8 @@ fn frame(head: &httparse::Request, head_bytes: usize) -> Result<Framing, Malform
         wants_body: head.method != Some("HEAD"),
     };
     let expects_continue = is_current && says("expect", b"100-continue");
-    Ok(Framing { head_bytes: head_bytes as u32, body_bytes, expects_continue, manners })
+    let is_read = matches!(head.method, Some("GET" | "HEAD"));
+    Ok(Framing { head_bytes: head_bytes as u32, body_bytes, expects_continue, is_read, manners })
 }
 
 /// The request with a head that has been framed.

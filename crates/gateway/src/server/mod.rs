@@ -61,7 +61,10 @@ enum Stage {
 struct Server {
     router: Router,
     spooler: Spooler,
+    tokens: Option<Arc<Tokens>>,
     uploads: Places,
+    /// For the bodies of those who may not write, and for heads that come in pieces. In `uploads` they could displace every writer.
+    other_uploads: Places,
     downloads: Places,
     /// For each [`kind`] of request.
     turns: [Arc<Semaphore>; 3],
@@ -70,7 +73,7 @@ struct Server {
 
 /// Reads, writes and anonymous requests take turns apart, so that a flood of one kind does not hold up the others.
 fn kind(trust: Trust, framing: Framing) -> usize {
-    if trust == Trust::Trusted { usize::from(framing.has_body()) } else { 2 }
+    if trust == Trust::Trusted { usize::from(framing.is_write()) } else { 2 }
 }
 
 /// Serves `router` to the clients of `listener`, with scratch files on `disk`. It ends only if it cannot poll sockets.
@@ -88,7 +91,9 @@ pub async fn serve(
     let server = Arc::new(Server {
         router: tokens.clone().into_iter().fold(router, guarded),
         spooler: Spooler::new(disk, limits.spool_bytes),
+        tokens: tokens.clone(),
         uploads: Places::new(limits.uploads_max),
+        other_uploads: Places::new(limits.uploads_max.div_ceil(ANONYMOUS_SHARE)),
         downloads: Places::new(limits.downloads_max),
         turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS].map(|count| Arc::new(Semaphore::new(count))),
         to_lobby,

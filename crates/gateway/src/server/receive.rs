@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use axum::body::Body;
 use axum::http::Request;
 use httparse::Status;
+use roundhouse_keys::Right;
 use tokio::net::TcpStream;
 
 use super::chunks::{self, Parsed};
@@ -14,7 +15,8 @@ use super::spool::Spool;
 use super::{Server, Turn, kind};
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
-use crate::places::Trust;
+use crate::guard::shows_right;
+use crate::places::{Places, Trust};
 
 /// The longest line before a chunk, and the longest trailers.
 const SYNTAX_BYTES_MAX: usize = 1 << 10;
@@ -78,22 +80,31 @@ impl Start {
 impl Server {
     /// Takes the request that begins with `start`.
     pub(super) async fn receive(&self, socket: &TcpStream, trust: Trust, start: Start) -> Result<Received, Failure> {
-        let mut client = Client::new(socket, trust, &self.uploads);
-        match start {
+        let (framing, taken) = match start {
             Start::Whole(framing, turn) => {
                 let head_bytes = framing.head_bytes as usize;
                 let request = socket::try_read(socket, framing.known_bytes(), |bytes| match bytes.len() {
                     count if count < framing.known_bytes() => Err(Malformed::Syntax),
                     _ => head::request(&bytes[..head_bytes], bytes[head_bytes..].to_vec().into()),
                 });
-                Ok(Received { request: request??, manners: framing.manners, turn })
+                return Ok(Received { request: request??, manners: framing.manners, turn });
             }
-            Start::Head(framing) => self.receive_rest(client, framing?, Vec::new()).await,
-            Start::Fragment => {
-                let (framing, taken) = self.take_until_framed(&mut client).await?;
-                self.receive_rest(client, framing, taken).await
-            }
-        }
+            Start::Head(framing) => (framing?, Vec::new()),
+            Start::Fragment => self.take_until_framed(&mut Client::new(socket, trust, self.places_for(false))).await?,
+        };
+        let may_write = |fresh: &[u8]| {
+            let head = &[&taken, fresh].concat();
+            self.tokens.as_ref().is_some_and(|tokens| {
+                shows_right(tokens, Right::Write, head.get(..framing.head_bytes as usize).unwrap_or(head))
+            })
+        };
+        let may_write = socket::try_peek(socket, |fresh| Some(may_write(fresh))).unwrap_or_else(|_| may_write(&[]));
+        self.receive_rest(Client::new(socket, trust, self.places_for(may_write)), framing, taken).await
+    }
+
+    /// Where there are no tokens, anybody may write.
+    fn places_for(&self, may_write: bool) -> &Places {
+        if may_write || self.tokens.is_none() { &self.uploads } else { &self.other_uploads }
     }
 
     /// Takes bytes until they frame a request together with those in the kernel. Returns those that it took.
