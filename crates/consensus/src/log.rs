@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use openraft::ReadPolicy;
 use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
 use parking_lot::RwLock;
 use roundhouse_host::Host;
 use roundhouse_model::{Generation, NodeId};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::node::Node;
@@ -20,6 +21,8 @@ use crate::{Failure, StateMachine, Status, Unreadable};
 
 /// The largest encoded command. Proposing a larger one is a bug.
 pub const COMMAND_BYTES_MAX: usize = 3 << 20;
+/// How many proposals are in openraft's hands at once. Each takes tens of KiB there. The others wait their turn, in order.
+const PROPOSALS_MAX: usize = 32;
 /// A replacement that has taken this long fails, and can be taken up again.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -61,6 +64,7 @@ struct Shared<M> {
     confirmations: Proofs<Result<u64, Failure>>,
     /// Each ends in the term in which this node led.
     vouchers: Proofs<Result<Term, Failure>>,
+    proposals: Semaphore,
 }
 
 impl<M> Clone for Log<M> {
@@ -76,7 +80,13 @@ impl<M: StateMachine> Log<M> {
         let node = Arc::new(Node::new(host, settings, state.clone()));
         crate::serve::serve(&node);
         tokio::spawn(crate::life::run(node.clone()));
-        Self(Arc::new(Shared { node, state, confirmations: Proofs::new(), vouchers: Proofs::new() }))
+        Self(Arc::new(Shared {
+            node,
+            state,
+            confirmations: Proofs::new(),
+            vouchers: Proofs::new(),
+            proposals: Semaphore::new(PROPOSALS_MAX),
+        }))
     }
 
     /// Appends `command`, and answers once a majority has synced it and this node has applied it.
@@ -86,6 +96,13 @@ impl<M: StateMachine> Log<M> {
         let (raft, encoded) = (self.raft()?, encode(&command));
         drop(command);
         assert!(encoded.len() <= COMMAND_BYTES_MAX, "a command of {} bytes is too large", encoded.len());
+        let Ok(Ok(_turn)) = self.while_leading(self.0.proposals.acquire()).await else {
+            return Err(Failure::NotLeader(None));
+        };
+        Box::pin(self.append(raft, encoded)).await
+    }
+
+    async fn append(&self, raft: Raft, encoded: Bytes) -> Result<M::Answer, Failure> {
         let copy = self.0.node.life().copy.ok_or(Failure::NotLeader(None))?;
         let has_room = self.while_leading(copy.room()).await.is_ok() && self.may_command().await;
         if !has_room || !self.0.node.may_append() {
@@ -107,7 +124,7 @@ impl<M: StateMachine> Log<M> {
     /// It takes an exchange with a majority that begins after the call. Callers that wait together share one.
     /// Read the state before awaiting anything else.
     pub async fn confirm(&self) -> Result<(), Failure> {
-        let index = self.0.confirmations.join(self.confirm_alone()).await?;
+        let index = self.0.confirmations.join(|| self.confirm_alone()).await?;
         // The node may have started over, and its state gone back, while this caller waited for its turn.
         if index <= *self.0.node.applied.borrow() { Ok(()) } else { Err(Failure::Unsure) }
     }
@@ -117,7 +134,7 @@ impl<M: StateMachine> Log<M> {
     /// That is enough for reads that must never go backward. Unlike [`Log::confirm`], it does not wait for entries that
     /// are committed and not yet applied, and so never for the disk. Read the state before awaiting anything else.
     pub async fn vouch(&self) -> Result<(), Failure> {
-        let term = self.0.vouchers.join(self.vouch_alone()).await?;
+        let term = self.0.vouchers.join(|| self.vouch_alone()).await?;
         // An entry of its own term comes after all that earlier leaders had, and the proof shows that there is no later.
         if *self.0.node.applied_term.lock() == term { Ok(()) } else { Err(Failure::Unsure) }
     }

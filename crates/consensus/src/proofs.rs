@@ -16,14 +16,14 @@ impl<T: Copy> Proofs<T> {
         Self { begun_count: AtomicU64::new(0), last: Mutex::new(None) }
     }
 
-    /// Runs `proof`, unless another caller's begins first.
-    pub async fn join(&self, proof: impl Future<Output = T>) -> T {
+    /// Runs `proof`, unless another caller's begins first. Its future is large, so only the caller who runs it has one.
+    pub async fn join<F: Future<Output = T>>(&self, proof: impl FnOnce() -> F) -> T {
         let needed = self.begun_count.load(Ordering::Relaxed) + 1;
         let mut last = self.last.lock().await;
         if let Some((_, outcome)) = last.filter(|&(number, _)| number >= needed) {
             return outcome;
         }
         let number = self.begun_count.fetch_add(1, Ordering::Relaxed) + 1;
-        last.insert((number, proof.await)).1
+        last.insert((number, Box::pin(proof()).await)).1
     }
 }

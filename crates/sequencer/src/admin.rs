@@ -28,7 +28,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         std::future::ready(server.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).vitals()))
     });
     let server = log_node.clone();
-    log_node.serve(ask_again, move |call| change(server.clone(), call));
+    log_node.serve_rare(ask_again, move |call| change(server.clone(), call));
 }
 
 async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {

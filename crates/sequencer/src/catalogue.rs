@@ -27,11 +27,12 @@ const GATEWAY_PAUSE: Duration = Duration::from_millis(2);
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     tokio::spawn(wake_relays(log_node.clone()));
     let (server, turn) = (log_node.clone(), Arc::new(Mutex::new(())));
-    log_node.serve(ask_again, move |call| create(server.clone(), turn.clone(), call));
+    log_node.serve_rare(ask_again, move |call| create(server.clone(), turn.clone(), call));
     let server = log_node.clone();
-    log_node.serve(ask_again, move |call| drop_graph(server.clone(), call));
+    log_node.serve_rare(ask_again, move |call| drop_graph(server.clone(), call));
     let server = log_node.clone();
-    log_node.serve(ask_again, move |GetGraph(name)| read_confirmed(server.clone(), move |it| it.graph_state(&name)));
+    log_node
+        .serve_rare(ask_again, move |GetGraph(name)| read_confirmed(server.clone(), move |it| it.graph_state(&name)));
     let server = log_node.clone();
     log_node.serve(ask_again, move |call| watch(server.clone(), call));
 }

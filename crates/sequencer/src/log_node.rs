@@ -25,6 +25,10 @@ use crate::founding::Inquiry;
 const CLOCK_STEP_MAX: Duration = Duration::from_millis(400);
 /// The most calls of one kind that are served at once. Others are turned away.
 const CALLS_MAX: usize = 1_024;
+/// The same for the kinds that any client can cause by the thousand, and that none needs at that rate.
+const RARE_CALLS_MAX: usize = 64;
+/// The most that a call's future may take, since there may be so many. A rare path that needs more is boxed.
+const TASK_BYTES_MAX: usize = 4 << 10;
 
 /// The ledger, as the log wants it.
 #[derive(Serialize, Deserialize)]
@@ -243,9 +247,33 @@ impl LogNode {
     where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        let places = Arc::new(Semaphore::new(CALLS_MAX));
+        debug_assert!(size_of::<F>() <= TASK_BYTES_MAX, "a call of kind {} takes {} bytes", C::KIND, size_of::<F>());
+        self.serve_up_to(CALLS_MAX, turned_away, handler);
+    }
+
+    /// The same for a kind of which a few at a time will do.
+    pub fn serve_rare<C: Call, F>(
+        &self,
+        turned_away: fn() -> C::Reply,
+        handler: impl Fn(C) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        self.serve_up_to(RARE_CALLS_MAX, turned_away, handler);
+    }
+
+    fn serve_up_to<C: Call, F>(
+        &self,
+        calls_max: usize,
+        turned_away: fn() -> C::Reply,
+        handler: impl Fn(C) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        let places = Arc::new(Semaphore::new(calls_max));
         self.host.serve(move |_, call| {
-            let work = places.clone().try_acquire_owned().map(|place| (place, handler(call)));
+            // Boxed, or a call that is turned away would take as much memory as one that is served.
+            let work = places.clone().try_acquire_owned().map(|place| (place, Box::pin(handler(call))));
             async move {
                 let Ok((_place, work)) = work else { return turned_away() };
                 work.await

@@ -9,15 +9,15 @@ use crate::log_node::{LogNode, ask_again};
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
-    log_node.serve(ask_again, move |GetSource(measure, name)| {
+    log_node.serve_rare(ask_again, move |GetSource(measure, name)| {
         read_confirmed(server.clone(), move |ledger| ledger.source(measure, &name).cloned())
     });
     let server = log_node.clone();
-    log_node.serve(ask_again, move |ListSources(measure)| {
+    log_node.serve_rare(ask_again, move |ListSources(measure)| {
         read_confirmed(server.clone(), move |ledger| ledger.source_names(measure))
     });
     let server = log_node.clone();
-    log_node.serve(ask_again, move |PositionsAt(measure, batch)| {
+    log_node.serve_rare(ask_again, move |PositionsAt(measure, batch)| {
         read_confirmed(server.clone(), move |ledger| ledger.positions_at(measure, batch))
     });
 }

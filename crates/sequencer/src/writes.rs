@@ -17,9 +17,6 @@ use crate::log_node::{LogNode, Tenure, ask_again};
 const HOLD: Duration = Duration::from_millis(700);
 /// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
 const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
-/// The most that a write's future may take. A burst of claims has a thousand of them, and no budget counts that.
-/// So the rare paths, whose futures hold Raft's, are boxed.
-const TASK_BYTES_MAX: usize = 4 << 10;
 
 struct Writes {
     log_node: Arc<LogNode>,
@@ -42,9 +39,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         if memory.is_none() || request.ticket == Some(Ticket::Renewal) {
             request.records = Records::default();
         }
-        let task = writes.clone().submit(request, memory);
-        debug_assert!(size_of_val(&task) <= TASK_BYTES_MAX, "a write's task takes {} bytes", size_of_val(&task));
-        task
+        writes.clone().submit(request, memory)
     });
 }
 
