@@ -30,8 +30,8 @@ pub(crate) struct Gateway {
     pub writer: Writer,
     pub claims: WaitingClaims,
     /// `None` while the leader is out of reach, as is `vitals`.
-    pub status: Coalesced<Option<Status>>,
-    pub vitals: Coalesced<Option<BTreeMap<NodeId, Vitals>>>,
+    pub status: Coalesced<Option<Arc<Status>>>,
+    pub vitals: Coalesced<Option<Arc<BTreeMap<NodeId, Vitals>>>>,
     pub traffic: Traffic,
 }
 
@@ -62,15 +62,15 @@ impl Gateway {
     }
 }
 
-/// Puts one question to the leader for all who want its answer.
-fn ask_leader<C, T>(log: &LogClient, question: C) -> Coalesced<Option<T>>
+/// Puts one question to the leader for all who want its answer. They share it, as thousands may be waiting.
+fn ask_leader<C, T>(log: &LogClient, question: C) -> Coalesced<Option<Arc<T>>>
 where
     C: Call<Reply = FromLeader<T>> + Clone,
-    T: Clone + Send + 'static,
+    T: Send + Sync + 'static,
 {
     let log = log.clone();
     Coalesced::start(move || {
         let (log, question) = (log.clone(), question.clone());
-        async move { log.ask(&question, STATUS_TIMEOUT).await.ok() }
+        async move { log.ask(&question, STATUS_TIMEOUT).await.ok().map(Arc::new) }
     })
 }

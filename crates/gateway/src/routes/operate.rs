@@ -1,6 +1,7 @@
 //! The routes for operators and load balancers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -61,7 +62,7 @@ pub(super) struct ClusterStatus {
 )]
 pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
     let Some(Status { mut problems, mut warnings, leader, open_batch, measures, silent, fullness, log_bytes, .. }) =
-        gateway.status.ask().await
+        gateway.status.ask().await.map(Arc::unwrap_or_clone)
     else {
         let problems = vec!["this node cannot reach a leader of the log".to_owned()];
         return Json(ClusterStatus { problems, ..ClusterStatus::default() });

@@ -161,13 +161,13 @@ pub(super) async fn explain(gateway: &Gateway, graph: &Graph, refusal: Error) ->
                 "no quorum is within reach to say what {name} takes; as last heard, {refusal}"
             )),
         },
-        _ if refusal == Refusal::Full.into() => refusal.reworded(full(graph, gateway.status.ask().await)),
+        _ if refusal == Refusal::Full.into() => refusal.reworded(full(graph, gateway.status.ask().await.as_deref())),
         _ => refusal,
     }
 }
 
 /// Which graph is out of room, how full the cluster is, and what would help.
-fn full(graph: &Graph, status: Option<Status>) -> String {
+fn full(graph: &Graph, status: Option<&Status>) -> String {
     let figures = status.and_then(|Status { measures, fullness, .. }| {
         let mib = |bytes: u64| bytes.div_ceil(1 << 20);
         let (own, all) =
