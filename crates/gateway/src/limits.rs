@@ -28,7 +28,10 @@ pub struct Limits {
     pub claims_max: usize,
     /// Other requests that are being worked on (512 of 3 KiB). More wait their turn.
     pub reads_max: usize,
-    /// Those of them that wait for a `min_batch` (384). At the cap the oldest gets its 503 early.
+    /// Heads that their routes have not yet dropped, of reads and again of writes (768 KiB, of 5 to 27 KiB each). A route keeps one
+    /// while it asks the leader about a graph that it does not know. More wait their turn.
+    pub heads_bytes: usize,
+    /// The reads that wait for a `min_batch` (384). At the cap the oldest gets its 503 early.
     pub long_polls_max: usize,
     /// Bodies being packed, and packed requests on their way to the log (3 MiB). More wait their turn, for a while.
     pub packing_bytes: usize,
@@ -62,6 +65,7 @@ impl Limits {
             writes_max: scaled(96),
             claims_max: scaled(1_024),
             reads_max: scaled(512),
+            heads_bytes: scaled(3 * MIB / 4),
             long_polls_max: scaled(384),
             packing_bytes: scaled(3 * MIB),
             fetching_bytes: scaled(5 * MIB / 4),

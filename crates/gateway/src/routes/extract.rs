@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::Method;
 use axum::http::request::Parts;
 use roundhouse_model::Batch;
 use roundhouse_protocol::Ticket;
@@ -18,6 +19,8 @@ use crate::read::Wanted;
 use crate::write::decimal;
 
 const WAIT_MS_MAX: u64 = 30_000;
+/// Far more than any name or id has. Routes keep their segments while they wait, and no budget counts those.
+const SEGMENT_BYTES_MAX: usize = 256;
 /// Where the measure stands in `/v1/graphs/{graph}/{measure}`.
 const MEASURE_SEGMENT: usize = 4;
 
@@ -44,8 +47,25 @@ impl<S: Send + Sync> FromRequestParts<S> for Segment {
     }
 }
 
+/// All the variable segments of the path.
+pub(super) struct Segments(pub Vec<String>);
+
+impl<S: Send + Sync> FromRequestParts<S> for Segments {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
+        segments(parts).await.map(Self)
+    }
+}
+
 async fn segments(parts: &mut Parts) -> Result<Vec<String>, Error> {
-    Ok(Path::from_request_parts(parts, &()).await.map_err(|error| Error::bad_request(error.body_text()))?.0)
+    let Path::<Vec<String>>(segments) =
+        Path::from_request_parts(parts, &()).await.map_err(|error| Error::bad_request(error.body_text()))?;
+    match segments.iter().position(|segment| segment.len() > SEGMENT_BYTES_MAX) {
+        None => Ok(segments),
+        Some(0) if parts.method != Method::PUT => Err(Error::not_found("there is no graph with so long a name")),
+        Some(_) => Err(Error::bad_request("a name or a number in the path is too long")),
+    }
 }
 
 /// The graph that the first variable segment of the path names, if its measure is the one that the path names next.

@@ -3,22 +3,19 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use roundhouse_model::MeasureId;
 use roundhouse_protocol::{GetSource, ListSources, Request, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::Segment;
+use super::extract::{Segment, Segments};
 use super::updates::is_name;
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
-
-type Names = Result<Path<(String, String)>, PathRejection>;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -95,7 +92,7 @@ pub(super) async fn list_sources(State(gateway): Shared, Segment(graph): Segment
         (status = 503, description = "No quorum is within reach.", body = ErrorBody),
     ),
 )]
-pub(super) async fn get_source(State(gateway): Shared, names: Names) -> Result<Json<Source>, Error> {
+pub(super) async fn get_source(State(gateway): Shared, names: Segments) -> Result<Json<Source>, Error> {
     Ok(Json(find(&gateway, names).await?.2.into()))
 }
 
@@ -112,7 +109,7 @@ pub(super) async fn get_source(State(gateway): Shared, names: Names) -> Result<J
         (status = 503, description = "Whether it is forgotten is unknown.", body = ErrorBody),
     ),
 )]
-pub(super) async fn forget_source(State(gateway): Shared, names: Names) -> Result<Json<Source>, Error> {
+pub(super) async fn forget_source(State(gateway): Shared, names: Segments) -> Result<Json<Source>, Error> {
     let (measure, name, state) = find(&gateway, names).await?;
     let step = SourceStep { name, version: state.version(), position: None, fingerprint: 0 };
     gateway.writer.submit(Request::of_source(measure, step)).await?;
@@ -125,8 +122,8 @@ async fn present_id(gateway: &Gateway, graph: &str) -> Result<MeasureId, Error> 
     Ok(gateway.graphs.get(graph).await?.id)
 }
 
-async fn find(gateway: &Gateway, names: Names) -> Result<(MeasureId, String, SourceState), Error> {
-    let Path((graph, name)) = names.map_err(|error| Error::bad_request(error.body_text()))?;
+async fn find(gateway: &Gateway, names: Segments) -> Result<(MeasureId, String, SourceState), Error> {
+    let [graph, name] = names.0.try_into().expect("the route has two segments");
     let measure = present_id(gateway, &graph).await?;
     match gateway.log.ask(&GetSource(measure, name.clone()), LOG_TIMEOUT).await? {
         Some(state) => Ok((measure, name, state)),

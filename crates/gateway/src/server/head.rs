@@ -19,6 +19,7 @@ const HEADERS_MAX: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Framing {
     pub head_bytes: u32,
+    pub header_count: u8,
     /// `None` if the body comes in chunks.
     pub body_bytes: Option<u32>,
     /// The client waits for `100 Continue` before it sends the body.
@@ -70,6 +71,11 @@ impl Framing {
     /// A body does not make a write: any reader can send one with a long poll.
     pub fn is_write(&self) -> bool {
         !self.is_read && self.body_bytes != Some(0)
+    }
+
+    /// What the request takes until its route has dropped its head: the layers' futures, the table of headers, and their text.
+    pub fn held_bytes(&self) -> usize {
+        (5 << 10) + 192 * usize::from(self.header_count) + 5 * self.head_bytes as usize / 4
     }
 
     pub fn is_small(&self) -> bool {
@@ -124,7 +130,14 @@ fn frame(head: &httparse::Request, head_bytes: usize) -> Result<Framing, Malform
     };
     let expects_continue = is_current && says("expect", b"100-continue");
     let is_read = matches!(head.method, Some("GET" | "HEAD"));
-    Ok(Framing { head_bytes: head_bytes as u32, body_bytes, expects_continue, is_read, manners })
+    Ok(Framing {
+        head_bytes: head_bytes as u32,
+        header_count: head.headers.len() as u8,
+        body_bytes,
+        expects_continue,
+        is_read,
+        manners,
+    })
 }
 
 /// The request with a head that has been framed.

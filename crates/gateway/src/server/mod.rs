@@ -14,6 +14,7 @@ mod send;
 mod socket;
 mod spool;
 mod tls;
+mod turns;
 
 use std::io;
 use std::net::TcpStream as IdleSocket;
@@ -27,7 +28,7 @@ use roundhouse_host::Disk;
 use roundhouse_keys::Tokens;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::yield_now;
 use tower::ServiceExt;
 
@@ -37,6 +38,7 @@ use self::receive::{Failure, Received, Start};
 use self::socket::Client;
 use self::spool::Spooler;
 pub use self::tls::serve_tls;
+use self::turns::Turns;
 use crate::Limits;
 use crate::guard::{guarded, trust_after};
 use crate::later::{Later, MayAnswerLater};
@@ -47,9 +49,6 @@ const BACKLOG: i32 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// Requests without a token get a refusal or the health check, and neither waits for anything.
 const ANONYMOUS_TURNS: usize = 8;
-
-/// The right to have a request worked on.
-type Turn = OwnedSemaphorePermit;
 
 /// How far a connection's next request has come.
 enum Stage {
@@ -67,7 +66,7 @@ struct Server {
     other_uploads: Places,
     downloads: Places,
     /// For each [`kind`] of request.
-    turns: [Arc<Semaphore>; 3],
+    turns: [Turns; 3],
     to_lobby: mpsc::UnboundedSender<(IdleSocket, Trust)>,
 }
 
@@ -95,7 +94,8 @@ pub async fn serve(
         uploads: Places::new(limits.uploads_max),
         other_uploads: Places::new(limits.uploads_max.div_ceil(ANONYMOUS_SHARE)),
         downloads: Places::new(limits.downloads_max),
-        turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS].map(|count| Arc::new(Semaphore::new(count))),
+        turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS]
+            .map(|count| Turns::new(count, limits.heads_bytes)),
         to_lobby,
     });
     tokio::spawn(server.clone().accept(listener, trust_after(Trust::Anonymous, tokens.as_deref(), &[])));
@@ -103,7 +103,7 @@ pub async fn serve(
     let queue_lengths = [waiting_max, waiting_max, waiting_max.div_ceil(ANONYMOUS_SHARE)];
     let queues: [_; 3] = std::array::from_fn(|kind| {
         let (queue, queued) = mpsc::channel(queue_lengths[kind]);
-        tokio::spawn(server.clone().call_in_turn(queued, server.turns[kind].clone()));
+        tokio::spawn(server.clone().call_in_turn(queued, kind));
         queue
     });
     let (mut lobby, mut sockets) = (Lobby::new(tokens)?, Vec::new());
@@ -153,13 +153,9 @@ impl Server {
     }
 
     /// Small requests wait for their turn in a queue, while their bytes are still the kernel's.
-    async fn call_in_turn(
-        self: Arc<Self>,
-        mut queued: mpsc::Receiver<(IdleSocket, Trust, Framing)>,
-        turns: Arc<Semaphore>,
-    ) {
+    async fn call_in_turn(self: Arc<Self>, mut queued: mpsc::Receiver<(IdleSocket, Trust, Framing)>, kind: usize) {
         while let Some((socket, trust, framing)) = queued.recv().await
-            && let Ok(turn) = turns.clone().acquire_owned().await
+            && let Ok(turn) = self.turns[kind].take(framing).await
         {
             tokio::spawn(self.clone().attend(socket, trust, Stage::Asking(Start::Whole(framing, turn))));
         }
@@ -195,7 +191,8 @@ impl Server {
     /// The response to the request that begins with `start`, and whether it was refused before it was all read.
     async fn route(&self, socket: &TcpStream, trust: Trust, start: Start) -> io::Result<(Response, Manners, bool)> {
         match self.receive(socket, trust, start).await {
-            Ok(Received { mut request, manners, turn: _turn }) => {
+            Ok(Received { mut request, manners, turn }) => {
+                let _turn = turn.begin(&mut request);
                 if request.method() == Method::POST {
                     request.extensions_mut().insert(MayAnswerLater);
                 }

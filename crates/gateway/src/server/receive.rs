@@ -12,7 +12,8 @@ use super::chunks::{self, Parsed};
 use super::head::{self, Framing, Malformed, Manners};
 use super::socket::{self, Client, PEEK_BYTES};
 use super::spool::Spool;
-use super::{Server, Turn, kind};
+use super::turns::Turn;
+use super::{Server, kind};
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 use crate::guard::shows_right;
@@ -143,7 +144,7 @@ impl Server {
             copy_chunks(&mut client, &mut spool).await?;
         }
         let turns = &self.turns[kind(client.trust, framing)];
-        let turn = client.wait(async { turns.clone().acquire_owned().await.map_err(io::Error::other) }).await?;
+        let turn = client.wait(turns.take(framing)).await?;
         let head = spool.take(head_bytes).map_err(cannot_spool)?;
         Ok(Received { request: head::request(&head, Body::new(spool))?, manners: framing.manners, turn })
     }

@@ -5,6 +5,7 @@ mod claims;
 mod client;
 mod cluster;
 mod edges;
+mod floods;
 mod graphs;
 mod growth;
 mod http;

@@ -1,0 +1,44 @@
+//! The right to have a request worked on, and the memory for its head.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::extract::Request;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::head::Framing;
+
+/// The turns of one kind of request.
+pub(super) struct Turns {
+    count: Arc<Semaphore>,
+    heads: Arc<Semaphore>,
+    heads_bytes: usize,
+}
+
+pub(super) struct Turn {
+    place: OwnedSemaphorePermit,
+    head: OwnedSemaphorePermit,
+}
+
+impl Turns {
+    pub fn new(count: usize, heads_bytes: usize) -> Self {
+        let [count, heads] = [count, heads_bytes].map(|permits| Arc::new(Semaphore::new(permits)));
+        Self { count, heads, heads_bytes }
+    }
+
+    pub async fn take(&self, framing: Framing) -> io::Result<Turn> {
+        let place = self.count.clone().acquire_owned().await.map_err(io::Error::other)?;
+        let held_bytes = framing.held_bytes().min(self.heads_bytes) as u32;
+        Ok(Turn { place, head: self.heads.clone().acquire_many_owned(held_bytes).await.map_err(io::Error::other)? })
+    }
+}
+
+impl Turn {
+    /// Returns what must be kept until the route has answered.
+    ///
+    /// The head's memory comes back just when the head is dropped. If a long poll kept it, a few would hold up all reads.
+    pub fn begin(self, request: &mut Request) -> OwnedSemaphorePermit {
+        request.extensions_mut().insert(Arc::new(self.head));
+        self.place
+    }
+}
