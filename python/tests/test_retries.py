@@ -153,3 +153,12 @@ def test_a_resumed_subscriber_is_given_no_half_of_a_batch() -> None:
     with scripted(broken, answer(200, events(5, "a") + events(6, "b", "+,1,2\ndata: +,3,4"))) as (client, _):
         changes = next(client.subscribe(since=5))
     assert (changes.batch, list(changes.added)) == (6, [(1, 2), (3, 4)])
+
+
+def test_a_write_in_doubt_on_a_full_cluster_ends_once_its_attempts_are_void() -> None:
+    tickets: list[str] = []
+    with scripted(void(5), HANG_UP, answer(507), void(6), answer(507), RECEIPT, tickets=tickets) as (client, _):
+        with pytest.raises(Refused):
+            client.insert("compat", [(1, 2)])
+        client.release(3, 4, 7)
+    assert tickets == ["0", "5", "5", "renew", "6", "6"]

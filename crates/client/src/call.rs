@@ -137,7 +137,7 @@ impl Client {
         let (began, deadline) = (Instant::now(), Instant::now() + self.options.patience);
         let (mut attempts, mut next_start) = (VecDeque::<Attempt<T>>::new(), Instant::now());
         let mut standing = Standing::at_first(call, self.shared.ticket.load(Relaxed));
-        let (mut failures, mut last_word) = (0, "silence".to_owned());
+        let (hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
         loop {
             let now = Instant::now();
             if now >= deadline {
@@ -151,9 +151,8 @@ impl Client {
                 attempts.truncate(ATTEMPTS_IN_FLIGHT_MAX - 1);
                 let outcome = self.attempt(gateway, call, standing.header(), finish).boxed();
                 attempts.push_front(Attempt { gateway, started: now, outcome });
-                let hedge_at = now + self.options.hedge_after * attempts.len() as u32;
                 next_start = match call.repeat {
-                    Repeat::Safe | Repeat::Owed | Repeat::TakingOver => hedge_at,
+                    Repeat::Safe | Repeat::Owed | Repeat::TakingOver => now + hedge_after * attempts.len() as u32,
                     Repeat::InTurn => now + TURN,
                     Repeat::Unsafe => deadline,
                 };
@@ -173,10 +172,16 @@ impl Client {
                     attempts.clear();
                     "a new ticket".into()
                 }
-                Err(Setback::TurnedAway(error)) if standing.in_doubt => error.to_string(),
+                Err(Setback::TurnedAway(error)) if standing.in_doubt => {
+                    // Once the earlier attempts are void, the next refusal is final. Only a write can ask for that.
+                    standing.is_renewing = call.method == Method::POST;
+                    attempts.clear();
+                    error.to_string()
+                }
                 // If the attempts that are under way are turned away too, nothing is in doubt. So give them time.
                 Err(Setback::TurnedAway(error)) if !attempts.is_empty() => {
-                    next_start = Instant::now() + self.options.hedge_after * ATTEMPTS_IN_FLIGHT_MAX as u32;
+                    standing.is_renewing = call.method == Method::POST;
+                    next_start = Instant::now() + hedge_after * ATTEMPTS_IN_FLIGHT_MAX as u32;
                     error.to_string()
                 }
                 Err(Setback::TurnedAway(error) | Setback::Refused(error)) => return Err(error),

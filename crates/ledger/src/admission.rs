@@ -85,6 +85,10 @@ impl Ledger {
             #[cfg(feature = "planted-bugs")]
             Verdict::Repeat(_) if self.applies_retries_twice => Verdict::Accept,
             Verdict::Accept => self.obstacle(request, now_ms).map_or(Verdict::Accept, Verdict::Refuse),
+            // These may pass, so a client in doubt must be able to void its ticket first.
+            Verdict::Refuse(obstacle @ (Obstacle::Sources | Obstacle::Producers)) if self.is_graph(request.measure) => {
+                Verdict::Refuse(self.ticket_obstacle(request).unwrap_or(obstacle))
+            }
             verdict => verdict,
         }
     }

@@ -111,6 +111,7 @@ class Gateways:
             else:
                 last_word = str(refusal)
                 if refusal.status == 412 and _TICKET in response.headers:
+                    in_doubt &= ticket.get(_TICKET) != "renew"
                     self._ticket = ticket[_TICKET] = response.headers[_TICKET]
                 elif refusal.status == 429:
                     wait_s = response.headers.get("Retry-After", "")
@@ -118,6 +119,9 @@ class Gateways:
                 elif _is_final(refusal.status, in_doubt and body is not None):
                     raise refusal
                 else:
+                    if refusal.status == 507 and method is None:
+                        # Once the earlier attempts are void, the next refusal is final. Only a write can ask for that.
+                        ticket[_TICKET] = "renew"
                     in_doubt = True
                     self.move_on()
             if in_doubt and not is_repeatable:

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, RwLock};
 
-use roundhouse_client::{Client, Definition, Error, Graph, Update};
+use roundhouse_client::{Body, Client, Definition, Error, Graph, Update};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, roundhouse};
@@ -236,4 +236,23 @@ fn a_watcher_keeps_no_pair_of_an_earlier_graph_of_that_name() {
     let news = next();
     assert_eq!((&news["snapshot"], &news["added"]), (&json!(true), &json!([[3, 10]])));
     watcher.wait().unwrap();
+}
+
+#[tokio::test]
+async fn a_write_in_doubt_on_a_full_cluster_is_refused_for_good() {
+    static IS_HOLDING: AtomicBool = AtomicBool::new(false);
+    let cluster = Cluster::new(1, "");
+    let tap = Tap::holding(&cluster, |request| could_be_applied(request) && IS_HOLDING.swap(false, SeqCst));
+    let client = tap.client();
+    // Sources are what a cluster is quickest to be full of.
+    let begin = async |name: &str| client.advance_source(Graph::Compat, name, 0, "a", Body::new(&[])).await;
+    for number in 0..128 {
+        begin(&format!("s{number}")).await.unwrap();
+    }
+    tap.take();
+    IS_HOLDING.store(true, SeqCst);
+    assert!(matches!(begin("late").await, Err(Error::Refused { status: 507, .. })));
+    cluster.gateway(0).delete("/v1/graphs/compat/sources/s0").text();
+    tap.replay(&tap.take()[..1]);
+    assert_eq!(client.source(Graph::Compat, "late").await.unwrap(), None);
 }
