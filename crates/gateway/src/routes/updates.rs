@@ -124,12 +124,11 @@ pub(super) async fn post_updates(
     Declared(format): Declared,
     body: Body,
 ) -> Result<Json<Receipt>, Error> {
-    let graph = meant.find(&gateway, &name).await?;
     let (sender, source) = (sender.checked()?, step.checked()?);
     if sender.is_some() && source.is_some() {
         return Err(Error::bad_request("give a producer or a source, not both"));
     }
-    let Some(graph) = graph else {
+    let Some(graph) = meant.find(&gateway, &name).await? else {
         let sender = sender.ok_or_else(|| meant.absence(&name))?;
         let receipt = gateway.writer.recall(&name, sender, body).await?;
         return Ok(Json(receipt.ok_or_else(|| meant.absence(&name))?.into()));

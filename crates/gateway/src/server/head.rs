@@ -3,14 +3,17 @@
 use axum::body::Body;
 use axum::http::{Request, StatusCode};
 use httparse::{EMPTY_HEADER, Status};
+use roundhouse_protocol::SOURCE_POSITION_BYTES_MAX;
 
 use super::chunks::ends_lines_with_crlf;
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 use crate::write::decimal;
 
-/// The longest head.
-pub(super) const HEAD_BYTES_MAX: usize = 8 << 10;
+/// The longest head of most requests.
+const USUAL_HEAD_BYTES_MAX: usize = 8 << 10;
+/// The longest of all: that of a write, with a source's position of which every byte is escaped.
+pub(super) const HEAD_BYTES_MAX: usize = USUAL_HEAD_BYTES_MAX + 3 * SOURCE_POSITION_BYTES_MAX;
 /// The longest body that is left in the kernel until all of it is there.
 pub(super) const SMALL_BODY_BYTES_MAX: usize = 4 << 10;
 const HEADERS_MAX: usize = 64;
@@ -59,7 +62,7 @@ impl From<Malformed> for Error {
             Malformed::Length => Self::bad_request("give one Content-Length, or Transfer-Encoding: chunked"),
             Malformed::Chunks => Self::bad_request("the body's chunks are malformed"),
             Malformed::HeadTooLarge => {
-                let message = format!("a head has at most {HEADERS_MAX} headers and {HEAD_BYTES_MAX} bytes");
+                let message = format!("a head has at most {HEADERS_MAX} headers and {USUAL_HEAD_BYTES_MAX} bytes");
                 Self::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "too_large", message)
             }
             Malformed::BodyTooLarge => Self::too_large(),
@@ -92,15 +95,22 @@ impl Framing {
 pub(super) fn frame_small(bytes: &[u8]) -> Option<Result<Framing, Malformed>> {
     let mut headers = [EMPTY_HEADER; HEADERS_MAX];
     let mut head = httparse::Request::new(&mut headers);
-    let framing = match head.parse(&bytes[..bytes.len().min(HEAD_BYTES_MAX)]) {
+    let bytes_max = head_bytes_max(bytes);
+    let framing = match head.parse(&bytes[..bytes.len().min(bytes_max)]) {
         Ok(Status::Complete(head_bytes)) if !ends_lines_with_crlf(&bytes[..head_bytes]) => Err(Malformed::Syntax),
         Ok(Status::Complete(head_bytes)) => frame(&head, head_bytes),
-        Ok(Status::Partial) if bytes.len() < HEAD_BYTES_MAX => return None,
+        Ok(Status::Partial) if bytes.len() < bytes_max => return None,
         Ok(Status::Partial) | Err(httparse::Error::TooManyHeaders) => Err(Malformed::HeadTooLarge),
         Err(_) => Err(Malformed::Syntax),
     };
     let is_partial = framing.is_ok_and(|framing| framing.is_small() && bytes.len() < framing.known_bytes());
     (!is_partial).then_some(framing)
+}
+
+/// The cap on the head that `bytes` begin with. The route for updates lets go of its head before it waits for anything.
+fn head_bytes_max(bytes: &[u8]) -> usize {
+    let path = bytes.strip_prefix(b"POST /v1/graphs/").and_then(|rest| rest.split(|byte| b"?# ".contains(byte)).next());
+    if path.is_some_and(|path| path.ends_with(b"/updates")) { HEAD_BYTES_MAX } else { USUAL_HEAD_BYTES_MAX }
 }
 
 fn frame(head: &httparse::Request, head_bytes: usize) -> Result<Framing, Malformed> {

@@ -33,3 +33,12 @@ fn a_position_is_saved_with_its_updates_and_outlives_a_restart() {
     assert_eq!(gateway.put("/v1/graphs/compat", r#"{"measure": "matching"}"#).status, 201);
     assert_eq!(gateway.get("/v1/graphs/compat/sources").json(), json!({"sources": []}));
 }
+
+#[test]
+fn the_longest_position_fits_with_every_byte_escaped() {
+    let cluster = Cluster::new(1, "");
+    let (gateway, escaped) = (cluster.gateway(0), "%C3%A9".repeat(2048));
+    gateway.csv(&format!("?source=s&source_version=0&source_position={escaped}"), "insert,1,2").receipt();
+    assert_eq!(gateway.get("/v1/graphs/compat/sources/s").json()["position"], "é".repeat(2048));
+    assert_eq!(gateway.get(&format!("/v1/graphs/compat/matching?padding={escaped}")).status, 431);
+}
