@@ -44,6 +44,12 @@ impl Request {
         Self { source: Some(step), ..Self::empty(measure) }
     }
 
+    /// A request that only hears of `producer`: it gets the receipt if it is a repeat, and is never applied.
+    pub fn of_producer(producer: Option<Producer>) -> Self {
+        // No cluster comes to create this many graphs.
+        Self { producer, ..Self::empty(MeasureId(u32::MAX)) }
+    }
+
     /// A request with nothing in it.
     pub fn empty(measure: MeasureId) -> Self {
         Self {

@@ -60,6 +60,10 @@ impl Writes {
         }
         request.records = Records::default();
         drop(memory);
+        // Even a request that has found no memory starts its producer's hour again.
+        if self.log_node.lead(|ledger, tenure| ledger.needs_refresh(&request, tenure.now_ms()))? {
+            let _judged_below = self.bundler.save(Request::of_producer(request.producer.clone())).await?;
+        }
         Box::pin(answer_without_the_log(&self.log_node, &request)).await
     }
 }

@@ -14,7 +14,6 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_host::Host;
-use roundhouse_model::MeasureId;
 use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Request, SourceStep, Submit, Ticket};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -39,9 +38,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 /// A smaller body is packed in less time than it takes to hand it to another thread.
 const INLINE_BYTES_MAX: usize = 32 << 10;
-
-/// No cluster comes to create this many graphs.
-const NO_GRAPH: MeasureId = MeasureId(u32::MAX);
 
 /// What a client may give to make the repeats of its request safe.
 pub(crate) struct Marks {
@@ -131,7 +127,7 @@ impl Writer {
     }
 
     async fn receipt_of(&self, producer: Option<Producer>) -> Result<Option<Receipt>, Error> {
-        Ok(self.log.ask(&Submit(Request { producer, ..Request::empty(NO_GRAPH) }), LOG_TIMEOUT).await?.ok())
+        Ok(self.log.ask(&Submit(Request::of_producer(producer)), LOG_TIMEOUT).await?.ok())
     }
 
     /// Has the log save a request that is packed already.
