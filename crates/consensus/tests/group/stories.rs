@@ -193,3 +193,26 @@ fn a_replacement_never_changes_the_size_of_the_group() {
     group.run_for(SECOND);
     assert_eq!(group.status(leader).voters, group.first_voters);
 }
+
+/// `NotLeader` lets a write without a producer be sent again. But among five, an entry that its leader has had to discard may live
+/// on in one follower, and be committed yet.
+#[test]
+fn a_deposed_leader_never_says_of_a_discarded_entry_that_nothing_was_done() {
+    for seed in 0..20 {
+        let mut group = Group::start(seed, 5);
+        let old = group.wait_for_health();
+        let others = group.others(old);
+        group.world.partition(&[old, others[0]], &others[1..]);
+        let command = group.command(0);
+        let mut proposal = group.spawn_proposal(old, command);
+        group.run_for(SECOND / 20);
+        // Paused, it learns of its successor and of the loss of its entry all at once.
+        group.world.set_paused(old, true);
+        group.run_until(10 * SECOND, |group| group.leader().filter(|&new| new != old)).expect("a new leader");
+        group.world.heal();
+        group.write(1, 0);
+        group.world.set_paused(old, false);
+        let answer = group.run_until(30 * SECOND, |_| proposal.poll()).flatten();
+        assert!(matches!(answer, Some(Err(Failure::Unsure))), "seed {seed}: {answer:?}");
+    }
+}
