@@ -11,6 +11,7 @@ use tower::ServiceExt;
 use crate::{Answer, Ask, Content, Receipt, Record, Vertex, What, When};
 
 const WAIT_MS: u32 = 700;
+const TICKET: &str = "roundhouse-ticket";
 
 pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
     let request = match ask {
@@ -98,15 +99,23 @@ pub(crate) async fn call(routes: Router, ask: Ask, request: Request<Body>) -> An
     }
 }
 
-/// A status, the label if there is one, and the body. `None` if no whole answer came.
+/// A status, the label or the ticket if there is one, and the body. `None` if no whole answer came.
 pub type Reply = Option<(u16, Option<u64>, String)>;
 
 /// Has a gateway's routes answer a request for which there is no [`Ask`].
-pub(crate) async fn call_plain(routes: Router, method: Method, url: String, body: String) -> Reply {
-    let request = Request::builder().method(method).uri(url).header("content-type", "text/csv").body(Body::from(body));
+pub(crate) async fn call_plain(
+    routes: Router,
+    method: Method,
+    url: String,
+    ticket: Option<u64>,
+    body: String,
+) -> Reply {
+    let request = Request::builder().method(method).uri(url).header("content-type", "text/csv");
+    let request = ticket.into_iter().fold(request, |request, it| request.header(TICKET, it)).body(Body::from(body));
     let Ok(response) = routes.oneshot(request.expect("the request is well formed")).await;
     let (head, body) = response.into_parts();
-    let label = head.headers.get("roundhouse-batch").and_then(|label| label.to_str().ok()?.parse().ok());
+    let label = head.headers.get("roundhouse-batch").or(head.headers.get(TICKET));
+    let label = label.and_then(|label| label.to_str().ok()?.parse().ok());
     Some((head.status.as_u16(), label, String::from_utf8(to_bytes(body, usize::MAX).await.ok()?.into()).ok()?))
 }
 

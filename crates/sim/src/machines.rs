@@ -134,7 +134,19 @@ impl Machines {
 
     /// Hands any request to a gateway, if it is up. It is not recorded, so no checker learns of it.
     pub fn send_plain(&self, gateway: NodeId, method: Method, url: &str, body: String) -> Option<Task<Reply>> {
-        let call = |_| http::call_plain(self.routes[&gateway].clone(), method, url.into(), body);
+        self.send_showing(None, gateway, method, url, body)
+    }
+
+    /// The same for a request that may show a ticket.
+    pub fn send_showing(
+        &self,
+        ticket: Option<u64>,
+        gateway: NodeId,
+        method: Method,
+        url: &str,
+        body: String,
+    ) -> Option<Task<Reply>> {
+        let call = |_| http::call_plain(self.routes[&gateway].clone(), method, url.into(), ticket, body);
         self.world.is_up(gateway).then(|| self.world.spawn(gateway, call))
     }
 

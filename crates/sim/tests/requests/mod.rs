@@ -1,5 +1,7 @@
 //! A request acts once, on the graph that it was meant for, however long a gateway is paused with it.
 
+mod race;
+
 use std::time::Duration;
 
 use axum::http::Method;

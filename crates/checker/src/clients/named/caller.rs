@@ -4,9 +4,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
+use serde_json::Value;
 
 use super::wire::wire;
 use crate::answers::{Outcome, Receipt};
+use crate::clients::http::{Method, Wire};
 use crate::clients::session::{ANSWER_TIMEOUT, RETRY_PAUSE};
 use crate::clients::{Gateway, Session};
 use crate::record::{Answer, At, Call, Exchange, Goal, Named, Probe, Request, View};
@@ -82,10 +84,26 @@ impl<'a> Caller<'a> {
 
     /// Makes a request that deserves this status, and says whether it got it.
     pub fn probe(&mut self, name: &str, graph: &Named, call: &Call, status: u16) -> bool {
+        self.probe_with(name, graph, &wire(graph, call), status).is_some_and(|it| it.status() == Some(status))
+    }
+
+    /// The id of a graph that exists, if a gateway tells it.
+    pub fn id(&mut self, graph: &Named) -> Option<u64> {
+        let exchange =
+            self.probe_with("the state", graph, &Wire::get(format!("/v1/graphs/{}/state", graph.name)), 200)?;
+        exchange.success()?.json::<Value>().ok()?["id"].as_u64()
+    }
+
+    /// Drops an earlier graph of this name once more. Whenever a gateway gets to that, it must do nothing.
+    pub fn drop_again(&mut self, graph: &Named, id: u64) {
+        let target = Wire::get(format!("/v1/graphs/{}?graph_id={id}", graph.name));
+        self.probe_with("a late drop", graph, &Wire { method: Some(Method::Delete), ..target }, 404);
+    }
+
+    fn probe_with(&mut self, name: &str, graph: &Named, wire: &Wire, status: u16) -> Option<Exchange> {
         let probe = Request::Probe(Probe { name: format!("{name} ({})", graph.name), status, mention: None });
         let gateway = self.session.any_gateway(&mut self.rng);
-        let exchange = self.session.exchange(&gateway, probe, &wire(graph, call), ANSWER_TIMEOUT);
-        exchange.is_some_and(|exchange| exchange.status() == Some(status))
+        self.session.exchange(&gateway, probe, wire, ANSWER_TIMEOUT)
     }
 
     /// Waits until a plain read on every gateway shows this batch or a later one.

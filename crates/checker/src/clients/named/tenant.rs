@@ -9,22 +9,25 @@ use crate::record::{At, Call, Named, View};
 use crate::reference::{Kind, Line, Side, Update};
 
 pub fn come_and_go(mut caller: Caller, tenant: usize) {
-    let mut names = 0;
+    let (mut names, mut last_id) = (0, None);
     for generation in 0.. {
         let kind = [Kind::Weighted, Kind::Undirected, Kind::Unweighted][caller.rng.usize(..3)];
         let graph = Named { name: format!("tenant_{tenant}-{names}"), generation, kind };
         // A creation or drop that is still on its way could strike the next graph of that name, and rightly so.
-        names += u32::from(live_once(&mut caller, &graph) != Some(false));
+        names += u32::from(live_once(&mut caller, &graph, &mut last_id) != Some(false));
         if !caller.session.rest(Duration::from_millis(caller.rng.u64(..300))) {
             return;
         }
     }
 }
 
-/// Says whether a creation or drop may still be on its way.
-fn live_once(caller: &mut Caller, graph: &Named) -> Option<bool> {
+/// Says whether a creation or drop may still be on its way. `last_id` is that of the tenant's latest graph.
+fn live_once(caller: &mut Caller, graph: &Named, last_id: &mut Option<u64>) -> Option<bool> {
     let (created, creation_in_doubt) = caller.administer(graph, &Call::Create)?;
     let born = created.json::<Closed>().ok()?.batch;
+    if let Some(earlier) = std::mem::replace(last_id, caller.id(graph)) {
+        caller.drop_again(graph, earlier);
+    }
     let other =
         Named { kind: if graph.kind == Kind::Weighted { Kind::Unweighted } else { Kind::Weighted }, ..graph.clone() };
     caller.call(graph, &Call::List);
