@@ -29,6 +29,7 @@
 
 mod disk;
 mod net;
+mod panics;
 mod rpc;
 mod vitals;
 
@@ -41,6 +42,7 @@ use tokio::sync::oneshot;
 
 pub use disk::{Disk, File, FileReader, FileWriter, is_damage};
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Net};
+pub use panics::{contain_panic, is_panic_contained};
 pub use rpc::{Call, NoAnswer, Notice};
 pub use vitals::{READ_KIND_MIN, Vitals};
 

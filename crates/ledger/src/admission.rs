@@ -93,6 +93,17 @@ impl Ledger {
         }
     }
 
+    /// What a client is told of `obstacle`. One that should pass may not while a graph has halted, so that is named.
+    pub fn refusal(&self, obstacle: Obstacle) -> Refusal {
+        match (obstacle.into(), self.tracks.iter().find(|(_, track)| track.is_halted)) {
+            (Refusal::Behind(why), Some((&measure, _))) => Refusal::Behind(format!(
+                "{why}, and the job of graph {} keeps failing: see the status",
+                self.name(measure)
+            )),
+            (refusal, _) => refusal,
+        }
+    }
+
     /// Whether `request` must go through the log whatever its verdict, to keep its producer remembered.
     pub fn needs_refresh(&self, request: &Request, now_ms: u64) -> bool {
         request.producer.as_ref().is_some_and(|producer| self.producers.needs_refresh(producer, now_ms))
@@ -118,7 +129,7 @@ impl Ledger {
                 Verdict::Refuse(Obstacle::Void { .. }) if request.ticket == Some(Ticket::Renewal) => {
                     Err(self.renew(request).into())
                 }
-                Verdict::Refuse(obstacle) => Err(obstacle.into()),
+                Verdict::Refuse(obstacle) => Err(self.refusal(obstacle)),
                 Verdict::Accept => Ok(self.accept(request)),
             }
         };

@@ -20,10 +20,18 @@ impl Ledger {
     /// The measures that get a job for every batch, and that a close therefore waits for.
     ///
     /// Of several urgent ones none is, unless batches are manual: the slowest would set the pace of all, and an idle one
-    /// would have as many jobs as the busiest.
+    /// would have as many jobs as the busiest. Nor is one that has halted, which would stop all the others.
     pub(crate) fn bound(&self) -> Vec<MeasureId> {
-        let urgent = Vec::from_iter(self.graphs().filter(|&measure| self.is_urgent(measure)));
-        if self.is_manual || urgent.len() == 1 { urgent } else { Vec::new() }
+        let mut urgent = Vec::from_iter(self.graphs().filter(|&measure| self.is_urgent(measure)));
+        let is_binding = self.is_manual || urgent.len() == 1;
+        urgent.retain(|&measure| is_binding && !self.track(measure).is_halted);
+        urgent
+    }
+
+    /// Notes that the oldest job of `measure` keeps failing, if it still has one.
+    pub(crate) fn halt(&mut self, measure: MeasureId) {
+        let track = self.track_mut(measure);
+        track.is_halted = !track.in_flight.is_empty();
     }
 
     /// What keeps `measure` from taking another job, if anything does.

@@ -68,6 +68,8 @@ pub enum Command {
     Resize(Vec<Resized>),
     /// Replaces a [provisional](Ledger::provisional) ledger by the first leader's.
     Found(Box<Ledger>),
+    /// Notes that a measure's job keeps failing. No batch waits for it until it has published again.
+    Halt(MeasureId),
     /// Gives up on the cells of a new layout, whose import did not come to the graph that the old ones had.
     Reimport(MeasureId),
 }
@@ -110,6 +112,7 @@ impl Command {
             | Self::Precede(Precedence { measure, .. })
             | Self::Stabilize(measure, _)
             | Self::Reimport(measure)
+            | Self::Halt(measure)
             | Self::Weigh(measure)
             | Self::Weighed(measure, ..)
             | Self::Checkpoint(measure) => Some(measure),

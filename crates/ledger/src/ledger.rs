@@ -166,6 +166,7 @@ impl Ledger {
             Command::Found(first) if !self.is_founded => {
                 *self = Self { is_founded: true, end: self.end, cuts: self.cuts.clone(), ..Self::clone(first) };
             }
+            Command::Halt(measure) => self.halt(*measure),
             Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
             Command::Weigh(measure) => self.weigh(*measure),
             Command::Weighed(measure, at, need) => self.track_mut(*measure).needs.end_weighing(at.0, *need),

@@ -36,6 +36,8 @@ pub(crate) struct Track {
     pub in_flight: VecDeque<InFlight>,
     /// Whether the newest result's cells had work left over.
     pub is_unfinished: bool,
+    /// Whether its oldest job has been seen to fail whenever it is tried.
+    pub is_halted: bool,
     /// Whether the last request, claims aside, had no inserts.
     was_deleting: bool,
     /// When the newest job was closed, and the newest that had updates.
@@ -108,6 +110,7 @@ impl Track {
             has_updates: false,
             in_flight: VecDeque::new(),
             is_unfinished: false,
+            is_halted: false,
             was_deleting: false,
             closed_ms: None,
             closed_updates_ms: None,
@@ -236,7 +239,7 @@ impl Track {
         if job.batch > self.wear.since {
             self.wear.work_ms += timing.ran_ms;
         }
-        self.is_unfinished = report.outcome.unfinished;
+        (self.is_unfinished, self.is_halted) = (report.outcome.unfinished, false);
         self.needs.settle(&report.outcome, job.checkpoint_keeping.is_some());
         let state_bytes = self.needs.settled_bytes() * self.policy.grid.cell_count() as u64;
         if saved_updates - self.churned_updates >= checkpoint_every_expired_updates(state_bytes) {

@@ -97,6 +97,7 @@ impl Roster {
                 board_version: *abridged.board_version.get(row),
                 running: apply(&old.running, abridged.running.get(row)),
                 keeping: apply(&old.keeping, abridged.keeping.get(row)),
+                failures: old.failures.clone(),
                 ..**old
             },
         })
@@ -129,8 +130,9 @@ fn has(places: Places, place: usize) -> bool {
 
 fn can_abridge(old: &Pulse, new: &Pulse) -> bool {
     // No `..`, so that a new field cannot be forgotten.
-    let Pulse { node: _, incarnation, board_version: _, running, keeping, is_ailing, vitals: _ } = new;
-    (old.incarnation, old.is_ailing) == (*incarnation, *is_ailing) && running.len().max(keeping.len()) <= HOLDINGS_MAX
+    let Pulse { node: _, incarnation, board_version: _, running, keeping, is_ailing, failures, vitals: _ } = new;
+    (old.incarnation, old.is_ailing, &old.failures) == (*incarnation, *is_ailing, failures)
+        && running.len().max(keeping.len()) <= HOLDINGS_MAX
 }
 
 fn change(old: &[Holding], new: &[Holding]) -> Change {

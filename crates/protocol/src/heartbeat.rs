@@ -1,6 +1,6 @@
 //! What each node runs and holds. It comes up to the log's leader, by way of a deputy.
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{CellId, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Abridged, BoardNews, FromLeader, Holding, Roster, Vitals};
@@ -20,8 +20,21 @@ pub struct Pulse {
     pub keeping: Vec<Holding>,
     /// Its disk has just refused a write, or it cannot reach the log's leader. So its work is better done elsewhere.
     pub is_ailing: bool,
+    /// The cells that it has given up, as their work panics whenever it is tried. One of each graph at most.
+    pub failures: Vec<CellFailure>,
     /// Its memory and traffic, for operators to see.
     pub vitals: Vitals,
+}
+
+/// A cell that has met a bug in the program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellFailure {
+    /// Whose cell it is.
+    pub measure: MeasureId,
+    /// Which.
+    pub cell: CellId,
+    /// How the message of its panic begins.
+    pub error: String,
 }
 
 impl Pulse {

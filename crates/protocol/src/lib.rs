@@ -62,7 +62,7 @@ pub use edges::{CellEdges, ReadEdges, Terms};
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;
 pub use handover::Handover;
-pub use heartbeat::{Beacon, Bulletin, DatedPulse, Heartbeats, Holders, Pulse};
+pub use heartbeat::{Beacon, Bulletin, CellFailure, DatedPulse, Heartbeats, Holders, Pulse};
 pub use leader::{Leadership, LogClient, Probe, WhoLeads};
 pub use letters::{Letter, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use news::{Amendment, BoardNews};

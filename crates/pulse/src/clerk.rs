@@ -95,6 +95,7 @@ mod tests {
             running: holdings(2),
             keeping: holdings(3),
             is_ailing: roll(4, 20) == 0,
+            failures: Vec::new(),
             vitals: Vitals::default(),
         };
         DatedPulse { pulse, after: Some(Beacon { term: 1, at_ms: roll(5, 4) }).filter(|beacon| beacon.at_ms > 0) }

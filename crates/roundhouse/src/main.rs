@@ -52,6 +52,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    system::abort_on_panic();
     system::raise_open_file_limit();
     system::avoid_resolver_plugins();
     let outcome = match Command::parse() {

@@ -93,7 +93,7 @@ async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved 
         verdict if is_renewal(request, verdict) => Err(Refusal::Busy),
         Verdict::Refuse(obstacle) => {
             Box::pin(keep_place(log_node, request, obstacle)).await;
-            Err(obstacle.into())
+            Err(log_node.read(|ledger| ledger.refusal(obstacle)))
         }
         Verdict::Accept => Err(Refusal::Busy),
     })

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_host::Crew;
+use roundhouse_host::{Crew, contain_panic};
 use roundhouse_model::{Batch, CellId, Round, Update};
 use roundhouse_protocol::{Finished, Holding, Job, Letter, Page, Sender, Stage, Stamp};
 use roundhouse_rounds::{Cell, EdgeSource, Moment, Outcome, Step};
@@ -23,6 +23,8 @@ use crate::{checkpoints, handover};
 
 /// Updates are unpacked this many at a time.
 const UPDATES_PER_PIECE: usize = 4096;
+/// So much of a panic's message goes to the status. The node's own messages have all of it.
+const ERROR_CHARS_MAX: usize = 200;
 /// All cells know a job's outcome, so the copies of one report it.
 const REPORTING_CELL: CellId = CellId(0);
 
@@ -125,18 +127,44 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
         let (cell, history) = checkpoint::read(&file, from, &*measure, disk)?;
         Ok(State { cell, history, undo: None, _lease: lease })
     };
-    let loaded = shared.host.blocking(read).await;
+    let loaded = match shared.host.blocking(|| contain_panic(read)).await {
+        Ok(loaded) => loaded,
+        Err(error) => stop_after_panic(shared, handle, &error).await,
+    };
     if loaded.is_err() {
         checkpoints::recheck(shared, from).await;
     }
     loaded
 }
 
+/// Stops a copy whose work has panicked, and nothing else. Ending the node would only pass the job on to the next.
+///
+/// It is replayed once, in case that was bad luck. After a second panic at the same job it stays as it is.
+async fn stop_after_panic<T>(shared: &Shared, handle: &CopyHandle, error: &str) -> T {
+    let (key, reached) = ((handle.measure, handle.sender), handle.reached());
+    let is_again = shared.panicked.lock().insert(key, reached) == Some(reached);
+    tracing::error!(graph = handle.graph.name, copy = ?handle.sender, %reached, is_again, error, "a cell has failed");
+    if is_again {
+        handle.failure.get_or_init(|| error.chars().take(ERROR_CHARS_MAX).collect());
+    } else {
+        handle.ask_for_restart();
+    }
+    std::future::pending().await
+}
+
 impl RunningCell<'_> {
     pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
         let is_urgent = self.handle.definition.is_urgent();
         let (crew, state) = (if is_urgent { Crew::Step } else { Crew::Background }, self.state.clone());
-        self.shared.host.blocking_on(crew, move || work(&mut state.lock())).await
+        let contained = move || {
+            let mut state = state.lock();
+            // Without the undo log, nobody reads edges from a cell that was left half changed.
+            contain_panic(|| work(&mut state)).inspect_err(|_| state.undo = None)
+        };
+        match self.shared.host.blocking_on(crew, contained).await {
+            Ok(outcome) => outcome,
+            Err(error) => stop_after_panic(self.shared, self.handle, &error).await,
+        }
     }
 
     /// Applies all but the last of a job's pages. The last is applied together with the first step.

@@ -164,6 +164,9 @@ impl Source {
 }
 
 fn with_state<T>(state: &Weak<Mutex<State>>, look: impl FnOnce(&mut State) -> T) -> Result<T, Failure> {
-    let looked = state.upgrade().and_then(|state| state.try_lock_for(LOCK_TIMEOUT).map(|mut state| look(&mut state)));
+    let looked = state.upgrade().and_then(|state| {
+        // A cell whose work has panicked has no undo log.
+        state.try_lock_for(LOCK_TIMEOUT).filter(|state| state.undo.is_some()).map(|mut state| look(&mut state))
+    });
     looked.ok_or(Failure::Declined(ReadError::Unable))
 }

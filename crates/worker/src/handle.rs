@@ -1,7 +1,7 @@
 //! The side of a running copy that the rest of the node sees.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ pub(crate) struct CopyHandle {
     pub(crate) weight: watch::Sender<Option<(LogIndex, Bytes)>>,
     /// The export of an old layout's cell, unless that is saved as a checkpoint.
     pub(crate) export: watch::Sender<Option<Arc<dyn File>>>,
+    /// Why it has been given up, if it has. Its view can still be read.
+    pub(crate) failure: OnceLock<String>,
     reached: AtomicU64,
     needs_restart: AtomicBool,
     restart_wanted: Arc<Notify>,
@@ -64,6 +66,7 @@ impl CopyHandle {
             pins: Arc::new(Mutex::new(Pins::new())),
             weight: watch::Sender::new(None),
             export: watch::Sender::new(None),
+            failure: OnceLock::new(),
             reached: AtomicU64::new(start.0),
             needs_restart: AtomicBool::new(false),
             restart_wanted: shared.restart_wanted.clone(),

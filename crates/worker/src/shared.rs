@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_host::Host;
 use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{Board, GetStatus, Holding, LogClient, MeasureBoard, Pulse, Sender};
+use roundhouse_protocol::{Board, CellFailure, GetStatus, Holding, LogClient, MeasureBoard, Pulse, Sender};
 use roundhouse_rounds::Kinds;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
@@ -38,6 +38,8 @@ pub(crate) struct Shared {
     pub(crate) board_version: AtomicU64,
     /// Tells the supervisor that a copy must start afresh.
     pub(crate) restart_wanted: Arc<Notify>,
+    /// The copies whose work has panicked, each with the job that it had reached.
+    pub(crate) panicked: Mutex<BTreeMap<(MeasureId, Sender), Batch>>,
     pub(crate) detours: Detours,
     pub(crate) early_bytes: EarlyBytes,
     pub(crate) ailments: Ailments,
@@ -51,6 +53,7 @@ impl Shared {
             handles: Mutex::default(),
             board_version: AtomicU64::new(0),
             restart_wanted: Arc::default(),
+            panicked: Mutex::default(),
             detours: Detours::default(),
             early_bytes: EarlyBytes::default(),
             ailments: Ailments::default(),
@@ -120,6 +123,7 @@ impl Shared {
             Sender::Cell(cell) => Some(Holding { measure: handle.measure, cell, batch: handle.readable_through()? }),
             Sender::Relay(_) => None,
         };
+        let failures = self.failures();
         Pulse {
             node: self.host.id(),
             incarnation: self.host.incarnation(),
@@ -127,13 +131,30 @@ impl Shared {
             running: self.handles.lock().values().filter_map(running).collect(),
             keeping: self.checkpoint_files.saved(),
             is_ailing: self.ailments.any(),
+            failures,
             vitals: self.host.vitals(),
         }
     }
 
+    fn failures(&self) -> Vec<CellFailure> {
+        let failure = |handle: &Arc<CopyHandle>| match handle.sender {
+            Sender::Cell(cell) => {
+                Some(CellFailure { measure: handle.measure, cell, error: handle.failure.get()?.clone() })
+            }
+            Sender::Relay(_) => None,
+        };
+        let mut failures: Vec<_> = self.handles.lock().values().filter_map(failure).collect();
+        failures.dedup_by_key(|failure| failure.measure);
+        failures
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
-        let is_loaded =
-            |handle: &Arc<CopyHandle>| matches!(handle.sender, Sender::Relay(_)) || handle.readable_through().is_some();
+        // One that has been given up may never load, and must not keep its node from serving the other graphs.
+        let is_loaded = |handle: &Arc<CopyHandle>| {
+            matches!(handle.sender, Sender::Relay(_))
+                || handle.readable_through().is_some()
+                || handle.failure.get().is_some()
+        };
         self.board_version.load(Ordering::Relaxed) > 0 && self.handles.lock().values().all(is_loaded)
     }
 }

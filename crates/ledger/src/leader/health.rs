@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::REPLICAS;
-use roundhouse_protocol::{MeasureStatus, Vitals};
+use roundhouse_protocol::{CellFailure, MeasureStatus, Vitals};
 
 use super::Survey;
 use crate::{Duty, Task};
@@ -31,7 +31,15 @@ impl Survey<'_> {
         });
         let shortfalls =
             self.ledger.seats.duties().filter(|&duty| !self.is_new(duty)).filter_map(|duty| self.shortfall(duty));
-        let mut all = self.strangers().into_iter().chain(self.short_log()).chain(stalls).chain(shortfalls);
+        let failures = self.failures().map(|(node, CellFailure { measure, cell, error })| {
+            format!(
+                "the job of graph {} keeps failing in cell {cell} on node {node}: {error}. Its saved updates are kept: \
+                 restart the nodes with a program that is mended, or drop the graph",
+                self.ledger.name(*measure)
+            )
+        });
+        let mut all =
+            self.strangers().into_iter().chain(self.short_log()).chain(failures).chain(stalls).chain(shortfalls);
         let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
         problems.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
         problems

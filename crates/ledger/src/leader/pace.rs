@@ -69,7 +69,8 @@ impl Pace {
         }
         let (bound, pause_ms) = (ledger.bound(), self.pause_ms(ledger));
         // A client's close is for every urgent graph, so it waits for them all.
-        let awaits = |&measure: &MeasureId| bound.contains(&measure) || (self.is_asked && ledger.is_urgent(measure));
+        let is_asked = |measure| self.is_asked && ledger.is_urgent(measure) && !ledger.track(measure).is_halted;
+        let awaits = |&measure: &MeasureId| bound.contains(&measure) || is_asked(measure);
         let reached = |(id, track): (_, &Track)| {
             if bound.contains(id) && track.closed_ms.is_some() { track.newest_job() } else { track.touched }
         };

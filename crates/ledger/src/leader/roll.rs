@@ -103,9 +103,10 @@ impl Heard {
 
     fn says_the_same(&self, pulse: &Pulse) -> bool {
         // No `..`, so that a new field cannot be forgotten.
-        let Pulse { node: _, incarnation, board_version, running, keeping, is_ailing, vitals: _ } = &self.pulse;
+        let Pulse { node: _, incarnation, board_version, running, keeping, is_ailing, failures, vitals: _ } =
+            &self.pulse;
         (*incarnation, *board_version, *is_ailing) == (pulse.incarnation, pulse.board_version, pulse.is_ailing)
-            && (running, keeping) == (&pulse.running, &pulse.keeping)
+            && (running, keeping, failures) == (&pulse.running, &pulse.keeping, &pulse.failures)
     }
 }
 

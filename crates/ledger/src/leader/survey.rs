@@ -1,7 +1,7 @@
 //! The ledger and the pulses side by side: which nodes are really doing what the board says.
 
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
-use roundhouse_protocol::Holding;
+use roundhouse_protocol::{CellFailure, Holding};
 
 use super::Roll;
 use super::roll::Heard;
@@ -76,7 +76,31 @@ impl<'a> Survey<'a> {
             .then_some(Command::Limit(limits))
             .or_else(|| ledger.measures().find_map(stabilize))
             .or_else(|| self.rescue_by_way_of_disks())
+            .or_else(|| self.newly_halted().map(Command::Halt))
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
+    }
+
+    /// The cells that live nodes have given up and are still meant to run, each with its node.
+    pub(super) fn failures(&self) -> impl Iterator<Item = (NodeId, &'a CellFailure)> {
+        let live = self.ledger.seats.members.keys().filter(|&&node| self.is_live(node));
+        let pulses = live.filter_map(|&node| Some(&self.roll.heard(node)?.pulse));
+        let failures = pulses.flat_map(|pulse| pulse.failures.iter().map(|failure| (pulse.node, failure)));
+        failures.filter(|&(node, failure)| {
+            let runners =
+                self.ledger.board().measures.get(&failure.measure).and_then(|it| it.runners.get(failure.cell.index()));
+            runners.is_some_and(|runners| runners.contains(&node))
+        })
+    }
+
+    /// A measure whose job waits for a cell that all its live nodes have given up, unless the ledger knows already.
+    fn newly_halted(&self) -> Option<MeasureId> {
+        let is_new = |&CellFailure { measure, cell, .. }: &CellFailure| {
+            let (track, duty) = (self.ledger.track(measure), Duty { measure, task: Task::Run, number: cell.0 });
+            let has_failed = |node| self.failures().any(|(other, it)| (other, it.measure) == (node, measure));
+            let is_hopeless = |&node: &NodeId| !self.is_live(node) || has_failed(node);
+            !track.is_halted && !track.in_flight.is_empty() && self.ledger.seats.holders(duty).iter().all(is_hopeless)
+        };
+        self.failures().find(|(_, failure)| is_new(failure)).map(|(_, failure)| failure.measure)
     }
 
     /// The members that have not been heard from lately.

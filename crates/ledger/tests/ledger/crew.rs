@@ -114,6 +114,7 @@ impl Crew {
             running,
             keeping,
             is_ailing: false,
+            failures: Vec::new(),
             vitals: Default::default(),
         };
         DatedPulse { pulse, after: Some(self.roll.beacon(now_ms)) }

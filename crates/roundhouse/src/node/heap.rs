@@ -48,6 +48,7 @@ pub(super) async fn look_after(host: Host, memory_bytes: u64, mut is_at_rest: Op
         huge_end = pages.filter(|_| is_huge).map_or(0, |pages| pages.end);
         if !is_huge {
             system::release_free_memory();
+            system::release_code_if_short(0);
         }
     }
 }

@@ -14,7 +14,7 @@ use tracing_subscriber::prelude::*;
 /// At this size a file's contents move to `NAME.old`, in place of those before.
 const FILE_BYTES_MAX: u64 = 1 << 20;
 
-/// Sends messages to `path`, or else to standard error, and has any panic end the process.
+/// Sends messages to `path`, or else to standard error, those of panics included.
 pub fn begin(path: Option<&Path>, is_json: bool) -> Result<()> {
     let writer = match path {
         Some(path) => BoxMakeWriter::new(Arc::new(BoundedFile { file: open(path)?, path: path.into() })),
@@ -27,9 +27,13 @@ pub fn begin(path: Option<&Path>, is_json: bool) -> Result<()> {
     let lines = if is_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
     tracing_subscriber::registry().with(chosen.unwrap_or(usual)).with(lines).init();
     std::panic::set_hook(Box::new(|panic| {
-        tracing::error!("{panic}\n{}", std::backtrace::Backtrace::capture());
-        std::process::abort();
+        // Making a backtrace takes more memory than a node that goes on can spare.
+        match roundhouse_host::is_panic_contained() {
+            true => tracing::error!("{panic}"),
+            false => tracing::error!("{panic}\n{}", std::backtrace::Backtrace::capture()),
+        }
     }));
+    crate::system::abort_on_panic();
     Ok(())
 }
 

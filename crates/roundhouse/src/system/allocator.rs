@@ -12,6 +12,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 const COUNTED_BYTES_MIN: usize = 4 << 10;
 /// It looks this often while it gives out as much as the cap.
 const LOOKS_PER_CAP: u64 = 32;
+/// So near the cap, the program's own pages are unmapped too. They pile up as code runs once, and come back cheaply.
+const CODE_MARGIN_BYTES: u64 = 4 << 20;
 
 #[global_allocator]
 static ALLOCATOR: Watched = Watched;
@@ -38,6 +40,11 @@ impl Watch {
         self.unseen_bytes.store(0, Ordering::Relaxed);
         resident_bytes().saturating_add(bytes) > self.cap_bytes / 4 * 3
     }
+
+    /// Whether `resident_bytes` leave so little room that code must go as well.
+    fn is_short_of_room(&self, resident_bytes: u64) -> bool {
+        resident_bytes.saturating_add(CODE_MARGIN_BYTES) > self.cap_bytes
+    }
 }
 
 /// Nothing here allocates.
@@ -47,6 +54,17 @@ fn make_room(bytes: usize) {
         && WATCH.get().is_some_and(|watch| watch.is_tight(bytes as u64, roundhouse_machine::resident_bytes))
     {
         super::release_free_memory();
+        release_code_if_short(bytes as u64);
+    }
+}
+
+/// Unmaps the program's pages if the process, with `more_bytes`, would be near its cap. It does not allocate.
+pub fn release_code_if_short(more_bytes: u64) {
+    if WATCH
+        .get()
+        .is_some_and(|it| it.is_short_of_room(roundhouse_machine::resident_bytes().saturating_add(more_bytes)))
+    {
+        super::release_startup_code();
     }
 }
 
@@ -86,5 +104,6 @@ mod tests {
         let is_tight = |block_mib, resident_mib| watch.is_tight(block_mib * MIB, || resident_mib * MIB);
         assert_eq!([50; 4].map(|resident_mib| is_tight(1, resident_mib)), [false, true, false, true]);
         assert_eq!([is_tight(8, 39), is_tight(10, 39)], [false, true]);
+        assert_eq!([59, 61].map(|resident_mib| watch.is_short_of_room(resident_mib * MIB)), [false, true]);
     }
 }

@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 mod allocator;
+mod panics;
 
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
@@ -9,7 +10,8 @@ use std::process::Command;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, setsid};
 
-pub use self::allocator::stay_under;
+pub use self::allocator::{release_code_if_short, stay_under};
+pub use self::panics::abort_on_panic;
 
 /// Lifts the customary limit of 1,024 open files as far as is allowed.
 pub fn raise_open_file_limit() {

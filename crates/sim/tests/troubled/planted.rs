@@ -1,50 +1,51 @@
-//! Betweenness, but for edges that make its job go wrong.
+//! Any kind of measure, but for edges that make its job go wrong.
 
 use std::cell::RefCell;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use roundhouse_betweenness::Effort;
 use roundhouse_model::{CellId, Lane, Update};
-use roundhouse_node::BetweennessKind;
 use roundhouse_rounds::{Cell, Figures, Key, Kind, Layout, Measure, Moment, Need, Outcome, Scratch, Setup, Step, View};
 
 /// An edge from this vertex makes a job that never ends.
 pub const ENDLESS: u64 = 777;
+/// One from this vertex makes a job that panics whenever it is tried.
+pub const POISON: u64 = 666;
+/// One from this vertex makes a job that panics the first time only.
+pub const UNLUCKY: u64 = 13;
 
 thread_local! {
     /// What the last endless job asks whether it is wanted.
     pub static ENDLESS_SCRATCH: RefCell<Option<Arc<dyn Scratch>>> = const { RefCell::new(None) };
+    static WAS_UNLUCKY: RefCell<bool> = const { RefCell::new(false) };
 }
 
-const SOUND: BetweennessKind = BetweennessKind(Effort::USUAL);
+pub struct PlantedKind<K>(pub K);
 
-pub struct PlantedKind;
-
-impl Kind for PlantedKind {
+impl<K: Kind> Kind for PlantedKind<K> {
     fn name(&self) -> &'static str {
-        SOUND.name()
+        self.0.name()
     }
 
     fn is_bipartite(&self) -> bool {
-        false
+        self.0.is_bipartite()
     }
 
     fn is_weighted(&self) -> Option<bool> {
-        Some(true)
+        self.0.is_weighted()
     }
 
     fn is_urgent(&self) -> bool {
-        false
+        self.0.is_urgent()
     }
 
     fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
-        Arc::new(Planted(SOUND.build(is_weighted, layout)))
+        Arc::new(Planted(self.0.build(is_weighted, layout)))
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {
-        SOUND.figures(summary)
+        self.0.figures(summary)
     }
 }
 
@@ -56,7 +57,7 @@ impl Measure for Planted {
     }
 
     fn is_urgent(&self) -> bool {
-        false
+        self.0.is_urgent()
     }
 
     fn lane(&self, update: &Update) -> Lane {
@@ -120,6 +121,10 @@ impl Cell for PlantedCell {
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         if self.sources.contains(&ENDLESS) {
             return Step::Send(vec![Bytes::new()]);
+        }
+        if self.sources.contains(&POISON) || (self.sources.contains(&UNLUCKY) && !WAS_UNLUCKY.replace(true)) {
+            // This passes the panic hook by, with which the simulation insists that nothing panics.
+            std::panic::resume_unwind(Box::new("a planted bug"));
         }
         self.sound.step(at, inbox, view)
     }
