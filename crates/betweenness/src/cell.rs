@@ -7,14 +7,14 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::Update;
-use roundhouse_rounds::{Cell, MemoryScratch, Moment, Outcome, Scratch, Step, View};
+use roundhouse_rounds::{Cell, Measure, MemoryScratch, Moment, Outcome, Scratch, Step, View};
 
 use crate::job::{self, Ending};
 use crate::link::{Link, Mailbox, Rounds};
 use crate::paged::Result;
 use crate::share::Share;
 use crate::store::Road;
-use crate::{ranking, weight};
+use crate::{Betweenness, ranking, weight};
 
 /// A job owns the cell's share while it runs.
 type Job = Rounds<'static, (Share, Result<Ending>)>;
@@ -46,6 +46,11 @@ impl Cell for RoutesCell {
 
     fn weigh(&self) -> Bytes {
         weight::of(self.resting.as_ref().expect("a cell is weighed between jobs"))
+    }
+
+    fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
+        let share = self.resting.as_ref().expect("a cell counts between jobs");
+        weight::forecast(share, &Betweenness::new(successor.setup()).layout)
     }
 
     fn use_scratch(&mut self, scratch: Arc<dyn Scratch>) {

@@ -16,7 +16,7 @@ use crate::{Effort, RANKING_CELL, Summary, weight};
 #[derive(Clone, Debug)]
 pub struct Betweenness {
     setup: Setup,
-    layout: Layout,
+    pub(crate) layout: Layout,
 }
 
 impl Betweenness {
@@ -111,16 +111,21 @@ impl Measure for Betweenness {
         weight::need(&self.layout.room, weights)
     }
 
-    fn need_after(&self, predecessor: &dyn Measure, need: Need, edges: u64) -> Need {
+    fn forecast_need(&self, sums: &[u64]) -> Option<Need> {
+        weight::forecast_need(&self.layout.room, sums)
+    }
+
+    /// A job can take minutes, and its cells cannot count meanwhile.
+    fn need_by_chance(&self, predecessor: &dyn Measure, need: Need, edges: u64) -> Option<Need> {
         let (old_cells, cells) = (predecessor.setup().grid.cell_count() as u64, self.layout.cells as u64);
         let mut shape = Shape::default().after(edges, cells);
         // The old cells' need is at least their load, unless there was only one.
         if old_cells > 1 {
             shape.load_bytes_max = shape.load_bytes_max.min(need.cell_bytes * old_cells / cells);
         }
-        // The hash is not quite even.
-        shape.load_bytes_max += shape.load_bytes_max / 32;
-        self.layout.room.outcome(&Summary::default(), shape).need()
+        // Each edge and each vertex is hashed on its own, so this is eight standard deviations or more.
+        shape.load_bytes_max += 8 * (shape.load_bytes_max * Shape::load_bytes(1, 0)).isqrt();
+        Some(self.layout.room.outcome(&Summary::default(), shape).need())
     }
 
     fn empty(&self) -> Outcome {

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
+use crate::layout::Layout;
 use crate::room::{Room, Shape};
 use crate::share::Share;
 
@@ -43,8 +44,8 @@ fn least(ids: impl Iterator<Item = u64>, count: usize) -> Vec<u64> {
     least.into_iter().collect()
 }
 
-/// The weight of one cell.
-pub(crate) fn of(Share { layout, store, directory, shape, .. }: &Share) -> Bytes {
+/// For each home of `layout`, the most new vertices that the new edges of one cell bring it.
+fn newcomers(Share { store, directory, .. }: &Share, layout: &Layout) -> Vec<u64> {
     let ends =
         |is_new| store.table().iter().filter(move |edge| edge.is_new() == is_new).flat_map(|edge| [edge.a, edge.b]);
     let count_max = (store.table().len() / 16).max(ENDS_AT_ONCE_MIN);
@@ -53,15 +54,21 @@ pub(crate) fn of(Share { layout, store, directory, shape, .. }: &Share) -> Bytes
         let ids = least(ends(true).filter(|&id| Some(id) > last), count_max);
         last = ids.last().copied();
         if last.is_none() {
-            break;
+            return newcomers;
         }
         let mut is_known = vec![false; ids.len()];
         let known = ends(false).chain(directory.table().iter().map(|resident| resident.id));
         known.filter_map(|id| ids.binary_search(&id).ok()).for_each(|at| is_known[at] = true);
         ids.iter().zip(is_known).filter(|it| !it.1).for_each(|(&id, _)| newcomers[layout.home(id)] += 1);
     }
+}
+
+/// The weight of one cell.
+pub(crate) fn of(share @ Share { layout, store, directory, shape, .. }: &Share) -> Bytes {
+    let added = store.table().iter().filter(|edge| edge.is_new()).count() as u64;
+    let newcomers = newcomers(share, layout);
     let load_bytes = Shape::load_bytes(store.table().len() as u64, directory.table().len() as u64);
-    let weight = Weight { shape: bytemuck::cast(*shape), added: ends(true).count() as u64 / 2, load_bytes, newcomers };
+    let weight = Weight { shape: bytemuck::cast(*shape), added, load_bytes, newcomers };
     postcard::to_stdvec(&weight).expect("a weight is plain data").into()
 }
 
@@ -74,4 +81,24 @@ pub(crate) fn need(room: &Room, weights: &[Bytes]) -> Option<Need> {
     let (before, added): (Shape, _) = (bytemuck::cast(weights.first()?.shape), weights.iter().map(|it| it.added));
     let load_bytes_max = weights.iter().enumerate().map(load_bytes).max()?;
     Some(room.before_job(before, Shape { load_bytes_max, ..before.after(added.clone().sum(), 1) }, added.max()?))
+}
+
+/// What one cell brings to each cell of `successor`: edges, the new ones among them, and vertices.
+pub(crate) fn forecast(share: &Share, successor: &Layout) -> Vec<u64> {
+    let mut counts = Vec::from_iter(newcomers(share, successor).into_iter().map(|vertices| [0, 0, vertices]));
+    for edge in share.store.table().iter() {
+        let [edges, added, _] = &mut counts[successor.store_of(edge.a, edge.b)];
+        (*edges, *added) = (*edges + 1, *added + u64::from(edge.is_new()));
+    }
+    share.directory.table().iter().for_each(|resident| counts[successor.home(resident.id)][2] += 1);
+    counts.into_flattened()
+}
+
+/// What a cell needs, by the `sums` of all forecasts.
+pub(crate) fn forecast_need(room: &Room, sums: &[u64]) -> Option<Need> {
+    let (counts, _) = sums.as_chunks::<3>();
+    let [edges, _, vertices] = [0, 1, 2].map(|at| counts.iter().map(|count| count[at]).sum());
+    let load_bytes_max = counts.iter().map(|&[edges, _, vertices]| Shape::load_bytes(edges, vertices)).max()?;
+    let shape = Shape { vertices, edges, load_bytes_max };
+    Some(room.before_job(shape, shape, counts.iter().map(|&[_, added, _]| added).max()?))
 }

@@ -69,8 +69,10 @@ impl Ledger {
             return false;
         }
         let duties = regrid.placement.iter().map(|&(node, task, number)| (node, Duty { measure: to, task, number }));
-        let later_updates = self.track(from).saved_updates.saturating_sub(regrid.saved_updates);
-        let need = regrid.need.after(later_updates.saturating_mul(regrid.update_bytes));
+        let need = self.need_by_now(regrid);
+        if need.claim_bytes(0) > regrid.layout.setup.cell_bytes_max {
+            return false;
+        }
         let claims = self.claims().with(to, need.claim_bytes(0));
         let fits_beside = self.can_place(duties.clone(), &claims, self.seats.members.clone());
         if !fits_beside && !self.can_place(duties.clone(), &claims, self.members_without(from)) {
@@ -101,6 +103,22 @@ impl Ledger {
             self.remove_track(from);
         }
         true
+    }
+
+    /// The most that a new cell of `regrid` needs for all updates so far.
+    pub(crate) fn need_by_now(&self, regrid: &Regrid) -> Need {
+        let later_updates = self.track(regrid.from).saved_updates.saturating_sub(regrid.saved_updates);
+        regrid.need.after(later_updates.saturating_mul(regrid.update_bytes))
+    }
+
+    /// Makes a leader's copy of the ledger what it would be once `regrid` is over, and says whether that is possible.
+    pub(crate) fn assume_moved(&mut self, regrid: &Regrid) -> bool {
+        let is_possible = self.regrid(regrid);
+        if is_possible && self.has(regrid.from) {
+            self.remove_track(regrid.from);
+        }
+        self.seats.members.values_mut().for_each(|member| member.dropped_bytes = 0);
+        is_possible
     }
 
     /// Has new cells import the graph in place of those of `refused`, in the entry that has just been counted.

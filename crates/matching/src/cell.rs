@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use roundhouse_model::{CellId, Op, Update};
-use roundhouse_rounds::{Cell, EdgeChange, Format, Loader, Moment, Neighbour, Saver, Step, View};
+use roundhouse_rounds::{Cell, EdgeChange, Format, Loader, Measure, Moment, Neighbour, Saver, Step, View};
 use serde::{Deserialize, Serialize};
 
 use crate::Matching;
@@ -161,5 +161,9 @@ impl<W: Weight> Cell for MatchingCell<W> {
 
     fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
         Box::new(self.state.store.pair_updates())
+    }
+
+    fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
+        crate::forecast::count(&self.state.store, successor.setup())
     }
 }

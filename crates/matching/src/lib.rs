@@ -83,6 +83,7 @@ mod budget;
 mod cell;
 mod claims;
 mod flow;
+mod forecast;
 mod gauge;
 mod homes;
 mod job;

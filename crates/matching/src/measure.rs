@@ -10,7 +10,7 @@ use crate::budget::{Budget, Contents};
 use crate::cell::MatchingCell;
 use crate::layout::Layout;
 use crate::store::Ids;
-use crate::{Side, Summary, Table, probe};
+use crate::{Side, Summary, Table, forecast, probe};
 
 /// The key of the jobs' coins. The layout has 0 and 1.
 const JOBS: u64 = 2;
@@ -144,6 +144,10 @@ impl Measure for Matching {
 
     fn weighed(&self, weights: &[Bytes]) -> Option<Need> {
         probe::need(self, weights)
+    }
+
+    fn forecast_need(&self, sums: &[u64]) -> Option<Need> {
+        forecast::need(self, sums)
     }
 
     fn empty(&self) -> Outcome {

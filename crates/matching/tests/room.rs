@@ -4,7 +4,7 @@ use allocation_counter::{measure, opt_out};
 use bytes::Bytes;
 use roundhouse_matching::{Matching, Side};
 use roundhouse_model::{Batch, CellId, Grid, Op, Round, Update, mix};
-use roundhouse_rounds::{Cell, Change, Measure, Moment, Outcome, Setup, Step, View};
+use roundhouse_rounds::{Cell, Change, Forecast, Measure, Moment, Outcome, Setup, Step, View};
 use roundhouse_workload::Workload;
 
 /// What the allocator itself spends on a block, at most.
@@ -80,6 +80,19 @@ impl Weighed {
         let reserved_bytes = rooms.iter().max().unwrap() - before.cell_bytes;
         let ramp_bytes = before.need().claim_bytes(reserved_bytes) - before.cell_bytes - reserved_bytes;
         rooms.iter_mut().for_each(|room_bytes| *room_bytes += ramp_bytes);
+        self.run_within(updates, rooms)
+    }
+
+    /// Hands the graph to a `new` grid, whose cells get only the room of the forecast. Returns that.
+    fn move_to(&self, new: &mut Self) -> u64 {
+        let cells = || self.cells.iter().map(|(cell, _)| cell.as_deref().unwrap());
+        let forecast = cells().map(|cell| Forecast::of(cell, &new.measure)).fold(Forecast::default(), Forecast::plus);
+        let room_bytes = forecast.need(&new.measure).unwrap().claim_bytes(0);
+        let contents = Vec::from_iter(cells().flat_map(|cell| cell.edges().chain(cell.results())));
+        new.run_within(&contents, vec![room_bytes; new.cells.len()])
+    }
+
+    fn run_within(&mut self, updates: &[Update], rooms: Vec<u64>) -> u64 {
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
             let lanes = self.measure.lanes_of(id);
             let own: Vec<_> = updates.iter().copied().filter(|u| lanes.contains(&self.measure.lane(u))).collect();
@@ -225,6 +238,33 @@ fn nor_do_weights_capacities_and_as_many_claims_as_a_job_may_have() {
             grid.run(&each(Update::delete, (0..edge_count).map(shape)));
         }
     }
+}
+
+/// The last two shapes are a graph of capacities, and hubs that the old grids keep apart and the new ones put in one row.
+#[test]
+fn a_moved_graph_fits_its_forecast_and_nearly_fills_it() {
+    let measure = |rows| Weighed::new(rows, 1, 0).measure;
+    let (old, new) = (measure(5), measure(3));
+    let hub = |row| (0..).find(|&id| [&old, &new].map(|it| it.home(Side::Left, id).0) == [row, 0]).unwrap();
+    let (hubs, mut graphs) = ([0, 1].map(hub), Vec::from(SHAPES.map(|it| each(Update::insert, (0..40_000).map(it)))));
+    graphs.push(Vec::from_iter((0..30_000).map(|right| Update::capacity(right, 2))));
+    graphs.push(each(Update::insert, (0..40_000).map(|i| (hubs[i as usize % 2], i))));
+    for (shape, graph) in graphs.iter().enumerate() {
+        for (from, to) in [((1, 1), (2, 2)), ((1, 3), (1, 3)), ((5, 2), (3, 5)), ((5, 2), (1, 2))] {
+            let [mut old, mut new] = [from, to].map(|it| Weighed::with_weights(it.0, it.1, 1 << 20, shape % 2 == 1));
+            old.run(graph);
+            let ratio = old.move_to(&mut new) as f64 / new.outcome.cell_bytes as f64;
+            assert!(ratio < 1.15, "shape {shape}, from {from:?} to {to:?}: {ratio}");
+        }
+    }
+}
+
+/// A cell can number 2^24 vertices of a side. Only the price of a record keeps it from being given more.
+#[test]
+fn a_forecast_for_a_cell_of_gigabytes_passes_its_room_before_its_slots_run_out() {
+    let (mut old, mut new) = (Weighed::new(1, 3, 40 << 20), Weighed::new(1, 1, 4 << 30));
+    old.run(&each(Update::insert, (0..1 << 14).map(|i| (i % 10, i))));
+    assert!(old.move_to(&mut new) << 10 > 4 << 30);
 }
 
 #[test]

@@ -1,9 +1,22 @@
 //! A graph on its way from one layout to the next.
 
 use roundhouse_model::{Batch, MeasureId};
+use roundhouse_rounds::{Forecast, Layout};
 use serde::{Deserialize, Serialize};
 
-use crate::Board;
+use crate::{Board, Holding};
+
+/// Asks a copy of a cell what it would bring to the cells of another layout, and after which job it has counted that.
+///
+/// The answer is `None` if it is not soon outside a job.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CountFor {
+    /// The cell, and a job that it must have finished.
+    pub after: Holding,
+    /// The other layout.
+    pub layout: Layout,
+}
+call!(57, CountFor => Option<(Forecast, Batch)>);
 
 /// The two layouts of one graph, from the entry that chose the new one until that has a stable checkpoint.
 ///

@@ -61,7 +61,7 @@ pub use changes::PackedChanges;
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;
-pub use handover::Handover;
+pub use handover::{CountFor, Handover};
 pub use heartbeat::{Beacon, Bulletin, CellFailure, DatedPulse, Heartbeats, Holders, Pulse};
 pub use leader::{Leadership, LogClient, Probe, WhoLeads};
 pub use letters::{Letter, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};

@@ -40,7 +40,7 @@ pub use kind::{ClaimsTable, Definition, Figures, Kind, Kinds, Layout};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};
 pub use need::{Need, Ramp, Slope};
-pub use regrid::import_order;
+pub use regrid::{Forecast, charges, import_order};
 pub use saved::{Format, Loader, Saver, ensure};
 pub use scratch::{MemoryScratch, Scratch, ScratchFailed, ScratchFile};
 pub use view::{Change, Key, View};

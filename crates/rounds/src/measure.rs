@@ -72,10 +72,18 @@ pub trait Measure: Any + Send + Sync {
     /// It covers every moment since the last job too. `None` if the weights are not this measure's.
     fn weighed(&self, weights: &[Bytes]) -> Option<Need>;
 
-    /// The most that a cell needs for a graph of up to `edges`, for which a cell of `predecessor` needs `need`. That is
-    /// the same kind of measure with another layout. It covers a first job that is handed the whole graph.
-    fn need_after(&self, predecessor: &dyn Measure, need: Need, _edges: u64) -> Need {
-        crate::regrid::scaled_need(self, predecessor, need)
+    /// The most that a cell needs for a first job that is handed a whole graph, by the `sums` of the
+    /// [forecasts](Cell::forecast) of all cells of another layout. `None` if they are not this measure's.
+    fn forecast_need(&self, sums: &[u64]) -> Option<Need> {
+        Some(self.empty().need().after(*sums.iter().max()?))
+    }
+
+    /// The same without a count, if a seed that nobody could foresee gives all cells nearly equal shares of *any* graph. It
+    /// does not if a vertex's edges stay together, as two hubs may then meet.
+    ///
+    /// The graph has up to `edges`, and a cell of `predecessor`, the same kind of measure with another layout, has `need`.
+    fn need_by_chance(&self, _predecessor: &dyn Measure, _need: Need, _edges: u64) -> Option<Need> {
+        None
     }
 
     /// The outcome of batch 0, the empty graph.
@@ -130,7 +138,7 @@ pub trait Cell: Send {
     /// Writes the cell out between two jobs, as a [`Saver`](crate::Saver)'s stream. Equal histories give equal bytes.
     fn save(&self, out: &mut dyn Write) -> io::Result<()>;
 
-    /// The inserts and capacities that would make its share of the graph again, between two jobs. Backups are made of them.
+    /// The inserts and capacities that would make its share of the graph again, outside a job. Backups are made of them.
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_>;
 
     /// The updates that would make its share of the result again, where that does not follow from the graph alone.
@@ -138,6 +146,15 @@ pub trait Cell: Send {
     /// Fresh cells of any grid keep all of it if one job gives them these and [`Cell::edges`], in any order.
     fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
         Box::new(std::iter::empty())
+    }
+
+    /// Counts what its [`Cell::edges`] and [`Cell::results`] would bring to the cells of `successor`: equally many figures
+    /// for each, in order, which add up over the present cells. It may be called between the pieces of a job's updates.
+    ///
+    /// The default is what would be reserved for them, which is safe for any measure. One whose charges are far above its
+    /// needs should count more closely, and read its figures in [`Measure::forecast_need`].
+    fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
+        crate::charges(successor, self.edges().chain(self.results()))
     }
 }
 

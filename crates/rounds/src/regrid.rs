@@ -1,8 +1,11 @@
-//! What a graph needs on another grid, and the order in which a new cell takes in the old ones.
+//! Counting what a graph would bring to the cells of another grid, and the order in which a new cell takes in the old ones.
 
-use roundhouse_model::{CellId, Grid};
+use roundhouse_model::{CellId, Op, Update};
+use serde::{Deserialize, Serialize};
 
-use crate::{Measure, Need};
+use crate::{Cell, Measure, Need};
+
+const UPDATES_PER_CHARGE: usize = 256;
 
 /// The old cells, of which there are `count`, in the order in which `cell` imports from them. Cells begin at different
 /// ones, to share out the work.
@@ -10,33 +13,48 @@ pub fn import_order(cell: CellId, count: usize) -> impl Iterator<Item = CellId> 
     (0..count).map(move |step| CellId(((cell.index() + step) % count) as u16))
 }
 
-/// What `successor` needs for a graph for which `predecessor` needs `need`, if both hash it to rows and columns.
-pub(crate) fn scaled_need(successor: &(impl Measure + ?Sized), predecessor: &dyn Measure, need: Need) -> Need {
-    let stored_bytes = need.stored_bytes(predecessor.empty().need());
-    successor.empty().need().after(scaled_bytes(stored_bytes, predecessor.setup().grid, successor.setup().grid))
+/// What `measure` would [reserve](Measure::reserve) in each of its cells for `updates`.
+pub fn charges(measure: &dyn Measure, mut updates: impl Iterator<Item = Update>) -> Vec<u64> {
+    let mut cell_bytes = vec![0; measure.setup().grid.cell_count()];
+    let requests = std::iter::repeat_with(|| Vec::from_iter(updates.by_ref().take(UPDATES_PER_CHARGE)));
+    requests.take_while(|request| !request.is_empty()).for_each(|request| measure.reserve(&request, &mut cell_bytes));
+    cell_bytes
 }
 
-/// The most that a cell of the grid `to` stores, if one of the grid `from` stores `bytes`.
-///
-/// A cell's edges go by the number of cells. But it may have a record of every vertex of its row and of its column, and
-/// those go by the side that gains least. A vertex has a record only beside an edge, so a quarter of the bytes at least
-/// are taken to follow the edges.
-fn scaled_bytes(bytes: u64, from: Grid, to: Grid) -> u64 {
-    let scale = |from: usize, to: usize| (bytes * from as u64).div_ceil(to as u64);
-    let by_side = scale(from.rows.into(), to.rows.into()).max(scale(from.columns.into(), to.columns.into()));
-    let by_cells = scale(from.cell_count(), to.cell_count());
-    by_cells.max((3 * by_side + by_cells).div_ceil(4))
+/// What some cells would bring to those of another layout.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Forecast {
+    /// The sum of their [`Cell::forecast`]s.
+    figures: Vec<u64>,
+    /// How many edges that covers. Those that the coming job's updates have deleted are not among them.
+    pub edges: u64,
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+impl Forecast {
+    /// That of one `cell`, which must not be within a job.
+    pub fn of(cell: &dyn Cell, successor: &dyn Measure) -> Self {
+        let edges = cell.edges().filter(|update| update.op == Op::Insert).count() as u64;
+        Self { figures: cell.forecast(successor), edges }
+    }
 
-    #[test]
-    fn vertices_limit_what_a_larger_grid_saves_and_edges_set_what_a_smaller_one_costs() {
-        let scaled =
-            |from: (u16, u16), to: (u16, u16)| scaled_bytes(1200, Grid::new(from.0, from.1), Grid::new(to.0, to.1));
-        assert_eq!([scaled((2, 2), (2, 2)), scaled((2, 2), (4, 4)), scaled((1, 3), (3, 3))], [1200, 525, 1000]);
-        assert_eq!(scaled((4, 4), (2, 2)), 4800);
+    /// That of these cells and some others.
+    #[must_use]
+    pub fn plus(mut self, other: Self) -> Self {
+        self.figures.resize(self.figures.len().max(other.figures.len()), 0);
+        self.figures.iter_mut().zip(other.figures).for_each(|(sum, more)| *sum = sum.saturating_add(more));
+        Self { edges: self.edges.saturating_add(other.edges), ..self }
+    }
+
+    /// What the fullest cell of `successor` needs, if this is the forecast of all cells.
+    pub fn need(&self, successor: &dyn Measure) -> Option<Need> {
+        successor.forecast_need(&self.figures)
+    }
+
+    /// What it would need if all its cells got equal shares. No other hash does much better.
+    pub fn even_need(&self, successor: &dyn Measure) -> Option<Need> {
+        let cell_count = successor.setup().grid.cell_count();
+        let width = self.figures.len() / cell_count;
+        let mean = |at| self.figures.iter().skip(at).step_by(width).sum::<u64>() / cell_count as u64;
+        successor.forecast_need(&Vec::from_iter((0..width).map(mean)).repeat(cell_count))
     }
 }

@@ -99,7 +99,7 @@ async fn drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
         })
     };
     // A graph may fit the other workers on a smaller grid.
-    if is_stuck()? && !growth::look(log_node, None).await? && is_stuck()? {
+    if is_stuck()? && !growth::may_make_way(log_node)? && is_stuck()? {
         call_off_drain(log_node, node).await
     } else {
         progress(log_node, node)

@@ -1,89 +1,256 @@
 //! Giving graphs new layouts, and nodes new memory caps.
+//!
+//! One loop does all of it, as a choice can take as long as the cells take to count. Requests only leave it their wishes.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::leader::{Candidate, Layouts, Survey};
-use roundhouse_ledger::{Answer, Command};
+use roundhouse_ledger::leader::{Hindrance, Layouts, Prospect, Reason, Setbacks, Survey};
+use roundhouse_ledger::{Answer, Command, Ledger, Regrid, Resized};
 use roundhouse_model::{MeasureId, mix};
 use roundhouse_protocol::{AdminError, BoardNews, FromLeader, NodeEntry, Progress};
-use tokio::time::sleep;
+use tokio::time::{Instant, timeout};
 
-use crate::log_node::LogNode;
+use crate::counts;
+use crate::log_node::{LogNode, Tenure};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(500);
+/// How long a refused insert waits to learn whether its graph will move.
+const VERDICT_WAIT: Duration = Duration::from_millis(500);
 /// Whoever changes memory asks again within this long, until it is done.
 const RESIZING_MS: u64 = 2_000;
 /// A new leader has not heard of all the workers for this long.
 const NEW_LEADER_MS: u64 = 1_000;
 
+/// What a leader knows of graphs that should move.
+#[derive(Default)]
+pub(crate) struct Growth {
+    /// The graphs that have had an insert refused as full since the last look.
+    refused: BTreeSet<MeasureId>,
+    setbacks: Setbacks,
+    resizing: Option<Resizing>,
+}
+
+/// A change of memory that needs graphs to move first.
+struct Resizing {
+    nodes: Vec<NodeEntry>,
+    asked_ms: u64,
+    /// The moves that are left to make. They are all planned before the first is made, so that a refusal changes nothing.
+    moves: VecDeque<Regrid>,
+    is_refused: bool,
+}
+
 pub(crate) fn start(log_node: &Arc<LogNode>) {
     let log_node = log_node.clone();
     tokio::spawn(async move {
         loop {
-            sleep(LOOK_PAUSE).await;
-            // While memory is being lowered, a graph that has been given fewer cells must not spread again.
-            let is_free =
-                log_node.lead(|_, tenure| tenure.resizing_ms.is_none_or(|at_ms| at_ms + RESIZING_MS < tenure.now_ms()));
-            if is_free == Ok(true) {
-                let _or_next_time = look(&log_node, None).await;
-            }
+            let _or_paused = timeout(LOOK_PAUSE, log_node.move_asked.notified()).await;
+            let _or_next_time = look(&log_node).await;
+            log_node.looked.send_replace(());
         }
     });
 }
 
-/// Begins the next change of layout if it can, and says whether one may be due. `refused` has just been found full.
-pub(crate) async fn look(log_node: &LogNode, refused: Option<MeasureId>) -> FromLeader<bool> {
-    begin(log_node, |layouts| layouts.candidates(refused)).await
-}
-
 /// Whether a graph that has no room for an insert may be about to get more.
 pub(crate) async fn makes_room(log_node: &LogNode, measure: MeasureId) -> FromLeader<bool> {
-    let is_in_flux = log_node
-        .lead(|ledger, tenure| tenure.age_ms() < NEW_LEADER_MS || !ledger.is_graph(measure) || ledger.is_moving())?;
-    Ok(is_in_flux || look(log_node, Some(measure)).await?)
+    // Another graph's move may leave this one room, but one that keeps being put off must not hide that it is full.
+    let is_hopeful = |prospect: &Prospect, hindrance| match hindrance {
+        Some(Hindrance::NotYet) => prospect.from == measure,
+        other => other.is_none(),
+    };
+    let outlook = |ledger: &Ledger, tenure: &mut Tenure| {
+        if tenure.age_ms() < NEW_LEADER_MS || !ledger.is_graph(measure) || ledger.is_moving() {
+            return Some(true);
+        }
+        let prospects = prospects(log_node, ledger, tenure, Some(measure));
+        (!prospects.iter().any(|(prospect, hindrance)| is_hopeful(prospect, *hindrance))).then_some(false)
+    };
+    if let Some(is_sure) = log_node.lead(outlook)? {
+        return Ok(is_sure);
+    }
+    let mut looked = log_node.looked.subscribe();
+    log_node.lead(|_, tenure| tenure.growth.refused.insert(measure))?;
+    log_node.move_asked.notify_one();
+    let _or_still_counting = timeout(VERDICT_WAIT, looked.changed()).await;
+    Ok(log_node.lead(outlook)?.unwrap_or(true))
 }
 
-/// Takes one step towards giving `nodes` the memory that their entries name.
+/// Whether some graph may yet move to a layout that lets a drain end.
+pub(crate) fn may_make_way(log_node: &LogNode) -> FromLeader<bool> {
+    log_node.lead(|ledger, tenure| {
+        prospects(log_node, ledger, tenure, None).iter().any(|(prospect, hindrance)| match hindrance {
+            Some(Hindrance::NotYet) => prospect.reason == Reason::Oversized,
+            other => other.is_none(),
+        })
+    })
+}
+
+/// The layouts to try, each with what has lately hindered it.
+fn prospects(
+    log_node: &LogNode,
+    ledger: &Ledger,
+    tenure: &Tenure,
+    refused: Option<MeasureId>,
+) -> Vec<(Prospect, Option<Hindrance>)> {
+    let now_ms = tenure.now_ms();
+    let prospects = layouts(log_node, ledger, &Survey::new(ledger, &tenure.roll, now_ms)).prospects(refused);
+    prospects.into_iter().map(|it| (it.clone(), tenure.growth.setbacks.of(&it, now_ms))).collect()
+}
+
+fn layouts<'a>(log_node: &'a LogNode, ledger: &Ledger, survey: &'a Survey<'a>) -> Layouts<'a> {
+    Layouts::new(survey, &log_node.plan, &log_node.kinds, mix(ledger.seed() ^ log_node.host.fresh_number()))
+}
+
+/// Begins the next change of layout, if one is due and possible.
+async fn look(log_node: &LogNode) -> FromLeader<()> {
+    let (is_settled, resized, refused) = log_node.lead(|ledger, tenure| {
+        let now_ms = tenure.now_ms();
+        tenure.growth.resizing.take_if(|it| it.asked_ms + RESIZING_MS < now_ms);
+        let resized = tenure.growth.resizing.as_ref().map(|it| it.nodes.clone());
+        (Survey::new(ledger, &tenure.roll, now_ms).is_settled(), resized, std::mem::take(&mut tenure.growth.refused))
+    })?;
+    if !is_settled {
+        return Ok(());
+    }
+    if let Some(nodes) = &resized {
+        fit(log_node, nodes).await?;
+    }
+    // While memory is being lowered, a graph that has been given fewer cells must not spread again unless it is full.
+    for refused in refused.into_iter().map(Some).chain(resized.is_none().then_some(None)) {
+        let mut due = log_node.lead(|ledger, tenure| prospects(log_node, ledger, tenure, refused))?;
+        // Clients are waiting for the graph that is full, so its cells get no rest from a count that told nothing.
+        due.retain(|(it, hindrance)| {
+            hindrance.is_none() || (*hindrance == Some(Hindrance::NotYet) && Some(it.from) == refused)
+        });
+        due.sort_by_key(|(it, _)| Some(it.from) != refused);
+        if try_each(log_node, due.into_iter().map(|(prospect, _)| prospect)).await? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Moves a graph to the first of `prospects` that it fits and that can be placed. Says whether there was one.
+async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>) -> FromLeader<bool> {
+    let mut put_off = None;
+    for prospect in prospects {
+        let began = Instant::now();
+        // A graph does not settle for a lesser layout while a better one is in doubt.
+        let counted = match put_off == Some(prospect.from) {
+            true => Err(Hindrance::NotYet),
+            false => counts::weigh(log_node, &prospect).await?,
+        };
+        let hindrance = match counted {
+            Ok(candidate) => match aside(log_node, move |survey| survey.place_candidate(candidate)).await? {
+                Some(regrid) if begin(log_node, regrid.clone()).await? => return Ok(true),
+                Some(_) => Hindrance::NotYet,
+                None => Hindrance::NoNodes,
+            },
+            Err(hindrance) => hindrance,
+        };
+        put_off = (hindrance == Hindrance::NotYet).then_some(prospect.from);
+        log_node.lead(|ledger, tenure| {
+            let times_ms = [began.elapsed().as_millis() as u64, tenure.now_ms()];
+            tenure.growth.setbacks.note(&prospect, hindrance, ledger, times_ms);
+        })?;
+    }
+    Ok(false)
+}
+
+/// Gives `nodes` the memory that their entries name if it can, or has graphs moved for that. It is asked until it has.
 pub(crate) async fn resize(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Result<Progress, AdminError>> {
-    log_node.lead(|_, tenure| tenure.resizing_ms = Some(tenure.now_ms()))?;
-    let resized = Vec::from_iter(nodes.iter().map(|node| (node.id, node.memory_bytes, log_node.plan.budget_for(node))));
-    if log_node.lead(|ledger, _| ledger.can_resize(&resized))? {
+    let resized = resized(log_node, nodes);
+    let (can_resize, is_refused) = log_node.lead(|ledger, tenure| {
+        let asked_ms = tenure.now_ms();
+        let earlier = tenure.growth.resizing.take().filter(|it| it.nodes == nodes);
+        let (moves, is_refused) = earlier.map(|it| (it.moves, it.is_refused)).unwrap_or_default();
+        // No move may follow a refusal.
+        tenure.growth.resizing = (!is_refused).then(|| Resizing { nodes: nodes.to_vec(), asked_ms, moves, is_refused });
+        (ledger.can_resize(&resized), is_refused)
+    })?;
+    if can_resize {
         let is_done = log_node.propose(Command::Resize(resized)).await? == Answer::Noted;
         return Ok(Ok(if is_done { Progress::Done } else { Progress::Moving(1) }));
     }
-    let is_settled = log_node.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_settled())?;
-    let is_moving = !is_settled || begin(log_node, |layouts| layouts.to_fit(nodes)).await?;
-    Ok(if is_moving { Ok(Progress::Moving(1)) } else { Err(AdminError::TooLittleMemory) })
+    Ok(if is_refused { Err(AdminError::TooLittleMemory) } else { Ok(Progress::Moving(1)) })
 }
 
-/// Moves a graph to the first layout of `choose` that can be placed. Says whether there is one, or may be in a moment.
-async fn begin(log_node: &LogNode, choose: impl FnOnce(Layouts) -> Vec<Candidate>) -> FromLeader<bool> {
-    let (candidates, is_settled) = log_node.lead(|ledger, tenure| {
-        let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
-        let seed = mix(ledger.seed() ^ log_node.host.fresh_number());
-        (choose(Layouts::new(&survey, &log_node.plan, &log_node.kinds, seed)), survey.is_settled())
-    })?;
-    let turn = log_node.placing.try_lock();
-    if candidates.is_empty() || !is_settled || turn.is_err() {
-        return Ok(!candidates.is_empty());
+fn resized(log_node: &LogNode, nodes: &[NodeEntry]) -> Vec<Resized> {
+    nodes.iter().map(|node| (node.id, node.memory_bytes, log_node.plan.budget_for(node))).collect()
+}
+
+/// Makes the next of the moves after which the graphs fit the memory of `nodes`, or finds that there are none.
+async fn fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<()> {
+    let edit = |change: &mut dyn FnMut(&mut Resizing)| {
+        log_node.lead(|_, tenure| tenure.growth.resizing.iter_mut().filter(|it| it.nodes == nodes).for_each(change))
+    };
+    let (mut moves, mut is_refused) = Default::default();
+    edit(&mut |resizing| (moves, is_refused) = (std::mem::take(&mut resizing.moves), resizing.is_refused))?;
+    if is_refused || log_node.lead(|ledger, _| ledger.can_resize(&resized(log_node, nodes)))? {
+        return Ok(());
     }
-    // Placing the cells of a thousand nodes takes longer than a leader may be silent.
+    if moves.is_empty() {
+        match plan_to_fit(log_node, nodes).await? {
+            Ok(planned) => moves = planned.into(),
+            Err(hindrance) => return edit(&mut |resizing| resizing.is_refused = hindrance != Hindrance::NotYet),
+        }
+    }
+    // If one is declined, the rest is planned anew.
+    if let Some(regrid) = moves.pop_front()
+        && begin(log_node, regrid).await?
+    {
+        edit(&mut |resizing| resizing.moves = std::mem::take(&mut moves))?;
+    }
+    Ok(())
+}
+
+async fn plan_to_fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Result<Vec<Regrid>, Hindrance>> {
+    let graphs = log_node.lead(|ledger, tenure| {
+        layouts(log_node, ledger, &Survey::new(ledger, &tenure.roll, tenure.now_ms())).prospects_to_fit(nodes)
+    })?;
+    let mut options = Vec::new();
+    for prospects in graphs {
+        let mut fitting = Vec::new();
+        for prospect in &prospects {
+            match counts::weigh(log_node, prospect).await? {
+                Ok(candidate) => fitting.push(candidate),
+                Err(Hindrance::NotYet) => return Ok(Err(Hindrance::NotYet)),
+                Err(Hindrance::TooLarge | Hindrance::NoNodes) => break,
+            }
+        }
+        options.push(fitting);
+    }
+    let resized = resized(log_node, nodes);
+    Ok(aside(log_node, move |survey| survey.moves_to_fit(&resized, &options)).await?.ok_or(Hindrance::TooLarge))
+}
+
+/// Plans by a copy of the ledger, as placing the cells of a thousand nodes takes longer than a leader may be silent.
+async fn aside<T: Send + 'static>(
+    log_node: &LogNode,
+    plan: impl FnOnce(&Survey) -> T + Send + 'static,
+) -> FromLeader<T> {
     let (ledger, roll, now_ms) =
         log_node.lead(|ledger, tenure| (ledger.without_producers(), tenure.roll.clone(), tenure.now_ms()))?;
-    let place = move || {
-        let survey = Survey::new(&ledger, &roll, now_ms);
-        let regrid = candidates.into_iter().find_map(|candidate| survey.place_candidate(candidate))?;
-        Some((ledger.name(regrid.from).to_owned(), regrid))
-    };
-    let Some((graph, regrid)) = log_node.host.blocking(place).await else { return Ok(false) };
-    let (grid, need_bytes) = (regrid.policy.grid, regrid.need.claim_bytes(0));
-    if log_node.propose(Command::Regrid(Box::new(regrid))).await? == Answer::Noted {
+    Ok(log_node.host.blocking(move || plan(&Survey::new(&ledger, &roll, now_ms))).await)
+}
+
+/// Commits the entry that begins a move, and says whether that was still possible.
+async fn begin(log_node: &LogNode, regrid: Regrid) -> FromLeader<bool> {
+    let (from, grid, need_bytes) = (regrid.from, regrid.policy.grid, regrid.need.claim_bytes(0));
+    // Nodes may have come or gone while the cells counted.
+    let graph = log_node.lead(|ledger, tenure| {
+        let is_settled = Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_settled();
+        (is_settled && ledger.has(from)).then(|| ledger.name(from).to_owned())
+    })?;
+    let Some(graph) = graph else { return Ok(false) };
+    let has_begun = log_node.propose(Command::Regrid(Box::new(regrid))).await? == Answer::Noted;
+    if has_begun {
         let waits_for_room = log_node.read(|ledger| ledger.board().handovers.iter().any(|it| it.saved_as.is_some()));
         tracing::info!(graph, grid.rows, grid.columns, need_bytes, waits_for_room, "moving a graph to another grid");
         tell_all(log_node);
     }
-    Ok(true)
+    Ok(has_begun)
 }
 
 /// Sends every node the board. Results wait for the workers to act on it, and a heartbeat would fetch it up to 0.7 s later.

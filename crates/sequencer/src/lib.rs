@@ -17,6 +17,7 @@ mod admin;
 mod bundler;
 mod catalogue;
 mod closes;
+mod counts;
 mod entries;
 mod feed;
 mod founding;

@@ -18,6 +18,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
 use crate::founding::Inquiry;
+use crate::growth::Growth;
 
 /// The most that the ledger's clock moves between two looks at it, which the leader's loop takes ten times a second.
 ///
@@ -65,9 +66,10 @@ pub(crate) struct LogNode {
     pub unmet: watch::Sender<Option<Obstacle>>,
     /// Wakes the loop that closes batches, once [`Tenure::asked_batch`] is set.
     pub close_asked: Notify,
-    /// Held while a graph is given its next layout.
-    pub placing: tokio::sync::Mutex<()>,
     pub inquiry: Mutex<Inquiry>,
+    /// Wakes the loop that moves graphs, and tells of each end of its looks.
+    pub move_asked: Notify,
+    pub looked: watch::Sender<()>,
     /// The last other node that this one saw leading, until it leads itself.
     followed: Mutex<Option<NodeId>>,
     tenure: Mutex<Option<Tenure>>,
@@ -92,8 +94,8 @@ pub(crate) struct Tenure {
     pub refused_fullness: Option<f64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
-    /// When a change of memory was last asked for.
-    pub resizing_ms: Option<u64>,
+    /// What it knows of graphs that should move.
+    pub growth: Growth,
     /// A report that contradicted a published result, in words.
     pub contradiction: Option<String>,
 }
@@ -113,7 +115,7 @@ impl Tenure {
             wanted_room_ms: None,
             refused_fullness: None,
             asked_batch: None,
-            resizing_ms: None,
+            growth: Growth::default(),
             contradiction: None,
         }
     }
@@ -138,8 +140,9 @@ impl LogNode {
             log,
             unmet,
             close_asked: Notify::new(),
-            placing: Default::default(),
             inquiry: Mutex::default(),
+            move_asked: Notify::new(),
+            looked: watch::Sender::new(()),
             followed: Mutex::new(None),
             tenure: Mutex::new(None),
             waits: Mutex::default(),

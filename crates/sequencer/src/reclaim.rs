@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
+use roundhouse_host::Call;
 use roundhouse_ledger::{Command, Ledger};
 use roundhouse_model::{CellId, MeasureId, NodeId};
 use roundhouse_protocol::{LogIndex, MeasureBoard, Weigh};
@@ -62,7 +62,8 @@ async fn finish_weighings(log_node: Arc<LogNode>) {
 
 /// Tries once to finish the weighing that the entry `at` asked for.
 async fn weigh(log_node: &LogNode, id: MeasureId, at: LogIndex, part: MeasureBoard) {
-    let ask = |(cell, nodes)| weight(log_node, nodes, Weigh { measure: id, cell: CellId(cell), at });
+    let ask =
+        |(cell, nodes)| first_answer(log_node, nodes, Weigh { measure: id, cell: CellId(cell), at }, CALL_TIMEOUT);
     let weights: Vec<_> = stream::iter((0..).zip(part.runners)).map(ask).buffered(CALLS_MAX).collect().await;
     let weights = Option::<Vec<_>>::from_iter(weights);
     match weights.and_then(|weights| part.graph.measure(&log_node.kinds)?.weighed(&weights)) {
@@ -71,13 +72,18 @@ async fn weigh(log_node: &LogNode, id: MeasureId, at: LogIndex, part: MeasureBoa
     }
 }
 
-/// One cell's weight, from whichever of its copies on `nodes` has it first.
-async fn weight(log_node: &LogNode, nodes: Vec<NodeId>, call: Weigh) -> Option<Bytes> {
+/// One cell's answer, from whichever of its copies on `nodes` has it first.
+pub(crate) async fn first_answer<C: Call<Reply = Option<T>>, T>(
+    log_node: &LogNode,
+    nodes: Vec<NodeId>,
+    call: C,
+    timeout: Duration,
+) -> Option<T> {
     let mut answers: FuturesUnordered<_> =
-        nodes.into_iter().map(|node| log_node.host.call(node, &call, CALL_TIMEOUT)).collect();
+        nodes.into_iter().map(|node| log_node.host.call(node, &call, timeout)).collect();
     while let Some(answer) = answers.next().await {
-        if let Ok(Some(weight)) = answer {
-            return Some(weight);
+        if let Ok(Some(answer)) = answer {
+            return Some(answer);
         }
     }
     None

@@ -34,6 +34,7 @@ pub(crate) struct State {
     /// If its edges are read from the cell.
     pub(crate) undo: Option<UndoLog>,
     pub(crate) history: History,
+    pub(crate) is_within_job: bool,
     _lease: Lease,
 }
 
@@ -119,13 +120,14 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
             cell: measure.new_cell(from.cell),
             history: History::empty_at(disk, from.batch),
             undo: None,
+            is_within_job: false,
             _lease: lease,
         });
     }
     let file = checkpoints::obtain(shared, from).await;
     let read = move || {
         let (cell, history) = checkpoint::read(&file, from, &*measure, disk)?;
-        Ok(State { cell, history, undo: None, _lease: lease })
+        Ok(State { cell, history, undo: None, is_within_job: false, _lease: lease })
     };
     let loaded = match shared.host.blocking(|| contain_panic(read)).await {
         Ok(loaded) => loaded,
@@ -185,6 +187,7 @@ impl RunningCell<'_> {
                 self.handle.weight.send_replace(None);
                 return (job, page, idle);
             }
+            let _turn = self.handle.turn.lock().await;
             let weight = self.compute(move |state| {
                 state.apply(&page);
                 page.weigh.map(|at| (at, state.cell.weigh()))
@@ -197,7 +200,7 @@ impl RunningCell<'_> {
     }
 
     async fn run_rounds(&mut self, after: Batch, job: Job, last_page: Page) -> io::Result<(Outcome, Round)> {
-        let peers = &self.handle.receivers;
+        let (peers, _turn) = (&self.handle.receivers, self.handle.turn.lock().await);
         let own_place = peers.binary_search(&self.id).expect("a cell is its own peer");
         let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
         let (mut page, mut inbox, mut round) = (Some(last_page), Vec::new(), Round(0));
@@ -209,6 +212,7 @@ impl RunningCell<'_> {
             let stepped = self.compute(move |state| {
                 if let Some(page) = page {
                     state.apply(&page);
+                    state.is_within_job = true;
                     state.cell.use_scratch(scratch.clone());
                     match job.checkpoint_keeping.filter(|_| job.batch == handle.graph.since) {
                         Some(horizon) => state.history.begin_again(horizon, job.batch),
@@ -273,6 +277,7 @@ impl State {
     }
 
     fn finish(&mut self, handle: &CopyHandle, job: Job) -> io::Result<()> {
+        self.is_within_job = false;
         self.history.commit()?;
         self.undo.as_mut().map_or(Ok(()), |undo| undo.commit(job.batch))?;
         if let Some(horizon) = job.checkpoint_keeping {

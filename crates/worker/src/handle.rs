@@ -39,6 +39,8 @@ pub(crate) struct CopyHandle {
     pub(crate) export: watch::Sender<Option<Arc<dyn File>>>,
     /// Why it has been given up, if it has. Its view can still be read.
     pub(crate) failure: OnceLock<String>,
+    /// Held while a cell applies a page or runs a job, and while it counts for another layout. It goes in turn.
+    pub(crate) turn: tokio::sync::Mutex<()>,
     reached: AtomicU64,
     needs_restart: AtomicBool,
     restart_wanted: Arc<Notify>,
@@ -67,6 +69,7 @@ impl CopyHandle {
             weight: watch::Sender::new(None),
             export: watch::Sender::new(None),
             failure: OnceLock::new(),
+            turn: tokio::sync::Mutex::default(),
             reached: AtomicU64::new(start.0),
             needs_restart: AtomicBool::new(false),
             restart_wanted: shared.restart_wanted.clone(),

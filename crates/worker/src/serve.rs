@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roundhouse_host::Crew;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    CellEdges, ExportPart, FetchExport, FetchPiece, Holding, Lease, Lookup, Piece, Post, Posted, ReadEdges, ReadError,
-    Resend, Resent, Scan, ScanPage, Weigh,
+    CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, Holding, Lease, Lookup, Piece, Post, Posted, ReadEdges,
+    ReadError, Resend, Resent, Scan, ScanPage, Weigh,
 };
-use roundhouse_rounds::EdgeSource;
+use roundhouse_rounds::{EdgeSource, Forecast};
 use roundhouse_store::Results;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -22,6 +23,8 @@ use crate::shared::Shared;
 
 /// A batch is published when the first cell finishes it, so a read may find another cell a moment short of it.
 const READ_WAIT: Duration = Duration::from_millis(500);
+/// How long a count waits for the job that is under way.
+const JOB_WAIT: Duration = Duration::from_secs(2);
 /// At the cap, a read that would wait is refused.
 const READS_WAITING_MAX: usize = 1024;
 /// The same for reads of edges, which all wait for a turn.
@@ -57,6 +60,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.serve(with(&server, Server::lease));
     shared.host.serve(with(&server, Server::export_part));
     shared.host.serve(with(&server, Server::weigh));
+    shared.host.serve(with(&server, Server::count_for));
     shared.host.serve(with(&server, Server::lookup));
     shared.host.serve(with(&server, Server::scan));
     shared.host.serve(with(&server, Server::edges));
@@ -132,6 +136,20 @@ impl Server {
         let mut news = self.shared.cell_handle(measure, cell)?.weight.subscribe();
         let reached = news.wait_for(|weight| weight.as_ref().is_some_and(|&(index, _)| index == at));
         tokio::time::timeout(READ_WAIT, reached).await.ok()?.ok()?.clone().map(|(_, weight)| weight)
+    }
+
+    async fn count_for(self: Arc<Self>, CountFor { after, layout }: CountFor) -> Option<(Forecast, Batch)> {
+        let _waiting = self.bulk_waiting.try_acquire().ok()?;
+        let (handle, _) = self.reach(after).await.ok()?;
+        let successor = self.shared.kinds.build(&handle.graph.definition, &layout)?;
+        let _turn = tokio::time::timeout(JOB_WAIT, handle.turn.lock()).await.ok()?;
+        let state = handle.edges.state.lock().upgrade()?;
+        let count = move || {
+            // A copy that was stopped within a job has given up its turn too.
+            let state = state.lock();
+            (!state.is_within_job).then(|| (Forecast::of(&*state.cell, &*successor), state.history.results().through()))
+        };
+        self.shared.host.blocking_on(Crew::Background, count).await
     }
 
     async fn lookup(self: Arc<Self>, Lookup { view, starts, entries_max }: Lookup) -> Result<Vec<ScanPage>, ReadError> {

@@ -3,28 +3,30 @@
 //! A graph's *capacity* on a grid is the number of cells times the memory that the tightest of them could have, given
 //! what the other graphs claim. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
 //! gains enough by it. One graph moves at a time, and none while nodes are coming and going.
+//!
+//! Whether it fits a layout is for [its cells to say](super::prospects).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Grid, MeasureId, NodeId, Update};
+use roundhouse_model::{Grid, MeasureId, NodeId, mix};
 use roundhouse_plan::budget::{Budget, MIB};
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::NodeEntry;
 use roundhouse_rounds::{Kind, Kinds, Layout, Measure};
 
-use super::Survey;
+use super::{Prospect, Survey};
 use crate::needs::Depth;
 use crate::seats::Member;
-use crate::{Duty, Regrid, Task};
+use crate::{Duty, Regrid, Resized, Task};
 
 /// A graph is large once each cell stores this much, or a sixth of a node if that is less.
 const LARGE_BYTES: u64 = 8 * MIB;
 /// A grid grows by this many times in one step, or to the widest if that is within twice as many.
 const GROWTH_MAX: usize = 4;
 /// No more of one graph's layouts are tried.
-const CANDIDATES_MAX: usize = 4;
+const PROSPECTS_MAX: usize = 6;
 /// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
 const STEADY_MS: u64 = 1_500;
 /// A worker that has been silent for this long is no longer waited for.
@@ -32,7 +34,7 @@ const ABSENT_MS: u64 = 60_000;
 
 /// Why a graph moves.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Reason {
+pub enum Reason {
     /// It is large, and should move before it is full.
     Large,
     /// An insert has been refused.
@@ -58,22 +60,24 @@ pub struct Layouts<'a> {
     /// The plan of a cluster of the present workers.
     plan: Plan,
     kinds: &'a Kinds,
-    /// A new layout is hashed afresh, so that no choice of ids made before it can fill one of its cells.
-    seed: u64,
+    /// A secret number that is drawn anew for each choice.
+    fresh_seed: u64,
     is_drain_stuck: bool,
 }
 
-/// A layout that a graph could move to, and that has no nodes yet.
+/// A layout that a graph is known to fit, and that has no nodes yet.
+#[derive(Clone)]
 pub struct Candidate {
-    regrid: Regrid,
+    pub(super) regrid: Regrid,
     /// The memory that each of its cells could come to have.
-    allowance_bytes: u64,
+    pub(super) allowance_bytes: u64,
     /// What workers are about to have in place of their present memory.
-    budgets: Vec<(NodeId, Budget)>,
+    pub(super) budgets: Vec<(NodeId, Budget)>,
 }
 
 impl Candidate {
-    fn need_bytes(&self) -> u64 {
+    /// What each of its cells needs.
+    pub fn need_bytes(&self) -> u64 {
         self.regrid.need.claim_bytes(0)
     }
 
@@ -86,73 +90,56 @@ impl Candidate {
 /// A graph as it is.
 struct Subject<'a> {
     id: MeasureId,
-    kind: &'a dyn Kind,
+    kind: &'a Arc<dyn Kind>,
     is_weighted: bool,
     layout: Layout,
     measure: Arc<dyn Measure>,
 }
 
 impl<'a> Layouts<'a> {
-    /// The choices in the cluster that was founded by `plan`. New layouts get `seed`.
-    pub fn new(survey: &'a Survey<'a>, plan: &Plan, kinds: &'a Kinds, seed: u64) -> Self {
+    /// The choices in the cluster that was founded by `plan`.
+    pub fn new(survey: &'a Survey<'a>, plan: &Plan, kinds: &'a Kinds, fresh_seed: u64) -> Self {
         let mut draining = survey.ledger.seats.members.iter().filter(|(_, member)| member.is_draining);
         let is_drain_stuck = draining.any(|(&node, _)| survey.is_drain_stuck(node));
-        Self { survey, plan: plan.for_members(survey.ledger.staying_members()), kinds, seed, is_drain_stuck }
+        Self { survey, plan: plan.for_members(survey.ledger.staying_members()), kinds, fresh_seed, is_drain_stuck }
     }
 
-    /// The changes of layout that are due once the cluster [is settled](Survey::is_settled), each graph's best first.
+    /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
     ///
     /// The graph `refused` has just had an insert refused as full.
-    pub fn candidates(&self, refused: Option<MeasureId>) -> Vec<Candidate> {
+    pub fn prospects(&self, refused: Option<MeasureId>) -> Vec<Prospect> {
         let subjects = self.survey.ledger.graphs().filter_map(|id| self.subject(id));
         let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, refused)?)));
         due.flatten().collect()
     }
 
-    /// Changes of layout that bring the graphs nearer to fitting `resized` nodes. There are none if they never would.
-    ///
-    /// Graphs keep their grids if that is enough. If not they get fewer cells, as each cell has working memory of its own.
-    pub fn to_fit(mut self, resized: &[NodeEntry]) -> Vec<Candidate> {
+    /// For each graph, the layouts that might help it to fit `resized` nodes: on its own grid, and then on ever smaller ones.
+    pub fn prospects_to_fit(mut self, resized: &[NodeEntry]) -> Vec<Vec<Prospect>> {
         let ledger = self.survey.ledger;
         let entry = |node: NodeEntry| resized.iter().find(|new| new.id == node.id).cloned().unwrap_or(node);
         let members = Vec::from_iter(ledger.staying_members().into_iter().map(entry));
         self.plan = self.plan.for_members(members.clone());
         let workers = members.iter().filter(|node| node.roles.worker);
         let budgets = Vec::from_iter(workers.map(|node| (node.id, self.plan.budget_for(node))));
-        let (mut claims, mut same_grids, mut smaller_grids) = (ledger.claims(), Vec::new(), Vec::new());
-        let mut least_bytes = 0;
-        for graph in ledger.graphs().filter_map(|id| self.subject(id)) {
-            let (own, policy) = (graph.layout.setup, ledger.track(graph.id).policy);
-            let on = |grid| {
-                let (layout, policy) = self.shape(&graph, grid);
-                Candidate { budgets: budgets.clone(), ..self.candidate(&graph, layout, policy, 0) }
-            };
+        let of = |graph: Subject| {
+            let own = graph.layout.setup;
             let mut grids = self.plan.grids(graph.kind.is_urgent());
-            grids.retain(|grid| grid.cell_count() < own.grid.cell_count());
-            grids.sort_by_key(|grid| grid.cell_count());
-            let mut options = Vec::from_iter(grids.into_iter().chain([own.grid]).map(on));
-            options.retain(|it| it.need_bytes() <= it.regrid.layout.setup.cell_bytes_max);
-            let present_bytes = claims.of(graph.id) * (own.grid.cell_count() * policy.copies) as u64;
-            least_bytes += options.iter().map(Candidate::total_bytes).fold(present_bytes, u64::min);
-            let same_grid = on(own.grid);
-            if same_grid.regrid.layout.setup.cell_bytes_max < own.cell_bytes_max {
-                claims = claims.with(graph.id, same_grid.need_bytes());
-                same_grids.push(same_grid);
-            }
-            smaller_grids.extend(options.into_iter().rfind(|it| it.total_bytes() <= present_bytes / 4 * 3));
-        }
-        if !same_grids.is_empty() && ledger.fits(budgets.iter().copied(), &claims) {
-            return same_grids;
-        }
-        smaller_grids.sort_by_key(|it| Reverse(it.total_bytes()));
-        let room_bytes: u64 = budgets.iter().map(|(_, budget)| budget.room_bytes(1, 1)).sum();
-        // The cells of a single node that has shrunk are moved to others instead.
-        if least_bytes <= room_bytes && resized.len() >= budgets.len() { smaller_grids } else { Vec::new() }
+            // The cells of a single node that has shrunk are moved to others instead.
+            grids.retain(|grid| grid.cell_count() < own.grid.cell_count() && resized.len() >= budgets.len());
+            grids.sort_by_key(|grid| Reverse(grid.cell_count()));
+            let is_shrinking = self.shape(&graph, own.grid).0.setup.cell_bytes_max < own.cell_bytes_max;
+            let on = |grid| {
+                let prospect = self.prospect(&graph, Reason::Oversized, self.shape(&graph, grid), u64::MAX);
+                Prospect { budgets: budgets.clone(), ..prospect }
+            };
+            is_shrinking.then_some(own.grid).into_iter().chain(grids).map(on).collect()
+        };
+        ledger.graphs().filter_map(|id| self.subject(id)).map(of).collect()
     }
 
     fn subject(&self, id: MeasureId) -> Option<Subject<'a>> {
         let graph = &self.survey.ledger.board().measures[&id].graph;
-        let (kind, is_weighted) = (&**self.kinds.get(&graph.definition.measure)?, graph.definition.is_weighted);
+        let (kind, is_weighted) = (self.kinds.get(&graph.definition.measure)?, graph.definition.is_weighted);
         Some(Subject { id, kind, is_weighted, layout: graph.layout, measure: kind.build(is_weighted, &graph.layout) })
     }
 
@@ -175,8 +162,8 @@ impl<'a> Layouts<'a> {
         }
     }
 
-    /// The layouts that gain enough and that the graph fits. The one of most capacity comes first.
-    fn worthwhile(&self, graph: &Subject, reason: Reason) -> Vec<Candidate> {
+    /// The layouts that gain enough. The one of most capacity comes first.
+    fn worthwhile(&self, graph: &Subject, reason: Reason) -> Vec<Prospect> {
         let (widest, policy) = self.plan.widest_shape(graph.kind.is_urgent());
         let (setup, free_bytes) = (graph.layout.setup, self.free_bytes(graph.id));
         // With more replicas than workers, the tightest node runs several.
@@ -198,13 +185,15 @@ impl<'a> Layouts<'a> {
                 && 100 * capacity(grid) >= reason.gain_percent_min() * present
         });
         grids.sort_by_key(|&grid| capacity(grid));
-        let candidates = grids.into_iter().rev().flat_map(|grid| {
+        let prospects = grids.into_iter().rev().flat_map(|grid| {
             let ((layout, policy), allowance_bytes) = (self.shape(graph, grid), allowance_bytes(grid, policy.copies));
             // A graph that fills its nodes may not be able to afford the working memory of a larger grid as well.
             let frugal = Layout { working_room_bytes: graph.layout.working_room_bytes, ..layout };
-            [layout, frugal].map(|layout| self.candidate(graph, layout, policy, allowance_bytes))
+            let layouts =
+                [layout].into_iter().chain((frugal.working_room_bytes < layout.working_room_bytes).then_some(frugal));
+            layouts.map(move |layout| self.prospect(graph, reason, (layout, policy), allowance_bytes))
         });
-        candidates.filter(|it| it.need_bytes() <= it.allowance_bytes).take(CANDIDATES_MAX).collect()
+        prospects.take(PROSPECTS_MAX).collect()
     }
 
     /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
@@ -221,36 +210,29 @@ impl<'a> Layouts<'a> {
         free_bytes
     }
 
+    /// A new layout is hashed afresh, so that no choice of ids made before it can fill one of its cells.
+    ///
+    /// But manual batches are for runs that must agree. With those, its seed follows from the last, which is as secret.
     fn shape(&self, graph: &Subject, grid: Grid) -> (Layout, Policy) {
         let (mut layout, policy) = self.plan.shape(graph.kind.is_urgent(), grid);
-        layout.setup.seed = self.seed;
+        layout.setup.seed = if self.survey.ledger.is_manual { mix(graph.layout.setup.seed) } else { self.fresh_seed };
         (layout, policy)
     }
 
-    fn candidate(&self, graph: &Subject, layout: Layout, policy: Policy, allowance_bytes: u64) -> Candidate {
-        let (track, successor) = (self.survey.ledger.track(graph.id), graph.kind.build(graph.is_weighted, &layout));
-        let published = graph.kind.figures(track.results.newest_summary()).map_or(0, |figures| figures.edges);
-        let edges = published + track.unpublished_updates();
-        let mut cell_bytes = vec![0; layout.setup.grid.cell_count()];
-        successor.reserve(&[Update::insert(0, 1)], &mut cell_bytes);
-        let regrid = Regrid {
-            from: graph.id,
-            layout,
-            policy,
-            placement: Vec::new(),
-            need: successor.need_after(&*graph.measure, track.needs.need(Depth::Reserved), edges),
-            saved_updates: track.saved_updates,
-            update_bytes: cell_bytes.into_iter().max().unwrap_or(0),
-        };
-        Candidate { regrid, allowance_bytes, budgets: Vec::new() }
+    fn prospect(&self, graph: &Subject, reason: Reason, shape: (Layout, Policy), allowance_bytes: u64) -> Prospect {
+        let ((layout, policy), kind, is_weighted) = (shape, graph.kind.clone(), graph.is_weighted);
+        let (from, track) = (graph.id, self.survey.ledger.track(graph.id));
+        let marks = [track.saved_updates, track.unpublished_updates(), track.needs.settled_bytes()];
+        Prospect { from, reason, kind, is_weighted, layout, policy, allowance_bytes, budgets: Vec::new(), marks }
     }
 }
 
 impl Survey<'_> {
     /// Finds nodes for a new layout, if there is room. It tries for those that leave each cell most of its allowance.
     pub fn place_candidate(&self, candidate: Candidate) -> Option<Regrid> {
-        let (ledger, need_bytes) = (self.ledger, candidate.need_bytes());
+        let ledger = self.ledger;
         let (from, to) = (Some(candidate.regrid.from).filter(|&id| ledger.has(id))?, ledger.board().next_measure);
+        let need_bytes = ledger.need_by_now(&candidate.regrid).claim_bytes(0);
         let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
         let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
             let claims = ledger.claims().with(from, old_bytes).with(to, new_bytes);
@@ -269,6 +251,61 @@ impl Survey<'_> {
             .or_else(|| place(&without_old, 0, wanted_bytes))
             .or_else(|| place(&without_old, 0, need_bytes))?;
         Some(Regrid { placement, ..candidate.regrid })
+    }
+
+    /// The moves after which the graphs fit the `resized` nodes, if there are any. `options` has a list for each graph,
+    /// of its [`Layouts::prospects_to_fit`] that it fits. They are tried out on a copy of the ledger.
+    ///
+    /// Graphs keep their grids if that is enough. If not they get fewer cells, as each cell has working memory of its own.
+    pub fn moves_to_fit(&self, resized: &[Resized], options: &[Vec<Candidate>]) -> Option<Vec<Regrid>> {
+        let (ledger, claims) = (self.ledger, self.ledger.claims());
+        let mut options =
+            Vec::from_iter(options.iter().filter(|it| it.first().is_some_and(|it| ledger.has(it.regrid.from))));
+        let present = |list: &[Candidate]| (list[0].regrid.from, ledger.track(list[0].regrid.from).policy);
+        let present_bytes = |list: &[Candidate]| {
+            let (id, policy) = present(list);
+            claims.of(id) * (policy.grid.cell_count() * policy.copies) as u64
+        };
+        // The largest are the hardest to place, so they go first.
+        options.sort_by_key(|list| Reverse(present_bytes(list)));
+        let on_own_grid = |list: &&Vec<Candidate>| (list[0].regrid.policy.grid == present(list).1.grid).then_some(0);
+        let mut chosen = Vec::from_iter(options.iter().map(on_own_grid));
+        loop {
+            let moves = options.iter().zip(&chosen).filter_map(|(list, &at)| Some(&list[at?]));
+            if let Some(regrids) = self.try_moves(resized, moves) {
+                return Some(regrids);
+            }
+            let saving = |graph: usize| {
+                let list = options[graph];
+                let (next, bytes) =
+                    chosen[graph].map_or((0, present_bytes(list)), |at| (at + 1, list[at].total_bytes()));
+                let smaller = (next..list.len()).find(|&at| list[at].total_bytes() < bytes)?;
+                Some((bytes - list[smaller].total_bytes(), graph, smaller))
+            };
+            let (_, graph, smaller) = (0..options.len()).filter_map(saving).max()?;
+            chosen[graph] = Some(smaller);
+        }
+    }
+
+    /// The first few of `moves` with their nodes, if the graphs fit the `resized` nodes after them.
+    fn try_moves<'c>(&self, resized: &[Resized], moves: impl Iterator<Item = &'c Candidate>) -> Option<Vec<Regrid>> {
+        let (mut trial, mut regrids) = (self.ledger.without_producers(), Vec::new());
+        let mut waiting = Vec::from_iter(moves);
+        while !trial.can_resize(resized) {
+            // One that cannot be placed yet may be once another has made room.
+            let survey = Survey::new(&trial, self.roll, self.now_ms);
+            let place = |(at, &it): (usize, &&Candidate)| Some((at, survey.place_candidate(it.clone())?));
+            let (at, regrid) = waiting.iter().enumerate().find_map(place)?;
+            trial.assume_moved(&regrid).then(|| waiting.remove(at))?;
+            regrids.push(regrid);
+        }
+        Some(regrids)
+    }
+
+    /// Whether every cell of `measure` is on a node that is up, and so could be asked.
+    pub fn has_live_cells(&self, measure: MeasureId) -> bool {
+        let runners = self.ledger.board().measures.get(&measure).map(|part| &part.runners);
+        runners.is_some_and(|cells| cells.iter().all(|nodes| nodes.iter().any(|&node| self.is_live(node))))
     }
 
     /// Whether no graph is moving, and every worker has long been either up or down.

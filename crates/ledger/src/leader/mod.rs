@@ -9,6 +9,7 @@ mod growth;
 mod health;
 mod pace;
 mod placement;
+mod prospects;
 mod roll;
 mod rosters;
 mod spread;
@@ -17,8 +18,9 @@ mod survey;
 mod waiters;
 mod waits;
 
-pub use growth::{Candidate, Layouts};
+pub use growth::{Candidate, Layouts, Reason};
 pub use pace::{Pace, Turn};
+pub use prospects::{Finding, Hindrance, Prospect, Question, Setbacks};
 pub use roll::Roll;
 pub use survey::Survey;
 pub use waiters::Waiters;

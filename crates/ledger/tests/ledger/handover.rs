@@ -4,7 +4,7 @@ use roundhouse_ledger::{Answer, Command, Mark, Regrid, Standing, Task};
 use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING};
-use roundhouse_protocol::{Handover, LogIndex};
+use roundhouse_protocol::{Handover, LogIndex, NodeEntry};
 use roundhouse_rounds::Need;
 
 use crate::bench::{Bench, delete, insert, report};
@@ -63,6 +63,15 @@ fn without_room_for_both_the_new_cells_wait_for_a_stable_export() {
     assert_eq!(bench.status(insert(NEW, 20 * MIB)), 429, "there may be room once the graph has moved");
     bench.commit(Command::Stabilize(MATCHING, handover.saved_as.unwrap()));
     assert!(!bench.ledger.board().holds_back(handover) && bench.ledger.fullness() < 1.0);
+}
+
+#[test]
+fn a_cell_never_gets_more_than_its_layout_was_made_for_whatever_room_its_node_has() {
+    let mut bench = bench(MIB, false);
+    let node = NodeEntry { memory_bytes: 1024 * MIB, ..bench.plan.entry(NodeId(0)).unwrap() };
+    let resized = vec![(node.id, node.memory_bytes, bench.plan.budget_for(&node))];
+    assert_eq!(bench.commit(Command::Resize(resized)), Answer::Noted);
+    assert_eq!([100, 20].map(|mib| regrid(&mut bench, mib * MIB)), [Answer::Declined, Answer::Noted]);
 }
 
 #[test]

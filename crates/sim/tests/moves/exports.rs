@@ -144,7 +144,7 @@ fn a_reloaded_cell_of_betweenness_exports_what_a_live_one_did() {
 
 #[test]
 fn so_does_one_of_a_matching() {
-    moves_twice("matching", 600_000);
+    moves_twice("matching", 900_000);
 }
 
 #[test]

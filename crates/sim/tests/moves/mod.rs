@@ -2,6 +2,7 @@
 
 mod exports;
 mod flawed;
+mod room;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,0 +1,214 @@
+//! Finding out what a graph would need in another layout.
+//!
+//! That does not follow from what it needs now. A new layout has another hash, so two hubs may meet in it, and its own
+//! prices. A cell that overflowed would do so again in every replay. So the present cells count what each new cell would
+//! get, and a layout can be placed only once they have.
+//!
+//! The cells count as they are, somewhere between the newest result and the newest update. The new cells may have to hold
+//! every edge of that result, and one for each update since. All of those that were not counted are charged to every cell.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use roundhouse_model::{Batch, CellId, Coin, MeasureId, NodeId, Update};
+use roundhouse_plan::Policy;
+use roundhouse_plan::budget::Budget;
+use roundhouse_protocol::{CountFor, Holding};
+use roundhouse_rounds::{Forecast, Kind, Layout, Measure, Need, Setup, charges};
+
+use super::growth::{Candidate, Reason};
+use crate::needs::Depth;
+use crate::{Ledger, Regrid};
+
+/// A hash is good enough if the fullest cell needs no more than this, in hundredths of what an even spread would.
+const EVEN_PERCENT_MAX: u64 = 115;
+
+/// A layout that a graph could move to, if it fits.
+#[derive(Clone)]
+pub struct Prospect {
+    /// The graph's present layout.
+    pub from: MeasureId,
+    /// Why it would move.
+    pub reason: Reason,
+    pub(super) kind: Arc<dyn Kind>,
+    pub(super) is_weighted: bool,
+    /// The seeds that are tried follow from this one's.
+    pub(super) layout: Layout,
+    pub(super) policy: Policy,
+    /// The memory that each of its cells could come to have.
+    pub(super) allowance_bytes: u64,
+    /// What workers are about to have in place of their present memory.
+    pub(super) budgets: Vec<(NodeId, Budget)>,
+    /// Figures of the graph that change whenever a count of it could.
+    pub(super) marks: [u64; 3],
+}
+
+/// What the cells are asked about one hash of a [`Prospect`], and how the graph stood just then.
+pub struct Question {
+    /// The call to the first cell.
+    pub call: CountFor,
+    /// Who runs each cell.
+    pub runners: Vec<Vec<NodeId>>,
+    /// About how much each of them has to go through.
+    pub cell_bytes: u64,
+    published_edges: u64,
+    unpublished_updates: u64,
+    saved_updates: u64,
+    /// Whether some of those updates will be published without a client's help.
+    is_flowing: bool,
+}
+
+/// What the cells' answers show.
+pub enum Finding {
+    /// The graph fits, and no other hash would do much better.
+    Fits(Box<Candidate>),
+    /// It fits, and might fit better with another hash.
+    FitsUnevenly(Box<Candidate>),
+    /// It might fit with another hash.
+    Uneven,
+    /// It would not fit with any.
+    TooLarge,
+    /// It may fit once fewer updates are on their way.
+    Outrun,
+}
+
+impl Prospect {
+    /// What it has in common with the same choice at another time, which may have another seed.
+    pub(super) fn outline(&self) -> (MeasureId, Layout) {
+        (self.from, self.with_seed(0))
+    }
+
+    /// The same with a need that fits, if that is known without a count.
+    pub fn without_count(&self, ledger: &Ledger) -> Option<Candidate> {
+        let (track, successor) = (ledger.tracks.get(&self.from)?, self.measure(&self.layout));
+        let need = match track.saved_updates {
+            0 => successor.empty().need(),
+            // There the next seed follows from the last, so whoever knows that could choose ids for it.
+            _ if ledger.is_manual => return None,
+            // Chance gives a bound, and whether memory can be lowered should rest on a close one.
+            _ if !self.budgets.is_empty() => return None,
+            _ => {
+                let present = self.measure(&ledger.board().measures[&self.from].graph.layout);
+                let edges = self.published_edges(ledger) + track.unpublished_updates();
+                successor.need_by_chance(&*present, track.needs.need(Depth::Reserved), edges)?
+            }
+        };
+        self.fits(need).then(|| self.candidate(self.layout, need, track.saved_updates))
+    }
+
+    /// What to ask about the hash of number `attempt`, unless the graph has gone.
+    pub fn question(&self, ledger: &Ledger, attempt: u64) -> Option<Question> {
+        let track = ledger.tracks.get(&self.from)?;
+        let after = Holding { measure: self.from, cell: CellId(0), batch: track.results.newest() };
+        Some(Question {
+            call: CountFor { after, layout: self.with_seed(Coin::new(self.layout.setup.seed).toss(attempt)) },
+            runners: ledger.board().measures[&self.from].runners.clone(),
+            cell_bytes: track.needs.need(Depth::Reserved).claim_bytes(0),
+            published_edges: self.published_edges(ledger),
+            unpublished_updates: track.unpublished_updates(),
+            saved_updates: track.saved_updates,
+            is_flowing: !track.in_flight.is_empty() || (track.has_updates && !ledger.is_manual),
+        })
+    }
+
+    /// Judges the `forecast` of all cells, which counted after jobs among `jobs`.
+    pub fn judge(&self, question: &Question, forecast: &Forecast, jobs: RangeInclusive<Batch>) -> Finding {
+        let successor = self.measure(&question.call.layout);
+        let (Some(counted), Some(even)) = (forecast.need(&*successor), forecast.even_need(&*successor)) else {
+            return Finding::TooLarge;
+        };
+        // A cell that has had a job more than another may rely on that for what it did not yet know.
+        let doubtful = if jobs.start() == jobs.end() { 0 } else { question.unpublished_updates };
+        let uncounted = (question.published_edges + question.unpublished_updates).saturating_sub(forecast.edges);
+        let uncounted_bytes = (uncounted + doubtful).saturating_mul(update_bytes(&*successor));
+        let need = counted.after(uncounted_bytes);
+        let is_even = 100 * counted.claim_bytes(0) <= EVEN_PERCENT_MAX * even.claim_bytes(0);
+        let candidate = || Box::new(self.candidate(question.call.layout, need, question.saved_updates));
+        match self.fits(need) {
+            true if is_even => Finding::Fits(candidate()),
+            true => Finding::FitsUnevenly(candidate()),
+            false if self.fits(counted) && question.is_flowing => Finding::Outrun,
+            false if self.fits(even.after(if question.is_flowing { 0 } else { uncounted_bytes })) => Finding::Uneven,
+            false => Finding::TooLarge,
+        }
+    }
+
+    /// A measure sizes its caps, such as how many vertices a cell can number, from the most that its layout allows a cell.
+    fn fits(&self, need: Need) -> bool {
+        need.claim_bytes(0) <= self.allowance_bytes.min(self.layout.setup.cell_bytes_max)
+    }
+
+    fn candidate(&self, layout: Layout, need: Need, saved_updates: u64) -> Candidate {
+        let (from, policy, update_bytes) = (self.from, self.policy, update_bytes(&*self.measure(&layout)));
+        let regrid = Regrid { from, layout, policy, placement: Vec::new(), need, saved_updates, update_bytes };
+        // Nodes that are about to shrink have nothing to spare.
+        let allowance_bytes = if self.budgets.is_empty() { self.allowance_bytes } else { 0 };
+        Candidate { regrid, allowance_bytes, budgets: self.budgets.clone() }
+    }
+
+    fn published_edges(&self, ledger: &Ledger) -> u64 {
+        self.kind.figures(ledger.track(self.from).results.newest_summary()).map_or(0, |figures| figures.edges)
+    }
+
+    fn with_seed(&self, seed: u64) -> Layout {
+        Layout { setup: Setup { seed, ..self.layout.setup }, ..self.layout }
+    }
+
+    fn measure(&self, layout: &Layout) -> Arc<dyn Measure> {
+        self.kind.build(self.is_weighted, layout)
+    }
+}
+
+/// The most that one update can add to a cell of `measure`.
+fn update_bytes(measure: &dyn Measure) -> u64 {
+    let dearest = [Update::insert(0, 1), Update::capacity(0, 2)];
+    dearest.into_iter().flat_map(|update| charges(measure, [update].into_iter())).max().unwrap_or(0)
+}
+
+/// The layouts that were counted in vain, so that the cells are not asked about them again and again.
+#[derive(Default)]
+pub struct Setbacks(Vec<Setback>);
+
+/// Why a graph has not moved to a layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hindrance {
+    /// It does not fit its cells.
+    TooLarge,
+    /// No nodes were found for them, or to count.
+    NoNodes,
+    /// Its present cells could not tell yet.
+    NotYet,
+}
+
+struct Setback {
+    outline: (MeasureId, Layout),
+    hindrance: Hindrance,
+    allowance_bytes: u64,
+    marks: [u64; 3],
+    until_ms: u64,
+}
+
+impl Setbacks {
+    /// Counting holds up the cells, so they rest for this many times as long as it took.
+    const REST_PER_MS: u64 = 20;
+    const REST_MS_MIN: u64 = 2_000;
+
+    /// Notes what has just been found, in `took_ms`.
+    pub fn note(&mut self, prospect: &Prospect, hindrance: Hindrance, ledger: &Ledger, [took_ms, now_ms]: [u64; 2]) {
+        self.0.retain(|it| it.outline != prospect.outline() && ledger.has(it.outline.0));
+        let rest_ms = match hindrance {
+            Hindrance::NotYet => (Self::REST_PER_MS * took_ms).min(Self::REST_MS_MIN),
+            _ => (Self::REST_PER_MS * took_ms).max(Self::REST_MS_MIN),
+        };
+        let (outline, &Prospect { allowance_bytes, marks, .. }) = (prospect.outline(), prospect);
+        self.0.push(Setback { outline, hindrance, allowance_bytes, marks, until_ms: now_ms + rest_ms });
+    }
+
+    /// What has hindered `prospect`, if it is too soon to try again.
+    pub fn of(&self, prospect: &Prospect, now_ms: u64) -> Option<Hindrance> {
+        let setback = self.0.iter().find(|it| it.outline == prospect.outline())?;
+        let has_more_room = prospect.allowance_bytes > setback.allowance_bytes + setback.allowance_bytes / 64;
+        let is_unchanged = setback.hindrance == Hindrance::TooLarge && setback.marks == prospect.marks;
+        (!has_more_room && (is_unchanged || now_ms < setback.until_ms)).then_some(setback.hindrance)
+    }
+}

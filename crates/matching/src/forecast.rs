@@ -1,0 +1,95 @@
+//! What the cells of another grid would need for the graph, counted by the present cells before it is moved.
+//!
+//! A cell knows where each of its edges will go. What it cannot know is whether another cell of a vertex's line brings a
+//! record of that vertex to the same place. So what a new cell stores has two bounds: all that any old cell brings there,
+//! which is close if vertices have few edges, and a record of every vertex of its line, which is close if they have many.
+
+use bytemuck::{Pod, Zeroable};
+use roundhouse_rounds::{Need, Setup};
+
+use crate::Matching;
+use crate::budget::Contents;
+use crate::layout::{Layout, Side};
+use crate::store::{Flag, Store};
+use crate::weight::Weight;
+
+/// What one side's vertices bring to one new cell.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+struct Share {
+    records: u64,
+    links: u64,
+    /// The records with several links, and those links.
+    lists: u64,
+    listed_links: u64,
+    /// Of its whole line. Every cell there has a record of a fleet.
+    vertices: u64,
+    fleets: u64,
+}
+
+/// One cell's part: a [`Share`] for each cell of `successor` and each side.
+pub fn count<W: Weight>(store: &Store<W>, successor: Setup) -> Vec<u64> {
+    let layout = Layout::new(successor.seed, successor.grid);
+    let mut shares = vec![[Share::default(); 2]; layout.grid.cell_count()];
+    for side in Side::BOTH {
+        let (near, far) = (&store.sides[side], &store.sides[side.other()]);
+        let mut degrees = vec![0; layout.line_len(side)];
+        for slot in near.occupied() {
+            let (id, record) = (near.ids.id(slot), near.record(slot));
+            let position = |neighbour| usize::from(layout.line(side.other(), far.ids.id(neighbour)));
+            near.adjacency.links(slot).for_each(|link| degrees[position(link.neighbour())] += 1);
+            // The home speaks for a vertex, unless it may not have heard of it yet.
+            let speaks = record.is(Flag::Home) || !record.is(Flag::Sure);
+            let holders = match record.is(Flag::Home) {
+                true => u64::from(record.copies()) + u64::from(degrees.iter().any(|&degree| degree > 0)),
+                false => 0,
+            };
+            let (is_fleet, home) = (record.is(Flag::Fleet), layout.home(side, id));
+            for (cell, degree) in layout.cells_of(side, layout.line(side, id)).zip(&mut degrees) {
+                let (share, degree) = (&mut shares[cell.index()][side], std::mem::take(degree));
+                share.links += degree;
+                share.list(degree);
+                share.vertices += u64::from(speaks);
+                share.fleets += u64::from(speaks && is_fleet);
+                if cell != home && !is_fleet {
+                    // Two records that turn out to be one save more than the list that their links then need.
+                    share.records += u64::from(degree > 0);
+                } else if speaks {
+                    // This record is counted once, and the lone links of several old cells may meet in it.
+                    share.records += 1;
+                    share.list(holders);
+                }
+            }
+        }
+    }
+    bytemuck::cast_slice(&shares).to_vec()
+}
+
+impl Share {
+    fn list(&mut self, links: u64) {
+        if links > 1 {
+            (self.lists, self.listed_links) = (self.lists + 1, self.listed_links + links);
+        }
+    }
+}
+
+/// What the fullest cell of `measure` needs, by the `sums` of all parts.
+///
+/// Records have the new layout's price, which is what keeps a cell from running out of slots.
+pub fn need(Matching { layout, budget, .. }: &Matching, sums: &[u64]) -> Option<Need> {
+    let shares: &[[Share; 2]] = bytemuck::try_cast_slice(sums).ok()?;
+    let side_bytes = |side: Side, Share { records, links, lists, listed_links, vertices, .. }| {
+        let record_bytes = budget.record_bytes()[side];
+        let all_listed_bytes = budget.links_bytes(vertices.min(links / 2), links);
+        let by_cells = records * record_bytes + budget.links_bytes(lists, listed_links).min(all_listed_bytes);
+        by_cells.min(vertices * record_bytes + all_listed_bytes)
+    };
+    let stored_bytes = |&[loads, carriers]: &[Share; 2]| {
+        let fixed_bytes = budget.vertices_bytes(Contents { fleets: carriers.fleets, ..Contents::default() });
+        fixed_bytes + side_bytes(Side::Left, loads) + side_bytes(Side::Right, carriers)
+    };
+    let inserted_max = shares.iter().map(|[loads, carriers]| loads.links + carriers.fleets).max()?;
+    let items_max = inserted_max * layout.grid.cell_count() as u64;
+    let cell_bytes = shares.iter().map(stored_bytes).max()? + budget.working_bytes(items_max, 0);
+    (shares.len() == layout.grid.cell_count()).then_some(Need { cell_bytes, ramp: budget.ramp(items_max) })
+}

@@ -1,0 +1,101 @@
+//! Having a graph's cells count what each cell of another layout would get.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use roundhouse_ledger::leader::{Candidate, Finding, Hindrance, Prospect, Question, Survey};
+use roundhouse_ledger::{Command, Obstacle};
+use roundhouse_model::{Batch, CellId, MeasureId};
+use roundhouse_protocol::{CountFor, FromLeader, Holding};
+use roundhouse_rounds::Forecast;
+use tokio::time::{Instant, sleep};
+
+use crate::log_node::LogNode;
+use crate::reclaim::first_answer;
+
+/// How many hashes are tried for one layout: until one is found that fits, and in the hope of a more even one.
+const HASHES_MAX: u64 = 12;
+const HASHES_FOR_EVENNESS_MAX: u64 = 4;
+/// How many cells are asked at once.
+const CALLS_MAX: usize = 64;
+/// A cell of gigabytes takes minutes to count. The wait ends sooner if its node is lost.
+const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
+const COUNTED_BYTES_PER_MS: u64 = 5_000;
+const WATCH_PAUSE: Duration = Duration::from_millis(250);
+const WEIGHING_WAIT: Duration = Duration::from_secs(3);
+
+/// The layout of `prospect` with a hash that its graph fits, or why there is none.
+pub(crate) async fn weigh(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Candidate, Hindrance>> {
+    if let Some(candidate) = log_node.lead(|ledger, _| prospect.without_count(ledger))? {
+        return Ok(Ok(candidate));
+    }
+    if !has_live_cells(log_node, prospect.from) {
+        return Ok(Err(Hindrance::NoNodes));
+    }
+    if !hand_out_open_batch(log_node, prospect.from).await? {
+        return Ok(Err(Hindrance::NotYet));
+    }
+    let (mut fitting, mut hindrance) = (Vec::new(), Hindrance::TooLarge);
+    for attempt in 0..HASHES_MAX {
+        let question = log_node.lead(|ledger, _| prospect.question(ledger, attempt))?;
+        let Some(question) = question else { return Ok(Err(Hindrance::NotYet)) };
+        let Some((forecast, jobs)) = ask(log_node, &question).await else { return Ok(Err(Hindrance::NotYet)) };
+        match prospect.judge(&question, &forecast, jobs) {
+            Finding::Fits(candidate) => return Ok(Ok(*candidate)),
+            Finding::FitsUnevenly(candidate) => fitting.push(*candidate),
+            Finding::Uneven => {}
+            Finding::TooLarge => break,
+            Finding::Outrun => {
+                hindrance = Hindrance::NotYet;
+                break;
+            }
+        }
+        if !fitting.is_empty() && attempt + 1 >= HASHES_FOR_EVENNESS_MAX {
+            break;
+        }
+    }
+    Ok(fitting.into_iter().min_by_key(Candidate::need_bytes).ok_or(hindrance))
+}
+
+fn has_live_cells(log_node: &LogNode, measure: MeasureId) -> bool {
+    log_node.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).has_live_cells(measure))
+        == Ok(true)
+}
+
+/// Relays keep back the end of a manual batch until a weighing, and what is not counted is charged at its worst.
+async fn hand_out_open_batch(log_node: &LogNode, measure: MeasureId) -> FromLeader<bool> {
+    let remedies = log_node.lead(|ledger, _| ledger.remedies(Obstacle::Reservations))?;
+    if let Some(weigh) = remedies.into_iter().find(|it| matches!(*it, Command::Weigh(id) if id == measure)) {
+        log_node.propose(weigh).await?;
+    }
+    log_node.lead_until(Instant::now() + WEIGHING_WAIT, |ledger, _| ledger.weighing(measure).is_none()).await
+}
+
+/// The forecast of all cells, and the jobs after which they counted. `None` if one of them did not.
+async fn ask(log_node: &LogNode, question: &Question) -> Option<(Forecast, RangeInclusive<Batch>)> {
+    let (first, timeout) =
+        (question.call, COUNT_TIMEOUT + Duration::from_millis(question.cell_bytes / COUNTED_BYTES_PER_MS));
+    let ask = |(cell, nodes)| {
+        first_answer(
+            log_node,
+            nodes,
+            CountFor { after: Holding { cell: CellId(cell), ..first.after }, ..first },
+            timeout,
+        )
+    };
+    let mut answers = stream::iter((0..).zip(question.runners.clone())).map(ask).buffer_unordered(CALLS_MAX);
+    let (mut sum, mut jobs) = (Forecast::default(), Vec::new());
+    loop {
+        tokio::select! {
+            biased;
+            answer = answers.next() => {
+                let Some(answer) = answer else { return Some((sum, *jobs.iter().min()?..=*jobs.iter().max()?)) };
+                let (forecast, job) = answer?;
+                sum = sum.plus(forecast);
+                jobs.push(job);
+            }
+            () = sleep(WATCH_PAUSE) => has_live_cells(log_node, first.after.measure).then_some(())?,
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! A graph moves to a layout if it fits there, and only then.
+
+use roundhouse_model::{Grid, NodeId, Update};
+use roundhouse_node::kinds;
+use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Cluster, Plan};
+use roundhouse_protocol::{Admin, AdminError, LogClient, Progress};
+use roundhouse_rounds::Layout;
+use roundhouse_sim::Change;
+
+use super::{PATIENCE, Story};
+use crate::SECOND;
+
+type Edge = ((u64, u64), u32);
+
+fn small(node_count: u32, seed: u64) -> Cluster {
+    Cluster { seed: Some(seed), manual_batches: true, room_bytes_max: Some(4 * MIB), ..Cluster::of_size(node_count) }
+}
+
+fn lone_edges() -> impl Iterator<Item = Edge> {
+    (0..).map(|id| ((2 * id, 2 * id + 1), 1))
+}
+
+impl Story {
+    /// Writes `edges` until there are no more, or the cluster is full. Says how many it wrote.
+    fn fill(&mut self, mut edges: impl Iterator<Item = Edge>) -> usize {
+        let before = self.edges.len();
+        loop {
+            let request = Vec::from_iter(edges.by_ref().take(1500));
+            let is_over = request.is_empty() || !self.write(&request);
+            if is_over || self.seq.is_multiple_of(40) {
+                self.publish();
+            }
+            if is_over {
+                return self.edges.len() - before;
+            }
+        }
+    }
+
+    fn fullness(&mut self) -> f64 {
+        self.insist(axum::http::Method::GET, "status", "").1["fullness"].as_f64().expect("the status has it")
+    }
+
+    fn present_layout(&self) -> Layout {
+        self.layout().1.graph.layout
+    }
+
+    /// One hub for each of the three cells, with ends of its own in that cell, so that they fill the cells evenly.
+    fn edges_of_three_hubs(&self) -> impl Iterator<Item = Edge> + use<> {
+        let graph = self.layout().1.graph;
+        let measure = graph.measure(&kinds(self.sim.machines.plan.cluster())).unwrap();
+        let cell_of = move |src, dst| {
+            let mut charges = [0; 3];
+            measure.reserve(&[Update::insert(src, dst)], &mut charges);
+            (0..3).max_by_key(|&cell| charges[cell]).unwrap()
+        };
+        let hubs = [0, 1, 2].map(|cell| (0..).find(|&hub| cell_of(hub, hub) == cell).unwrap());
+        let is_matching = self.measure == "matching";
+        (1000..).map(move |end| ((end, hubs[if is_matching { end as usize % 3 } else { cell_of(end, end) }]), 1))
+    }
+
+    /// Does as `up --memory` does.
+    fn lower_memory(&mut self, memory_bytes: u64) -> Result<(), AdminError> {
+        let plan = Plan::new(&Cluster { memory_bytes, ..self.sim.machines.plan.cluster().clone() }).unwrap();
+        let resize = Admin::Resize(self.sim.machines.nodes().into_iter().filter_map(|id| plan.entry(id)).collect());
+        let log_nodes = self.sim.machines.log_nodes();
+        let mut asking = self.sim.machines.world.spawn(NodeId(0), |host| async move {
+            let log = LogClient::start(host, log_nodes);
+            while log.ask(&resize, 10 * SECOND).await.ok().transpose()? != Some(Progress::Done) {
+                tokio::time::sleep(SECOND / 4).await;
+            }
+            Ok(())
+        });
+        let deadline = self.sim.machines.world.now() + PATIENCE;
+        loop {
+            assert!(self.sim.machines.world.now() < deadline, "the memory is neither lowered nor refused");
+            self.sim.step();
+            if let Some(answer) = asking.poll() {
+                return answer.unwrap();
+            }
+        }
+    }
+}
+
+/// Up to `count` edges of three hubs are apart on three cells. Under many hashes of the next layout, too many would meet.
+fn hubs_stay_apart(measure: &'static str, count: usize, added_count: usize) {
+    for seed in 1..=8 {
+        let mut story = Story::new(&small(3, seed), seed, measure);
+        let (first, hubs) = (story.layout().0, story.edges_of_three_hubs());
+        story.fill(hubs.take(count));
+        story.add_workers(added_count);
+        if measure == "matching" {
+            story.press_until_it_moves();
+        }
+        story.await_move_from(first);
+        story.publish();
+        assert!(story.fullness() <= 1.0, "{measure} with seed {seed}: {}", story.fullness());
+    }
+}
+
+#[test]
+fn hubs_of_degrees_never_meet_in_a_cell_that_cannot_hold_them() {
+    hubs_stay_apart("degree", 60_000, 3);
+}
+
+#[test]
+fn nor_do_those_of_a_matching() {
+    hubs_stay_apart("matching", usize::MAX, 1);
+}
+
+#[test]
+fn a_graph_that_fits_no_other_layout_stays_and_is_said_to_be_full() {
+    // A hub of degrees is all in one cell.
+    let mut story = Story::new(&Cluster { manual_batches: false, ..small(3, 1) }, 1, "degree");
+    let hub = || (1..).map(|end| ((0, end), 1));
+    let count = story.fill(hub());
+    story.add_workers(3);
+    story.sim.run_for(10 * SECOND);
+    assert!(story.fill(hub().skip(count)) < count / 10 && story.fullness() <= 1.0);
+}
+
+#[test]
+fn edges_that_an_open_batch_has_deleted_count_for_the_new_cells_too() {
+    let mut story = Story::new(&small(4, 1), 1, "degree");
+    story.fill(lone_edges());
+    let (first, all) = (story.layout().0, Vec::from_iter(story.edges.keys().map(|&ends| (ends, 0))));
+    all.chunks(4000).for_each(|request| assert!(story.write(request)));
+    story.change(Change::Drain(NodeId(3)));
+    assert_eq!(story.layout().0, first, "the new cells would have to import all edges first");
+    story.publish();
+    story.sim.run_for(5 * SECOND);
+    story.sim.make(Change::Drain(NodeId(3)));
+    assert!(!story.sim.machines.nodes().contains(&NodeId(3)));
+}
+
+#[test]
+fn four_nodes_can_be_drained_to_three_with_nine_tenths_of_what_three_take() {
+    let count = Story::new(&small(3, 1), 1, "matching").fill(lone_edges());
+    let mut story = Story::new(&small(4, 1), 1, "matching");
+    assert_eq!(story.fill(lone_edges().take(count / 10 * 9)), count / 10 * 9);
+    story.sim.make(Change::Drain(NodeId(3)));
+    assert_eq!(story.present_layout().setup.grid, Grid::new(1, 3));
+    story.publish();
+}
+
+#[test]
+fn a_full_cluster_of_three_gains_room_from_a_fourth_node() {
+    let count = Story::new(&small(4, 1), 1, "matching").fill(lone_edges());
+    let mut story = Story::new(&small(3, 1), 1, "matching");
+    let before = story.fill(lone_edges());
+    story.add_workers(1);
+    story.sim.run_for(3 * SECOND);
+    let after = before + story.fill(lone_edges().skip(before));
+    assert!(
+        after > before && after > count / 100 * 97,
+        "{before} edges and then {after}, where four nodes take {count}"
+    );
+}
+
+#[test]
+fn memory_can_be_lowered_from_gigabytes_although_records_cost_far_more_there() {
+    let cluster = Cluster { room_bytes_max: None, memory_bytes: 4096 * MIB, ..small(3, 1) };
+    let mut story = Story::new(&cluster, 1, "matching");
+    assert_eq!(story.fill(lone_edges().take(200_000)), 200_000);
+    assert_eq!(story.lower_memory(64 * MIB), Ok(()));
+    story.publish();
+}
+
+#[test]
+fn a_lowering_of_memory_that_is_refused_moves_no_graph() {
+    let mut story = Story::new(&Cluster { room_bytes_max: None, ..small(6, 1) }, 1, "matching");
+    story.fill(lone_edges().take(300_000));
+    let first = story.layout().0;
+    // The closer it comes to fitting, the more there is to try.
+    let is_taken = |&memory_mib: &u64| {
+        let is_taken = story.lower_memory(memory_mib * MIB).is_ok();
+        assert!(is_taken || story.layout().0 == first, "it has moved for {memory_mib} MiB");
+        is_taken
+    };
+    assert!((24..64).find(is_taken) > Some(24));
+    story.publish();
+}
+
+#[test]
+fn equal_clusters_move_to_equal_layouts_whatever_the_timing_and_others_do_not() {
+    let moved = |[seed, timing]: [u64; 2]| {
+        let mut story = Story::new(&Cluster { spread_from_bytes: Some(4096), ..small(3, seed) }, timing, "matching");
+        let first = story.layout().0;
+        story.fill(lone_edges().take(3000));
+        story.sim.run_for(SECOND * timing as u32);
+        story.add_workers(3);
+        story.await_move_from(first);
+        story.present_layout()
+    };
+    let [one, same, other] = [[1, 1], [1, 2], [2, 1]].map(moved);
+    assert!(one == same && one.setup.seed != other.setup.seed && one.setup.seed != 1, "{one:?} and {same:?}");
+}
