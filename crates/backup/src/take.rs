@@ -150,9 +150,11 @@ impl Source {
     ) -> Result<(Batch, Vec<Runs>, Vec<Described>)> {
         // The first two graphs come to a common batch by themselves. With others, each has jobs only as it needs them.
         // And the positions of sources are kept only for a batch that is closed for all.
+        // Under manual batches, a later graph may have been created at batch 0 too.
+        let is_later =
+            |graph: &GraphEntry| graph.created > Batch(0) || Graph::FIRST.iter().all(|it| it.name() != graph.name);
         let ids = Vec::from_iter(chosen.iter().map(|&(id, _)| id));
-        let needs_close =
-            board.measures.values().any(|part| part.graph.created > Batch(0)) || self.has_sources(&ids).await?;
+        let needs_close = board.measures.values().any(|part| is_later(&part.graph)) || self.has_sources(&ids).await?;
         let wanted = match named {
             Some(batch) => batch,
             None if needs_close => self.close_for_all(chosen).await?,
