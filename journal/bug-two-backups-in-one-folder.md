@@ -11,7 +11,7 @@ manifest is written, the parts are read back, and must give the cluster's count 
 first cell that hears of it.
 
 **Cost.** A backup reads all that it wrote once more. One that has a run is of format 2, which earlier versions refuse. A killed
-backup's parts are no longer overwritten by the next. On a store that ignores `If-None-Match`, two commands that begin to write
-within one round trip are told apart only by the reading back.
+backup's parts are no longer overwritten by the next. On a store that ignores
+`If-None-Match`, which is tried out, every backup has a run. Two that end within one round trip may then both succeed, and the last stands whole.
 
 **Test.** `test_of_two_backups_into_one_folder_one_stands`, and the two after it, in `python/tests/test_whole_backups.py`.

@@ -108,3 +108,15 @@ def test_a_source_comes_back_at_the_position_that_goes_with_the_edges(
     cluster.run("restore", tmp_path / "backup", "--graph", "compat")
     restored = urllib3.request("GET", f"{graph}/sources/offers", timeout=PATIENCE_S).json()
     assert restored.get("position") == str(cluster.client().matching().edges)
+
+
+def test_parts_get_names_of_their_own_on_a_store_that_ignores_conditions(
+    cluster: Cluster, client: Client, bucket: Path
+) -> None:
+    digest = client.matching(after=client.insert("compat", [(1, 2)])).graph_digest
+    cluster.run("backup", "s3://bucket/monday")
+    run = json.loads((bucket / "monday/backup.json").read_text())["run"]
+    assert {file.name for file in (bucket / "monday").iterdir()} == {"backup.json", f"compat-00000000.{run}.csv.gz"}
+    client.drop_graph("compat")
+    cluster.run("restore", "s3://bucket/monday")
+    assert client.matching().graph_digest == digest

@@ -34,7 +34,7 @@ const MANIFEST_BYTES_MAX: u64 = 256 << 10;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     format: u32,
-    /// What is in the names of its parts, if another backup had been begun in the same place.
+    /// What is in the names of its parts, if another backup may have been begun in the same place.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     run: Option<u32>,
     /// The batch that all its graphs are as of.
@@ -143,7 +143,12 @@ impl Archive {
 
     /// Begins a backup here. `run` is a random number.
     pub(crate) async fn begin(&self, run: u64) -> Result<Draft> {
-        let is_first = self.put_new(BEGUN, Vec::new()).await.is_ok();
+        let mut is_first = self.put_new(BEGUN, Vec::new()).await.is_ok();
+        // A store that lets it be created twice may have let another command create it too.
+        if is_first && self.store.put_opts(&self.path(BEGUN), "".into(), PutMode::Create.into()).await.is_ok() {
+            let _harmless = self.store.delete(&self.path(BEGUN)).await;
+            is_first = false;
+        }
         let archive = Self { run: (!is_first).then_some(run as u32), ..self.clone() };
         let draft = Draft { archive, part_counts: Mutex::default() };
         // Only now: the last to have made that file removes it once its manifest is there.
