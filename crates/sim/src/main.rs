@@ -39,15 +39,34 @@ struct Flags {
     /// Adds many workers and then drains them, and aims faults at the graphs that move.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones"])]
     growth: bool,
+    /// Has a growing cluster begin as one node.
+    #[arg(long, requires = "growth", conflicts_with_all = ["dispatchers", "tenants"])]
+    from_one: bool,
+    /// Makes half of the faults the loss of a worker for good.
+    #[arg(long)]
+    losses: bool,
     /// Has the clients create graphs of every measure, use them and drop them.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers"])]
     tenants: bool,
 }
 
 fn main() -> ExitCode {
-    let Flags { seed, count, threads, verbose, many_routes, long_jobs, zones, dispatchers, growth, tenants } =
-        Flags::parse();
+    let Flags {
+        seed,
+        count,
+        threads,
+        verbose,
+        many_routes,
+        long_jobs,
+        zones,
+        dispatchers,
+        growth,
+        from_one,
+        losses,
+        tenants,
+    } = Flags::parse();
     let scenario = match (many_routes, long_jobs) {
+        _ if from_one => Scenario::with_growth_from_one,
         _ if growth && dispatchers => Scenario::with_dispatchers_and_growth,
         _ if growth && tenants => Scenario::with_tenants_and_growth,
         _ if growth => Scenario::with_growth,
@@ -58,6 +77,7 @@ fn main() -> ExitCode {
         _ if dispatchers => Scenario::with_dispatchers,
         _ => Scenario::new,
     };
+    let scenario = |seed| if losses { scenario(seed).with_losses() } else { scenario(seed) };
     if verbose {
         let chosen = std::env::var("RUST_LOG").ok().and_then(|chosen| chosen.parse().ok());
         let filter =

@@ -48,6 +48,11 @@ impl Operation {
         Self { call, asking: None, ask_at: Duration::ZERO }
     }
 
+    pub(crate) fn succeed(lost: NodeId, machines: &mut Machines) -> Self {
+        let NodeEntry { roles, zone, .. } = machines.plan.entry(lost).expect("it is a member");
+        Self { call: Admin::Add(start_new(roles, zone, machines)), asking: None, ask_at: Duration::ZERO }
+    }
+
     /// Says whether it is over. Panics if it is refused for a reason that does not hold.
     pub(crate) fn poll(&mut self, machines: &mut Machines) -> bool {
         let now = machines.world.now();

@@ -111,19 +111,35 @@ impl Scenario {
         Self::growing(3 * seed + 1, |roomy| Self { tenant_count: 3, ..roomy })
     }
 
+    /// One whose cluster begins as a single node, and so gains voters too.
+    pub fn with_growth_from_one(seed: u64) -> Self {
+        Self::growing(seed, |roomy| Self {
+            cluster: Cluster { nodes: Cluster::of_size(1).nodes, ..roomy.cluster },
+            ..roomy
+        })
+    }
+
     fn growing(seed: u64, vary: fn(Self) -> Self) -> Self {
         let rng = &mut Rng::with_seed(mix(seed ^ 1 << 63));
-        let mut roomy = vary(if rng.u8(..4) == 0 { Self::with_zones(seed) } else { Self::roomy(seed) });
+        let mut roomy = if rng.u8(..4) == 0 { Self::with_zones(seed) } else { Self::roomy(seed) };
         if roomy.cluster.zones().is_empty() {
             roomy.cluster.nodes = Cluster::of_size(pick(rng, &[3, 3, 4, 6])).nodes;
         }
+        let mut roomy = vary(roomy);
         roomy.cluster.spread_from_bytes = Some(0);
         let mut growing = if seed.is_multiple_of(3) { roomy.cramped() } else { roomy };
         (growing.mischief.has_growth, growing.mischief.has_operator) = (true, false);
-        growing.mischief.faults.retain(|&fault| fault != Fault::LoseForGood);
         (growing.mischief.gap_ms_max, growing.length) = (20_000, Duration::from_secs(60));
         growing.added_count = rng.usize(2..=9);
         growing
+    }
+
+    /// The same, but half of its faults are the loss of a worker for good.
+    #[must_use]
+    pub fn with_losses(mut self) -> Self {
+        let count = self.mischief.faults.len().max(1);
+        self.mischief.faults.extend(std::iter::repeat_n(Fault::LoseForGood, count));
+        self
     }
 
     /// Enough nodes that the log and the gateways have their own, and four to a machine.
@@ -134,7 +150,7 @@ impl Scenario {
         self
     }
 
-    /// Leaves so little room that the load fills it. No node leaves, as the others could not take its work.
+    /// Leaves so little room that the load fills it. A node that is lost gets a successor, as the others could not take its work.
     fn cramped(mut self) -> Self {
         let with_room = |bytes| Cluster { room_bytes_max: Some(bytes), ..self.cluster.clone() };
         let least_bytes = (1..).map(|steps| steps << 14).find(|&bytes| holds_empty_cells(&with_room(bytes)));
@@ -149,7 +165,6 @@ impl Scenario {
             ..self.load
         };
         self.mischief.has_operator = false;
-        self.mischief.faults.retain(|&fault| fault != Fault::LoseForGood);
         self
     }
 
@@ -215,20 +230,29 @@ impl Scenario {
         let (first_name, eager) = (self.producer_count + 2, Load { rest_ms_max: 200, ..self.load });
         (first_name..).take(self.dispatcher_count).for_each(|name| sim.clients.add(Producer::dispatcher(name, eager)));
         let mut nemesis = Nemesis::new(sim.clients.shared.rng.fork(), self.mischief.clone());
-        let added = (self.cluster.nodes.len()..).take(self.added_count).map(|id| NodeId(id as u32));
-        let joins = added.clone().map(|_| (self.length / 10, Change::AddWorker));
-        let mut changes = joins.chain(added.map(|node| (self.length / 2, Change::Drain(node)))).peekable();
+        let mut added = Vec::new();
         while sim.machines.world.now() < self.length {
-            if let Some((_, change)) =
-                changes.next_if(|&(at, _)| sim.operation.is_none() && at <= sim.machines.world.now())
-            {
-                sim.begin(change);
-            }
+            self.grow_or_shrink(&mut sim, &mut added);
             nemesis.poll(&mut sim);
             sim.step();
         }
         nemesis.end_by(Duration::MAX, &mut sim.machines);
         sim.finish()
+    }
+
+    /// Begins the next change of members that is due. `added` has the nodes so far, and whether each is still to be drained.
+    fn grow_or_shrink(&self, sim: &mut Simulation, added: &mut Vec<(NodeId, bool)>) {
+        let (now, plan) = (sim.machines.world.now(), &sim.machines.plan);
+        if sim.operation.is_some() || now < self.length / 10 {
+            return;
+        }
+        if added.len() < self.added_count {
+            added.push((NodeId(plan.cluster().nodes.len() as u32), plan.roles_to_add().is_only_worker()));
+            sim.begin(Change::AddWorker);
+        } else if let Some((node, is_due)) = added.iter_mut().find(|(_, is_due)| *is_due && now >= self.length / 2) {
+            *is_due = false;
+            sim.begin(Change::Drain(*node));
+        }
     }
 
     /// The usual checkers know only of `compat`, and that it skips no batch. So the tenants check for themselves.

@@ -29,6 +29,8 @@ pub struct Simulation {
     pub machines: Machines,
     pub(crate) clients: Clients,
     pub(crate) operation: Option<Operation>,
+    /// The workers that are being added in place of lost ones. A drain may be waiting for them.
+    successors: Vec<Operation>,
     /// The producer that is led by hand, and how many requests it has had saved.
     producer: usize,
     saved_count: u64,
@@ -65,7 +67,14 @@ impl Simulation {
         if cluster.manual_batches {
             clients.add(Closer);
         }
-        Self { machines: Machines::new(cluster, seed, effort), clients, operation: None, producer: 0, saved_count: 0 }
+        Self {
+            machines: Machines::new(cluster, seed, effort),
+            clients,
+            operation: None,
+            successors: Vec::new(),
+            producer: 0,
+            saved_count: 0,
+        }
     }
 
     /// All that clients have sent and got back so far.
@@ -79,11 +88,17 @@ impl Simulation {
         self.machines.layouts.poll();
         self.clients.poll(&self.machines);
         self.operation.take_if(|operation| operation.poll(&mut self.machines));
+        self.successors.retain_mut(|operation| !operation.poll(&mut self.machines));
     }
 
     /// Has an operator begin `change` and see it through, unless another is under way.
     pub fn begin(&mut self, change: Change) {
         self.operation.get_or_insert_with(|| Operation::begin(change, &mut self.machines));
+    }
+
+    /// Has an operator add a worker in the zone of the `lost` one, whatever else is under way.
+    pub(crate) fn send_for_successor(&mut self, lost: NodeId) {
+        self.successors.push(Operation::succeed(lost, &mut self.machines));
     }
 
     /// Has an operator make `change`, and waits until that is over. Panics if it never is.

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use roundhouse_model::NodeId;
+use roundhouse_protocol::Admin;
 use roundhouse_sim_machine::DiskCopy;
 
 use crate::scenario::pick;
@@ -69,6 +70,10 @@ impl Nemesis {
         self.end_by(now, &mut sim.machines);
         if let Some((asked_at, health)) = &sim.clients.shared.health {
             self.fragile_since.take_if(|since| health.healthy && *since < *asked_at);
+        }
+        // The log has its third replica only once that node has joined.
+        if sim.operation.as_ref().is_some_and(|it| matches!(&it.call, Admin::Add(new) if new.roles.log)) {
+            self.fragile_since = self.fragile_since.max(Some(now + STATUS_AGE_MAX));
         }
         if self.mischief.has_growth {
             self.aim_at_handovers(sim);
@@ -159,6 +164,7 @@ impl Nemesis {
         let (nodes, roles) = (machines.nodes(), machines.plan.roles(node));
         let may_lose_disk = self.fragile_since.is_none() && (nodes.len() > 1 || fault == Fault::SyncsFail);
         // The log cannot do without a node if another restarts, and the workers that are left must have room.
+        // In a cramped cluster they have none, and the operator brings another.
         let may_lose_node = !roles.log
             && !self.mischief.has_operator
             && 4 * (nodes.len() - 1) >= 3 * machines.plan.cluster().nodes.len();
@@ -183,6 +189,9 @@ impl Nemesis {
         fault.begin(node, &mut sim.machines, &mut self.rng, self.backups.entry(node).or_default());
         if fault.loses_disk() {
             self.fragile_since = Some(if fault.is_hidden() { ends_at } else { now } + STATUS_AGE_MAX);
+        }
+        if fault == Fault::LoseForGood && sim.machines.plan.cluster().room_bytes_max.is_some() {
+            sim.send_for_successor(node);
         }
         sim.clients.shared.record.had_fast_clock |= fault == Fault::FastClock;
         self.active.push(blow);
