@@ -37,3 +37,22 @@ async fn the_first_two_nodes_that_join_a_lone_one_hold_the_log_and_serve_clients
     fs::remove_dir_all(nodes[0]["data_dir"].as_str().unwrap()).unwrap();
     assert_eq!(insert(&up(&dir)[..1], 2).await, 2);
 }
+
+#[tokio::test]
+async fn edited_addresses_outlast_restarts_and_serve_a_backup() {
+    let dir = Dir::new();
+    dir.up("--nodes 6 --checkpoint-every 1KiB");
+    succeeds(&dir, "down");
+    let path = dir.0.path().join("config.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(":7300", ":7310")).unwrap();
+    let mut nodes = up(&dir);
+    let client = Client::new(nodes[0]["http"].as_str()).unwrap();
+    let edges = Vec::from_iter((0..5_000).map(|id| Update::insert(id, id)));
+    client.producer().send(Graph::Compat, &edges).await.unwrap();
+    for id in 0..6 {
+        kill(&nodes[id]);
+        nodes = up(&dir);
+        assert_eq!(insert(&nodes, 5_000 + id as u64).await, 5_001 + id as u64);
+    }
+    succeeds(&dir, &format!("backup {} --patience 1m", dir.0.path().join("backup").display()));
+}
