@@ -190,6 +190,11 @@ impl<M: StateMachine> Log<M> {
         self.change_members(async |replacer| replacer.add_voter(new).await).await
     }
 
+    /// Gives up on a node that was to become a voter. It answers `false`, and does nothing, if it is one by now.
+    pub async fn dismiss_learner(&self, node: NodeId) -> Result<bool, Failure> {
+        self.change_members(async |replacer| replacer.dismiss_learner(node).await).await
+    }
+
     /// The nodes that vote by this node's newest entry. Those of its status may be a moment old.
     pub fn voters(&self) -> Result<Vec<NodeId>, Failure> {
         let copy = self.0.node.life().copy.ok_or(Failure::NotLeader(None))?;

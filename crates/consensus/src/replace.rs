@@ -60,6 +60,11 @@ impl Replacer<'_> {
         self.change(voters.into()).await.map(|()| count)
     }
 
+    /// Takes `node` out of the group if it has no vote, and says whether it is out.
+    pub async fn dismiss_learner(&self, node: NodeId) -> Result<bool, Failure> {
+        self.dismiss(|learner| learner == node).await.map(|()| self.members().get_node(&node.0).is_none())
+    }
+
     /// Takes this node out of the group whenever it leads without a vote, as it does if its own replacement is
     /// interrupted. It takes no writes then, and yet keeps the others from electing a leader that would.
     pub async fn leave_when_replaced(&self) -> ! {

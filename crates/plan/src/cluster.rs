@@ -111,9 +111,22 @@ pub struct NodeConfig {
     /// It was added to a running cluster, and so has no say in the first grids, the first placement or others' roles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub joined: bool,
+    /// The command that listed it, if that has not ended. The log may then know of it or not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pending: Option<Pending>,
     /// It was drained or replaced, and is not started any more. It stays in the list, which fixes others' roles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub left: bool,
+}
+
+/// How a node is joining a running cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pending {
+    /// As one more.
+    Add,
+    /// In the place of this log node.
+    Replace(NodeId),
 }
 
 /// What is wrong with a configuration.
@@ -264,6 +277,7 @@ impl NodeConfig {
             roles: None,
             memory_bytes: None,
             joined: false,
+            pending: None,
             left: false,
         }
     }

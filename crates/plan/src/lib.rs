@@ -23,5 +23,5 @@ mod seating;
 mod shape;
 mod zones;
 
-pub use cluster::{Cluster, NodeConfig, PlanError};
+pub use cluster::{Cluster, NodeConfig, Pending, PlanError};
 pub use plan::{BETWEENNESS, MATCHING, Plan, Policy, REPLICAS};

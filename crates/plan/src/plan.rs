@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::{Budget, MEMORY_BYTES_MIN};
 use crate::seating::Seating;
-use crate::{Cluster, NodeConfig, PlanError, shape};
+use crate::{Cluster, NodeConfig, Pending, PlanError, shape};
 
 /// The `compat` graph that a new cluster has.
 pub const MATCHING: MeasureId = MeasureId(0);
@@ -122,7 +122,8 @@ impl Plan {
 
     /// The roles of the next node to be added. A cluster that began with one node first makes up its log and its gateways.
     pub fn roles_to_add(&self) -> Roles {
-        let is_short = self.log_contacts().len() < REPLICAS;
+        let lasting = self.cluster.present().filter(|node| !matches!(node.pending, Some(Pending::Replace(_))));
+        let is_short = lasting.filter(|node| self.roles(node.id).log).count() < REPLICAS;
         Roles { log: is_short, gateway: is_short, worker: true }
     }
 

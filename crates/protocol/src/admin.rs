@@ -21,6 +21,8 @@ pub enum Admin {
         /// The voter that joins.
         new: NodeEntry,
     },
+    /// Takes back a node that was to join, unless it votes by now. Any work that it has been given is moved off it.
+    Withdraw(NodeEntry),
     /// Gives nodes the memory that these entries name, all or none. Graphs first get smaller layouts, if that helps.
     Resize(Vec<NodeEntry>),
 }
@@ -48,6 +50,9 @@ pub enum AdminError {
     /// The node to be replaced is no voter.
     #[error("node {0} does not hold the log")]
     NotLogNode(NodeId),
+    /// The node to be withdrawn is a voter.
+    #[error("node {0} holds the log already")]
+    Votes(NodeId),
     /// Checkpoints would have too few places left, or cells too little room.
     #[error("the cluster needs at least {0} workers: add one first")]
     TooFewWorkers(u32),

@@ -60,6 +60,7 @@ async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
     match call {
         Admin::Add(new) if new.roles.log => add_voter(&log_node, new).await,
         Admin::Add(new) => Ok(join(&log_node, new).await?.map(|()| Progress::Done)),
+        Admin::Withdraw(node) => withdraw(&log_node, node).await,
         Admin::Resize(nodes) => growth::resize(&log_node, &nodes).await,
         Admin::Drain(node) => drain(&log_node, node).await,
         Admin::ReplaceLogNode { new, .. } if !new.roles.log => Ok(Err(AdminError::Roles)),
@@ -84,6 +85,24 @@ async fn add_voter(log_node: &LogNode, new: NodeEntry) -> Changed<Progress> {
     log_node.host.net().learn(id, &address);
     let voter_count = log_node.log.add_voter(id).await.map_err(not_served)?;
     Ok(enrol(log_node, Membership::Replicate(voter_count.min(REPLICAS))).await?.map(|()| Progress::Done))
+}
+
+async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) -> Changed<Progress> {
+    // A node that was refused for having a member's id must not take that member with it.
+    let is_member =
+        log_node.read(|ledger| ledger.board().nodes.iter().any(|it| (it.id, &it.address) == (id, &address)));
+    if log_node.log.voters().map_err(not_served)?.contains(&id)
+        || (is_member && !log_node.log.dismiss_learner(id).await.map_err(not_served)?)
+    {
+        return Ok(Err(AdminError::Votes(id)));
+    }
+    if !is_member {
+        return Ok(Ok(Progress::Done));
+    }
+    match enrol(log_node, Membership::LeaveLog(id)).await? {
+        Ok(()) => drain(log_node, id).await,
+        Err(error) => Ok(Err(error)),
+    }
 }
 
 async fn drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {

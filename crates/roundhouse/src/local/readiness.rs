@@ -5,7 +5,8 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use roundhouse_client::ClusterFile;
+use roundhouse_client::{ClusterFile, NodeEntry};
+use roundhouse_plan::{Cluster, Pending};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -14,12 +15,16 @@ const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// Returns once every gateway takes updates. Gives up as soon as `check` fails.
-pub(super) fn wait(manifest: &ClusterFile, mut check: impl FnMut() -> Result<()>) -> Result<()> {
+pub(super) fn wait(manifest: &ClusterFile, cluster: &Cluster, mut check: impl FnMut() -> Result<()>) -> Result<()> {
+    let places = places(manifest, cluster);
     let (began, mut serving_since) = (Instant::now(), None);
     loop {
         check()?;
         let all = |ask: fn(&str) -> Result<()>| {
-            manifest.gateways().try_for_each(|gateway| ask(gateway).with_context(|| format!("at {gateway}")))
+            let ask = |gateway: &&str| ask(gateway).with_context(|| format!("at {gateway}"));
+            places
+                .iter()
+                .try_for_each(|place| place[1..].iter().fold(ask(&place[0]), |had, it| had.or_else(|_| ask(it))))
         };
         match all(|gateway| get(gateway, "/healthz").map(drop)).map(|()| all(check_health)) {
             Ok(Ok(())) => return Ok(()),
@@ -31,6 +36,16 @@ pub(super) fn wait(manifest: &ClusterFile, mut check: impl FnMut() -> Result<()>
             _ => std::thread::sleep(ASK_EVERY),
         }
     }
+}
+
+/// Each gateway that has surely joined, followed by any that was to replace it. Only the log knows which of those it counts.
+fn places<'a>(manifest: &'a ClusterFile, cluster: &Cluster) -> Vec<Vec<&'a str>> {
+    let pending = |node: &NodeEntry| cluster.node(node.id).and_then(|node| node.pending);
+    let place = |first: &'a NodeEntry| {
+        let successors = manifest.nodes.iter().filter(|node| pending(node) == Some(Pending::Replace(first.id)));
+        Vec::from_iter([first].into_iter().chain(successors).filter_map(|node| node.http.as_deref()))
+    };
+    manifest.nodes.iter().filter(|node| node.http.is_some() && pending(node).is_none()).map(place).collect()
 }
 
 fn check_health(gateway: &str) -> Result<()> {

@@ -13,7 +13,7 @@ use roundhouse_plan::{Cluster, NodeConfig, Plan};
 use super::addresses::{Block, NODES_MAX};
 use super::settings::Settings;
 use super::{manifest, memory, processes, readiness, resize};
-use crate::{config, node, system};
+use crate::{config, members, node, system};
 
 /// The flags of `roundhouse up`.
 #[derive(clap::Args)]
@@ -45,7 +45,10 @@ impl Up {
         if let Some(memory) = self.settings.memory.filter(|_| super::config_path(&dir).exists()) {
             self.change_memory(&dir, memory.as_u64())?;
         }
-        let urls: Vec<String> = self.start_all(&dir)?.gateways().map(|address| format!("http://{address}")).collect();
+        self.start_all(&dir)?;
+        members::finish_interrupted(&dir)?;
+        let manifest = ClusterFile::read(&dir.join("cluster.json"))?;
+        let urls: Vec<String> = manifest.gateways().map(|address| format!("http://{address}")).collect();
         say!("The cluster is up. It serves clients, and its console, at {}", urls.join(" "));
         Ok(())
     }
@@ -62,7 +65,7 @@ impl Up {
         ensure!(is_stopped, "the cluster runs with another cap on memory: stop it with `roundhouse down` first");
         // Only the log knows what the cells need, and they may need their old memory to move to a layout that takes less.
         if resize::shrinks(&stored, plan.cluster()) {
-            let agreed = self.start_all(dir).and_then(|_| resize::agree(dir, &plan));
+            let agreed = self.start_all(dir).and_then(|()| resize::agree(dir, &plan));
             processes::stop(processes::find(&path)?)?;
             agreed?;
         }
@@ -70,7 +73,7 @@ impl Up {
         Ok(super::write_json(&path, &resize::with_memory(config::read(&path)?, memory_bytes))?)
     }
 
-    fn start_all(&self, dir: &Path) -> Result<ClusterFile> {
+    fn start_all(&self, dir: &Path) -> Result<()> {
         let lock = super::lock(dir)?;
         ensure!(
             !self.unless_running
@@ -96,12 +99,17 @@ impl Up {
         super::write_json(&dir.join("cluster.json"), &manifest)?;
         drop(lock);
 
-        let check = || children.iter_mut().try_for_each(|(id, child)| check_running(dir, *id, child));
-        if let Err(error) = readiness::wait(&manifest, check) {
+        // A node that was joining may not even be able to start.
+        let is_needed = |id| plan.cluster().node(id).is_some_and(|node| node.pending.is_none());
+        let check = || {
+            let mut needed = children.iter_mut().filter(|(id, _)| is_needed(*id));
+            needed.try_for_each(|(id, child)| check_running(dir, *id, child))
+        };
+        if let Err(error) = readiness::wait(&manifest, plan.cluster(), check) {
             children.iter_mut().for_each(|(_, child)| drop(child.kill().and_then(|()| child.wait())));
             return Err(error);
         }
-        Ok(manifest)
+        Ok(())
     }
 
     fn new_plan(&self, dir: &Path) -> Result<Plan> {

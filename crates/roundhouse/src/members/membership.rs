@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_model::NodeId;
-use roundhouse_plan::{Cluster, NodeConfig, Plan};
-use roundhouse_protocol::{Admin, GetStatus, NodeEntry, Progress, Roles};
+use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
+use roundhouse_protocol::{Admin, AdminError, GetStatus, NodeEntry, Progress, Roles};
 
 use super::Place;
 use crate::connect::{self, Target};
@@ -26,6 +26,10 @@ pub(super) struct Membership {
 impl Membership {
     pub fn open(target: Target) -> Result<Self> {
         let (path, dir, patience) = (target.config_path()?, target.dir(), target.patience);
+        Self::at(path, dir, patience)
+    }
+
+    pub fn at(path: PathBuf, dir: Option<PathBuf>, patience: Duration) -> Result<Self> {
         let dir =
             dir.map(|dir| dir.canonicalize().with_context(|| format!("cannot use {}", dir.display()))).transpose()?;
         Ok(Self { plan: Plan::new(&config::read(&path)?)?, dir, path, patience })
@@ -37,23 +41,29 @@ impl Membership {
     }
 
     /// Lists a new node, or finds the one that an interrupted change listed, and sees that it is started.
-    pub fn enlist(
-        &mut self,
-        Place { address, machine, zone }: Place,
-        roles: impl FnOnce(&Plan) -> Roles,
-    ) -> Result<NodeEntry> {
+    pub fn enlist(&mut self, Place { address, machine, zone }: Place, pending: Pending) -> Result<NodeEntry> {
         let node = self.edit(|cluster| {
-            let roles = roles(&Plan::new(cluster)?);
+            let roles = match pending {
+                Pending::Add => Plan::new(cluster)?.roles_to_add(),
+                Pending::Replace(old) => Plan::new(cluster)?.roles(old),
+            };
+            let earlier = cluster.present().find(|node| pending != Pending::Add && node.pending == Some(pending));
+            let address = address.or(earlier.map(|node| node.address.clone()));
             let id = cluster.nodes.iter().map(|node| node.id.next()).max().unwrap_or_default();
             let zone = zone.or_else(|| cluster.smallest_zone().filter(|_| address.is_none()).map(String::from));
             let address = address.map_or_else(|| local::members::address(cluster, id), Ok)?;
             let listed = cluster.present().find(|node| node.address == address).cloned();
             match listed {
-                Some(node) if node.joined && node.roles.is_some_and(|it| it.worker == roles.worker) => Ok(node),
+                Some(node) if node.joined && node.pending.unwrap_or(Pending::Add) == pending => Ok(node),
                 Some(node) => bail!("node {} has the address {address}", node.id),
                 None => {
-                    let mut node =
-                        NodeConfig { machine, roles: Some(roles), joined: true, ..NodeConfig::new(id, address) };
+                    let mut node = NodeConfig {
+                        machine,
+                        roles: Some(roles),
+                        joined: true,
+                        pending: Some(pending),
+                        ..NodeConfig::new(id, address)
+                    };
                     let neighbour = cluster.present().find(|other| other.machine() == node.machine());
                     node.zone = zone.or_else(|| neighbour?.zone.clone());
                     ensure!(node.zone.is_some() || cluster.zones().is_empty(), "the cluster has zones: give --zone");
@@ -68,6 +78,45 @@ impl Membership {
             None => remark!("copy {} to its machine, and run `roundhouse node` there", self.path.display()),
         }
         Ok(self.plan.entry(node.id).expect("it is listed"))
+    }
+
+    /// The nodes that a command has listed, and not seen through.
+    pub fn pending(&self) -> Vec<(NodeEntry, Pending)> {
+        self.plan.cluster().present().filter_map(|node| Some((self.plan.entry(node.id)?, node.pending?))).collect()
+    }
+
+    /// Has the log take in a listed node. If it refuses, the node is listed no more.
+    pub fn finish(&mut self, new: &NodeEntry, pending: Pending) -> Result<()> {
+        let outcome = self.change(&match pending {
+            Pending::Add => Admin::Add(new.clone()),
+            Pending::Replace(old) => Admin::ReplaceLogNode { old, new: new.clone() },
+        });
+        if outcome.as_ref().is_err_and(|error| error.is::<AdminError>()) && self.is_pending(new.id) {
+            self.withdraw(new).unwrap_or_else(|error| remark!("node {} stays listed: {error:#}", new.id));
+        }
+        outcome?;
+        let old = if let Pending::Replace(old) = pending { Some(old) } else { None };
+        self.edit(|cluster| {
+            for node in &mut cluster.nodes {
+                node.pending.take_if(|_| node.id == new.id);
+                node.left |= Some(node.id) == old;
+            }
+            Ok(())
+        })?;
+        let Some(old) = old else { return Ok(()) };
+        self.remove(old)?;
+        // An earlier attempt may have named another address.
+        self.pending().iter().filter(|(_, other)| *other == pending).try_for_each(|(rival, _)| self.withdraw(rival))
+    }
+
+    pub fn is_pending(&self, id: NodeId) -> bool {
+        self.plan.cluster().node(id).is_some_and(|node| node.pending.is_some())
+    }
+
+    /// Calls off the joining of `node`.
+    pub fn withdraw(&mut self, node: &NodeEntry) -> Result<()> {
+        self.change(&Admin::Withdraw(node.clone()))?;
+        self.remove(node.id)
     }
 
     pub fn remove(&mut self, id: NodeId) -> Result<()> {

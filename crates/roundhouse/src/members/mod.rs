@@ -6,14 +6,20 @@
 mod force;
 mod membership;
 
+use std::path::Path;
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use roundhouse_model::NodeId;
-use roundhouse_plan::Plan;
+use roundhouse_plan::Pending;
 use roundhouse_protocol::Admin;
 
 use self::membership::Membership;
 use crate::connect::Target;
 pub use force::ForceRecovery;
+
+/// How long `up` waits for an interrupted change that makes no progress.
+const FINISHING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Where a new node runs.
 #[derive(clap::Args, Clone)]
@@ -69,15 +75,20 @@ impl Add {
         let mut members = Membership::open(self.target)?;
         let mut workers = Vec::new();
         for _ in 0..self.count {
-            let new = members.enlist(self.place.clone(), Plan::roles_to_add)?;
+            let new = members.enlist(self.place.clone(), Pending::Add)?;
             // No third node is listed before the log knows of the second, or its status could not tell what is missing.
             if new.roles.log {
-                members.change(&Admin::Add(new.clone()))?;
+                members.finish(&new, Pending::Add)?;
             }
             workers.push(new);
         }
         for new in workers.iter().filter(|new| !new.roles.log) {
-            members.change(&Admin::Add(new.clone()))?;
+            members.finish(new, Pending::Add)?;
+        }
+        for (voter, pending) in members.pending().into_iter().filter(|(node, it)| node.roles.log && *it == Pending::Add)
+        {
+            remark!("node {0} has yet to join the log: start it, or call that off with `drain --id {0}`", voter.id);
+            members.finish(&voter, pending)?;
         }
         members.await_heartbeats(&workers)?;
         for new in &workers {
@@ -95,6 +106,11 @@ impl Drain {
     pub fn run(self) -> Result<()> {
         let (mut members, id) = (Membership::open(self.target)?, NodeId(self.id));
         let roles = members.roles(id)?;
+        if let Some((node, _)) = members.pending().into_iter().find(|(node, _)| node.id == id && roles.log) {
+            members.withdraw(&node)?;
+            say!("node {id} has left");
+            return Ok(());
+        }
         ensure!(roles.worker, "node {id} is no worker");
         members.change(&Admin::Drain(id))?;
         if roles.log || roles.gateway {
@@ -114,10 +130,27 @@ impl Replace {
         let roles = members.roles(old)?;
         ensure!(roles.log, "node {old} does not hold the log");
         let old_zone = members.plan.entry(old).and_then(|old| old.zone).filter(|_| self.place.address.is_none());
-        let new = members.enlist(Place { zone: self.place.zone.or(old_zone), ..self.place }, |_| roles)?;
-        members.change(&Admin::ReplaceLogNode { old, new: new.clone() })?;
-        members.remove(old)?;
+        let new = members.enlist(Place { zone: self.place.zone.or(old_zone), ..self.place }, Pending::Replace(old))?;
+        members.finish(&new, Pending::Replace(old))?;
         say!("node {} has taken the place of node {old}", new.id);
         Ok(())
     }
+}
+
+/// Sees through the changes that were interrupted in the running cluster in `dir`. The cluster works without them too.
+pub fn finish_interrupted(dir: &Path) -> Result<()> {
+    let mut members = Membership::at(crate::local::config_path(dir), Some(dir.into()), FINISHING_PATIENCE)?;
+    // The newest first, as it may have been meant to correct an earlier one.
+    for (new, pending) in members.pending().into_iter().rev() {
+        if members.roles(new.id).is_err() {
+            continue;
+        }
+        match members.finish(&new, pending) {
+            Ok(()) => say!("Node {} has joined, which an interrupted command had begun.", new.id),
+            Err(error) => {
+                remark!("warning: node {0} has not joined: {error:#}. `drain --id {0}` calls that off", new.id)
+            }
+        }
+    }
+    Ok(())
 }

@@ -1,6 +1,9 @@
 //! Changes of members that begin with one node or are interrupted, and changes of addresses.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::process::Stdio;
 
 use roundhouse_client::{At, Client, Graph, Update};
 use serde_json::Value;
@@ -55,4 +58,66 @@ async fn edited_addresses_outlast_restarts_and_serve_a_backup() {
         assert_eq!(insert(&nodes, 5_000 + id as u64).await, 5_001 + id as u64);
     }
     succeeds(&dir, &format!("backup {} --patience 1m", dir.0.path().join("backup").display()));
+}
+
+fn ids(nodes: &[Value]) -> Vec<u64> {
+    nodes.iter().map(|node| node["id"].as_u64().unwrap()).collect()
+}
+
+/// Kills a command once it has listed its new node.
+fn interrupt(dir: &Dir, words: &str) {
+    let mut command = dir.command(words).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    assert!(
+        BufReader::new(command.stderr.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("the new node"))
+    );
+    command.kill().unwrap();
+    command.wait().unwrap();
+}
+
+#[tokio::test]
+async fn an_interrupted_replace_is_finished_by_up_or_by_asking_again() {
+    let dir = Dir::new();
+    assert_eq!(insert(&dir.up("--nodes 3"), 1).await, 1);
+    // With no node running, the log cannot have heard of it.
+    succeeds(&dir, "down");
+    interrupt(&dir, "replace --id 1");
+    assert_eq!(ids(&up(&dir)), [0, 2, 3]);
+
+    succeeds(&dir, "down");
+    interrupt(&dir, "replace --id 2");
+    succeeds(&dir, "down");
+    let path = dir.0.path().join("config.json");
+    let listing_node_4 = fs::read(&path).unwrap();
+    assert_eq!(ids(&up(&dir)), [0, 3, 4]);
+    // This is how it would be had the command been interrupted after the log's last step.
+    fs::write(&path, &listing_node_4).unwrap();
+    succeeds(&dir, "replace --id 2");
+    succeeds(&dir, "down");
+    fs::write(&path, &listing_node_4).unwrap();
+    let nodes = up(&dir);
+    assert_eq!((ids(&nodes), insert(&nodes, 2).await), (vec![0, 3, 4], 2));
+}
+
+#[tokio::test]
+async fn a_log_node_that_cannot_start_is_withdrawn_by_drain_or_by_a_later_replace() {
+    let dir = Dir::new();
+    let host = dir.up("--nodes 3")[0]["host"].as_str().unwrap().to_owned();
+    let taken = TcpListener::bind((&*host, 0)).unwrap();
+    let hopeless = format!("replace --id 1 --address {} --patience 1s", taken.local_addr().unwrap());
+    assert!(!dir.run(&hopeless).status.success());
+    succeeds(&dir, "drain --id 3");
+    assert!(!dir.run(&hopeless).status.success());
+    succeeds(&dir, &format!("replace --id 1 --address {host}:7301"));
+    succeeds(&dir, "down");
+    let nodes = up(&dir);
+    assert_eq!((ids(&nodes), insert(&nodes, 1).await), (vec![0, 2, 5], 1));
+}
+
+#[tokio::test]
+async fn an_interrupted_add_to_a_lone_node_is_finished_by_up() {
+    let dir = Dir::new();
+    assert_eq!(insert(&dir.up("--nodes 1"), 1).await, 1);
+    succeeds(&dir, "down");
+    interrupt(&dir, "add");
+    assert_eq!(insert(&up(&dir)[1..], 2).await, 2);
 }
