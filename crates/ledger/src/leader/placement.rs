@@ -115,6 +115,8 @@ impl Survey<'_> {
                 _ => {}
             }
         }
+        let stopped = self.ledger.seats.duties().filter(|&duty| duty.task != Task::Keep && self.is_orphan(duty));
+        stopped.take(MOVES_MAX).for_each(|duty| planner.make_way_for(duty));
         // A node that has come back is offered to the cells that are away from home first, or any other might take it.
         let mut duties: Vec<Duty> = self.ledger.seats.duties().collect();
         duties.sort_by_cached_key(|&duty| !self.ledger.seats.is_away_from_home(duty));
@@ -224,6 +226,27 @@ impl<'a> Planner<'a> {
             tend(&mut self, duty);
         }
         self.moves
+    }
+
+    /// Clears a node of spare copies if that makes room for the stopped `duty`, and keeps this plan out of that room.
+    ///
+    /// A spare copy is there to take over from another. It could hold the room for ever, as its replay needs the stopped one.
+    fn make_way_for(&mut self, duty: Duty) {
+        let survey = self.survey;
+        let is_spare = |node, held: Duty| {
+            let others = survey.holders_where(held, |other| other != node && survey.is_doing(other, held));
+            held.task != Task::Keep && others.len() >= survey.ledger.track(held.measure).policy.copies
+        };
+        let ways = self.members.iter().filter(|&(&node, _)| survey.is_at_hand(node)).filter_map(|(&node, member)| {
+            let spares = Vec::from_iter(member.duties.iter().copied().filter(|&held| is_spare(node, held)));
+            let mut cleared = member.clone();
+            cleared.duties.retain(|held| !spares.contains(held));
+            cleared.vacated.clear();
+            (!member.duties.contains(&duty) && self.has_room(&cleared, duty, Need::Rescue)).then_some((spares, node))
+        });
+        let Some((spares, node)) = ways.min_by_key(|(spares, _)| spares.len()) else { return };
+        spares.into_iter().for_each(|spare| self.take(node, spare));
+        self.members.entry(node).and_modify(|member| member.give(duty));
     }
 
     fn tend_copies(&mut self, duty: Duty) {

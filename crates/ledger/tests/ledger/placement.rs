@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use roundhouse_ledger::leader::{Roll, Survey};
-use roundhouse_ledger::{Answer, Command, Membership, Move, Task};
+use roundhouse_ledger::{Answer, Command, Duty, Membership, Move, Task};
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
-use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_plan::{Cluster, MATCHING, Plan};
 use roundhouse_protocol::{AdminError, BoardNews, NodeEntry, Progress, Roles};
 
 use crate::crew::Crew;
@@ -212,6 +212,21 @@ fn a_drain_is_stuck_only_if_the_other_workers_have_no_room() {
         assert_eq!((0..100).find(is_stuck).is_none(), fits);
         assert_eq!(crew.bench.ledger.draining(NodeId(3)) == Some(Progress::Done), fits);
     }
+}
+
+#[test]
+fn a_copy_that_a_drain_has_begun_makes_way_for_a_lost_nodes_cell() {
+    let mut crew = Crew::new(Cluster::of_size(4), 25 * MIB);
+    let [lost, drained, spare] = [1, 3, 4].map(NodeId);
+    crew.kill(lost);
+    crew.run_ms(1_400);
+    let new = Plan::new(&Cluster::of_size(5)).unwrap().entry(spare).unwrap();
+    crew.bench.commit(Command::Enrol(Membership::Join(new.clone(), crew.bench.plan.budget_for(&new))));
+    crew.bench.commit(Command::Enrol(Membership::Drain(drained)));
+    let number = runners(&crew).iter().position(|nodes| nodes == &[drained]).unwrap() as u16;
+    crew.bench.commit(Command::Place(vec![Move::Give(spare, Duty { measure: MATCHING, task: Task::Run, number })]));
+    crew.run_ms(10_000);
+    assert!(!runners(&crew).concat().contains(&lost), "{:?}", runners(&crew));
 }
 
 proptest! {
