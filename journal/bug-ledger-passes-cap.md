@@ -11,4 +11,6 @@ for a run. Once all together pass 1 MiB, runs bridge ever longer gaps, so they s
 **Cost.** The saved ledger's format has changed. Past about 600,000 single requests to many graphs in one manual batch, relays read entries that have nothing for them.
 While checkpoints are held up, graphs with over 512 jobs since their last get 429 once all have 32,768.
 
+With every cap reached at once the ledger takes 7.5 MiB. That is more than the 5 which a node with every role gives its log, and rests on the slack of its other parts.
+
 **Test.** `ledger/tests/ledger/size.rs`.

@@ -1,10 +1,10 @@
 //! The ledger stays small, whatever a manual batch is filled with.
 
-use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph};
+use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph, Obstacle};
 use roundhouse_model::{Grid, MeasureId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING};
-use roundhouse_protocol::LogIndex;
+use roundhouse_protocol::{LogIndex, Request, SourceStep};
 use roundhouse_rounds::Definition;
 
 use crate::bench::{Bench, delete, from, outcome, report};
@@ -99,4 +99,36 @@ fn graphs_whose_checkpoints_are_held_up_share_one_cap_on_jobs() {
         assert!(job_count < 40_000);
     }
     assert!(job_count > 32_000, "{job_count}");
+}
+
+/// The log's share of a node of 64 MiB that does everything is 5 MiB. The rest must come from the slack of the others.
+#[test]
+fn a_ledger_at_every_cap_takes_under_8_mib() {
+    let mut bench = manual_graphs(256);
+    let mut is_taken = |requests: Vec<Request>| {
+        let Answer::Saved(fates) = bench.commit(Command::Save(requests)) else { panic!() };
+        fates[0].is_ok()
+    };
+    let step =
+        |at: u32| SourceStep { name: at.to_string(), version: 0, position: Some("p".repeat(4096)), fingerprint: 0 };
+    assert_eq!((0..).find(|&at| !is_taken(vec![Request { source: Some(step(at)), ..delete(MATCHING) }])), Some(128));
+    let request = |at: u32| delete(MeasureId(at % 256));
+    let newcomers = |entry: u32| (64 * entry..64 * entry + 64).map(|at| from(&at.to_string(), 1, 0, request(at)));
+    assert_eq!((0..).find(|&entry| !is_taken(newcomers(entry).collect())), Some(110_000_u32.div_ceil(64)));
+    let stale = || from("p", 9, 0, delete(MATCHING));
+    let entry_count = (0..).find(|&entry| !is_taken(vec![request(2 * entry), request(2 * entry + 1), stale()]));
+    assert!(entry_count > Some(390_000));
+    while let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(Closing::default())) {
+        for measure in bench.ledger.measures() {
+            let mut report = report(measure, batch, 0);
+            report.outcome.summary = vec![0; 64].into();
+            bench.commit(Command::Publish(report));
+        }
+    }
+    assert_eq!(bench.ledger.closing_obstacle(), Some(Obstacle::Results));
+
+    let saved = postcard::to_stdvec(&bench.ledger).unwrap();
+    let counted = allocation_counter::measure(|| bench.ledger = postcard::from_bytes(&saved).unwrap());
+    println!("{} bytes saved, and {} in memory", saved.len(), counted.bytes_max);
+    assert!(counted.bytes_max < 8 * MIB);
 }
