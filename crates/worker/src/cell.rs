@@ -282,6 +282,7 @@ impl State {
         self.undo.as_mut().map_or(Ok(()), |undo| undo.commit(job.batch))?;
         if let Some(horizon) = job.checkpoint_keeping {
             self.history.forget_before(horizon)?;
+            self.undo.iter_mut().for_each(|undo| undo.forget_before(horizon));
             handle.outbox.seal();
         }
         handle.results.send_replace(Some(self.history.results()));

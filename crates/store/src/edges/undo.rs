@@ -13,8 +13,10 @@ use roundhouse_rounds::EdgeChange;
 
 use crate::Outbox;
 
-/// At least this many jobs are kept, and at most twice as many. A reader's batch is seldom more than five behind.
+/// At least this many jobs are kept while their batches can be read, and at most twice as many. A reader's batch is seldom more than five behind.
 const JOBS_KEPT: u32 = 32;
+/// A file ends with the job that takes it past this many blocks, so that those of a busy time can go without the next.
+const BLOCKS_PER_FILE: u32 = 128;
 /// Two ids and two weights.
 const CHANGE_BYTES: usize = 24;
 /// How much is written, or read, at a time.
@@ -26,6 +28,8 @@ pub struct UndoLog {
     /// The oldest batch that it leads back to, and what that will be next.
     horizons: [Batch; 2],
     job_count: u32,
+    /// How many blocks the newest file has.
+    block_count: u32,
     next: Stamp,
     unwritten: Vec<u8>,
     /// A cell cannot be told of an error, so one waits here for the end of the piece.
@@ -43,7 +47,7 @@ impl UndoLog {
     /// The log of a cell that has just finished the job of `batch`.
     pub fn new(disk: Arc<dyn Disk>, batch: Batch) -> Self {
         let (blocks, next) = (Arc::new(Outbox::new(disk)), Stamp::first_after(batch));
-        Self { blocks, horizons: [batch; 2], job_count: 0, next, unwritten: Vec::new(), failure: None }
+        Self { blocks, horizons: [batch; 2], job_count: 0, block_count: 0, next, unwritten: Vec::new(), failure: None }
     }
 
     /// Notes a change in the job that is under way.
@@ -62,7 +66,7 @@ impl UndoLog {
         // An outbox cannot be read from before its first stamp, so each job writes a block, even an empty one.
         if self.failure.is_none() && (!block.is_empty() || self.next == Stamp::first_after(self.next.after)) {
             self.failure = self.blocks.append(self.next, vec![block.into()]).err();
-            self.next = self.next.next();
+            (self.next, self.block_count) = (self.next.next(), self.block_count + 1);
         }
     }
 
@@ -71,12 +75,21 @@ impl UndoLog {
         self.flush();
         // The first job on a new grid runs the old grid's last batch again, and changes no edge.
         (self.next, self.job_count) = (self.next.max(Stamp::first_after(batch)), self.job_count + 1);
+        if self.job_count == JOBS_KEPT || self.block_count >= BLOCKS_PER_FILE {
+            self.block_count = 0;
+            self.blocks.seal();
+        }
         if self.job_count == JOBS_KEPT {
             (self.horizons, self.job_count) = ([self.horizons[1], batch], 0);
-            self.blocks.seal();
             self.blocks.trim(self.horizons[0]);
         }
         self.failure.as_ref().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
+    }
+
+    /// Lets go of the way back to batches before `horizon`, however few jobs ago they were.
+    pub fn forget_before(&mut self, horizon: Batch) {
+        self.horizons = self.horizons.map(|kept| kept.max(horizon));
+        self.blocks.trim(self.horizons[0]);
     }
 
     /// All that has changed since the job of `batch`, unless that is no longer known.
@@ -122,6 +135,19 @@ mod tests {
     fn all(stretch: UndoStretch) -> Option<Vec<EdgeChange>> {
         let mut changes = Vec::new();
         stretch.read(|change| changes.push(change)).unwrap().then_some(changes)
+    }
+
+    #[test]
+    fn the_changes_of_a_few_large_jobs_go_once_their_batches_have_expired() {
+        let mut log = UndoLog::new(SimDisk::new(0).mount(), Batch(0));
+        for job in 1..=3 {
+            (0..300_000).for_each(|number| log.record(change(job, number)));
+            log.commit(Batch(job)).unwrap();
+        }
+        let [expired, readable] = [1, 2].map(|batch| log.since(Batch(batch)).unwrap());
+        log.forget_before(Batch(2));
+        assert!(all(expired).is_none() && log.since(Batch(1)).is_none());
+        assert_eq!(all(readable).unwrap().len(), 300_000);
     }
 
     #[test]
