@@ -1,12 +1,14 @@
 # A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole
 
-**How it showed.** The target's own empty `compat` and `routes` counted towards the cap. A small graph could not be created after
-a large one had filled the cluster. And a full cluster refused the edges that a second run sent again.
+**How it showed.** The target's own empty `compat` and `routes` counted towards the cap. And a full cluster refused the edges that
+a second run sent again.
 
-**Cause.** Graphs were created and filled one by one, beside whatever was there, and a second run sent everything.
+**Cause.** Graphs were created beside whatever was there, and a second run sent everything.
 
-**Fix.** All graphs are created first. If there is no room for one, an empty first graph that the backup lacks is dropped. A
-second run sends no edges to a graph that gives its digest.
+**Fix.** If there is no room for a graph, an empty first graph that the backup lacks is dropped. A second run sends no edges to a
+graph that gives its digest. A full cluster with several graphs may still not fit its equal, as they land on other nodes. Other
+orders made that worse: of four such backups, three fitted graph by graph, one with all graphs created first, and none with the
+largest first.
 
 **Cost.** None.
 

@@ -36,11 +36,9 @@ impl Restore {
         self.make_way(&manifest, client).await?;
         let mut producer =
             client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?.taking_over();
-        // All of them first: an empty graph needs room too, and the last might find none beside the full ones.
+        // One by one, so that each is placed knowing how large the earlier ones are.
         for contents in &manifest.graphs {
             self.create(contents, &manifest, client).await?;
-        }
-        for contents in &manifest.graphs {
             self.fill(archive, contents, manifest.is_unordered, client, &mut producer).await?;
         }
         for contents in &manifest.graphs {
