@@ -108,6 +108,8 @@ impl Job {
                 self.is_audit_scheduled = is_proved && self.is_audit_due(state, totals);
                 self.is_audit = !needs_plain_pass && (!is_proved || self.is_audit_scheduled);
                 match (needs_plain_pass, self.is_audit) {
+                    // Pairs from another grid stay as they are. Nobody is shown this job's bound, and the next proves its own.
+                    _ if totals.imported > 0 => return false,
                     (true, _) => Stage::Sample,
                     (_, true) => Stage::Audit,
                     _ => return false,
@@ -137,12 +139,9 @@ impl Job {
         were_solvers_full || (self.passes == 1 && gain > pairs.weight / STORM_SHARE)
     }
 
-    /// With equal weights an audit finds only edges with room at both ends, as any pass does. Imported pairs must stay as they are.
+    /// With equal weights an audit finds only edges with room at both ends, as any pass does.
     fn is_audit_due<W: Weight>(&self, state: &State<W>, totals: &Tally) -> bool {
-        W::IS_STORED
-            && !self.has_audited
-            && totals.imported == 0
-            && state.carried.schedule.is_due(self.standing(totals))
+        W::IS_STORED && !self.has_audited && state.carried.schedule.is_due(self.standing(totals))
     }
 
     fn standing(&self, totals: &Tally) -> Standing {

@@ -4,12 +4,13 @@
 mod common;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Instant;
 
 use common::{Checked, ROOMY, TINY, inserts, setup};
-use roundhouse_matching::{Matching, Table};
-use roundhouse_model::{CellId, Coin, Op, Update, mix};
-use roundhouse_rounds::{Measure, Setup};
+use roundhouse_matching::{Matching, Summary, Table};
+use roundhouse_model::{Batch, CellId, Coin, Op, Update, mix};
+use roundhouse_rounds::{Lockstep, Measure, Setup};
 use roundhouse_workload::adversarial;
 
 const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (6, 6)];
@@ -27,6 +28,23 @@ fn any_updates(is_weighted: bool, is_market: bool) {
         }
         grid.rest();
         assert!(grid.quality() >= 0.95, "seed {seed}: {}", grid.quality());
+    }
+}
+
+/// Prices do not move with a graph, so the new cells cannot at once prove pairs that were chosen under rising weights.
+#[test]
+fn a_move_changes_no_pair_while_prices_are_rising() {
+    let matching = |grid, room_mib: u64| Arc::new(Matching::new(setup(1, grid, room_mib << 20)).weighted(true));
+    let pairs = |grid: &Lockstep| BTreeSet::from_iter(grid.entries(Table::PairsByLeft as u8));
+    let edge = |i: u64| Update::weighted(mix(i) % 40_000, mix(!i) % 40_000, 100 + (i / 400) as u32);
+    let mut grid = Lockstep::new(matching((1, 1), 22));
+    for job in 1..=20 {
+        grid.run(Batch(job), &Vec::from_iter(((job - 1) * 20_000..job * 20_000).map(edge)));
+        let mut moved = grid.regrid(matching((1, 3), 34), Batch(job));
+        assert_eq!(pairs(&grid).symmetric_difference(&pairs(&moved)).count(), 0, "after job {job}");
+        let next = moved.run(Batch(job + 1), &[]);
+        let Summary { weight, upper_bound, .. } = Summary::decode(&next.outcome.summary).unwrap();
+        assert!(10 * upper_bound <= 21 * weight && next.exchanges < 30, "after job {job}: {next:?}");
     }
 }
 
