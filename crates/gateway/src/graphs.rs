@@ -50,8 +50,12 @@ impl Graph {
 
     /// The layout whose cells have all its results. Ask only once the result that is to be read has been chosen.
     pub fn readable(&self) -> &Self {
-        let successor = self.successor.get().filter(|_| self.is_superseded.load(Ordering::Acquire));
-        successor.map_or(self, |successor| successor.readable())
+        self.readable_successor().map_or(self, |successor| successor.readable())
+    }
+
+    /// The next layout, if readers have moved on to it.
+    pub fn readable_successor(&self) -> Option<&Arc<Self>> {
+        self.successor.get().filter(|_| self.is_superseded.load(Ordering::Acquire))
     }
 
     /// Its measure, or the answer to a client who asks it for what only a matching has.

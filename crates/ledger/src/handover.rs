@@ -218,10 +218,10 @@ impl Ledger {
         self.precedence.take_if(|first| first.measure == measure);
     }
 
-    /// The layouts that readers need: each graph's newest, and an old one for as long as only its cells have the results.
+    /// The layouts that readers need: each graph's newest, and an old one for as long as only its views have the results.
     pub(crate) fn readable_layouts(&self) -> BTreeMap<MeasureId, Arc<GraphEntry>> {
         let board = self.board();
-        let is_needed = |id| board.handover_from(id).is_none_or(|it| !it.is_imported && board.runs_old_cells(it));
+        let is_needed = |id| board.handover_from(id).is_none_or(|it| !it.is_imported);
         board.measures.iter().filter(|&(&id, _)| is_needed(id)).map(|(&id, part)| (id, part.graph.clone())).collect()
     }
 }

@@ -132,6 +132,11 @@ impl Machines {
         self.start_all();
     }
 
+    /// The routes of a gateway, for a client that does not simply wait for a whole answer.
+    pub fn routes(&self, gateway: NodeId) -> Router {
+        self.routes[&gateway].clone()
+    }
+
     /// Hands any request to a gateway, if it is up. It is not recorded, so no checker learns of it.
     pub fn send_plain(&self, gateway: NodeId, method: Method, url: &str, body: String) -> Option<Task<Reply>> {
         self.send_showing(None, gateway, method, url, body)

@@ -9,7 +9,7 @@ use roundhouse_host::Crew;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
     CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, Holding, Lease, Lookup, Piece, Post, Posted, ReadEdges,
-    ReadError, Resend, Resent, Scan, ScanPage, Weigh,
+    ReadError, Resend, Resent, Scan, ScanPage, Sender, Weigh,
 };
 use roundhouse_rounds::{EdgeSource, Forecast};
 use roundhouse_store::Results;
@@ -208,7 +208,8 @@ impl Server {
     /// A cell's view, once it has the batch. Reading it is short and nearly always served by the page cache, so that
     /// stays on the event loop.
     async fn reach(&self, view: Holding) -> Result<(Arc<CopyHandle>, Results), ReadError> {
-        let handle = self.shared.cell_handle(view.measure, view.cell).ok_or(ReadError::Unable)?;
+        let retired = || self.shared.retired.lock().get(&(view.measure, Sender::Cell(view.cell))).cloned();
+        let handle = self.shared.cell_handle(view.measure, view.cell).or_else(retired).ok_or(ReadError::Unable)?;
         if handle.readable_through() < Some(view.batch) {
             let _waiting = self.reads_waiting.try_acquire().map_err(|_| ReadError::Unable)?;
             let mut news = handle.results.subscribe();

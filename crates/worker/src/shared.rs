@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub(crate) fetch_turns: FetchTurns,
     /// The copies that run here. Only the supervisor changes it.
     pub(crate) handles: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
+    /// The cells that were stopped to make room for their graph's next layout. Their views are read until that has its own.
+    pub(crate) retired: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
     /// The board that the supervisor last acted on.
     pub(crate) board_version: AtomicU64,
     /// Tells the supervisor that a copy must start afresh.
@@ -51,6 +53,7 @@ impl Shared {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
             fetch_turns: FetchTurns::default(),
             handles: Mutex::default(),
+            retired: Mutex::default(),
             board_version: AtomicU64::new(0),
             restart_wanted: Arc::default(),
             panicked: Mutex::default(),

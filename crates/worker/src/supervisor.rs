@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use roundhouse_model::{CellId, MeasureId, NodeId};
+use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_protocol::{Board, MeasureBoard, Sender};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -54,9 +54,16 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
         !handle.needs_restart() && wanted.get(key).is_some_and(suits)
     };
     let useless: Vec<_> = running.extract_if(.., |key, copy| !is_useful(key, &copy.handle)).collect();
+    let is_retired = |measure| board.handover_from(measure).is_some_and(|handover| !board.runs_old_cells(handover));
+    shared.retired.lock().retain(|&(measure, _), _| is_retired(measure));
     // Stop first: the new copies may have been given the room of the old ones.
     for (key, Running { handle, task, .. }) in &useless {
         tracing::info!(measure = %key.0, copy = ?key.1, reached = %handle.reached(), "stopping");
+        if is_retired(key.0) && handle.readable_through().is_some() {
+            handle.outbox.seal();
+            handle.outbox.trim(Batch(u64::MAX));
+            shared.retired.lock().insert(*key, handle.clone());
+        }
         shared.handles.lock().remove(key);
         task.abort();
     }

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roundhouse_host::{Call, Host};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, Holding, Lookup, ReadError, ScanPage};
+use roundhouse_protocol::{Board, Holding, Lookup, MeasureBoard, ReadError, ScanPage};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -86,9 +86,10 @@ impl Cells {
     /// The nodes that run a cell, best first. Gateways start at different copies, to share out the work.
     fn copies(&self, view: Holding) -> Vec<NodeId> {
         let board = self.board();
-        let runners =
-            board.as_ref().and_then(|board| board.measures.get(&view.measure)?.runners.get(view.cell.index()));
-        let mut copies = runners.cloned().unwrap_or_default();
+        // A cell that was stopped to make room for the next layout has left its view with its runners, who are keepers too.
+        let holders =
+            |part: &MeasureBoard| part.runners.get(view.cell.index()).or(part.keepers.get(view.cell.index())).cloned();
+        let mut copies = board.and_then(|board| holders(board.measures.get(&view.measure)?)).unwrap_or_default();
         let first = self.host.id().index() % copies.len().max(1);
         copies.rotate_left(first);
         let (shunned_until, now) = (self.shunned_until.lock(), Instant::now());

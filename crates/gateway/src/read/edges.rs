@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_model::{CellId, Op, Update};
-use roundhouse_protocol::{CellEdges, Holding, Published, ReadEdges, Terms};
-use roundhouse_rounds::{Neighbour, Side};
+use roundhouse_protocol::{Board, CellEdges, Holding, Published, ReadEdges, Terms};
+use roundhouse_rounds::{EdgeSource, Neighbour, Side};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -90,12 +90,21 @@ impl EdgeReader {
         }
     }
 
+    /// The layout to ask. Edges that are read from the cells themselves go with those, so the next must be waited for.
+    fn layout_of<'a>(&self, graph: &'a Graph) -> &'a Graph {
+        let layout = graph.readable();
+        let is_stopped = |board: Arc<Board>| board.handover_from(layout.id).is_some_and(|it| !board.runs_old_cells(it));
+        let is_gone =
+            layout.measure.edge_source() == Some(EdgeSource::Cell) && self.cells.board().is_some_and(is_stopped);
+        if is_gone { layout.newest() } else { layout }
+    }
+
     /// Asks all of the vertex's cells about the `chosen` result, or a newer one.
     async fn gather(&self, graph: &Graph, chosen: &Published, of: EdgesOf) -> Result<Edges<'_>, Error> {
-        let (_memory, at_once) = self.reserve(of, cells_of(graph.readable(), of).len()).await?;
+        let (_memory, at_once) = self.reserve(of, cells_of(self.layout_of(graph), of).len()).await?;
         let result = graph.results.at_hand().filter(|it| it.batch > chosen.batch).unwrap_or_else(|| chosen.clone());
         let (batch, EdgesOf { side, vertex, limit, wants_terms }) = (result.batch, of);
-        let graph = graph.readable();
+        let graph = self.layout_of(graph);
         let ask = |cell| async move {
             let view = Holding { measure: graph.id, cell, batch };
             self.cells

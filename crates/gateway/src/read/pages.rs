@@ -2,22 +2,26 @@
 //!
 //! A task keeps asking as many cells as the gateway's memory allows, so a stream's speed is that memory in each round
 //! trip, and one slow cell holds up no other. A page counts against that memory only until it is in the [`Backlog`].
+//!
+//! If the graph moves meanwhile, its new cells have the same entries. They are asked instead, and what has come already is left out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{Holding, Scan, ScanPage};
-use roundhouse_rounds::{Change, Key};
+use roundhouse_model::{Batch, CellId};
+use roundhouse_protocol::{Holding, PackedChanges, Scan, ScanPage};
+use roundhouse_rounds::{Change, Key, Measure};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::backlog::Backlog;
-use super::{Backlogs, Pager, Patience};
+use super::{Backlogs, Patience};
 use crate::error::Error;
+use crate::graphs::Graph;
 
 /// Pages are handed on once they add up to this. So a small answer is whole, or a plain error, and never cut off.
 const HANDFUL_BYTES: usize = 32 << 10;
@@ -25,11 +29,12 @@ const HANDFUL_BYTES: usize = 32 << 10;
 const PAGE_CHANGES_MIN: usize = 256;
 /// A longer backlog asks for no more, however small its pages are.
 const BACKLOG_PAGES_MAX: usize = 256;
+/// How often a fetcher that waits looks whether the graph has moved.
+const MOVE_LOOK_PAUSE: Duration = Duration::from_millis(250);
 
 /// The net changes of one table from one published batch to another.
 #[derive(Clone, Copy)]
 pub(crate) struct Span {
-    pub measure: MeasureId,
     pub table: u8,
     pub since: Batch,
     pub batch: Batch,
@@ -49,23 +54,22 @@ struct Flow {
 }
 
 struct Fetcher {
-    pager: Arc<Pager>,
+    /// The layout that is being asked.
+    graph: Arc<Graph>,
     span: Span,
-    changes_max: u16,
-    /// Each cell that has more and is not being asked, with the key at which it goes on.
-    cursors: VecDeque<(CellId, Key)>,
+    /// How far each earlier one had come.
+    formers: Vec<(Arc<dyn Measure>, Unread)>,
     flow: watch::Sender<Flow>,
 }
 
+/// Each cell that has more, with the key at which it goes on.
+type Unread = BTreeMap<CellId, Key>;
+
 impl Pages {
-    /// Starts to fetch `span` from `sources`.
-    pub fn start(pager: Arc<Pager>, shared: Backlogs, span: Span, sources: impl Iterator<Item = CellId>) -> Self {
-        let cursors: VecDeque<_> =
-            sources.filter(|_| span.since < span.batch).map(|cell| (cell, Key::first(span.table, 0))).collect();
-        let changes_max =
-            pager.changes_for_each(cursors.len(), span.since).clamp(PAGE_CHANGES_MIN, ScanPage::CHANGES_MAX);
+    /// Starts to fetch `span` from the cells of `graph`.
+    pub fn start(graph: Arc<Graph>, shared: Backlogs, span: Span) -> Self {
         let flow = watch::Sender::new(Flow { backlog: Backlog::new(shared), end: None });
-        let mut fetcher = Fetcher { pager, span, changes_max: changes_max as u16, cursors, flow: flow.clone() };
+        let mut fetcher = Fetcher { graph, span, formers: Vec::new(), flow: flow.clone() };
         let fetching = async move {
             let end = fetcher.run().await;
             fetcher.flow.send_modify(|flow| flow.end = Some(end));
@@ -116,11 +120,32 @@ impl Flow {
 
 impl Fetcher {
     async fn run(&mut self) -> Result<(), Error> {
-        let (pager, mut calls) = (&*self.pager, FuturesUnordered::new());
+        let mut first = (self.span.since < self.span.batch).then_some(Key::first(self.span.table, 0));
+        while let Some(start) = first {
+            while let Some(successor) = self.graph.readable_successor() {
+                self.graph = successor.clone();
+            }
+            let unread = self.fetch_from(start).await?;
+            first = unread.values().copied().min();
+            self.formers.push((self.graph.measure.clone(), unread));
+        }
+        Ok(())
+    }
+
+    /// Fetches all from `start` on, or until readers have moved on to another layout. Returns what is left.
+    async fn fetch_from(&self, start: Key) -> Result<Unread, Error> {
+        let mut unread = Unread::from_iter(self.graph.measure.setup().grid.cells().map(|cell| (cell, start)));
+        // The cells that are not being asked.
+        let mut idle = VecDeque::from_iter(unread.keys().copied());
+        let (pager, mut calls) = (&*self.graph.pager, FuturesUnordered::new());
+        let Span { since, batch, .. } = self.span;
+        let changes_max =
+            pager.changes_for_each(idle.len(), since).clamp(PAGE_CHANGES_MIN, ScanPage::CHANGES_MAX) as u16;
         // Replies come in bursts of all that was asked for, and the next calls must not wait for the client to take those.
         let ahead_bytes = pager.memory_bytes().max(HANDFUL_BYTES);
-        loop {
-            let next = self.cursors.front().map(|&(cell, start)| self.scan(cell, start));
+        while !unread.is_empty() && self.graph.readable_successor().is_none() {
+            let view = |cell| Holding { measure: self.graph.id, cell, batch };
+            let next = idle.front().map(|&cell| Scan { view: view(cell), since, start: unread[&cell], changes_max });
             // A stream waits for one turn at a time, so that streams take turns with each other.
             let turn = async {
                 let scan = next?;
@@ -130,24 +155,39 @@ impl Fetcher {
             tokio::select! {
                 biased;
                 Some(turn) = turn => {
-                    self.cursors.pop_front();
+                    idle.pop_front();
                     calls.push(async move { turn.fetch(Patience::LONG).await.map(|page| (turn.scan.view.cell, page)) });
                 }
                 Some(fetched) = calls.next() => {
                     let (cell, ScanPage { changes, next }) = fetched?;
-                    self.cursors.extend(next.map(|next| (cell, next)));
-                    let mut kept = Ok(());
-                    self.flow.send_modify(|flow| kept = flow.backlog.push(changes));
-                    kept.map_err(cannot_keep)?;
+                    unread.remove(&cell);
+                    unread.extend(next.map(|next| (cell, next)));
+                    idle.extend(next.map(|_| cell));
+                    self.keep(changes)?;
                 }
-                else => return Ok(()),
+                () = self.until_moved() => {}
             }
+        }
+        Ok(unread)
+    }
+
+    async fn until_moved(&self) {
+        while self.graph.readable_successor().is_none() {
+            sleep(MOVE_LOOK_PAUSE).await;
         }
     }
 
-    fn scan(&self, cell: CellId, start: Key) -> Scan {
-        let Span { measure, since, batch, .. } = self.span;
-        Scan { view: Holding { measure, cell, batch }, since, start, changes_max: self.changes_max }
+    fn keep(&self, mut changes: PackedChanges) -> Result<(), Error> {
+        if !self.formers.is_empty() {
+            let is_unread = |key, (measure, unread): &(Arc<dyn Measure>, Unread)| {
+                unread.get(&measure.home_of(key)).is_some_and(|&start| start <= key)
+            };
+            let is_new = |change: &Change| self.formers.iter().all(|former| is_unread(change.key, former));
+            changes = PackedChanges::new(&Vec::from_iter(changes.iter().filter(is_new)));
+        }
+        let mut kept = Ok(());
+        self.flow.send_modify(|flow| kept = flow.backlog.push(changes));
+        kept.map_err(cannot_keep)
     }
 }
 

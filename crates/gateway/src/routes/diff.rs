@@ -1,5 +1,7 @@
 //! The pairs, or the claims, in which two results differ.
 
+use std::sync::Arc;
+
 use roundhouse_matching::{Summary, Table, digest_term};
 use roundhouse_model::Batch;
 use roundhouse_protocol::Published;
@@ -52,7 +54,7 @@ impl Diff {
     /// What leads from `older`, or from no rows at all, to `newer`.
     pub fn between(
         gateway: &Gateway,
-        graph: &Graph,
+        graph: &Arc<Graph>,
         subject: Subject,
         older: Option<&Published>,
         newer: &Published,
@@ -61,11 +63,9 @@ impl Diff {
         let total_owed = subject.total(after).wrapping_sub(subject.total(before));
         let since = older.map_or(Batch(0), |older| older.batch);
         let table = if subject == Subject::Pairs { Table::PairsByLeft } else { Table::Claims };
-        let graph = graph.readable();
-        let span = Span { measure: graph.id, table: table as u8, since, batch: newer.batch };
         let may_differ = subject == Subject::Pairs || before.claimed > 0 || after.claimed > 0;
-        let cells = graph.measure.setup().grid.cells().filter(|_| may_differ);
-        let pages = Pages::start(graph.pager.clone(), gateway.backlogs.clone(), span, cells);
+        let span = Span { table: table as u8, since: if may_differ { since } else { newer.batch }, batch: newer.batch };
+        let pages = Pages::start(graph.clone(), gateway.backlogs.clone(), span);
         Ok(Self { subject, pages, is_finished: false, total_owed })
     }
 

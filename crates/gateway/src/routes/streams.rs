@@ -1,5 +1,7 @@
 //! The whole matching or all its claims, and the change between two batches, as streams.
 
+use std::sync::Arc;
+
 use axum::body::Body;
 use axum::extract::{FromRequestParts, State};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
@@ -76,7 +78,7 @@ pub(super) async fn claims(
 
 async fn whole(
     gateway: &Gateway,
-    graph: &Graph,
+    graph: &Arc<Graph>,
     subject: Subject,
     wanted: Wanted,
     style: Style,
@@ -136,7 +138,7 @@ pub(super) async fn claim_changes(
 
 async fn since(
     gateway: &Gateway,
-    graph: &Graph,
+    graph: &Arc<Graph>,
     subject: Subject,
     from: u64,
     wanted: Wanted,

@@ -2,6 +2,7 @@
 
 mod exports;
 mod flawed;
+mod readers;
 mod room;
 
 use std::collections::BTreeMap;
