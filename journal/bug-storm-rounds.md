@@ -13,6 +13,7 @@ to 10,000 deleted pairs now take 10 to 16 rounds in both cases, on one cell, on 
 
 Still open: on a few nodes, a batch that frees hundreds of thousands of loads takes as many passes as fill the solvers' memory. 200,000 take
 about 30 rounds on three.
+A second column of solvers in every such pass was tried. It made things worse, as the same edges lie between the two columns each time.
 
 **Cost.** A pass with an audit has five exchanges, where it had four.
 

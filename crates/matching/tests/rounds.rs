@@ -157,6 +157,20 @@ fn deleting_thousands_of_pairs_in_a_market_or_beside_a_full_fleet_takes_under_th
     }
 }
 
+/// Expected to fail: see the README's known issues.
+///
+/// The room is that of three nodes of 64 MiB, whose one row of solvers has to take every load.
+#[test]
+#[should_panic = "thirty rounds or more"]
+fn deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds() {
+    let mut grid = Checked::new(setup(1, (1, 3), 31 << 20));
+    let edges = inserts((0..400_000).map(|right| (right / 2, right)));
+    edges.chunks(100_000).for_each(|piece| drop(grid.run(piece)));
+    let exchanges =
+        grid.run(&Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)))).exchanges;
+    assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
+}
+
 /// The most exchanges that any of three storms takes, each of which deletes 10,000 pairs of some hard graph.
 ///
 /// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
