@@ -133,6 +133,13 @@ fn a_broken_stream_never_looks_whole() {
     assert!(rest(Server::start(Limits::within(8 << 20)).open("GET /broken HTTP/1.0\r\n\r\n")).is_err());
 }
 
+/// Python, for one, does not mind if TLS's own end is missing.
+#[test]
+fn nor_to_a_client_that_takes_the_end_of_the_connection_for_the_end_of_the_answer() {
+    let server = Server::start(Limits::within(8 << 20));
+    assert_eq!(rest(server.open("GET /broken HTTP/1.0\r\n\r\n")).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+}
+
 #[test]
 fn a_refusal_reaches_a_client_that_sends_it_all_first() {
     let server = Server::start(Limits::within(8 << 20));

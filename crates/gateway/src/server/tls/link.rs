@@ -5,9 +5,11 @@ use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::net::sockopt::set_socket_linger;
 use rustix::net::{Shutdown, shutdown};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
@@ -35,6 +37,9 @@ struct Link {
 pub(super) async fn carry(front: Arc<Front>, client: TcpStream, trust: Arc<Mutex<Trust>>) -> io::Result<()> {
     let server = TcpStream::connect(front.server).await?;
     client.set_nodelay(true).and(server.set_nodelay(true))?;
+    // Many clients take a plain FIN for the end of an answer that has no length, so until TLS's own end it must be a reset.
+    // The kernel sees to that even if this process is killed.
+    set_socket_linger(&client, Some(Duration::ZERO))?;
     let mut link = Link { session: Session::new(front.tls.clone())?, front, client, server, trust, stalled: None };
     loop {
         consume_budget().await;
@@ -49,6 +54,7 @@ pub(super) async fn carry(front: Arc<Front>, client: TcpStream, trust: Arc<Mutex
         if !is_answer {
             Box::pin(link.pass_request()).await?;
         } else if Box::pin(link.pass_answer()).await?.is_break() {
+            set_socket_linger(&link.client, None)?;
             return Box::pin(link.party(&link.client).hear_out()).await;
         }
     }
