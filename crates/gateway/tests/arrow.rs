@@ -97,3 +97,13 @@ proptest! {
         let _ = parse(&body);
     }
 }
+
+#[test]
+fn the_offsets_of_a_null_may_not_go_back() {
+    let weights = Arc::new(StringArray::from(vec![Some("1234567"), None]));
+    let mut body = stream([("src", ids(&[1, 2])), ("dst", ids(&[3, 4])), ("weight", weights)]);
+    assert!(parse(&body).is_ok());
+    let offsets = body.windows(12).position(|bytes| bytes == [0, 0, 0, 0, 7, 0, 0, 0, 7, 0, 0, 0]).unwrap();
+    body[offsets + 8] = 0;
+    assert!(parse(&body).is_err());
+}

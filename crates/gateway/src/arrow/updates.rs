@@ -116,11 +116,6 @@ fn update(shape: Shape, columns: &Columns, row: usize) -> Result<Update, Fault> 
 impl Column<'_> {
     /// The bytes of one row's value, unless it is null.
     fn bytes(&self, row: usize) -> Result<Option<&[u8]>, Fault> {
-        if let Some(bits) = self.present
-            && (bits.get(row / 8).ok_or(DAMAGED)? >> (row % 8)) & 1 == 0
-        {
-            return Ok(None);
-        }
         let range = match self.kind {
             Kind::Integer { width, .. } => row * width..(row + 1) * width,
             Kind::Text { offset_width } => {
@@ -128,6 +123,15 @@ impl Column<'_> {
                 offset(row)?..offset(row + 1)?
             }
         };
+        // Also for a null. If its offsets could go back, every other row could name the same megabyte of digits.
+        if range.start > range.end {
+            return Err(DAMAGED);
+        }
+        if let Some(bits) = self.present
+            && (bits.get(row / 8).ok_or(DAMAGED)? >> (row % 8)) & 1 == 0
+        {
+            return Ok(None);
+        }
         self.values.get(range).map(Some).ok_or(DAMAGED)
     }
 
