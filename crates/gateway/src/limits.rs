@@ -4,6 +4,8 @@ use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 use roundhouse_plan::budget::MIB;
 
+use crate::places::ANONYMOUS_SHARE;
+
 /// The largest body of a request.
 pub const BODY_BYTES_MAX: usize = 1 << 20;
 
@@ -51,7 +53,27 @@ impl Limits {
     /// The caps of the gateway on `node`. In a cluster with keys, half of its memory is for TLS.
     pub fn of(plan: &Plan, node: NodeId) -> Self {
         let share_count = if plan.cluster().keys.is_some() { 2 } else { 1 };
-        Self::within(plan.budget(node).gateway_bytes / share_count)
+        let limits = Self::within(plan.budget(node).gateway_bytes / share_count);
+        plan.cluster().open_files_max.map_or(limits, |count| limits.within_files(count as usize, share_count > 1))
+    }
+
+    /// The same, cut down until clients cannot take the last quarter of so many files. The node needs those for its peers and its disk.
+    fn within_files(self, open_files_max: usize, has_tokens: bool) -> Self {
+        // The anonymous have their share on top, both in the lobby and in their queue, and so do bodies that may not be written.
+        let files = if has_tokens { open_files_max / (ANONYMOUS_SHARE + 2) * ANONYMOUS_SHARE } else { open_files_max };
+        let busy = 2 * (self.uploads_max + self.writes_max) + 5 * self.downloads_max + self.reads_max + self.claims_max;
+        let affordable = busy.min(files / 2);
+        let scaled = |count: usize| (count * affordable / busy).max(1);
+        Self {
+            waiting_max: self.waiting_max.min(files - files / 4 - affordable),
+            uploads_max: scaled(self.uploads_max),
+            downloads_max: scaled(self.downloads_max),
+            writes_max: scaled(self.writes_max),
+            claims_max: scaled(self.claims_max),
+            reads_max: scaled(self.reads_max),
+            long_polls_max: scaled(self.long_polls_max),
+            ..self
+        }
     }
 
     /// The caps that fit in `share_bytes`.

@@ -66,6 +66,9 @@ pub struct Cluster {
     /// Whether `compat` has weights. It is for the simulation, and no file can set it.
     #[serde(skip)]
     pub is_compat_weighted: bool,
+    /// How many files this process may have open. The node finds that out, and no file can set it.
+    #[serde(skip)]
+    pub open_files_max: Option<u64>,
     /// The folder of the cluster's keys, counted from that of this file. With it, all connections are authenticated.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keys: Option<String>,
@@ -191,6 +194,7 @@ impl Default for Cluster {
             matching_grid: None,
             betweenness_grid: None,
             is_compat_weighted: false,
+            open_files_max: None,
             keys: None,
             insecure: false,
             gateway_names: Vec::new(),

@@ -26,7 +26,6 @@ use axum::http::Method;
 use axum::response::{IntoResponse, Response};
 use roundhouse_host::Disk;
 use roundhouse_keys::Tokens;
-use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
@@ -99,7 +98,7 @@ pub async fn serve(
         to_lobby,
     });
     tokio::spawn(server.clone().accept(listener, trust_after(Trust::Anonymous, tokens.as_deref(), &[])));
-    let waiting_max = waiting_max(limits, tokens.is_some());
+    let waiting_max = limits.waiting_max;
     let queue_lengths = [waiting_max, waiting_max, waiting_max.div_ceil(ANONYMOUS_SHARE)];
     let queues: [_; 3] = std::array::from_fn(|kind| {
         let (queue, queued) = mpsc::channel(queue_lengths[kind]);
@@ -127,16 +126,6 @@ pub async fn serve(
             }
         }
     }
-}
-
-/// Clients must never take the file descriptors that the node needs for its peers and its disk.
-fn waiting_max(limits: Limits, has_tokens: bool) -> usize {
-    let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |count| count as usize);
-    // The anonymous have their share on top, both in the lobby and in their queue.
-    let descriptors = if has_tokens { descriptors / (ANONYMOUS_SHARE + 2) * ANONYMOUS_SHARE } else { descriptors };
-    let busy =
-        2 * (limits.uploads_max + limits.writes_max) + 5 * limits.downloads_max + limits.reads_max + limits.claims_max;
-    limits.waiting_max.min((descriptors - descriptors / 8).saturating_sub(busy).max(descriptors / 4))
 }
 
 impl Server {

@@ -62,6 +62,7 @@ impl Run {
         let mut cluster = config::read(&self.config)?;
         // It counts only if this node is the log's first leader.
         cluster.seed.get_or_insert_with(roundhouse_machine::random);
+        cluster.open_files_max = system::open_files_max();
         let plan = Plan::new(&cluster)?;
         system::stay_under(self.id.map_or(cluster.memory_bytes, |id| cluster.memory_bytes_of(NodeId(id))));
         let is_json = plan.cluster().json_messages;

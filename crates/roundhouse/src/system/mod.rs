@@ -20,6 +20,11 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
+/// How many files this process may have open, if there is a limit.
+pub fn open_files_max() -> Option<u64> {
+    getrlimit(Resource::Nofile).current
+}
+
 /// Has a static program look names up in `/etc/hosts` and the DNS alone. Call it before there is a second thread.
 ///
 /// For any other source in `nsswitch.conf`, glibc would load the machine's own plug-in, which needs the machine's own glibc.

@@ -1,4 +1,4 @@
-//! P7 on every route: as many requests as a gateway admits, with the largest heads, while the leader is paused.
+//! Floods of as many requests as a gateway admits. They must leave its node the memory and the files that it needs.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
 use crate::cluster::Cluster;
-use crate::http::{PATIENCE, eventually};
+use crate::http::{Gateway, MATCHING, PATIENCE, UPDATES, eventually};
 
 /// A few more than a gateway that is no worker works on at once.
 const CROWD: usize = 2_100;
@@ -87,5 +87,30 @@ fn no_route_takes_a_node_over_its_cap_while_its_requests_wait_for_the_leader() {
             .map(|route| largest_request("get", route, &"x".repeat(4_900))),
     );
     cluster.check_memory();
+    cluster.down();
+}
+
+#[test]
+fn clients_leave_a_node_the_files_that_it_needs() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let mut cluster = Cluster::new(1, "");
+    cluster.kill(0..1);
+    cluster.restart_under(&["prlimit", "--nofile=1024"], 0);
+    cluster.await_health();
+    let upload = |bytes: usize| {
+        format!("POST {UPDATES} HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {bytes}\r\n\r\ninsert")
+    };
+    let poll = format!("GET {MATCHING}?min_batch=999999&wait_ms=30000 HTTP/1.1\r\n\r\n");
+    let mut crowd = Vec::new();
+    for sent in [poll, upload(1 << 20), upload(99)].iter().flat_map(|sent| [sent; 380]) {
+        crowd.push(TcpStream::connect(&cluster.gateway(0).address).unwrap());
+        let _displaced = crowd.last().unwrap().write_all(sent.as_bytes());
+        // A crowd that comes all at once would displace itself before it is served.
+        std::thread::sleep(Duration::from_millis(1));
+        let open_files = std::fs::read_dir(format!("/proc/{}/fd", cluster.nodes[0].pid)).unwrap().count();
+        assert!(open_files < 1000, "{open_files} files are open");
+    }
+    assert_eq!(Gateway::new(&cluster.gateway(0).address).insist("honest", 1, "insert,1,2").status, 200);
     cluster.down();
 }

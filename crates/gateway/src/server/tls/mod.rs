@@ -28,7 +28,7 @@ use tokio::time::sleep;
 use tokio_rustls::rustls::ServerConfig;
 
 use super::spool::Spooler;
-use super::{ACCEPT_PAUSE, BACKLOG, serve, waiting_max};
+use super::{ACCEPT_PAUSE, BACKLOG, serve};
 use crate::Limits;
 use crate::guard::trust_after;
 use crate::places::{Place, Places, Trust};
@@ -69,7 +69,7 @@ pub async fn serve_tls(
         stalled: Places::new(limits.downloads_max),
         turns_to_read: Semaphore::new(TURNS_TO_READ),
     };
-    let clients = Places::new(limits.tls_max.min(waiting_max(limits, tokens.is_some()) / DESCRIPTORS_PER_CLIENT));
+    let clients = Places::new(limits.tls_max.min(limits.waiting_max / DESCRIPTORS_PER_CLIENT));
     tokio::spawn(accept(listener, Arc::new(front), clients));
     serve(inner, router, tokens, limits, disk).await
 }
