@@ -61,6 +61,13 @@ impl Keys {
     }
 }
 
+impl Keys {
+    /// How a client that has this folder knows the gateways, if they have TLS.
+    pub fn client_tls(&self) -> Result<Option<ClientConfig>, KeyError> {
+        self.0.join(GATEWAY_FILE).exists().then(|| client_tls(Some(&self.0.join(crate::ISSUER_FILE)))).transpose()
+    }
+}
+
 /// How a client knows a gateway: by the issuers in `ca_file`. Without one it trusts none.
 pub fn client_tls(ca_file: Option<&Path>) -> Result<ClientConfig, KeyError> {
     let mut issuers = RootCertStore::empty();

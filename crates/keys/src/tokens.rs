@@ -99,6 +99,13 @@ fn checked(token: &str) -> Result<String, Cause> {
 }
 
 impl Keys {
+    /// One of the tokens that have just this `right`.
+    pub fn token(&self, right: Right) -> Result<String, KeyError> {
+        self.with_file(&right.file_name(), |path| {
+            Ok(std::fs::read_to_string(path)?.split_whitespace().next().ok_or("it has no token")?.to_owned())
+        })
+    }
+
     /// The tokens. A file may have several, so that one can be retired after its successor is in use.
     pub fn tokens(&self) -> Result<Tokens, KeyError> {
         let mut tokens = Vec::new();

@@ -1,12 +1,15 @@
 //! Waiting for a cluster that has just been started.
 
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use roundhouse_client::{ClusterFile, NodeEntry};
+use roundhouse_keys::{Keys, Right};
 use roundhouse_plan::{Cluster, Pending};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -15,21 +18,30 @@ const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// Returns once every gateway takes updates. Gives up as soon as `check` fails.
-pub(super) fn wait(manifest: &ClusterFile, cluster: &Cluster, mut check: impl FnMut() -> Result<()>) -> Result<()> {
+pub(super) fn wait(
+    manifest: &ClusterFile,
+    cluster: &Cluster,
+    asker: &Asker,
+    mut check: impl FnMut() -> Result<()>,
+) -> Result<()> {
     let places = places(manifest, cluster);
     let (began, mut serving_since) = (Instant::now(), None);
     loop {
         check()?;
-        let all = |ask: fn(&str) -> Result<()>| {
-            let ask = |gateway: &&str| ask(gateway).with_context(|| format!("at {gateway}"));
+        let all = |ask: fn(&Asker, &str) -> Result<()>| {
+            let ask = |gateway: &&str| ask(asker, gateway).with_context(|| format!("at {gateway}"));
             places
                 .iter()
                 .try_for_each(|place| place[1..].iter().fold(ask(&place[0]), |had, it| had.or_else(|_| ask(it))))
         };
-        match all(|gateway| get(gateway, "/healthz").map(drop)).map(|()| all(check_health)) {
+        match all(|asker, gateway| asker.get(gateway, "/healthz").map(drop)).map(|()| all(Asker::check_health)) {
             Ok(Ok(())) => return Ok(()),
             Ok(Err(why)) if serving_since.get_or_insert_with(Instant::now).elapsed() > HEALTH_PATIENCE => {
                 remark!("warning: the cluster is not healthy yet: {why:#}");
+                return Ok(());
+            }
+            Err(why) if is_of_certificate(&why) => {
+                remark!("warning: the nodes run, but cannot be asked how they are: {why:#}");
                 return Ok(());
             }
             Err(why) if began.elapsed() > PATIENCE => return Err(why.context("the nodes run, but take no updates")),
@@ -48,19 +60,50 @@ fn places<'a>(manifest: &'a ClusterFile, cluster: &Cluster) -> Vec<Vec<&'a str>>
     manifest.nodes.iter().filter(|node| node.http.is_some() && pending(node).is_none()).map(place).collect()
 }
 
-fn check_health(gateway: &str) -> Result<()> {
-    let status: serde_json::Value = serde_json::from_str(&get(gateway, "/v1/status")?)?;
-    if status["healthy"] == true { Ok(()) } else { bail!("{status}") }
+/// How to ask a cluster's gateways.
+#[derive(Default)]
+pub(super) struct Asker {
+    tls: Option<Arc<ClientConfig>>,
+    /// A line of a request's head, or nothing.
+    authorization: String,
 }
 
-/// The body of an answer of 200.
-fn get(gateway: &str, path: &str) -> Result<String> {
-    let address = gateway.to_socket_addrs()?.next().context("the name has no address")?;
-    let mut stream = TcpStream::connect_timeout(&address, ANSWER_TIMEOUT)?;
-    stream.set_read_timeout(Some(ANSWER_TIMEOUT))?;
-    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
-    let mut answer = String::new();
-    stream.read_to_string(&mut answer)?;
-    let (head, body) = answer.split_once("\r\n\r\n").context("the answer was cut short")?;
-    if head.split(' ').nth(1) == Some("200") { Ok(body.into()) } else { bail!("{path} answers {body}") }
+impl Asker {
+    pub fn with(keys: Option<&Keys>) -> Result<Self> {
+        let Some(keys) = keys else { return Ok(Self::default()) };
+        let authorization = format!("Authorization: Bearer {}\r\n", keys.token(Right::Read)?);
+        Ok(Self { tls: keys.client_tls()?.map(Arc::new), authorization })
+    }
+
+    fn check_health(&self, gateway: &str) -> Result<()> {
+        let status: serde_json::Value = serde_json::from_str(&self.get(gateway, "/v1/status")?)?;
+        if status["healthy"] == true { Ok(()) } else { bail!("{status}") }
+    }
+
+    /// The body of an answer of 200.
+    fn get(&self, gateway: &str, path: &str) -> Result<String> {
+        let address = gateway.to_socket_addrs()?.next().context("the name has no address")?;
+        let stream = TcpStream::connect_timeout(&address, ANSWER_TIMEOUT)?;
+        stream.set_read_timeout(Some(ANSWER_TIMEOUT))?;
+        let request = format!("GET {path} HTTP/1.0\r\n{}\r\n", self.authorization);
+        let answer = match self.tls.clone() {
+            Some(tls) => {
+                exchange(StreamOwned::new(ClientConnection::new(tls, address.ip().into())?, stream), &request)?
+            }
+            None => exchange(stream, &request)?,
+        };
+        let (head, body) = answer.split_once("\r\n\r\n").context("the answer was cut short")?;
+        if head.split(' ').nth(1) == Some("200") { Ok(body.into()) } else { bail!("{path} answers {body}") }
+    }
+}
+
+fn exchange(mut stream: impl Read + Write, request: &str) -> io::Result<String> {
+    stream.write_all(request.as_bytes())?;
+    io::read_to_string(stream)
+}
+
+/// Whether a gateway has shown a certificate that does not name it, or is of another issuer. Waiting cannot mend that.
+fn is_of_certificate(why: &anyhow::Error) -> bool {
+    let cause = why.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+    matches!(cause.and_then(|cause| cause.downcast_ref()), Some(rustls::Error::InvalidCertificate(_)))
 }

@@ -82,6 +82,8 @@ impl Up {
             dir.display()
         );
         let plan = if super::config_path(dir).exists() { self.stored_plan(dir)? } else { self.new_plan(dir)? };
+        let security = crate::security::Security::of(plan.cluster(), &super::config_path(dir));
+        let asker = readiness::Asker::with(security.keys.as_ref())?;
 
         let running = processes::find(&super::config_path(dir))?;
         let (mut manifest, mut children) = (ClusterFile { nodes: Vec::new() }, Vec::new());
@@ -105,7 +107,7 @@ impl Up {
             let mut needed = children.iter_mut().filter(|(id, _)| is_needed(*id));
             needed.try_for_each(|(id, child)| check_running(dir, *id, child))
         };
-        if let Err(error) = readiness::wait(&manifest, plan.cluster(), check) {
+        if let Err(error) = readiness::wait(&manifest, plan.cluster(), &asker, check) {
             children.iter_mut().for_each(|(_, child)| drop(child.kill().and_then(|()| child.wait())));
             return Err(error);
         }

@@ -77,6 +77,21 @@ fn all_that_was_acknowledged_survives_a_stop_and_the_death_of_every_node() {
 
 /// There its session has no id, and it is process 1. Nine nodes have some that are only workers.
 #[test]
+fn up_starts_a_cluster_that_has_been_given_keys() {
+    let mut cluster = Cluster::new(1, "");
+    cluster.down();
+    let path = cluster.dir.path().join("config.json");
+    let mut config: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    config["keys"] = "keys".into();
+    std::fs::write(&path, config.to_string()).unwrap();
+    let keys =
+        std::process::Command::new(env!("CARGO_BIN_EXE_roundhouse")).args(["keys", "--config"]).arg(path).output();
+    assert!(keys.unwrap().status.success());
+    cluster.up();
+    cluster.down();
+}
+
+#[test]
 fn a_command_runs_in_a_container() {
     let container = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child"];
     if !Command::new(container[0]).args(&container[1..]).arg("true").status().is_ok_and(|status| status.success()) {
