@@ -68,6 +68,13 @@ pub enum FolderError {
     Io(#[from] io::Error),
 }
 
+/// The files have the graphs and the secret seed, so the machine's other users must not reach them.
+fn private_folder() -> fs::DirBuilder {
+    let mut builder = fs::DirBuilder::new();
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder
+}
+
 impl Folder {
     /// Opens and locks the folder at `root`, and makes whatever it lacks.
     pub fn open(root: &Path, identity: Identity) -> Result<Self, FolderError> {
@@ -80,7 +87,7 @@ impl Folder {
         })?;
         claim(&root.join("identity"), identity)?;
         let files = root.join("files");
-        fs::create_dir_all(&files)?;
+        private_folder().recursive(true).create(&files)?;
         let janitor = Janitor::new(Share { node_count: 1 });
         let (files_handle, (in_use, restored_count)) = (fs::File::open(&files)?, Default::default());
         let folder = Self { files_handle, files, root, janitor, root_handle: lock, identity, in_use, restored_count };
@@ -236,6 +243,13 @@ mod tests {
         assert!(matches!(open(Identity { node: NodeId(2), ..OURS }), Err(FolderError::Foreign { found: OURS, .. })));
         fs::write(root.path().join("identity"), identity_line(FORMAT + 1, OURS)).unwrap();
         assert!(matches!(open(OURS), Err(FolderError::Format(_))));
+    }
+
+    #[test]
+    fn no_other_user_can_reach_the_files() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path(), OURS).unwrap();
+        assert_eq!(std::os::unix::fs::MetadataExt::mode(&folder.files.metadata().unwrap()) & 0o777, 0o700);
     }
 
     #[test]

@@ -52,7 +52,7 @@ impl Folder {
                 continue;
             }
             if !path.is_dir() {
-                fs::create_dir(path)?;
+                super::private_folder().create(path)?;
             }
             let new = fs::File::open(path)?;
             flock(&new, FlockOperation::NonBlockingLockExclusive)?;
