@@ -98,7 +98,13 @@ impl MakeKeys {
         }
         let mut hosts = host_names(&cluster);
         hosts.extend(self.host);
-        keys.make_missing(&Vec::from_iter(hosts))?.iter().for_each(|name| say!("made {name}"));
+        let made = keys.make_missing(&Vec::from_iter(hosts))?;
+        made.iter().for_each(|name| say!("made {name}"));
+        if made.iter().any(|name| name == "gateway.pem") {
+            remark!("ca.pem is new too: give it to every client, since no earlier one recognises these gateways");
+        } else if let Err(error) = keys.client_tls() {
+            remark!("{error}. It cannot be made again: take a client's copy, or delete gateway.pem to renew both");
+        }
         Ok(())
     }
 }

@@ -111,6 +111,18 @@ fn a_node_leaves_loopback_only_with_tls_or_by_the_operators_word() {
 }
 
 #[test]
+fn keys_says_when_the_issuer_is_missing_or_replaced() {
+    let site = Site::open_to_all(json!({"keys": "keys"}));
+    let remarks = || String::from_utf8(site.run("keys").stderr).unwrap();
+    remarks();
+    assert_eq!(remarks(), "");
+    for (deleted, words) in [("ca.pem", "cannot be made again"), ("gateway.pem", "ca.pem is new")] {
+        fs::remove_file(site.dir.path().join("keys").join(deleted)).unwrap();
+        assert!(remarks().contains(words), "{deleted}");
+    }
+}
+
+#[test]
 fn an_insecure_gateway_answers_only_to_the_names_that_it_was_given() {
     let [.., high, low] = std::process::id().to_be_bytes();
     let host = format!("127.77.{high}.{low}");
