@@ -5,8 +5,10 @@
 **Cause.** Such an answer ends with its connection, so a failure must be a reset. That was arranged only for the inner connection behind
 TLS. The client's ended with a plain FIN.
 
-**Fix.** The client's connection ends with a reset too, unless TLS has been ended in order.
+**Fix.** The client's connection ends with a reset too, unless TLS has been ended in order. That was not enough, as Python's `ssl` takes
+even a reset for the end. So such a stream is first collected on the disk, and sent with its length.
 
-**Cost.** An idle client with TLS that gives way to a newcomer sees a reset, where it saw a FIN.
+**Cost.** Over TLS and HTTP/1.0, a download begins only when the gateway has all of it, and only four of over 1 MiB run at once. An idle
+client with TLS that gives way to a newcomer sees a reset, where it saw a FIN.
 
-**Test.** `nor_to_a_client_that_takes_the_end_of_the_connection_for_the_end_of_the_answer` in `gateway/tests/tls.rs`.
+**Test.** `a_stream_comes_with_its_length_to_a_client_that_knows_no_chunks` in `gateway/tests/tls.rs`, and the test before it.

@@ -53,6 +53,10 @@ impl Server {
             .route("/long", get(|| async { vec![7; 20_000_000] }))
             .route("/quiet", get(|| async { Body::from_stream(stream::pending::<io::Result<Bytes>>()) }))
             .route("/poll", get(std::future::pending::<()>))
+            .route(
+                "/stream",
+                get(|| async { Body::from_stream(stream::iter([(); 30].map(|()| io::Result::Ok(vec![7; 100_000])))) }),
+            )
             .route("/broken", get(broken));
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
@@ -138,6 +142,17 @@ fn a_broken_stream_never_looks_whole() {
 fn nor_to_a_client_that_takes_the_end_of_the_connection_for_the_end_of_the_answer() {
     let server = Server::start(Limits::within(8 << 20));
     assert_eq!(rest(server.open("GET /broken HTTP/1.0\r\n\r\n")).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+}
+
+/// It even takes a reset for that end, so only a length can tell it that a gateway has died in the middle.
+#[test]
+fn a_stream_comes_with_its_length_to_a_client_that_knows_no_chunks() {
+    let server = Server::start(Limits::within(8 << 20));
+    for client in (0..6).map(|_| server.open("GET /stream HTTP/1.0\r\n\r\n")) {
+        let answer = String::from_utf8(rest(client).unwrap()).unwrap();
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        assert!(head.contains("Content-Length: 3000000") && body.len() == 3_000_000, "{head}");
+    }
 }
 
 #[test]

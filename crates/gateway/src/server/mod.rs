@@ -27,7 +27,7 @@ use axum::response::{IntoResponse, Response};
 use roundhouse_host::Disk;
 use roundhouse_keys::Tokens;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::yield_now;
 use tower::ServiceExt;
 
@@ -48,6 +48,8 @@ const BACKLOG: i32 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// Requests without a token get a refusal or the health check, and neither waits for anything.
 const ANONYMOUS_TURNS: usize = 8;
+/// How many large answers may lie whole on the disk at once.
+const COLLECTING_TURNS: usize = 4;
 
 /// How far a connection's next request has come.
 enum Stage {
@@ -66,6 +68,8 @@ struct Server {
     downloads: Places,
     /// For each [`kind`] of request.
     turns: [Turns; 3],
+    /// Behind TLS, the turns for [`send::with_length`].
+    collecting: Option<Semaphore>,
     to_lobby: mpsc::UnboundedSender<(IdleSocket, Trust)>,
 }
 
@@ -84,6 +88,17 @@ pub async fn serve(
     limits: Limits,
     disk: Arc<dyn Disk>,
 ) -> io::Result<()> {
+    serve_behind(false, listener, router, tokens, limits, disk).await
+}
+
+async fn serve_behind(
+    has_tls: bool,
+    listener: TcpListener,
+    router: Router,
+    tokens: Option<Arc<Tokens>>,
+    limits: Limits,
+    disk: Arc<dyn Disk>,
+) -> io::Result<()> {
     rustix::net::listen(&listener, BACKLOG)?;
     let (to_lobby, mut entrants) = mpsc::unbounded_channel();
     let server = Arc::new(Server {
@@ -95,6 +110,7 @@ pub async fn serve(
         downloads: Places::new(limits.downloads_max),
         turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS]
             .map(|count| Turns::new(count, limits.heads_bytes)),
+        collecting: has_tls.then(|| Semaphore::new(COLLECTING_TURNS)),
         to_lobby,
     });
     tokio::spawn(server.clone().accept(listener, trust_after(Trust::Anonymous, tokens.as_deref(), &[])));
@@ -163,6 +179,10 @@ impl Server {
                 return Ok(());
             }
             let mut client = Client::new(&socket, trust, &self.downloads);
+            let (response, _turn) = match self.collecting.as_ref().filter(|_| !manners.knows_chunks) {
+                Some(turns) => Box::pin(send::with_length(&mut client, &self.spooler, turns, response)).await?,
+                None => (response, None),
+            };
             send::respond(&mut client, &self.spooler, response, manners).await?;
             if is_refused {
                 client.hear_out().await?;

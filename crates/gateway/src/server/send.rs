@@ -3,17 +3,55 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use axum::body::HttpBody;
-use axum::http::header::CONTENT_LENGTH;
+use axum::body::{Body, HttpBody};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::response::Parts;
 use axum::response::Response;
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::coop::consume_budget;
 
 use super::head::Manners;
 use super::socket::Client;
 use super::spool::Spooler;
+
+/// An answer that is collected takes one of a few turns once it is larger than this, so that such files cannot fill the disk.
+const FREELY_COLLECTED_BYTES_MAX: usize = 1 << 20;
+
+/// The same answer with a length, for a client that knows no chunks and speaks TLS. Some libraries take even a reset for
+/// the end of such a connection, so nothing else tells them that a stream was cut off.
+///
+/// An answer that is large comes with one of the `turns`, which must be kept until it has been sent.
+pub(super) async fn with_length<'a>(
+    client: &mut Client<'_>,
+    spooler: &Spooler,
+    turns: &'a Semaphore,
+    response: Response,
+) -> io::Result<(Response, Option<SemaphorePermit<'a>>)> {
+    // A subscription has no end that could be mistaken.
+    let is_endless = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
+    if is_endless || response.size_hint().exact().is_some() {
+        return Ok((response, None));
+    }
+    rustix::net::sockopt::set_socket_linger(client.socket, Some(Duration::ZERO))?;
+    let ((parts, mut body), mut spool, mut turn) = (response.into_parts(), spooler.spool(u32::MAX as usize)?, None);
+    while let Some(data) = next_data(client, &mut body).await? {
+        spool.append(&data)?;
+        drop(data);
+        client.renew();
+        if turn.is_none() && spool.unread_bytes() > FREELY_COLLECTED_BYTES_MAX {
+            turn = Some(client.wait(async { turns.acquire().await.map_err(io::Error::other) }).await?);
+        }
+    }
+    rustix::net::sockopt::set_socket_linger(client.socket, None)?;
+    Ok((Response::from_parts(parts, Body::new(spool)), turn))
+}
+
+async fn next_data(client: &mut Client<'_>, body: &mut Body) -> io::Result<Option<Bytes>> {
+    let frame = client.wait(async { body.frame().await.transpose().map_err(io::Error::other) }).await?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
 
 /// Sends all of `response`. After an error the connection must be closed, and the client can tell that it was cut off.
 pub(super) async fn respond(
@@ -31,8 +69,7 @@ pub(super) async fn respond(
     if ends_by_closing {
         rustix::net::sockopt::set_socket_linger(client.socket, Some(Duration::ZERO))?;
     }
-    while let Some(frame) = client.wait(async { body.frame().await.transpose().map_err(io::Error::other) }).await? {
-        let data = frame.into_data().unwrap_or_default();
+    while let Some(data) = next_data(client, &mut body).await? {
         if data.is_empty() {
             continue;
         }

@@ -28,7 +28,7 @@ use tokio::time::sleep;
 use tokio_rustls::rustls::ServerConfig;
 
 use super::spool::Spooler;
-use super::{ACCEPT_PAUSE, BACKLOG, serve};
+use super::{ACCEPT_PAUSE, BACKLOG, serve_behind};
 use crate::Limits;
 use crate::guard::trust_after;
 use crate::places::{Place, Places, Trust};
@@ -50,7 +50,7 @@ struct Front {
     turns_to_read: Semaphore,
 }
 
-/// Does as [`serve`] does, for clients that speak TLS.
+/// Does as [`serve`](super::serve) does, for clients that speak TLS.
 pub async fn serve_tls(
     listener: TcpListener,
     tls: Arc<ServerConfig>,
@@ -71,7 +71,7 @@ pub async fn serve_tls(
     };
     let clients = Places::new(limits.tls_max.min(limits.waiting_max / DESCRIPTORS_PER_CLIENT));
     tokio::spawn(accept(listener, Arc::new(front), clients));
-    serve(inner, router, tokens, limits, disk).await
+    serve_behind(true, inner, router, tokens, limits, disk).await
 }
 
 async fn accept(listener: TcpListener, front: Arc<Front>, clients: Places) {
