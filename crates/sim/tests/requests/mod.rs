@@ -137,14 +137,13 @@ fn a_plain_write_that_has_waited_until_its_producer_is_forgotten_is_not_applied_
 #[test]
 fn a_repeat_that_finds_the_leader_without_memory_keeps_its_producer_remembered() {
     let mut story = Story::new(1);
-    let lines = String::from_iter((0..23_000).map(|id| format!("delete,{0},{0}\n", roundhouse_model::mix(id) >> 8)));
+    // Packed, they need all the memory that the leader has for requests.
+    let lines = "delete,1,1\ndelete,2,2\n".repeat(47_000);
     let first = story.ask(Method::POST, "compat/updates?producer=p&seq=1", &lines);
     story.sim.run_for(69 * 60 * SECOND);
-    let gateways = story.sim.machines.gateways();
-    gateways.iter().for_each(|&node| story.sim.machines.world.set_slowness(node, 100));
-    let crowd = gateways.iter().cycle().take(24).map(|&node| story.send(node, Method::POST, "compat/updates", &lines));
-    let _crowd = Vec::from_iter(crowd);
-    story.sim.run_for(SECOND / 5);
+    let (live, nodes) = (story.live, story.sim.machines.nodes());
+    nodes.iter().filter(|&&node| node != live).for_each(|&node| story.sim.machines.world.set_slowness(node, 300));
+    let _others = [(); 8].map(|()| story.send(live, Method::POST, "compat/updates", "delete,3,3"));
     assert_eq!((first.0, story.ask(Method::POST, "compat/updates?producer=p&seq=1", &lines)), (200, first));
     story.sim.machines.mend();
     story.sim.run_for(4 * 60 * SECOND);
