@@ -169,7 +169,7 @@ impl Client {
                 Ok(answer) => return Ok(answer),
                 Err(Setback::Void(ticket)) => {
                     standing.take(ticket);
-                    attempts.clear();
+                    (attempts, next_start) = (VecDeque::new(), started);
                     "a new ticket".into()
                 }
                 Err(Setback::TurnedAway(error)) if standing.in_doubt => {

@@ -107,7 +107,7 @@ pub(crate) async fn call_plain(
     routes: Router,
     method: Method,
     url: String,
-    ticket: Option<u64>,
+    ticket: Option<String>,
     body: String,
 ) -> Reply {
     let request = Request::builder().method(method).uri(url).header("content-type", "text/csv");

@@ -145,7 +145,7 @@ impl Machines {
     /// The same for a request that may show a ticket.
     pub fn send_showing(
         &self,
-        ticket: Option<u64>,
+        ticket: Option<String>,
         gateway: NodeId,
         method: Method,
         url: &str,

@@ -113,6 +113,7 @@ class Gateways:
                 if refusal.status == 412 and _TICKET in response.headers:
                     in_doubt &= ticket.get(_TICKET) != "renew"
                     self._ticket = ticket[_TICKET] = response.headers[_TICKET]
+                    pause_s = 0
                 elif refusal.status == 429:
                     wait_s = response.headers.get("Retry-After", "")
                     pause_s = max(pause_s, int(wait_s) if wait_s.isdecimal() else 1)

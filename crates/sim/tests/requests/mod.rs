@@ -149,3 +149,25 @@ fn a_repeat_that_finds_the_leader_without_memory_keeps_its_producer_remembered()
     story.sim.run_for(4 * 60 * SECOND);
     assert_eq!(story.ask(Method::POST, "compat/updates?producer=p&seq=2", "delete,1,1").0, 200);
 }
+
+#[test]
+fn a_stream_of_loads_does_not_keep_a_slow_client_from_writing() {
+    let (mut story, mut ticket, mut saved_count) = (Story::new(1), 0, 0);
+    let send = |story: &Story, ticket: String| {
+        let (url, lines) = ("/v1/graphs/compat/updates", "insert,1,2".into());
+        story.sim.machines.send_showing(Some(ticket), story.live, Method::POST, url, lines).unwrap()
+    };
+    for _ in 0..40 {
+        // Its request takes as long to arrive as ten loads take to begin.
+        for _ in 0..10 {
+            send(&story, "renew".into());
+            story.sim.run_for(SECOND / 100);
+        }
+        let mut write = send(&story, ticket.to_string());
+        match story.sim.machines.world.run_until(SECOND, |_| write.poll()).flatten().flatten().unwrap() {
+            (412, next, _) => ticket = next.unwrap(),
+            (status, ..) => saved_count += u32::from(status == 200),
+        }
+    }
+    assert!(saved_count >= 10, "only {saved_count} of its attempts were saved");
+}

@@ -25,7 +25,7 @@ struct Racer {
 impl Racer {
     fn send(&mut self, (ticket, method, path, body): Attempt) -> roundhouse_sim_machine::Task<roundhouse_sim::Reply> {
         let (gateway, url) = (self.rng.choice(self.sim.machines.gateways()).unwrap(), format!("/v1/graphs/{path}"));
-        self.sim.machines.send_showing(Some(ticket), gateway, method, &url, body).unwrap()
+        self.sim.machines.send_showing(Some(ticket.to_string()), gateway, method, &url, body).unwrap()
     }
 
     /// Perhaps pauses another node, delivers an old attempt once more, and keeps a second matching busy.
