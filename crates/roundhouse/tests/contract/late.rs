@@ -160,7 +160,6 @@ async fn a_write_that_was_refused_is_not_applied_to_a_later_graph() {
     producer.send(Graph::Compat, &[Update::insert(1, 2)]).await.unwrap();
     assert!(matches!(producer.send(berlin(), &weighted).await, Err(Error::Refused { status: 404, .. })));
     client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
-    tap.replay(&tap.take());
     assert!(matches!(producer.send(berlin(), &weighted).await, Err(Error::Refused { status: 400, .. })));
     let late = tap.take();
     client.drop_graph(berlin()).await.unwrap();
@@ -240,19 +239,18 @@ fn a_watcher_keeps_no_pair_of_an_earlier_graph_of_that_name() {
 
 #[tokio::test]
 async fn a_write_in_doubt_on_a_full_cluster_is_refused_for_good() {
-    static IS_HOLDING: AtomicBool = AtomicBool::new(false);
+    static IS_HOLDING: AtomicBool = AtomicBool::new(true);
     let cluster = Cluster::new(1, "");
-    let tap = Tap::holding(&cluster, |request| could_be_applied(request) && IS_HOLDING.swap(false, SeqCst));
+    let tap = Tap::holding(&cluster, |request| request.contains("source=late") && IS_HOLDING.swap(false, SeqCst));
     let client = tap.client();
     // Sources are what a cluster is quickest to be full of.
     let begin = async |name: &str| client.advance_source(Graph::Compat, name, 0, "a", Body::new(&[])).await;
     for number in 0..128 {
         begin(&format!("s{number}")).await.unwrap();
     }
-    tap.take();
-    IS_HOLDING.store(true, SeqCst);
     assert!(matches!(begin("late").await, Err(Error::Refused { status: 507, .. })));
     cluster.gateway(0).delete("/v1/graphs/compat/sources/s0").text();
-    tap.replay(&tap.take()[..1]);
+    let first = tap.take().into_iter().find(|request| String::from_utf8_lossy(request).contains("source=late"));
+    tap.replay(first.as_slice());
     assert_eq!(client.source(Graph::Compat, "late").await.unwrap(), None);
 }
