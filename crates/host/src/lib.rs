@@ -67,6 +67,8 @@ pub enum Crew {
     Usual,
     /// The log's own. Every write waits for its syncs, so they must not queue behind a cell's steps.
     Log,
+    /// Those that wait for the device on behalf of anything but the log. If it hangs, the cells' steps still have theirs.
+    Syncs,
     /// Whichever gets a cell's step done soonest. The node's messages may be held up for a few milliseconds.
     Step,
     /// Those that give way to all others on the machine.
@@ -81,8 +83,11 @@ pub enum Threads {
     /// The function starts the work, and returns at once.
     Real(Box<dyn Fn(Crew, Work) + Send + Sync>),
     /// None. Work is done in an instant, between two waits that this draws, in which the node may crash.
-    Simulated(Box<dyn Fn() -> [Duration; 2] + Send + Sync>),
+    Simulated(Box<dyn Fn() -> [Duration; 2] + Send + Sync>, HoldUp),
 }
+
+/// Is called after each piece of simulated work. If that has hung, it returns only once the sender is dropped.
+pub type HoldUp = Arc<dyn Fn() -> Option<oneshot::Receiver<()>> + Send + Sync>;
 
 /// One node's handle on its machine. Clones share everything.
 #[derive(Clone)]
@@ -137,11 +142,14 @@ impl Host {
         let (done, outcome) = oneshot::channel();
         match &self.0.machine.threads {
             Threads::Real(start) => start(crew, Box::new(|| drop(done.send(catch_unwind(AssertUnwindSafe(work)))))),
-            Threads::Simulated(draw_waits) => {
-                let [before, after] = draw_waits();
+            Threads::Simulated(draw_waits, hold_up) => {
+                let ([before, after], hold_up) = (draw_waits(), hold_up.clone());
                 tokio::spawn(async move {
                     tokio::time::sleep(before).await;
                     let result = work();
+                    if let Some(release) = hold_up() {
+                        let _dropped = release.await;
+                    }
                     tokio::time::sleep(after).await;
                     drop(done.send(Ok(result)));
                 });

@@ -9,6 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use roundhouse_host::{Disk, File};
+use tokio::sync::oneshot;
 
 use crate::folder::{Folder, Inode, Naming};
 
@@ -25,6 +26,9 @@ struct State {
     /// Counts changes down. The one that takes it to zero fails, and the power is then gone.
     changes_left: Option<u64>,
     read_fault: Option<ReadFault>,
+    /// Whether the work that is being done has met a sync that hangs, and the work that is waiting for such a one.
+    has_hung: bool,
+    hanging: Vec<oneshot::Sender<()>>,
 }
 
 /// Says whether a read of some bytes of a named file fails.
@@ -37,6 +41,8 @@ pub enum Trouble {
     Full,
     /// Syncs fail, and what they should have saved is lost at the next loss of power, even if a retry succeeds.
     SyncsFail,
+    /// Work that syncs does not return until the trouble ends. All that it did has been done by then.
+    SyncsHang,
 }
 
 /// Every file of a disk at one moment. The default is an empty disk.
@@ -47,7 +53,16 @@ impl SimDisk {
     /// An empty disk, whose luck `seed` decides.
     pub fn new(seed: u64) -> Self {
         let (folder, rng) = (Folder::default(), Rng::with_seed(seed));
-        let state = State { folder, rng, trouble: None, mount: 0, changes_left: None, read_fault: None };
+        let state = State {
+            folder,
+            rng,
+            trouble: None,
+            mount: 0,
+            changes_left: None,
+            read_fault: None,
+            has_hung: false,
+            hanging: Vec::new(),
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -89,6 +104,15 @@ impl SimDisk {
     pub fn set_trouble(&self, trouble: Option<Trouble>) {
         let mut state = self.0.lock();
         (state.trouble, state.read_fault) = (trouble, None);
+        state.hanging.clear();
+    }
+
+    /// What the work that has just been done must wait for, if anything.
+    pub(crate) fn hold_up(&self) -> Option<oneshot::Receiver<()>> {
+        let mut state = self.0.lock();
+        let (sender, receiver) = std::mem::take(&mut state.has_hung).then(oneshot::channel)?;
+        state.hanging.push(sender);
+        Some(receiver)
     }
 
     /// Has the reads fail that `fails` picks by their file's name and their bytes, until [`SimDisk::set_trouble`].
@@ -191,7 +215,8 @@ impl State {
         if fails(name, bytes) { Err(io::Error::other("a simulated read failed")) } else { Ok(()) }
     }
 
-    fn check_sync(&self) -> io::Result<()> {
+    fn check_sync(&mut self) -> io::Result<()> {
+        self.has_hung |= self.trouble == Some(Trouble::SyncsHang);
         if self.trouble == Some(Trouble::SyncsFail) { Err(io::Error::other("a simulated sync failed")) } else { Ok(()) }
     }
 }
@@ -273,7 +298,7 @@ impl File for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let state = self.mount.changing()?;
+        let mut state = self.mount.changing()?;
         let mut contents = self.inode.lock();
         state.check_sync().inspect(|()| contents.sync()).inspect_err(|_| contents.fail_sync())
     }

@@ -53,10 +53,12 @@ impl Process {
         let outbox = Arc::new(Outbox { frames: Mutex::default(), disk: disk.clone() });
         let (work_ms_max, rng) = (Arc::new(AtomicU64::new(1)), Mutex::new(fastrand::Rng::with_seed(incarnation)));
         let slowness = work_ms_max.clone();
-        let threads = Threads::Simulated(Box::new(move || {
+        let draw_waits = Box::new(move || {
             let (rng, most_ms) = (&mut *rng.lock(), slowness.load(Ordering::Relaxed));
             [rng.u64(1..=most_ms), rng.u64(..most_ms)].map(Duration::from_millis)
-        }));
+        });
+        let hanging = disk.clone();
+        let threads = Threads::Simulated(draw_waits, Arc::new(move || hanging.hold_up()));
         let host = Host::new(
             id,
             Machine { net: outbox.clone(), disk: disk.mount(), threads, incarnation, resident_bytes: || 0 },

@@ -19,6 +19,8 @@ use in_place::InPlace;
 const USUAL_THREADS_MAX: usize = 4;
 /// The log's one writer, its two readers, the saving of a cut and the removal of old entries.
 const LOG_THREADS_MAX: usize = 5;
+/// A new checkpoint, a copy of another's, and one to spare.
+const SYNC_THREADS_MAX: usize = 3;
 /// Short steps of cells that are not urgent take turns, so that a batch for many small graphs needs few threads.
 static BACKGROUND_TURNS: Semaphore = Semaphore::const_new(2);
 /// A step that takes longer keeps its thread and gives up its turn. It may go on for minutes, and must hold up no other graph.
@@ -29,6 +31,7 @@ const BACKGROUND_THREADS_MAX: usize = 4_096;
 const BACKGROUND_NICENESS: i32 = 5;
 
 static LOG_THREADS: LazyLock<Runtime> = LazyLock::new(|| spare_threads(LOG_THREADS_MAX, || ()));
+static SYNC_THREADS: LazyLock<Runtime> = LazyLock::new(|| spare_threads(SYNC_THREADS_MAX, || ()));
 static BACKGROUND_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     // On Linux this is for the calling thread alone. If it fails, the work merely gets its full share.
     spare_threads(BACKGROUND_THREADS_MAX, || _ = rustix::process::nice(BACKGROUND_NICENESS))
@@ -100,6 +103,7 @@ fn hand_over(crew: Crew, work: Work, doze: Option<Doze>) {
     match crew {
         Crew::Usual | Crew::Step => tokio::task::spawn_blocking(|| then_ring(work)),
         Crew::Log => LOG_THREADS.spawn_blocking(|| then_ring(work)),
+        Crew::Syncs => SYNC_THREADS.spawn_blocking(work),
         Crew::Background => tokio::spawn(async {
             let (_turn, (ended, end)) = (BACKGROUND_TURNS.acquire().await, oneshot::channel::<()>());
             let work = Box::new(|| {

@@ -2,3 +2,4 @@
 
 mod histories;
 mod scrub;
+mod troubles;

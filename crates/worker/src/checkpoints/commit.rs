@@ -34,10 +34,10 @@ pub(crate) async fn commit_gently(shared: Arc<Shared>, claim: Claim, file: Arc<d
     let commit = async {
         loop {
             let file = file.clone();
-            let Some(pause) = shared.host.blocking(move || file.write_back()).await? else { break };
+            let Some(pause) = shared.ailments.sync(&shared.host, move || file.write_back()).await? else { break };
             sleep(pause).await;
         }
-        shared.host.blocking(move || claim.commit(&*file)).await
+        shared.ailments.sync(&shared.host, move || claim.commit(&*file)).await
     };
     if let Err(error) = commit.await {
         shared.ailments.note_disk_error("syncing a checkpoint", &error);

@@ -51,7 +51,7 @@ pub(super) async fn fetch_stable(shared: &Shared, which: Holding) -> bool {
         fetched = from_any(shared, which, &holders).await;
     }
     if let Some((claim, file)) = fetched
-        && let Err(error) = shared.host.blocking(move || claim.commit(&*file)).await
+        && let Err(error) = shared.ailments.sync(&shared.host, move || claim.commit(&*file)).await
     {
         shared.ailments.note_disk_error("syncing a checkpoint", &error);
     }

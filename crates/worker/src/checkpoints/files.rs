@@ -5,7 +5,7 @@
 //!
 //! Its name has the cluster's history in it. Another cluster, or an earlier start of this one, has the same cells and batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -26,6 +26,9 @@ pub(crate) struct CheckpointFiles {
     /// How the names of this history's files end. It is known from the first board, and nothing is held before that.
     ending: OnceLock<String>,
     entries: Mutex<BTreeMap<Holding, Entry>>,
+    /// Files that are on the disk and do not count, as they have not been checked or have failed a check. That may have
+    /// been the read's fault, so they are checked again for as long as no other copy has taken their place.
+    unproved: Mutex<BTreeSet<Holding>>,
     /// Files may have lost their names, and could not be put back.
     is_in_doubt: AtomicBool,
 }
@@ -50,6 +53,7 @@ impl CheckpointFiles {
             disk,
             ending: OnceLock::new(),
             entries: Mutex::default(),
+            unproved: Mutex::default(),
             is_in_doubt: AtomicBool::new(false),
         }
     }
@@ -108,18 +112,16 @@ impl CheckpointFiles {
                 }
                 continue;
             };
-            // The last life may have died between the rename and its sync, or an operator may have copied the file here.
-            let settle = |file: Arc<dyn File>| {
-                file.sync().and_then(|()| self.disk.sync_names()).and_then(|()| checkpoint::checksum(&*file))
-            };
-            match self.verify(which).and_then(settle) {
-                Ok(checksum) => drop(self.entries.lock().insert(which, Entry::Held(checksum))),
-                Err(error) => {
-                    tracing::error!(%error, name, "a checkpoint cannot be trusted, and will be fetched again")
-                }
-            }
+            self.unproved.lock().insert(which);
         }
         Ok(())
+    }
+
+    /// The files that are not held, and that no other copy is replacing.
+    pub(super) fn unproved(&self) -> Vec<Holding> {
+        let mut unproved = self.unproved.lock();
+        unproved.retain(|&which| !self.is_held(which));
+        unproved.iter().copied().filter(|&which| !self.has(which)).collect()
     }
 
     /// Has lost files put back, and drops the checkpoints that no longer end as they did.
@@ -141,13 +143,17 @@ impl CheckpointFiles {
             // Unless it has been discarded meanwhile.
             && self.is_held(which)
         {
-            tracing::error!(%error, ?which, "a checkpoint is damaged, and will be fetched again");
+            tracing::error!(%error, ?which, "a checkpoint is damaged or unreadable, and will be fetched again");
             self.entries.lock().remove(&which);
+            self.unproved.lock().insert(which);
         }
     }
 
     pub(super) fn discard(&self, which: Holding) {
-        self.entries.lock().insert(which, Entry::Claimed);
+        if self.entries.lock().insert(which, Entry::Claimed) == Some(Entry::Claimed) {
+            return;
+        }
+        self.unproved.lock().remove(&which);
         // A file that stays is found at the next start, and discarded again.
         let _ = self.disk.remove(&self.name(which));
         self.entries.lock().remove(&which);
@@ -161,7 +167,7 @@ impl CheckpointFiles {
         checkpoint::name(which).replace(SUFFIX, self.ending.get().expect("stock is taken first"))
     }
 
-    fn verify(&self, which: Holding) -> io::Result<Arc<dyn File>> {
+    pub(super) fn verify(&self, which: Holding) -> io::Result<Arc<dyn File>> {
         let file = self.disk.open(&self.name(which))?;
         checkpoint::verify(&file, which).map(|()| file)
     }
@@ -174,8 +180,18 @@ impl Claim {
 
     pub(super) fn commit(self, file: &dyn File) -> io::Result<()> {
         file.sync()?;
-        let held = Entry::Held(checkpoint::checksum(file)?);
         self.checkpoint_files.disk.rename(&self.unfinished_name(), &self.checkpoint_files.name(self.which))?;
+        self.hold(file)
+    }
+
+    /// Holds a sound file that has its name already. The last life may have died between the rename and its sync, or an
+    /// operator may have copied it here.
+    pub(super) fn adopt(self, file: &dyn File) -> io::Result<()> {
+        file.sync().and_then(|()| self.hold(file))
+    }
+
+    fn hold(self, file: &dyn File) -> io::Result<()> {
+        let held = Entry::Held(checkpoint::checksum(file)?);
         self.checkpoint_files.disk.sync_names()?;
         self.checkpoint_files.entries.lock().insert(self.which, held);
         Ok(())

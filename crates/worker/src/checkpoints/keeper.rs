@@ -22,7 +22,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     loop {
         sleep(RETRY_PAUSE).await;
         let Some(board) = boards.borrow_and_update().clone() else { continue };
-        let needless = files.held().into_iter().filter(|&which| is_needless(&board, which));
+        let needless = files.held().into_iter().chain(files.unproved()).filter(|&which| is_needless(&board, which));
         let (leased, free): (Vec<_>, Vec<_>) = needless.partition(|&which| files.leases.cover(which, Instant::now()));
         for which in free {
             let files = files.clone();

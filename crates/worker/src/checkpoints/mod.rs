@@ -33,9 +33,31 @@ const LOOKS_PER_SCRUB: usize = 12;
 pub(crate) async fn take_stock(shared: &Shared) {
     let first_board = shared.board.clone().wait_for(Option::is_some).await.ok().and_then(|board| board.clone());
     let Some(history) = first_board.map(|board| board.history) else { return std::future::pending().await };
-    let checkpoint_files = shared.checkpoint_files.clone();
-    if let Err(error) = shared.host.blocking(move || checkpoint_files.take_stock(history)).await {
+    loop {
+        let checkpoint_files = shared.checkpoint_files.clone();
+        let Err(error) = shared.host.blocking(move || checkpoint_files.take_stock(history)).await else { break };
         shared.ailments.note_disk_error("looking for checkpoints", &error);
+        sleep(4 * RETRY_PAUSE).await;
+    }
+    prove(shared).await;
+}
+
+/// Checks the files that do not count, and holds those that are sound.
+async fn prove(shared: &Shared) {
+    for which in shared.checkpoint_files.unproved() {
+        // Claimed first, or the file could be discarded between its check and its being held.
+        let (Some(claim), checkpoint_files) = (shared.checkpoint_files.claim(which), shared.checkpoint_files.clone())
+        else {
+            continue;
+        };
+        match shared.host.blocking(move || checkpoint_files.verify(which)).await {
+            Ok(file) => {
+                if let Err(error) = shared.ailments.sync(&shared.host, move || claim.adopt(&*file)).await {
+                    shared.ailments.note_disk_error("syncing a checkpoint", &error);
+                }
+            }
+            Err(error) => tracing::error!(%error, ?which, "a checkpoint cannot be trusted, and will be fetched again"),
+        }
     }
 }
 
@@ -70,6 +92,7 @@ pub(crate) async fn scrub(shared: &Shared) {
             if let Err(error) = shared.host.blocking(move || checkpoint_files.check_ends()).await {
                 shared.ailments.note_disk_error("putting back lost files", &error);
             }
+            prove(shared).await;
         }
         for which in held {
             recheck(shared, which).await;
