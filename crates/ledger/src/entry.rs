@@ -48,6 +48,8 @@ pub enum Command {
     Tick,
     /// Begins the generation of this number, after a forced recovery.
     Begin(u16),
+    /// Before that, has a graph go on from a checkpoint of the lost history, because its stable one is gone.
+    Adopt(MeasureId, Batch),
     /// Has others leave room for a request that keeps being refused, unless one has waited longer.
     Precede(Precedence),
     /// Has a measure's cells weigh the open batch so far.

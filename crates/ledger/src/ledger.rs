@@ -173,6 +173,7 @@ impl Ledger {
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::Limit(limits) => self.limits = *limits,
+            Command::Adopt(measure, batch) => self.adopt(*measure, *batch),
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
             Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}

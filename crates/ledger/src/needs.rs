@@ -117,6 +117,11 @@ impl Needs {
         self.settled = outcome.need();
     }
 
+    /// Takes the oldest job's reservations for used, as no cell will say.
+    pub fn skip_job(&mut self) {
+        self.settled = self.settled.after(self.jobs_bytes.pop_front().expect("a skipped job was closed"));
+    }
+
     /// Whether a weighing could start now, and might hand something back. The cells must be through with earlier jobs.
     pub fn can_weigh(&self) -> bool {
         self.jobs_bytes.is_empty() && self.weighing.is_none() && self.open_bytes_max(&[]) > 0

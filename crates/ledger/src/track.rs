@@ -250,6 +250,14 @@ impl Track {
         Some(result)
     }
 
+    /// Drops the jobs through `batch` without results. Their reservations stay until the next job says what is needed.
+    pub fn skip_jobs_through(&mut self, batch: Batch) {
+        for skipped in self.in_flight.drain(..self.in_flight.partition_point(|it| it.job.batch <= batch)) {
+            self.published_updates = skipped.saved_updates;
+            self.needs.skip_job();
+        }
+    }
+
     fn take_reported(&mut self, report: &Finished) -> Option<InFlight> {
         self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)?;
         self.in_flight.pop_front()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, Vitals};
+use crate::{FromLeader, Holding, Vitals};
 
 /// Asks the leader how the cluster is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +44,11 @@ call!(130, GetVitals => FromLeader<BTreeMap<NodeId, Vitals>>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskWitness;
 call!(77, AskWitness => Testimony);
+
+/// Asks a worker which checkpoints of this history are on its disk, checked or not. `None` if it cannot tell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListCheckpoints(pub u64);
+call!(78, ListCheckpoints => Option<Vec<Holding>>);
 
 /// The answer to [`AskWitness`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! What operators ask: who leads, how the cluster is doing, and changes of members.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roundhouse_ledger::leader::Survey;
 use roundhouse_ledger::{Answer, Command, Membership};
@@ -13,9 +14,14 @@ use roundhouse_protocol::{
 use crate::growth;
 use crate::log_node::{LogNode, ask_again, not_served};
 
+const REDO_PAUSE: Duration = Duration::from_secs(1);
+
 type Changed<T> = FromLeader<Result<T, AdminError>>;
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
+    if !log_node.plan.cluster().generation.is_first() {
+        tokio::spawn(redo_replacements(log_node.clone()));
+    }
     let log_status = log_node.status.clone();
     log_node.host.serve(move |_, WhoLeads| {
         let status = log_status.borrow();
@@ -173,5 +179,26 @@ async fn enrol(log_node: &LogNode, change: Membership) -> Changed<()> {
     match log_node.propose(Command::Enrol(change)).await? {
         Answer::Enrolled(enrolled) => Ok(enrolled),
         answer => unreachable!("a change of members was answered with {answer:?}"),
+    }
+}
+
+/// Makes again the replacements that a forced recovery has lost. The configuration has the old nodes as left, so no
+/// operator could ask for that.
+async fn redo_replacements(log_node: Arc<LogNode>) {
+    let cluster = log_node.plan.cluster();
+    loop {
+        tokio::time::sleep(REDO_PAUSE).await;
+        let due = log_node.lead(|ledger, _| {
+            let log_nodes = || ledger.board().nodes.iter().filter(|node| node.roles.log).map(|node| node.id);
+            let old = log_nodes().find(|&node| cluster.node(node).is_some_and(|node| node.left))?;
+            let voters = log_node.status.borrow().voters.clone();
+            // If the old node no longer votes, any voter will do as the new one: only the last step is left.
+            let new =
+                log_node.plan.log_contacts().into_iter().find(|node| voters.contains(node) != voters.contains(&old))?;
+            Some((old, log_node.plan.entry(new)?))
+        });
+        if let Ok(Some((old, new))) = due {
+            let _tried_again_anyway = change(log_node.clone(), Admin::ReplaceLogNode { old, new }).await;
+        }
     }
 }

@@ -1,17 +1,19 @@
-//! Founding a cluster, unless it has been founded before.
+//! Founding a cluster, unless it has been founded before, and beginning a generation after a forced recovery.
 //!
 //! If all of the log's disks are emptied, they look like a new cluster's. A new history would then give the old one's batch
 //! numbers to other graphs. So every node notes on its disk that it has served, and the first leader asks some of them.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream::{self, StreamExt};
 use roundhouse_host::{Disk, Host};
 use roundhouse_ledger::{Command, Entry, Ledger};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{AskWitness, Board, Status, Testimony};
+use roundhouse_protocol::{AskWitness, Board, ListCheckpoints, Status, Testimony};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -24,13 +26,16 @@ const WITNESSES_MAX: usize = 8;
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long all of them are waited for. After that a majority will do.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a generation waits for workers that may have a checkpoint which is missing, and how many are asked at once.
+const WORKER_PATIENCE: Duration = Duration::from_secs(60);
+const WORKERS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// How a leader's asking stands.
 #[derive(Default)]
 pub(crate) struct Inquiry {
     began_at: Option<Instant>,
-    /// What keeps the cluster from being founded, in words for an operator.
+    /// What it is waiting for, in words for an operator.
     obstacle: Option<String>,
 }
 
@@ -76,7 +81,7 @@ impl LogNode {
             // The entry after the first is the first to be marked with its history.
             Some(founding) if self.may_found().await => vec![founding, Command::Tick],
             Some(_) => Vec::new(),
-            None => vec![Command::Begin(self.plan.cluster().generation.number)],
+            None => self.beginning().await,
         };
         for command in commands {
             // If it fails it is tried again, by this leader or the next.
@@ -86,10 +91,33 @@ impl LogNode {
         }
     }
 
-    /// The status of a cluster that cannot be founded, if this is one.
+    /// The status of a cluster that cannot be founded or cannot begin its generation, if this is one.
     pub fn unfounded_status(&self) -> Option<Status> {
-        let obstacle = self.inquiry.lock().obstacle.clone().filter(|_| !self.read(Ledger::is_founded))?;
+        let obstacle = self.inquiry.lock().obstacle.clone().filter(|_| !self.read(|ledger| self.is_current(ledger)))?;
         Some(Status { problems: vec![obstacle], leader: self.host.id(), ..Status::default() })
+    }
+
+    /// The entries that begin the generation, or none yet. A graph can change its checkpoint only before that: once any
+    /// cell has begun a job from the old one, that job's messages are fixed.
+    async fn beginning(&self) -> Vec<Command> {
+        let (cluster, call) = (self.plan.cluster(), ListCheckpoints(self.read(|ledger| ledger.board().history)));
+        let workers =
+            Vec::from_iter(cluster.present().map(|node| node.id).filter(|&node| self.plan.roles(node).worker));
+        let call = &call;
+        let ask = |node| async move { (node, self.host.call(node, call, ASK_TIMEOUT).await.ok().flatten()) };
+        let mut answers = stream::iter(workers).map(ask).buffer_unordered(WORKERS_AT_ONCE);
+        let (mut found, mut silent) = (BTreeSet::new(), BTreeSet::new());
+        while let Some((node, answer)) = answers.next().await {
+            silent.extend((answer.is_none() && !cluster.generation.lost.contains(&node)).then_some(node.0));
+            found.extend(answer.into_iter().flatten());
+        }
+        let (stranded, mut inquiry) = (self.read(|ledger| ledger.stranded(&found)), self.inquiry.lock());
+        let is_late = inquiry.began_at.get_or_insert_with(Instant::now).elapsed() >= WORKER_PATIENCE;
+        let must_wait = stranded.iter().any(|(_, later)| later.is_none()) && !silent.is_empty() && !is_late;
+        inquiry.obstacle =
+            must_wait.then(|| format!("the forced recovery is waiting for checkpoints on nodes {silent:?}"));
+        let adoptions = stranded.into_iter().filter_map(|(measure, later)| Some(Command::Adopt(measure, later?)));
+        adoptions.chain([Command::Begin(cluster.generation.number)]).filter(|_| !must_wait).collect()
     }
 
     async fn may_found(&self) -> bool {

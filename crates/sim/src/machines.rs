@@ -98,6 +98,13 @@ impl Machines {
         self.world.set_slowness(node, self.slowness_ms);
     }
 
+    /// Notes in the configuration that the nodes which were destroyed have left, for those that start from now on.
+    pub fn mark_left(&mut self) {
+        let mut cluster = self.plan.cluster().clone();
+        cluster.nodes.iter_mut().for_each(|node| node.left |= self.lost.contains(&node.id));
+        self.plan = Arc::new(Plan::new(&cluster).expect("the configuration is still sound"));
+    }
+
     /// Starts a node that has left, with a configuration from before that. No client knows of it.
     pub fn start_retired(&mut self, node: NodeId, plan: Arc<Plan>) {
         let kinds = kinds(plan.cluster()).with(BetweennessKind(self.effort));

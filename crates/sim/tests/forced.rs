@@ -5,7 +5,7 @@ use std::time::Duration;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{FeedItem, Follow, LogIndex};
-use roundhouse_sim::{Answer, Ask, Content, Simulation, Summary, What, When};
+use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, Summary, What, When};
 
 /// Edges that share no vertex, so that a right matching is all of them.
 fn edges(ids: std::ops::Range<u64>) -> Vec<Update> {
@@ -206,4 +206,50 @@ fn no_plain_read_goes_back_although_nobody_writes() {
         }
         assert!(matches!(sim.ask(c, Ask::Read(What::Summary, When::AtLeast(seen))), Answer::Result(..)));
     }
+}
+
+/// The checkpoints that the surviving log names are gone, so the graph goes on from those that have replaced them.
+#[test]
+fn a_log_that_is_older_than_the_checkpoints_goes_on_from_those() {
+    for manual_batches in [false, true] {
+        let cluster = Cluster { checkpoint_every_bytes: Some(200), manual_batches, ..Cluster::of_size(16) };
+        let (mut sim, [a, b, c]) = start(cluster);
+        for first in (1000..1600).step_by(50) {
+            if first == 1150 {
+                // It has this request in its open batch, or in a job.
+                sim.save(vec![Update::insert(1, 2)]);
+                sim.machines.world.cut_power(c);
+                sim.save(vec![Update::delete(1, 2)]);
+            }
+            publish(&mut sim, edges(first..first + 50));
+            sim.run_for(Duration::from_secs(2));
+        }
+        [a, b].into_iter().for_each(|node| sim.machines.world.cut_power(node));
+        [a, b].into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
+        sim.machines.force_recovery(&[a, b]);
+        sim.machines.start_all();
+        sim.change_producer();
+        let newest = publish(&mut sim, edges(100..105));
+        assert!(newest.edges > 400 && newest.edges % 50 == 15 && newest.size == newest.edges, "{newest:?}");
+        sim.await_health();
+        let pairs = sim.ask(c, Ask::Read(What::Pairs, When::Newest));
+        assert!(matches!(pairs, Answer::Result(_, Content::Pairs(pairs)) if pairs.len() as u64 == newest.size));
+    }
+}
+
+#[test]
+fn a_log_from_before_a_replacement_goes_on_with_the_new_node() {
+    let (mut sim, _) = start(Cluster::of_size(3));
+    let [kept, lost, old, new] = [0, 1, 2, 3].map(NodeId);
+    let old_disk = sim.machines.world.disk(kept).copy();
+    sim.begin(Change::ReplaceLogNode(old));
+    sim.run_for(Duration::from_secs(30));
+    sim.machines.mark_left();
+    [kept, lost, new].into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    [lost, new].into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
+    sim.machines.world.disk(kept).restore(&old_disk);
+    sim.machines.force_recovery(&[lost, new]);
+    sim.machines.start_all();
+    carry_on(&mut sim, &[]);
+    sim.await_health();
 }

@@ -79,6 +79,7 @@ impl Worker {
     pub fn start(parts: Parts) -> Self {
         let shared = Arc::new(Shared::new(parts));
         serve::register(&shared);
+        checkpoints::serve_lists(&shared.host);
         tokio::spawn({
             let shared = shared.clone();
             async move {

@@ -23,7 +23,7 @@ impl ForceRecovery {
     pub fn run(self) -> Result<()> {
         let (mut members, lost) = (Membership::open(self.target)?, Vec::from_iter(self.lost.into_iter().map(NodeId)));
         for &node in &lost {
-            ensure!(members.roles(node)?.log, "node {node} does not hold the log");
+            ensure!(members.plan.roles(node).log, "node {node} has never held the log");
         }
         let cluster = members.plan.cluster();
         let has_survivor = cluster.present().any(|node| members.plan.roles(node.id).log && !lost.contains(&node.id));

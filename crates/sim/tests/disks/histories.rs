@@ -1,11 +1,10 @@
 //! No disk, and no node that has left, puts another history in the place of the cluster's.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::{NodeId, Update};
-use roundhouse_plan::{Cluster, Plan};
+use roundhouse_plan::Cluster;
 use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
 use roundhouse_sim_machine::DiskCopy;
 
@@ -124,9 +123,7 @@ fn replaced_nodes_that_boot_again_found_no_second_log_with_a_wiped_one() {
         sim.run_for(30 * SECOND);
         sim.await_health();
     }
-    let mut cluster = sim.machines.plan.cluster().clone();
-    cluster.nodes.iter_mut().for_each(|node| node.left = retired.contains(&node.id));
-    sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
+    sim.machines.mark_left();
     for node in retired {
         sim.machines.world.disk(node).wipe();
     }

@@ -97,13 +97,12 @@ impl CheckpointFiles {
     }
 
     pub(super) fn take_stock(&self, history: u64) -> io::Result<()> {
-        let ending = self.ending.get_or_init(|| format!(".{history:016x}{SUFFIX}"));
+        let ending = self.ending.get_or_init(|| ending(history));
         for name in self.disk.list()? {
             if name.ends_with(UNFINISHED_SUFFIX) {
                 let _ = self.disk.remove(&name);
             }
-            let Some(which) = checkpoint::parse_name(&name.replace(ending, SUFFIX)).filter(|_| name.ends_with(ending))
-            else {
+            let Some(which) = parse_name(&name, ending) else {
                 if name.ends_with(SUFFIX) {
                     tracing::warn!(
                         name,
@@ -209,4 +208,17 @@ impl Drop for Claim {
             self.checkpoint_files.entries.lock().remove(&self.which);
         }
     }
+}
+
+/// The checkpoints of `history` that have files on `disk`, whatever those hold.
+pub(crate) fn list(disk: &dyn Disk, history: u64) -> io::Result<Vec<Holding>> {
+    Ok(disk.list()?.iter().filter_map(|name| parse_name(name, &ending(history))).collect())
+}
+
+fn ending(history: u64) -> String {
+    format!(".{history:016x}{SUFFIX}")
+}
+
+fn parse_name(name: &str, ending: &str) -> Option<Holding> {
+    checkpoint::parse_name(&format!("{}{SUFFIX}", name.strip_suffix(ending)?))
 }

@@ -12,8 +12,8 @@ mod leases;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_host::File;
-use roundhouse_protocol::Holding;
+use roundhouse_host::{File, Host};
+use roundhouse_protocol::{Holding, ListCheckpoints};
 use tokio::time::sleep;
 
 use crate::shared::Shared;
@@ -28,6 +28,15 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const LOOK_PAUSE: Duration = Duration::from_secs(5);
 /// After this many, each is read back whole, so that rot is found while the other copies are sound.
 const LOOKS_PER_SCRUB: usize = 12;
+
+/// Tells a leader what is here. It asks after a forced recovery, before there is any board.
+pub(crate) fn serve_lists(host: &Host) {
+    let asked = host.clone();
+    host.serve(move |_, ListCheckpoints(history)| {
+        let (host, disk) = (asked.clone(), asked.disk().clone());
+        async move { host.blocking(move || files::list(&*disk, history).ok()).await }
+    });
+}
 
 /// Checks what an earlier life of this node left on the disk, once a board has said whose checkpoints count.
 pub(crate) async fn take_stock(shared: &Shared) {
