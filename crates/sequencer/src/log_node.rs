@@ -187,8 +187,11 @@ impl LogNode {
             slot.take_if(|tenure| tenure.term != term);
             let tenure = slot.get_or_insert_with(|| Tenure::new(term, self.followed.lock().take(), stamped_ms));
             let now = Instant::now();
-            let step = (now - std::mem::replace(&mut tenure.looked_at, now)).min(CLOCK_STEP_MAX);
-            tenure.clock = (tenure.clock + step).max(Duration::from_millis(stamped_ms));
+            let passed = now - std::mem::replace(&mut tenure.looked_at, now);
+            tenure.clock = (tenure.clock + passed.min(CLOCK_STEP_MAX)).max(Duration::from_millis(stamped_ms));
+            if let Some(missed) = passed.checked_sub(CLOCK_STEP_MAX) {
+                tenure.roll.note_gap(tenure.now_ms(), missed.as_millis() as u64);
+            }
             Ok(act(ledger, tenure))
         })
     }

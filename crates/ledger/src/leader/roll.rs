@@ -1,6 +1,6 @@
 //! The latest pulse of each member. It is not replicated: a new leader starts with an empty one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, Heartbeats, Holding, Pulse};
@@ -35,6 +35,8 @@ pub struct Roll {
     since_ms: u64,
     /// The last time that the cluster was seen to have something to do.
     stirred_ms: u64,
+    /// Where the clock has lately missed some time, and how much.
+    gaps: VecDeque<(u64, u64)>,
     predecessor: Option<NodeId>,
     heard: BTreeMap<NodeId, Heard>,
     rosters: Rosters,
@@ -83,11 +85,6 @@ impl Heard {
         heard
     }
 
-    /// Whether the pulse was surely made lately, and did not merely arrive lately.
-    pub fn is_recent(&self, now_ms: u64) -> bool {
-        self.made_after_ms.is_some_and(|after_ms| now_ms < after_ms + PROOF_AGE_MS_MAX)
-    }
-
     pub fn is_live(&self, now_ms: u64) -> bool {
         now_ms < self.at_ms + SILENT_MS
     }
@@ -114,7 +111,32 @@ impl Roll {
     /// The roll of the leader of `term`, which took over from `predecessor` at `now_ms`.
     pub fn new(term: u64, predecessor: Option<NodeId>, now_ms: u64) -> Self {
         let (heard, rosters, stragglers) = Default::default();
-        Self { term, since_ms: now_ms, stirred_ms: now_ms, predecessor, heard, rosters, stragglers }
+        Self {
+            term,
+            since_ms: now_ms,
+            stirred_ms: now_ms,
+            gaps: VecDeque::new(),
+            predecessor,
+            heard,
+            rosters,
+            stragglers,
+        }
+    }
+
+    /// Notes that the clock has come to `now_ms` with `missed_ms` left out, as it does after a pause.
+    ///
+    /// That keeps the nodes from being taken for silent. It must not make their last pulses pass for new.
+    pub fn note_gap(&mut self, now_ms: u64, missed_ms: u64) {
+        self.gaps.retain(|&(at_ms, _)| now_ms < at_ms + PROOF_AGE_MS_MAX);
+        self.gaps.push_back((now_ms, missed_ms));
+    }
+
+    /// Whether a pulse was surely made lately, and did not merely arrive lately.
+    pub(super) fn is_recent(&self, heard: &Heard, now_ms: u64) -> bool {
+        heard.made_after_ms.is_some_and(|after_ms| {
+            let missed_ms: u64 = self.gaps.iter().filter(|&&(at_ms, _)| at_ms > after_ms).map(|&(_, ms)| ms).sum();
+            now_ms + missed_ms < after_ms + PROOF_AGE_MS_MAX
+        })
     }
 
     /// What a pulse must quote to prove that it was made after `now_ms`.

@@ -133,7 +133,7 @@ impl<'a> Survey<'a> {
 
     /// Whether `node` is alive, and its last pulse was surely made lately.
     fn is_fresh(&self, node: NodeId) -> bool {
-        self.roll.heard(node).is_some_and(|heard| heard.is_live(self.now_ms) && heard.is_recent(self.now_ms))
+        self.roll.heard(node).is_some_and(|heard| heard.is_live(self.now_ms) && self.roll.is_recent(heard, self.now_ms))
     }
 
     pub(super) fn is_live(&self, node: NodeId) -> bool {

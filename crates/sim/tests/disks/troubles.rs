@@ -2,7 +2,7 @@
 
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
-use roundhouse_sim::Simulation;
+use roundhouse_sim::{Answer, Ask, Simulation};
 use roundhouse_sim_machine::Trouble;
 
 use crate::histories::{SECOND, cutting, publish, stop_all};
@@ -43,5 +43,26 @@ fn checkpoints_count_again_once_they_can_be_read() {
         sim.machines.mend();
         sim.await_health();
         sim.finish().unwrap();
+    }
+}
+
+/// The leader's clock hardly moves during the pause, so the last heartbeats seem new by it.
+#[test]
+fn after_a_pause_of_the_log_no_heartbeat_from_before_makes_the_cluster_healthy() {
+    for seed in 0..8 {
+        let mut sim = Simulation::start(&Cluster::of_size(7), seed);
+        publish(&mut sim, 0..1);
+        let (leader, log_nodes) = (sim.await_health().leader.unwrap(), sim.machines.log_nodes());
+        log_nodes.iter().for_each(|&node| sim.machines.world.set_paused(node, true));
+        (4..7).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+        sim.run_for(3 * SECOND);
+        for node in std::iter::once(leader).chain(log_nodes) {
+            sim.machines.world.set_paused(node, false);
+            sim.run_for(SECOND / 100);
+        }
+        let end = sim.machines.world.now() + SECOND;
+        while sim.machines.world.now() < end {
+            assert!(!matches!(sim.ask(leader, Ask::Status), Answer::Health(health) if health.healthy), "seed {seed}");
+        }
     }
 }
