@@ -8,6 +8,7 @@ mod heap;
 mod http_port;
 pub mod output;
 mod priority;
+mod starts;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -108,6 +109,7 @@ impl Run {
         let folder = folder.shared_by(neighbours.count() as u32);
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
+        let plan = starts::count(plan, &self.config, &path, &folder)?;
         let identity = config::identity_on_the_network(&plan, id);
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(id).network_bytes as usize, thrift);
         let (kinds, disk) = (kinds(plan.cluster()), host.disk().clone());

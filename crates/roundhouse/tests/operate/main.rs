@@ -315,3 +315,26 @@ fn several_workers_are_added_at_once() {
     let manifest: Value = serde_json::from_slice(&fs::read(dir.0.path().join("cluster.json")).unwrap()).unwrap();
     assert_eq!(manifest["nodes"].as_array().unwrap().iter().filter(|node| is_running(node)).count(), 7);
 }
+
+#[tokio::test]
+async fn a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_a_fresh_one() {
+    let dir = Dir::new();
+    let (folder, path) = (dir.0.path().join("node-0"), |name| dir.0.path().join(name));
+    let write = async |id| {
+        let client = Client::new(dir.up("--nodes 1")[0]["http"].as_str()).unwrap();
+        let receipt = client.producer().send(Graph::Compat, &[Update::insert(id, id)]).await.unwrap();
+        let edges = client.matching(At::showing(receipt)).await.unwrap().edges;
+        dir.run("down");
+        (receipt.batch.generation(), edges)
+    };
+    let copy = |name| assert!(Command::new("cp").arg("-r").arg(&folder).arg(path(name)).status().unwrap().success());
+    let put_back = |name| fs::remove_dir_all(&folder).and_then(|()| fs::rename(path(name), &folder)).unwrap();
+    assert_eq!(write(1).await, (0, 1));
+    ["old", "older", "moved"].into_iter().for_each(copy);
+    put_back("moved");
+    assert_eq!(write(2).await, (0, 2));
+    put_back("old");
+    assert_eq!([write(3).await, write(4).await], [(1, 2), (1, 3)]);
+    put_back("older");
+    assert_eq!(write(5).await, (2, 2));
+}
