@@ -48,6 +48,9 @@ struct Flags {
     /// Has the clients create graphs of every measure, use them and drop them.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers"])]
     tenants: bool,
+    /// Adds reads that fail, syncs that hang, foreign disks, and log nodes that return after they were replaced.
+    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants"])]
+    disks: bool,
 }
 
 fn main() -> ExitCode {
@@ -64,8 +67,10 @@ fn main() -> ExitCode {
         from_one,
         losses,
         tenants,
+        disks,
     } = Flags::parse();
     let scenario = match (many_routes, long_jobs) {
+        _ if disks => Scenario::with_bad_disks,
         _ if from_one => Scenario::with_growth_from_one,
         _ if growth && dispatchers => Scenario::with_dispatchers_and_growth,
         _ if growth && tenants => Scenario::with_tenants_and_growth,

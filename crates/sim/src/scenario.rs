@@ -82,6 +82,15 @@ impl Scenario {
         Self { tenant_count: 2 + (mix(!seed) % 5) as usize, ..Self::roomy(seed) }
     }
 
+    /// One in which most faults are failed reads, hung syncs, foreign disks, and log nodes that return once replaced.
+    pub fn with_bad_disks(seed: u64) -> Self {
+        let mut roomy = Self::roomy(seed);
+        roomy.mischief.faults.retain(|&fault| fault != Fault::LoseForGood);
+        roomy.mischief.faults.extend(Fault::VARIANTS[Fault::USUAL_COUNT..].repeat(3));
+        roomy.mischief.has_operator = seed.is_multiple_of(2) && roomy.cluster.nodes.len() > 1;
+        roomy
+    }
+
     /// Makes a roomy scenario large or cramped, if its seed calls for that.
     fn resized(self) -> Self {
         match self.seed % 100 {
@@ -182,7 +191,7 @@ impl Scenario {
             has_fleets: false,
         };
         let mischief = Mischief {
-            faults: Fault::VARIANTS.iter().copied().filter(|_| rng.bool()).collect(),
+            faults: Fault::VARIANTS[..Fault::USUAL_COUNT].iter().copied().filter(|_| rng.bool()).collect(),
             gap_ms_max: pick(rng, &[1000, 3000, 6000]),
             has_ambushes: rng.u8(..3) == 0,
             has_operator: rng.u8(..5) == 0 && cluster.nodes.len() > 1,

@@ -33,6 +33,11 @@ fn and_while_whole_zones_fail() {
 }
 
 #[test]
+fn and_while_reads_fail_syncs_hang_and_strangers_turn_up() {
+    assert_pass_as(Scenario::with_bad_disks, 0..20);
+}
+
+#[test]
 fn and_while_graphs_are_created_and_dropped() {
     assert_pass_as(Scenario::with_tenants, 0..20);
 }

@@ -1,10 +1,14 @@
 //! What can befall a node, and how each thing ends.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use fastrand::Rng;
-use roundhouse_model::NodeId;
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::{Cluster, Plan};
 use roundhouse_sim_machine::{DiskCopy, Trouble, Weather};
 
-use crate::Machines;
+use crate::{Machines, Simulation};
 
 /// A seed picks faults by their place in this list, so a new one goes at its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
@@ -39,18 +43,30 @@ pub(crate) enum Fault {
     /// Its folder was copied carelessly: files are old, cut short or missing.
     Mangle,
     LoseForGood,
+    /// Some or all of its reads fail, and it may restart meanwhile. No byte is wrong.
+    ReadsFail,
+    SyncsHang,
+    /// It returns with a disk from another start of the cluster, or with some of its files.
+    ForeignDisk,
+    /// An earlier copy of its disk is written over its files while it runs.
+    Overwrite,
+    /// The first log nodes that have since been replaced run again, with their first configuration and empty disks.
+    RetiredReturn,
 }
 
 use Fault::*;
 
 impl Fault {
+    /// Those that every scenario picks from. The rest are for [`Scenario::with_bad_disks`](crate::Scenario::with_bad_disks).
+    pub(crate) const USUAL_COUNT: usize = LoseForGood as usize + 1;
+
     pub(super) fn loses_disk(self) -> bool {
-        self.is_hidden() || matches!(self, Wipe | RollBack | Corrupt | Mangle | LoseForGood)
+        self.is_hidden() || matches!(self, Wipe | RollBack | Corrupt | Mangle | LoseForGood | ForeignDisk)
     }
 
     /// Whether it damages a disk in a way that its node need not notice before it restarts.
     pub(super) fn is_hidden(self) -> bool {
-        matches!(self, SyncsFail | Rot)
+        matches!(self, SyncsFail | Rot | Overwrite)
     }
 
     pub(super) fn begin(self, node: NodeId, machines: &mut Machines, rng: &mut Rng, backup: &DiskCopy) {
@@ -58,7 +74,7 @@ impl Fault {
         let (mut near, far): (Vec<_>, Vec<_>) = others.iter().partition(|_| rng.u8(..3) == 0);
         near.push(node);
         let (disk, world) = (machines.world.disk(node), &mut machines.world);
-        if matches!(self, CutPower | Wipe | RollBack | Corrupt | Mangle) {
+        if matches!(self, CutPower | Wipe | RollBack | Corrupt | Mangle | ForeignDisk) {
             world.cut_power(node);
         }
         match self {
@@ -83,6 +99,19 @@ impl Fault {
             Mangle => disk.restore(&mangled(disk.copy(), backup, rng)),
             Corrupt | Rot => (0..rng.u8(1..4)).for_each(|_| drop(disk.corrupt(|_| true))),
             LoseForGood => machines.destroy(node),
+            ReadsFail => {
+                let (mut luck, share) = (rng.fork(), [0.05, 0.5, 1.0][rng.usize(..3)]);
+                disk.fail_reads(move |_, _| luck.f64() < share);
+                if rng.bool() {
+                    world.kill(node);
+                    machines.start(node);
+                }
+            }
+            SyncsHang => disk.set_trouble(Some(Trouble::SyncsHang)),
+            ForeignDisk if rng.bool() => disk.restore(&foreign_disk(machines, node, rng)),
+            ForeignDisk => disk.restore(&mangled(disk.copy(), &foreign_disk(machines, node, rng), rng)),
+            Overwrite => disk.overwrite(backup),
+            RetiredReturn => bring_back_retired(machines),
         }
     }
 
@@ -113,4 +142,40 @@ fn mangled(DiskCopy(mut files): DiskCopy, DiskCopy(old_files): &DiskCopy, rng: &
         rng.u8(..8) != 0
     });
     DiskCopy(files)
+}
+
+/// The cluster as it was founded.
+fn first_cluster(machines: &Machines) -> Cluster {
+    let mut cluster = machines.plan.cluster().clone();
+    cluster.nodes.retain(|node| !node.joined);
+    cluster.nodes.iter_mut().for_each(|node| node.left = false);
+    cluster
+}
+
+fn foreign_disk(machines: &Machines, node: NodeId, rng: &mut Rng) -> DiskCopy {
+    let mut other = Simulation::start(&first_cluster(machines), rng.u64(..));
+    for turn in 0..rng.u64(1..6) {
+        let receipt = other.save((0..100).map(|id| Update::insert(id, id + turn)).collect());
+        other.summary_through(receipt.batch);
+        other.run_for(Duration::from_millis(500));
+        // Each restart raises its term.
+        other.machines.nodes().into_iter().for_each(|node| other.machines.world.kill(node));
+        other.machines.start_all();
+    }
+    other
+        .machines
+        .world
+        .disk(if machines.plan.cluster().node(node).is_some_and(|it| it.joined) { NodeId(0) } else { node })
+        .copy()
+}
+
+fn bring_back_retired(machines: &mut Machines) {
+    let first_plan = Arc::new(Plan::new(&first_cluster(machines)).expect("it was sound"));
+    machines.mark_left();
+    for node in first_plan.log_nodes() {
+        if !machines.nodes().contains(&node) && !machines.world.is_up(node) {
+            machines.world.disk(node).wipe();
+            machines.start_retired(node, first_plan.clone());
+        }
+    }
 }
