@@ -5,7 +5,7 @@
 **Cause.** Only `identity` said whose a folder was. It is written anew if it is damaged, and is the same after a fresh start. No entry, cut
 or checkpoint named its history.
 
-**Fix.** The founding draws a number. Later entries, the ledger and the checkpoints' names carry it, and entries also the cluster's
+**Fix.** The founding draws a number. Later entries, the term, the ledger and the checkpoints' names carry it, and entries also the cluster's
 fingerprint. A node that starts compares its own with the others'. If a majority has another, it sets its log aside and starts empty; with
 no majority all wait. Foreign checkpoints are never read.
 

@@ -61,9 +61,7 @@ pub(super) fn inspect(
         if record.as_ref().is_err_and(|error| !is_damage(error)) {
             unread = unread.max(place);
         }
-        if let Ok(Record { owner: Some((owner, named)), .. }) = record {
-            history.join(if owner == cluster { History::Named(named) } else { History::Alien });
-        }
+        history.join(History::of(record.as_ref().ok().and_then(|record| record.owner), cluster));
         record.ok()
     };
     // Patches may stand in for a whole file that is gone.

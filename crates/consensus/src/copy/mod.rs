@@ -26,6 +26,7 @@ pub(crate) use record::{Point, Record, Saved, entry_bytes};
 
 use self::inspect::{inspect, read_record};
 use self::recent::Recent;
+use self::record::Owner;
 use self::writer::{Change, Done};
 use crate::Settings;
 use crate::recovery::history::History;
@@ -110,13 +111,14 @@ impl LocalCopy {
             memory.vote.leader_id = memory.vote.leader_id.max(term);
             (memory.vote.leader_id, memory.outline.last().index + 1, memory.damage.is_none())
         };
+        let promise = self.promise(term);
         self.on_disk(move |disk, store| {
             files::remove_before(disk, files::CUT_POINT, u64::MAX)?;
             // What precedes damage had been synced, and what follows it must stay as long as it can.
             if is_whole {
                 store.append(end, &[])?;
             }
-            files::replace(disk, files::TERM, &term, &[])
+            files::replace(disk, files::TERM, &promise, &[])
         })
         .await
     }
@@ -293,6 +295,11 @@ impl LocalCopy {
         self.on_disk(|disk, _| files::set_aside(disk)).await
     }
 
+    /// What the file of the term holds. Another history's term could name this one's leader, in a term that it never had.
+    fn promise(&self, term: Term) -> (Term, Owner) {
+        (term, self.history().number().map(|history| (self.cluster, history)))
+    }
+
     fn enqueue(&self, change: Change, done: Done) {
         // With no writer the copy is spoiled, and dropping `done` says so.
         let _ = self.queue.send((change, done));
@@ -335,7 +342,8 @@ fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point, cluster: u32) -> io::Resu
         damage.unread = Unread::End;
     }
     // A term that is lost is learned from the others, like one that an old disk never had.
-    let term = files::read(&*disk, files::TERM).map_or(ORIGIN.leader_id, |(term, _)| term);
+    let (term, owner) = files::read(&*disk, files::TERM).map_or((ORIGIN.leader_id, None), |(promise, _)| promise);
+    history.join(History::of(owner, cluster));
     let vote = Vote { leader_id: outline.last().leader_id.max(term), committed: false };
     Ok((store, Memory { outline, recent: Recent::default(), vote, cut, history, damage }))
 }

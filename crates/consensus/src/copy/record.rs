@@ -5,12 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::{Entry, EntryId, Payload, StoredMembers};
 
+/// The cluster and the history that something belongs to, if the node knew that when it wrote it.
+pub(crate) type Owner = Option<(u32, u64)>;
+
 /// An entry, and the id of the one before it. If that one is lost, the id says exactly what to ask other nodes for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub previous: EntryId,
-    /// The cluster and the history that it belongs to, if the node knew that when it wrote it.
-    pub owner: Option<(u32, u64)>,
+    pub owner: Owner,
     pub entry: Entry,
 }
 

@@ -68,7 +68,10 @@ impl LocalCopy {
     async fn carry_out(self: &Arc<Self>, change: Change) -> io::Result<()> {
         match change {
             Change::Append(records) => self.append_to_store(records).await,
-            Change::Promise(term) => self.on_disk(move |disk, _| files::replace(disk, files::TERM, &term, &[])).await,
+            Change::Promise(term) => {
+                let promise = self.promise(term);
+                self.on_disk(move |disk, _| files::replace(disk, files::TERM, &promise, &[])).await
+            }
             Change::Purge(first_needed) => {
                 self.on_disk(move |disk, store| {
                     store.purge(first_needed);

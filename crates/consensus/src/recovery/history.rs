@@ -30,6 +30,11 @@ impl From<Option<u64>> for History {
 }
 
 impl History {
+    /// What a mark of a cluster and a history means to a node of `cluster`.
+    pub(crate) fn of(owner: Option<(u32, u64)>, cluster: u32) -> Self {
+        owner.map_or(Self::Unnamed, |(owner, number)| if owner == cluster { Self::Named(number) } else { Self::Alien })
+    }
+
     /// Takes in what another part of the same log says.
     pub(crate) fn join(&mut self, other: Self) {
         match *self {

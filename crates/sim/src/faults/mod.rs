@@ -92,7 +92,9 @@ impl Nemesis {
             }
         }
         for blow in self.planned.extract_if(.., |blow| blow.begins_at <= now).collect::<Vec<_>>() {
-            if self.is_allowed(blow, &sim.machines) {
+            // Before a cluster has saved anything, a foreign disk looks just like the last that is left of it.
+            let is_early = blow.fault == Fault::ForeignDisk && sim.clients.shared.shown_batch == 0;
+            if self.is_allowed(blow, &sim.machines) && !is_early {
                 self.victims(blow, sim).into_iter().for_each(|node| self.strike(Blow { node, ..blow }, sim));
             }
         }

@@ -61,7 +61,7 @@ fn one_foreign_disk_or_some_of_its_files_cost_the_others_nothing() {
     for (turn, other) in others.iter().enumerate() {
         let foreign = foreign_disk(other, node);
         for (only, is_restarted) in
-            [("", true), ("", false), ("log-entries", true), ("log-cut", true), ("checkp", true)]
+            [("", true), ("", false), ("log-entries", true), ("log-cut", true), ("log-term", false), ("checkp", true)]
         {
             let mut sim = Simulation::start(&cutting(3), 1);
             publish(&mut sim, 0..4);
