@@ -200,6 +200,8 @@ fn a_replacement_never_changes_the_size_of_the_group() {
 fn a_deposed_leader_never_says_of_a_discarded_entry_that_nothing_was_done() {
     for seed in 0..20 {
         let mut group = Group::start(seed, 5);
+        // A group's very first command waits for all voters.
+        group.write(1, 0);
         let old = group.wait_for_health();
         let others = group.others(old);
         group.world.partition(&[old, others[0]], &others[1..]);
