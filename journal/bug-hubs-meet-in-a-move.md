@@ -11,7 +11,9 @@ If the graph does not fit, other hashes and grids are tried, and then it stays. 
 reservations. Betweenness, whose jobs are long, may go without a count if a fresh secret hash bounds every cell's share.
 
 **Cost.** A new call, `CountFor`. Each count holds up a graph's jobs for a pass over a cell's edges, and there are up to twelve for a
-layout. Under a heavy load the updates on their way can put a move off until the graph is full, and its inserts get 429 meanwhile.
+layout. Under a heavy load the updates on their way can put a move off until the graph is full. A graph that must move
+gives all updates but claims 429 until its cells have caught up: without that, a drain never ended under 100,000 updates a second at 150 ms.
 
 **Test.** `crates/sim/tests/moves/room.rs`: `hubs_of_degrees_never_meet_in_a_cell_that_cannot_hold_them` and the three after it.
-`a_moved_graph_fits_its_forecast_and_nearly_fills_it` holds the matching's count against the allocator.
+`a_moved_graph_fits_its_forecast_and_nearly_fills_it` holds the matching's count against the allocator, and
+`a_drain_ends_although_more_updates_are_always_on_their_way_than_the_new_cells_could_hold` shows the hold.

@@ -4,8 +4,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use roundhouse_ledger::leader::{Candidate, Finding, Hindrance, Prospect, Question, Survey};
-use roundhouse_ledger::{Command, Obstacle};
+use roundhouse_ledger::leader::{Candidate, Finding, Hindrance, Prospect, Question, Reason, Survey};
+use roundhouse_ledger::{Command, Ledger, Obstacle};
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{CountFor, FromLeader, Holding};
 use roundhouse_rounds::Forecast;
@@ -23,31 +23,70 @@ const CALLS_MAX: usize = 64;
 const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
 const COUNTED_BYTES_PER_MS: u64 = 5_000;
 const WATCH_PAUSE: Duration = Duration::from_millis(250);
+/// It spans two long jobs of most graphs.
+const HOLD_MAX: Duration = Duration::from_secs(60);
 const WEIGHING_WAIT: Duration = Duration::from_secs(3);
 
+/// Why a count has found no hash that fits.
+enum Miss {
+    Hindered(Hindrance),
+    Outrun,
+}
+
+impl From<Miss> for Hindrance {
+    fn from(miss: Miss) -> Self {
+        if let Miss::Hindered(hindrance) = miss { hindrance } else { Self::NotYet }
+    }
+}
+
 /// The layout of `prospect` with a hash that its graph fits, or why there is none.
+///
+/// Updates that are on their way to the cells are charged at their worst. If only those keep a graph from a move that it
+/// needs, further ones are held back until the cells have caught up. The caller lets them in again.
 pub(crate) async fn weigh(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Candidate, Hindrance>> {
+    let counted = count(log_node, prospect).await?;
+    if !matches!(counted, Err(Miss::Outrun)) || prospect.reason == Reason::Large {
+        return Ok(counted.map_err(Into::into));
+    }
+    let held_ms = log_node.lead(|_, tenure| {
+        tenure.growth.held = Some(prospect.from);
+        tenure.now_ms()
+    })?;
+    let (deadline, is_stuck) = (Instant::now() + HOLD_MAX, || !has_live_cells(log_node, prospect.from));
+    let has_caught_up =
+        |ledger: &Ledger, _: &mut _| prospect.waiting_since_ms(ledger).is_none_or(|since_ms| since_ms > held_ms);
+    while !log_node.lead_until(Instant::now() + WATCH_PAUSE, has_caught_up).await? {
+        if Instant::now() > deadline || is_stuck() {
+            return Ok(counted.map_err(Into::into));
+        }
+    }
+    Ok(count(log_node, prospect).await?.map_err(Into::into))
+}
+
+async fn count(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Candidate, Miss>> {
     if let Some(candidate) = log_node.lead(|ledger, _| prospect.without_count(ledger))? {
         return Ok(Ok(candidate));
     }
     if !has_live_cells(log_node, prospect.from) {
-        return Ok(Err(Hindrance::NoNodes));
+        return Ok(Err(Miss::Hindered(Hindrance::NoNodes)));
     }
     if !hand_out_open_batch(log_node, prospect.from).await? {
-        return Ok(Err(Hindrance::NotYet));
+        return Ok(Err(Miss::Hindered(Hindrance::NotYet)));
     }
-    let (mut fitting, mut hindrance) = (Vec::new(), Hindrance::TooLarge);
+    let (mut fitting, mut miss) = (Vec::new(), Miss::Hindered(Hindrance::TooLarge));
     for attempt in 0..HASHES_MAX {
         let question = log_node.lead(|ledger, _| prospect.question(ledger, attempt))?;
-        let Some(question) = question else { return Ok(Err(Hindrance::NotYet)) };
-        let Some((forecast, jobs)) = ask(log_node, &question).await else { return Ok(Err(Hindrance::NotYet)) };
+        let Some(question) = question else { return Ok(Err(Miss::Hindered(Hindrance::NotYet))) };
+        let Some((forecast, jobs)) = ask(log_node, &question).await else {
+            return Ok(Err(Miss::Hindered(Hindrance::NotYet)));
+        };
         match prospect.judge(&question, &forecast, jobs) {
             Finding::Fits(candidate) => return Ok(Ok(*candidate)),
             Finding::FitsUnevenly(candidate) => fitting.push(*candidate),
             Finding::Uneven => {}
             Finding::TooLarge => break,
             Finding::Outrun => {
-                hindrance = Hindrance::NotYet;
+                miss = Miss::Outrun;
                 break;
             }
         }
@@ -55,7 +94,7 @@ pub(crate) async fn weigh(log_node: &LogNode, prospect: &Prospect) -> FromLeader
             break;
         }
     }
-    Ok(fitting.into_iter().min_by_key(Candidate::need_bytes).ok_or(hindrance))
+    Ok(fitting.into_iter().min_by_key(Candidate::need_bytes).ok_or(miss))
 }
 
 fn has_live_cells(log_node: &LogNode, measure: MeasureId) -> bool {

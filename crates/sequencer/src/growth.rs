@@ -29,6 +29,8 @@ pub(crate) struct Growth {
     /// The graphs that have had an insert refused as full since the last look.
     refused: BTreeSet<MeasureId>,
     setbacks: Setbacks,
+    /// A graph whose updates get 429 just now, so that its cells catch up and can count them all.
+    pub held: Option<MeasureId>,
     resizing: Option<Resizing>,
 }
 
@@ -47,6 +49,7 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
         loop {
             let _or_paused = timeout(LOOK_PAUSE, log_node.move_asked.notified()).await;
             let _or_next_time = look(&log_node).await;
+            let _or_deposed = log_node.lead(|_, tenure| tenure.growth.held = None);
             log_node.looked.send_replace(());
         }
     });
@@ -152,6 +155,7 @@ async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>)
         put_off = (hindrance == Hindrance::NotYet).then_some(prospect.from);
         log_node.lead(|ledger, tenure| {
             let times_ms = [began.elapsed().as_millis() as u64, tenure.now_ms()];
+            tenure.growth.held = None;
             tenure.growth.setbacks.note(&prospect, hindrance, ledger, times_ms);
         })?;
     }

@@ -127,7 +127,13 @@ async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved 
 
 /// The ledger's verdict. If the request wants room that can be got back, this also sets about that.
 fn judge(log_node: &LogNode, ledger: &Ledger, tenure: &mut Tenure, request: &Request) -> Verdict {
-    let verdict = ledger.judge(request, tenure.now_ms());
+    let verdict = match ledger.judge(request, tenure.now_ms()) {
+        // Claims are few, and a truck is waiting for each.
+        Verdict::Accept if tenure.growth.held == Some(request.measure) && request.job_share == 0 => {
+            Verdict::Refuse(Obstacle::Moving)
+        }
+        verdict => verdict,
+    };
     if let Verdict::Refuse(obstacle) = verdict {
         if obstacle == Obstacle::Past {
             tenure.wanted_room_ms = Some(tenure.now_ms());

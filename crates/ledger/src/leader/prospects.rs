@@ -54,7 +54,6 @@ pub struct Question {
     published_edges: u64,
     unpublished_updates: u64,
     saved_updates: u64,
-    /// Whether some of those updates will be published without a client's help.
     is_flowing: bool,
 }
 
@@ -107,8 +106,13 @@ impl Prospect {
             published_edges: self.published_edges(ledger),
             unpublished_updates: track.unpublished_updates(),
             saved_updates: track.saved_updates,
-            is_flowing: !track.in_flight.is_empty() || (track.has_updates && !ledger.is_manual),
+            is_flowing: self.waiting_since_ms(ledger).is_some(),
         })
+    }
+
+    /// Since when the oldest of the graph's updates has waited that will be published without a client's help.
+    pub fn waiting_since_ms(&self, ledger: &Ledger) -> Option<u64> {
+        ledger.tracks.get(&self.from)?.waiting_since_ms(ledger.is_manual)
     }
 
     /// Judges the `forecast` of all cells, which counted after jobs among `jobs`.

@@ -144,6 +144,25 @@ fn four_nodes_can_be_drained_to_three_with_nine_tenths_of_what_three_take() {
 }
 
 #[test]
+fn a_drain_ends_although_more_updates_are_always_on_their_way_than_the_new_cells_could_hold() {
+    let cluster = Cluster { manual_batches: false, round_delay_ms: 150, spread_from_bytes: Some(4096), ..small(4, 1) };
+    let (mut story, edges) = (Story::new(&cluster, 1, "matching"), Vec::from_iter(lone_edges().take(70_000)));
+    story.fill(edges.iter().copied());
+    story.await_that("it has spread", |story| story.present_layout().setup.grid.cell_count() == 4);
+    story.await_that("it has moved", |story| story.handover().is_none());
+    story.sim.begin(Change::Drain(NodeId(3)));
+    let deadline = story.sim.machines.world.now() + PATIENCE / 2;
+    // Edges that are not there, so that the graph neither grows nor shrinks.
+    let churn = Vec::from_iter((0..500).map(|id| ((id, id), 0)).chain(edges[..50].iter().copied()));
+    while story.sim.is_operating() {
+        assert!(story.sim.machines.world.now() < deadline, "the drain never ends");
+        assert!(story.write(&churn));
+    }
+    assert!(!story.sim.machines.nodes().contains(&NodeId(3)));
+    story.publish();
+}
+
+#[test]
 fn a_full_cluster_of_three_gains_room_from_a_fourth_node() {
     let count = Story::new(&small(4, 1), 1, "matching").fill(lone_edges());
     let mut story = Story::new(&small(3, 1), 1, "matching");
