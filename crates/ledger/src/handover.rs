@@ -117,7 +117,7 @@ impl Ledger {
         if is_possible && self.has(regrid.from) {
             self.remove_track(regrid.from);
         }
-        self.seats.members.values_mut().for_each(|member| member.dropped_bytes = 0);
+        self.seats.members.values_mut().for_each(|member| member.dropped.clear());
         is_possible
     }
 

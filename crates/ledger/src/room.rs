@@ -50,10 +50,16 @@ impl Ledger {
         };
         // Cells give back the room of deletes in their next jobs, and under manual batches there may be none.
         let is_freeing = !self.is_manual && self.track(request.measure).is_freeing();
+        // Another client may always have just dropped something, and that must not hide for ever that this graph is full.
+        let fits_after_drops = |member: &Member| {
+            let mut rid = member.clone();
+            rid.dropped.clear();
+            !overflows(&rid, Depth::Settled) || member.is_releasing_much()
+        };
         let obstacle = |member: &Member| match member.crowded_since_ms() {
             Some(since_ms) if now_ms < since_ms + CROWDING_EXCUSE_MS => Obstacle::Crowded,
             _ if overflows(member, Depth::Settled) && self.is_moving() => Obstacle::Moving,
-            _ if overflows(member, Depth::Settled) && (is_freeing || member.dropped_bytes > 0) => Obstacle::Freeing,
+            _ if overflows(member, Depth::Settled) && (is_freeing || fits_after_drops(member)) => Obstacle::Freeing,
             _ if overflows(member, Depth::Settled) => Obstacle::Full,
             _ if overflows(member, Depth::Reserved) => Obstacle::Reservations,
             _ => Obstacle::Past,
@@ -157,6 +163,6 @@ impl Claims {
         let cells = || member.tenants(Task::Run).map(|duty| duty.measure);
         let sum = |measure| self.of(measure).saturating_mul(cells().filter(|&id| id == measure).count() as u64);
         let spared_bytes: u64 = self.exclusive.iter().map(|&[old, new]| sum(old).min(sum(new))).sum();
-        cells().map(|measure| self.of(measure)).fold(member.dropped_bytes, u64::saturating_add) - spared_bytes
+        cells().map(|measure| self.of(measure)).fold(member.dropped_bytes(), u64::saturating_add) - spared_bytes
     }
 }

@@ -42,7 +42,7 @@ pub enum Move {
     Give(NodeId, Duty),
     /// Takes a duty from a node. The room stays taken until a [`Move::Release`].
     Take(NodeId, Duty),
-    /// Frees the room of all that was taken from a node, which has acted on the board of this version.
+    /// Frees the room of what had been taken from a node by the board of this version, on which it has acted.
     Release(NodeId, u64),
     /// The same for a node that is not heard from, behind a [fence](crate::Fences).
     Reclaim(NodeId),
@@ -78,10 +78,10 @@ pub(crate) struct Member {
     pub duties: Vec<Duty>,
     /// Duties that it may still be doing: a node that was cut off goes on with its cells, and they go on growing.
     pub vacated: Vec<Duty>,
-    /// The claims of the cells of dropped graphs that it may still be running.
-    pub dropped_bytes: u64,
-    /// The board that last changed its duties.
-    pub changed_version: u64,
+    /// The board that last added to those.
+    vacated_version: u64,
+    /// The claims of the cells of dropped graphs that it may still be running, each after the board that dropped them.
+    pub dropped: Vec<(u64, u64)>,
     /// The duties that it was given after the first board, and by which.
     given_versions: Vec<(Duty, u64)>,
     pub is_draining: bool,
@@ -117,8 +117,8 @@ impl Member {
             budget,
             duties,
             vacated,
-            dropped_bytes: 0,
-            changed_version: 0,
+            vacated_version: 0,
+            dropped: Vec::new(),
             given_versions,
             is_draining: false,
             given_cell_ms: None,
@@ -129,6 +129,21 @@ impl Member {
     /// The duties of one kind that may be taking its memory.
     pub fn tenants(&self, task: Task) -> impl Iterator<Item = Duty> {
         self.duties.iter().chain(&self.vacated).copied().filter(move |duty| duty.task == task)
+    }
+
+    pub fn dropped_bytes(&self) -> u64 {
+        self.dropped.iter().map(|&(_, bytes)| bytes).sum()
+    }
+
+    /// Whether so much room is about to come back that it may change where graphs fit.
+    pub fn is_releasing_much(&self) -> bool {
+        self.dropped_bytes() > self.room_bytes() / 8
+    }
+
+    /// The boards that it has yet to act on before all the room that was taken from it is free.
+    pub fn owed_versions(&self) -> impl Iterator<Item = u64> {
+        let vacated = (!self.vacated.is_empty()).then_some(self.vacated_version);
+        self.dropped.iter().map(|&(version, _)| version).chain(vacated)
     }
 
     pub fn room_bytes(&self) -> u64 {
@@ -271,8 +286,7 @@ impl Seats {
             let claimed_bytes = claims.on(member);
             member.forget(measure);
             if claims.on(member) < claimed_bytes {
-                member.dropped_bytes += claimed_bytes - claims.on(member);
-                member.changed_version = self.board.version;
+                member.dropped.push((self.board.version, claimed_bytes - claims.on(member)));
             }
         }
     }
@@ -285,7 +299,7 @@ impl Seats {
         for member in self.members.values_mut() {
             for duty in member.duties.clone().into_iter().filter(|it| it.measure == measure && it.task != Task::Keep) {
                 member.take(duty);
-                member.changed_version = self.board.version;
+                member.vacated_version = self.board.version;
             }
         }
     }
@@ -331,7 +345,10 @@ impl Seats {
     /// Replaces a member, and brings the board's lists for `duty` into line with it.
     fn reseat(&mut self, node: NodeId, mut member: Member, duty: Duty) {
         let board = self.next_board();
-        member.changed_version = board.version;
+        let version = board.version;
+        if member.vacated.contains(&duty) {
+            member.vacated_version = version;
+        }
         board.moved_versions.insert((duty.measure, duty.sender()), board.version);
         let board = board.measures.get_mut(&duty.measure).expect("the graph is in the catalogue");
         let lists = match duty.task {
@@ -346,7 +363,7 @@ impl Seats {
                 member.given_versions.retain(|&(given, _)| given != duty.with(task));
             } else if !holders.contains(&node) {
                 holders.push(node);
-                member.given_versions.push((duty.with(task), member.changed_version));
+                member.given_versions.push((duty.with(task), version));
             }
         }
 
@@ -441,12 +458,15 @@ impl Ledger {
                     self.seats.reseat(node, member, duty);
                 }
             }
-            Move::Release(_, version) if version >= member.changed_version => {
-                self.seats.members.insert(node, Member { vacated: Vec::new(), dropped_bytes: 0, ..member });
+            Move::Release(_, version) => {
+                member.vacated.retain(|_| version < member.vacated_version);
+                member.dropped.retain(|&(dropped_in, _)| version < dropped_in);
+                self.seats.members.insert(node, member);
             }
             Move::Reclaim(_) => {
-                self.fence(member.changed_version);
-                self.make_move(Move::Release(node, member.changed_version));
+                let version = member.owed_versions().max().unwrap_or(0);
+                self.fence(version);
+                self.make_move(Move::Release(node, version));
             }
             Move::Dismiss(_) if member.is_draining && member.duties.is_empty() => {
                 self.seats.members.insert(node, Member::new(member.budget));

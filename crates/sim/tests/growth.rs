@@ -197,3 +197,38 @@ fn a_move_goes_on_when_a_worker_is_lost_in_the_middle() {
     assert_eq!(published_edges(&mut sim, "g"), count);
     assert!(handover(&sim).unwrap().saved_as.is_some(), "five have not");
 }
+
+#[test]
+fn a_graph_grows_while_another_is_created_and_dropped_ten_times_a_second() {
+    let mut sim = start(Cluster::of_size(3));
+    create(&mut sim, "g");
+    let mut count = 0;
+    while count < 80_000 {
+        assert!(sim.machines.world.now() < 120 * SECOND, "it has taken only {count} edges");
+        for _ in 0..3 {
+            ask(&mut sim, Method::PUT, "graphs/scratch", r#"{"measure": "degree"}"#);
+            sim.run_for(SECOND / 20);
+            ask(&mut sim, Method::DELETE, "graphs/scratch", "");
+            sim.run_for(SECOND / 20);
+        }
+        let body = String::from_iter((count..count + STEP).map(|id| format!("insert,{id},{id}\n")));
+        let (status, answer) = ask(&mut sim, Method::POST, "graphs/g/updates", &body);
+        assert!([200, 429].contains(&status), "{answer} at {count} edges");
+        count += if status == 200 { STEP } else { 0 };
+    }
+}
+
+#[test]
+fn a_drop_gives_back_all_the_room_of_a_full_cluster() {
+    let mut sim = start(Cluster::of_size(3));
+    let [first_count, second_count] = [(); 2].map(|()| {
+        let empty = ask(&mut sim, Method::GET, "status", "").1["fullness"].clone();
+        create(&mut sim, "g");
+        let count = fill(&mut sim, "g", 0..1_000_000);
+        assert_eq!(insist(&mut sim, Method::DELETE, "graphs/g", "").0, 200);
+        sim.run_for(5 * SECOND);
+        assert_eq!(ask(&mut sim, Method::GET, "status", "").1["fullness"], empty);
+        count
+    });
+    assert!(first_count > 80_000 && second_count + STEP >= first_count, "{first_count}, and then {second_count}");
+}

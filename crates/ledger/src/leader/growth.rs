@@ -201,6 +201,7 @@ impl<'a> Layouts<'a> {
         let (survey, claims) = (self.survey, self.survey.ledger.claims().with(id, 0));
         let free = |mut member: Member| {
             member.forget(id);
+            member.dropped.clear();
             [Task::Run, Task::Relay].into_iter().for_each(|task| member.give(Duty { measure: id, task, number: 0 }));
             member.room_bytes().saturating_sub(claims.on(&member))
         };
@@ -312,7 +313,7 @@ impl Survey<'_> {
     pub fn is_settled(&self) -> bool {
         let is_settled = |(&node, member): (&NodeId, &Member)| match self.roll.heard(node) {
             Some(heard) if self.is_live(node) => {
-                heard.steady_since_ms + STEADY_MS <= self.now_ms && member.dropped_bytes == 0
+                heard.steady_since_ms + STEADY_MS <= self.now_ms && !member.is_releasing_much()
             }
             _ => self.roll.silence_ms(node, self.now_ms) >= ABSENT_MS,
         };

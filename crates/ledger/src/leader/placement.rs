@@ -107,11 +107,13 @@ impl Survey<'_> {
     pub fn upkeep(&self) -> Vec<Move> {
         let mut planner = Planner::new(self);
         for (&node, member) in &self.ledger.seats.members {
-            let holds_room = !member.vacated.is_empty() || member.dropped_bytes > 0;
-            match self.roll.heard(node).filter(|heard| heard.pulse.board_version >= member.changed_version) {
-                Some(heard) if holds_room => planner.moves.push(Move::Release(node, heard.pulse.board_version)),
+            let owed = member.owed_versions().min();
+            match self.roll.heard(node).map(|heard| heard.pulse.board_version) {
+                Some(version) if owed.is_some_and(|owed| owed <= version) => {
+                    planner.moves.push(Move::Release(node, version));
+                }
                 _ if member.is_draining && member.duties.is_empty() => planner.moves.push(Move::Dismiss(node)),
-                None if holds_room && self.is_out_of_touch(node) => planner.moves.push(Move::Reclaim(node)),
+                _ if owed.is_some() && self.is_out_of_touch(node) => planner.moves.push(Move::Reclaim(node)),
                 _ => {}
             }
         }
