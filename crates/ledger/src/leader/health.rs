@@ -64,7 +64,23 @@ impl Survey<'_> {
         let restored = (!nodes.is_empty()).then(|| {
             format!("nodes {nodes:?} have put back files that were removed while they ran: find out what removes them")
         });
-        full.into_iter().chain(restored).chain(self.zone_warnings()).collect()
+        full.into_iter().chain(self.lost_twins()).chain(restored).chain(self.zone_warnings()).collect()
+    }
+
+    /// A lost twin is given a successor at once if there is room, so one that is missing needs an operator.
+    fn lost_twins(&self) -> Option<String> {
+        let is_short = |&duty: &Duty| {
+            let left = self.holders_where(duty, |node| self.is_live(node) || self.is_trusted(node, Task::Run)).len();
+            duty.task == Task::Run
+                && self.ledger.is_graph(duty.measure)
+                && (1..self.ledger.track(duty.measure).policy.copies).contains(&left)
+        };
+        let count = self.ledger.seats.duties().filter(is_short).count();
+        (count > 0).then(|| {
+            format!(
+                "{count} cells have lost a replica that no worker has room for: bring its node back, or add a worker"
+            )
+        })
     }
 
     /// How each measure is keeping up.

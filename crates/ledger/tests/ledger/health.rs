@@ -65,3 +65,14 @@ fn three_nodes_are_not_healthy_until_the_log_and_the_checkpoints_are_on_all_of_t
     crew.run_ms(10_000);
     assert!(crew.problems().is_empty() && crew.holders().values().all(|nodes| nodes.len() == 3));
 }
+
+#[test]
+fn a_twin_that_is_lost_and_finds_no_room_is_a_warning() {
+    for (cell_bytes, warning_count) in [(MIB, 0), (25 * MIB, 1)] {
+        let mut crew = Crew::new(Cluster::of_size(8), cell_bytes);
+        crew.kill(NodeId(7));
+        crew.run_ms(30_000);
+        let warnings = Survey::new(&crew.bench.ledger, &crew.roll, crew.bench.now_ms).warnings(None);
+        assert_eq!((crew.problems(), warnings.len()), (vec![], warning_count), "{warnings:?}");
+    }
+}
