@@ -151,7 +151,7 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
         return Ok(Err(AdminError::Taken(new_id)));
     }
     // The board also lists a node whose own joining was given up, and that never voted.
-    if !log_node.status.borrow().voters.iter().any(|&voter| voter == old || voter == new_id) {
+    if !log_node.log.voters().map_err(not_served)?.iter().any(|&voter| voter == old || voter == new_id) {
         return Ok(Err(AdminError::NotLogNode(old)));
     }
     let address = new.address.clone();

@@ -232,3 +232,15 @@ fn a_drop_gives_back_all_the_room_of_a_full_cluster() {
     });
     assert!(first_count > 80_000 && second_count + STEP >= first_count, "{first_count}, and then {second_count}");
 }
+
+#[test]
+fn a_log_node_can_be_replaced_as_soon_as_it_has_replaced_another() {
+    for seed in 0..4 {
+        let mut sim = Simulation::start(&Cluster::of_size(16), seed);
+        let leader = sim.await_health().leader.unwrap();
+        for old in [(leader.0 + 1) % 3].into_iter().chain(16..28) {
+            sim.make(Change::ReplaceLogNode(NodeId(old)));
+        }
+        sim.finish().unwrap();
+    }
+}
