@@ -81,7 +81,7 @@ impl Ledger {
             None if new.ticket.is_some_and(|ticket| !self.tickets.may_create(ticket, &new.name)) => {
                 Some(Err(CreateError::Void(self.tickets.newest)))
             }
-            None => (self.tracks.len() >= GRAPHS_MAX).then_some(Err(CreateError::TooMany(GRAPHS_MAX as u32))),
+            None => (self.graphs().count() >= GRAPHS_MAX).then_some(Err(CreateError::TooMany(GRAPHS_MAX as u32))),
         }
     }
 

@@ -1,13 +1,13 @@
 //! Moving a graph to another layout.
 
-use roundhouse_ledger::{Answer, Command, Mark, Regrid, Standing, Task};
+use roundhouse_ledger::{Answer, Command, Mark, NewGraph, Regrid, Standing, Task};
 use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{Handover, LogIndex, NodeEntry};
 use roundhouse_rounds::Need;
 
-use crate::bench::{Bench, delete, insert, report};
+use crate::bench::{Bench, delete, insert, outcome, report};
 
 const NEW: MeasureId = MeasureId(2);
 
@@ -120,4 +120,18 @@ fn a_graph_that_has_had_no_job_is_simply_replaced_and_counted_once() {
     bench.save(insert(MATCHING, 20 * MIB)).unwrap();
     assert_eq!(regrid(&mut bench, 20 * MIB), Answer::Noted);
     assert!(!bench.ledger.has(MATCHING) && handover(&bench).is_none() && bench.ledger.fullness() < 1.0);
+}
+
+#[test]
+fn a_graph_that_is_moving_counts_once_against_the_most_graphs() {
+    let mut bench = bench(MIB, false);
+    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
+    let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
+    let definition = bench.plan.first_graph(MATCHING).definition;
+    let is_created = |number: &u32| {
+        let (name, definition) = (format!("g{number}"), definition.clone());
+        let new = NewGraph { name, definition, layout, policy, empty: outcome(0), ticket: None };
+        matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_)))
+    };
+    assert_eq!((2..).take_while(is_created).last(), Some(255));
 }
