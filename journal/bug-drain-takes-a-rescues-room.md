@@ -9,4 +9,5 @@ node's cell, which had no room because of it.
 
 **Cost.** The drain then waits for more room, or is called off.
 
-**Test.** `a_copy_that_a_drain_has_begun_makes_way_for_a_lost_nodes_cell` in the ledger, and the simulation's `--growth --losses`.
+**Test.** `a_copy_that_a_drain_has_begun_makes_way_for_a_lost_nodes_cell` in the ledger.
+A copy that has taken over before the loss is noticed is not taken back, so the simulation drains no cramped cluster just then.

@@ -241,7 +241,9 @@ impl Scenario {
         let mut nemesis = Nemesis::new(sim.clients.shared.rng.fork(), self.mischief.clone());
         let mut added = Vec::new();
         while sim.machines.world.now() < self.length {
-            self.grow_or_shrink(&mut sim, &mut added);
+            if !nemesis.is_replacing {
+                self.grow_or_shrink(&mut sim, &mut added);
+            }
             nemesis.poll(&mut sim);
             sim.step();
         }

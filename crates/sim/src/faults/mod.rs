@@ -24,6 +24,13 @@ const STATUS_AGE_MAX: Duration = Duration::from_secs(2);
 /// Some faults end before anyone notices, and some only after the node's work has been given to others.
 const LENGTHS_MS_MAX: [u64; 6] = [50, 1000, 1000, 4000, 4000, 15_000];
 
+/// Whether a cramped cluster is being drained. That may use up the room of a lost worker's successor, and results go on only
+/// if there is room.
+fn is_giving_up_room(sim: &Simulation) -> bool {
+    sim.machines.plan.cluster().room_bytes_max.is_some()
+        && sim.operation.as_ref().is_some_and(|operation| matches!(operation.call, Admin::Drain(_)))
+}
+
 /// What a run's nemesis may do.
 #[derive(Clone, Debug)]
 pub(crate) struct Mischief {
@@ -56,12 +63,14 @@ pub(crate) struct Nemesis {
     fragile_since: Option<Duration>,
     /// How many handovers it has seen begin.
     handover_count: usize,
+    /// Whether a cramped cluster has lost a worker, and not been healthy since.
+    pub(crate) is_replacing: bool,
 }
 
 impl Nemesis {
     pub(crate) fn new(rng: Rng, mischief: Mischief) -> Self {
         let (next_at, planned, active, backups, fragile_since, handover_count) = Default::default();
-        Self { rng, mischief, next_at, planned, active, backups, fragile_since, handover_count }
+        Self { rng, mischief, next_at, planned, active, backups, fragile_since, handover_count, is_replacing: false }
     }
 
     /// Ends and begins the faults whose time has come, and perhaps plans more.
@@ -71,6 +80,7 @@ impl Nemesis {
         if let Some((asked_at, health)) = &sim.clients.shared.health {
             self.fragile_since.take_if(|since| health.healthy && *since < *asked_at);
         }
+        self.is_replacing &= self.fragile_since.is_some();
         // The log has its third replica only once that node has joined.
         if sim.operation.as_ref().is_some_and(|it| matches!(&it.call, Admin::Add(new) if new.roles.log)) {
             self.fragile_since = self.fragile_since.max(Some(now + STATUS_AGE_MAX));
@@ -94,7 +104,8 @@ impl Nemesis {
         for blow in self.planned.extract_if(.., |blow| blow.begins_at <= now).collect::<Vec<_>>() {
             // Before a cluster has saved anything, a foreign disk looks just like the last that is left of it.
             let is_early = blow.fault == Fault::ForeignDisk && sim.clients.shared.shown_batch == 0;
-            if self.is_allowed(blow, &sim.machines) && !is_early {
+            let is_unfair = blow.fault == Fault::LoseForGood && is_giving_up_room(sim);
+            if self.is_allowed(blow, &sim.machines) && !is_early && !is_unfair {
                 self.victims(blow, sim).into_iter().for_each(|node| self.strike(Blow { node, ..blow }, sim));
             }
         }
@@ -193,6 +204,7 @@ impl Nemesis {
             self.fragile_since = Some(if fault.is_hidden() { ends_at } else { now } + STATUS_AGE_MAX);
         }
         if fault == Fault::LoseForGood && sim.machines.plan.cluster().room_bytes_max.is_some() {
+            self.is_replacing = true;
             sim.send_for_successor(node);
         }
         sim.clients.shared.record.had_fast_clock |= fault == Fault::FastClock;
