@@ -9,4 +9,5 @@ which a damaged one never was.
 
 **Cost.** A damaged checkpoint that nobody can replace is read every 5 s.
 
-**Test.** `checkpoints_count_again_once_they_can_be_read` in `sim`.
+**Test.** `checkpoints_count_again_once_they_can_be_read` and
+`a_damaged_checkpoint_that_nobody_can_replace_is_removed_once_there_is_a_newer_one` in `sim`.

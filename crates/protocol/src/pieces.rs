@@ -18,6 +18,11 @@ pub struct FetchPiece {
 }
 call!(44, FetchPiece => Option<Piece>);
 
+/// Tells a node that a copy of its checkpoint has arrived damaged, so that it checks its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recheck(pub Holding);
+call!(79, Recheck => ());
+
 /// Up to [`Piece::BYTES_MAX`] of a checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {

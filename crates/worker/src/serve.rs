@@ -9,7 +9,7 @@ use roundhouse_host::Crew;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
     CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, Holding, Lease, Lookup, Piece, Post, Posted, ReadEdges,
-    ReadError, Resend, Resent, Scan, ScanPage, Sender, Weigh,
+    ReadError, Recheck, Resend, Resent, Scan, ScanPage, Sender, Weigh,
 };
 use roundhouse_rounds::{EdgeSource, Forecast};
 use roundhouse_store::Results;
@@ -57,6 +57,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.listen(move |twin, posted| listener.hear_twin(twin, posted));
     shared.host.serve(with(&server, Server::resend));
     shared.host.serve(with(&server, Server::piece));
+    shared.host.serve(with(&server, Server::recheck));
     shared.host.serve(with(&server, Server::lease));
     shared.host.serve(with(&server, Server::export_part));
     shared.host.serve(with(&server, Server::weigh));
@@ -107,6 +108,11 @@ impl Server {
     async fn piece(self: Arc<Self>, FetchPiece { checkpoint, offset }: FetchPiece) -> Option<Piece> {
         let checkpoint_files = self.shared.checkpoint_files.clone();
         self.bulk(move || checkpoint_files.piece(checkpoint, offset)).await?.ok()
+    }
+
+    async fn recheck(self: Arc<Self>, Recheck(which): Recheck) {
+        let checkpoint_files = self.shared.checkpoint_files.clone();
+        self.bulk(move || checkpoint_files.recheck(which)).await;
     }
 
     async fn lease(self: Arc<Self>, lease: Lease) {

@@ -61,3 +61,37 @@ fn nor_does_one_that_has_never_cut_its_log() {
     sim.run_for(MINUTE);
     assert!(matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if !health.healthy));
 }
+
+fn checkpoints(sim: &mut Simulation, node: NodeId) -> Vec<(String, Vec<u8>)> {
+    sim.machines.world.disk(node).copy().0.into_iter().filter(|(name, _)| name.ends_with(".checkpoint")).collect()
+}
+
+#[test]
+fn a_node_that_is_sent_a_damaged_checkpoint_tells_the_sender() {
+    let (mut sim, [rotten, wiped, sound]) = (start(3), [0, 1, 2].map(NodeId));
+    let before = checkpoints(&mut sim, rotten);
+    // So that the one that is wiped has nobody else to ask.
+    sim.machines.world.disk(sound).fail_reads(|name, bytes| name.ends_with(".checkpoint") && bytes.start == 0);
+    sim.machines.world.disk(rotten).corrupt(|name| name.ends_with(".checkpoint")).unwrap();
+    sim.machines.world.cut_power(wiped);
+    sim.machines.world.disk(wiped).wipe();
+    sim.machines.start(wiped);
+    sim.run_for(MINUTE / 20);
+    sim.machines.mend();
+    sim.run_for(MINUTE / 6);
+    assert!(checkpoints(&mut sim, rotten) == before);
+}
+
+#[test]
+fn a_damaged_checkpoint_that_nobody_can_replace_is_removed_once_there_is_a_newer_one() {
+    let mut sim = start(1);
+    let (damaged, _) = checkpoints(&mut sim, NodeId(0)).remove(0);
+    sim.machines.world.disk(NodeId(0)).truncate(|name| name == damaged);
+    sim.run_for(MINUTE / 6);
+    for first in [20_000, 30_000] {
+        sim.save((first..first + 10_000).map(|load| Update::insert(load, load % 50)).collect());
+        sim.run_for(MINUTE / 10);
+    }
+    sim.await_health();
+    assert!(checkpoints(&mut sim, NodeId(0)).iter().all(|(name, _)| *name != damaged));
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use roundhouse_host::File;
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece};
+use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece, Recheck};
 use roundhouse_store::checkpoint;
 use tokio::sync::Semaphore;
 
@@ -109,7 +109,13 @@ async fn download(shared: &Shared, claim: &Claim, source: NodeId, first: Piece) 
         shared.host.blocking(move || file.append(&piece.bytes)).await?;
     }
     let verified = shared.host.blocking(move || checkpoint::verify(&file, which).map(|()| file)).await;
-    Ok(verified.inspect_err(|error| tracing::warn!(%error, %source, "fetched a damaged checkpoint")).ok())
+    if let Err(error) = &verified {
+        tracing::warn!(%error, %source, "fetched a damaged checkpoint");
+        // Until its own scrub, the source would count as a replica, and send the same bytes again and again.
+        let (host, call) = (shared.host.clone(), Recheck(which));
+        tokio::spawn(async move { host.call(source, &call, PIECE_TIMEOUT).await });
+    }
+    Ok(verified.ok())
 }
 
 async fn piece(shared: &Shared, source: NodeId, checkpoint: Holding, offset: u64, attempts: usize) -> Option<Piece> {

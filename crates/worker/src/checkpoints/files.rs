@@ -136,7 +136,7 @@ impl CheckpointFiles {
         restored
     }
 
-    pub(super) fn recheck(&self, which: Holding) {
+    pub(crate) fn recheck(&self, which: Holding) {
         if self.is_held(which)
             && let Err(error) = self.verify(which)
             // Unless it has been discarded meanwhile.
