@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roundhouse_host::Crew;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
     CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, Holding, Lease, Lookup, Piece, Post, Posted, ReadEdges,
@@ -155,7 +154,7 @@ impl Server {
             let state = state.lock();
             (!state.is_within_job).then(|| (Forecast::of(&*state.cell, &*successor), state.history.results().through()))
         };
-        self.shared.host.blocking_on(Crew::Background, count).await
+        self.shared.host.blocking(count).await
     }
 
     async fn lookup(self: Arc<Self>, Lookup { view, starts, entries_max }: Lookup) -> Result<Vec<ScanPage>, ReadError> {
