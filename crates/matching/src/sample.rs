@@ -103,14 +103,7 @@ impl Sampler {
     /// Sends what the audit has invited: each load's pair and a few of its gaining edges, and the pairs that those would replace.
     pub fn send_for_audit<W: Weight>(&self, store: &Store<W>, inbox: &Inbox, outbox: &mut Outbox) {
         let (mut samples, [loads, carriers]) = (Samples::new(self), &store.sides);
-        let mut invited = collect(|| inbox.read(Side::Right, NEIGHBOURS).filter_map(|it| carriers.ids.find(it.id)));
-        invited.sort_unstable();
-        for bids in invited.chunk_by(|a, b| a == b) {
-            // A fleet's pairs are spread over its column by their loads, as the bids are, but not quite evenly.
-            let wanted = (bids.len() as i64 - carriers.usage(bids[0]).spare()).max(0) as usize;
-            let share = (wanted + wanted / 4).div_ceil(store.layout.line_len(Side::Right));
-            offer_lightest_pairs(store, bids[0], share.min(wanted), &mut samples);
-        }
+        self.offer_outbid_pairs(store, inbox, &mut samples);
         let mut best = Shortlist::new(CHOICES.div_ceil(store.layout.line_len(Side::Left)));
         for load in loads.queues.active.iter() {
             if let Some(carrier) = store.mate(load) {
@@ -134,6 +127,31 @@ impl Sampler {
             }
         }
         self.post(store, samples, outbox);
+    }
+
+    /// Offers the lightest pairs of the carriers that an audit has invited, as many as they have bids.
+    ///
+    /// Every cell of a column may have a pair of each small fleet. So these get only half of the sample, or they would crowd out
+    /// all bids. Those that are no heavier than their fleet's mean go first, as any of them makes way for a gain.
+    fn offer_outbid_pairs<W: Weight>(&self, store: &Store<W>, inbox: &Inbox, samples: &mut Samples) {
+        let (carriers, mut kept) = (&store.sides[Side::Right], Shortlist::new(self.most / 2));
+        let mut invited = collect(|| inbox.read(Side::Right, NEIGHBOURS).filter_map(|it| carriers.ids.find(it.id)));
+        invited.sort_unstable();
+        for bids in invited.chunk_by(|a, b| a == b) {
+            let (carrier, usage) = (bids[0], carriers.usage(bids[0]));
+            // A fleet's pairs are spread over its column by their loads, as the bids are, but not quite evenly.
+            let wanted = (bids.len() as i64 - usage.spare()).max(0) as usize;
+            let share = (wanted + wanted / 4).div_ceil(store.layout.line_len(Side::Right));
+            for (weight, load) in lightest_pairs(store, carrier, share.min(wanted).min(kept.most())).drain() {
+                let is_heavy = u64::from(weight) * u64::from(usage.pairs - usage.claims) > usage.weight;
+                let lot = self.gauge.coin.below(load.into(), (RANKS / 2).into()) as u16;
+                kept.offer(pack(
+                    Purpose::Eviction as u16 * RANKS + u16::from(is_heavy) * RANKS / 2 + lot,
+                    [load, carrier],
+                ));
+            }
+        }
+        kept.drain().for_each(|packed| samples.offer(store, packed));
     }
 
     /// Returns how many edges it has sent to each relay.
@@ -282,19 +300,19 @@ impl Sampler {
 /// Offers the lightest unclaimed pairs of a carrier: as many as must go if it gets `claims` more.
 fn offer_evictions<W: Weight>(store: &Store<W>, carrier: Slot, claims: usize, samples: &mut Samples) {
     let count = claims as i64 - store.sides[Side::Right].usage(carrier).spare();
-    offer_lightest_pairs(store, carrier, count.max(0) as usize, samples);
-}
-
-fn offer_lightest_pairs<W: Weight>(store: &Store<W>, carrier: Slot, count: usize, samples: &mut Samples) {
-    let [loads, carriers] = &store.sides;
-    if count == 0 {
-        return;
-    }
-    let mut lightest = Shortlist::new(count.min(samples.lists[0].most()));
-    let pairs = carriers.adjacency.links(carrier).filter(|link| link.is_paired());
-    let unclaimed = pairs.filter(|link| !loads.record(link.neighbour()).is(Flag::Booked));
-    unclaimed.for_each(|link| lightest.offer((link.weight(), link.neighbour())));
+    let mut lightest = lightest_pairs(store, carrier, (count.max(0) as usize).min(samples.lists[0].most()));
     lightest
         .drain()
         .for_each(|(_, load)| samples.offer(store, pack(Purpose::Eviction as u16 * RANKS, [load, carrier])));
+}
+
+/// The weights and loads of up to `count` unclaimed pairs of a carrier in this cell.
+fn lightest_pairs<W: Weight>(store: &Store<W>, carrier: Slot, count: usize) -> Shortlist<(u32, Slot)> {
+    let ([loads, carriers], mut lightest) = (&store.sides, Shortlist::new(count));
+    if count > 0 {
+        let pairs = carriers.adjacency.links(carrier).filter(|link| link.is_paired());
+        let unclaimed = pairs.filter(|link| !loads.record(link.neighbour()).is(Flag::Booked));
+        unclaimed.for_each(|link| lightest.offer((link.weight(), link.neighbour())));
+    }
+    lightest
 }

@@ -127,6 +127,23 @@ fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
     }
 }
 
+/// So many fleets of 20 places, each full of pairs of weight 1.
+fn full_fleets(count: u64) -> Vec<Update> {
+    let capacities = (0..count).map(|right| Update::capacity(right, 20));
+    capacities.chain((0..20 * count).map(|load| Update::weighted(load, load % count, 1))).collect()
+}
+
+/// Every cell of a column has a pair of each fleet that is bid for. Those must leave the bids room in its sample.
+#[test]
+fn an_audit_ends_soon_when_thousands_of_small_fleets_have_one_bid_each() {
+    let (mut grid, fleets, other) = (Checked::with_weights(setup(1, (7, 7), 600_000), true), 3000, 1 << 30);
+    let edges = |i| [Update::weighted(other + i, other + i, 2000), Update::weighted(other + i, i, 1000)];
+    grid.run(&Vec::from_iter(full_fleets(fleets).into_iter().chain((0..fleets).flat_map(edges))));
+    (0..10).for_each(|_| drop(grid.run(&[])));
+    let exchanges = grid.run(&Vec::from_iter((other..other + fleets).map(|id| Update::delete(id, id)))).exchanges;
+    assert!(exchanges < 29, "{exchanges}");
+}
+
 /// Deletes the contracts of `count` loads, each of which could also displace a cheap pair at the carriers that it `fits`.
 fn exchanges_after_losing_contracts(shape: (u16, u16), count: u64, is_fleet: bool, fits: u64) -> u32 {
     let (mut grid, other) = (Checked::with_weights(setup(1, shape, 34 << 20), true), 1 << 30);
