@@ -17,6 +17,9 @@
 //! sampled is one load's pair and best few gaining edges, and one carrier's lightest pair in each cell of its column. The least
 //! quotas hold several times that, so no cap cuts, and the solver finds the best matching of it, which is heavier. Thus the weight
 //! rises at least in every second pass, and it cannot rise for ever.
+//!
+//! That is a last resort, at ten exchanges an edge. For a job to end in useful time, a wide pass must keep a fair share of its
+//! triples whole. So pairs may not crowd out bids, and nothing ties a load to one solver pass after pass (`sample`).
 
 use roundhouse_model::{CellId, Coin};
 use serde::{Deserialize, Serialize};

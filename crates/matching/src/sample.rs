@@ -143,6 +143,11 @@ impl Sampler {
             let wanted = (bids.len() as i64 - usage.spare()).max(0) as usize;
             let share = (wanted + wanted / 4).div_ceil(store.layout.line_len(Side::Right));
             for (weight, load) in lightest_pairs(store, carrier, share.min(wanted).min(kept.most())).drain() {
+                // A bidder cannot be both at the solver of its bid and at this one. Where all are both, half must go each way.
+                if store.sides[Side::Left].queues.active.has(load) && self.gauge.coin.with(0).below(load.into(), 2) == 0
+                {
+                    continue;
+                }
                 let is_heavy = u64::from(weight) * u64::from(usage.pairs - usage.claims) > usage.weight;
                 let lot = self.gauge.coin.below(load.into(), (RANKS / 2).into()) as u16;
                 kept.offer(pack(
@@ -247,14 +252,12 @@ impl Sampler {
     pub fn edge<W: Weight>(&self, store: &Store<W>, slots: [Slot; 2], is_pinned: bool) -> Edge<W> {
         let ([load, carrier], [left, right]) = (store.records(slots), store.ids(slots));
         let (link, carriers) = (store.link(slots).expect("it is an edge"), &store.sides[Side::Right]);
+        // An audit names the pairs that are to give way. If it tied a fleet's other loads to its solver, they could bid nowhere else.
+        let is_reached = carriers.queues.invited.has(slots[1]) || carriers.queues.active.has(slots[1]);
         let flags = [
             (Edge::<W>::PAIRED, link.is_paired()),
             (Edge::<W>::FREE, load.is(Flag::Sure) && !load.is(Flag::Full)),
-            (
-                Edge::<W>::PINNED,
-                link.is_paired()
-                    && (is_pinned || carriers.queues.invited.has(slots[1]) || carriers.queues.active.has(slots[1])),
-            ),
+            (Edge::<W>::PINNED, link.is_paired() && (is_pinned || (is_reached && !self.gauge.is_audit))),
         ];
         Edge {
             left,

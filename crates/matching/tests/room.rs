@@ -240,6 +240,21 @@ fn nor_do_weights_capacities_and_as_many_claims_as_a_job_may_have() {
     }
 }
 
+/// Every load has a pair and then bids far more for other carriers, so audits take all their quotas.
+#[test]
+fn nor_do_audits() {
+    let shapes = [(1, 1, 2 << 20), (1, 3, 2 << 20), (5, 5, 2 << 20), (7, 9, 1 << 20)];
+    for ((rows, columns, cell_bytes_max), capacity) in shapes.into_iter().flat_map(|it| [1, 20, 5000].map(|n| (it, n)))
+    {
+        let (mut grid, count) = (Weighed::with_weights(rows, columns, cell_bytes_max, true), 10_000);
+        let carriers = count / capacity;
+        let capacities = (0..carriers).map(|right| Update::capacity(right, capacity as u32));
+        grid.run(&Vec::from_iter(capacities.chain((0..count).map(|i| Update::weighted(i, i % carriers, 10)))));
+        let bid = |i: u64| Update::weighted(i / 4, mix(i) % carriers, 10_000 << (mix(!i) % 12));
+        grid.run(&Vec::from_iter((0..8 * count).map(bid)));
+    }
+}
+
 /// The last two shapes are a graph of capacities, and hubs that the old grids keep apart and the new ones put in one row.
 #[test]
 fn a_moved_graph_fits_its_forecast_and_nearly_fills_it() {

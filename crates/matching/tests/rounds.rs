@@ -144,6 +144,16 @@ fn an_audit_ends_soon_when_thousands_of_small_fleets_have_one_bid_each() {
     assert!(exchanges < 29, "{exchanges}");
 }
 
+/// A load must be able to take its bid to another solver than that of the fleet where it is.
+#[test]
+fn an_audit_ends_soon_when_the_loads_of_all_fleets_bid_for_each_others_places() {
+    let (mut grid, fleets) = (Checked::with_weights(setup(1, (7, 9), 1 << 20), true), 200);
+    grid.run(&full_fleets(fleets));
+    let bid = |i: u64| Update::weighted(i / 8, mix(i) % fleets, 10_000 << (mix(!i) % 12));
+    let exchanges = grid.run(&Vec::from_iter((0..8 * 20 * fleets).map(bid))).exchanges;
+    assert!(exchanges < 29, "{exchanges}");
+}
+
 /// Deletes the contracts of `count` loads, each of which could also displace a cheap pair at the carriers that it `fits`.
 fn exchanges_after_losing_contracts(shape: (u16, u16), count: u64, is_fleet: bool, fits: u64) -> u32 {
     let (mut grid, other) = (Checked::with_weights(setup(1, shape, 34 << 20), true), 1 << 30);
