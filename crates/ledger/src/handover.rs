@@ -65,7 +65,7 @@ impl Ledger {
     /// Begins a handover in the entry that has just been counted, and says whether that was still possible.
     pub(crate) fn regrid(&mut self, regrid: &Regrid) -> bool {
         let (from, to) = (regrid.from, self.board().next_measure);
-        if !self.has(from) || self.is_moving() {
+        if !self.has(from) || self.is_moving() || self.track(from).is_halted {
             return false;
         }
         let duties = regrid.placement.iter().map(|&(node, task, number)| (node, Duty { measure: to, task, number }));

@@ -239,7 +239,7 @@ impl Track {
         if job.batch > self.wear.since {
             self.wear.work_ms += timing.ran_ms;
         }
-        (self.is_unfinished, self.is_halted) = (report.outcome.unfinished, false);
+        self.is_unfinished = report.outcome.unfinished;
         self.needs.settle(&report.outcome, job.checkpoint_keeping.is_some());
         let state_bytes = self.needs.settled_bytes() * self.policy.grid.cell_count() as u64;
         if saved_updates - self.churned_updates >= checkpoint_every_expired_updates(state_bytes) {
@@ -260,6 +260,7 @@ impl Track {
 
     fn take_reported(&mut self, report: &Finished) -> Option<InFlight> {
         self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)?;
+        self.is_halted = false;
         self.in_flight.pop_front()
     }
 

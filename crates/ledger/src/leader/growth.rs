@@ -137,7 +137,11 @@ impl<'a> Layouts<'a> {
         ledger.graphs().filter_map(|id| self.subject(id)).map(of).collect()
     }
 
+    /// A graph that has halted is none: its move would never end, and no other could begin.
     fn subject(&self, id: MeasureId) -> Option<Subject<'a>> {
+        if self.survey.ledger.track(id).is_halted {
+            return None;
+        }
         let graph = &self.survey.ledger.board().measures[&id].graph;
         let (kind, is_weighted) = (self.kinds.get(&graph.definition.measure)?, graph.definition.is_weighted);
         Some(Subject { id, kind, is_weighted, layout: graph.layout, measure: kind.build(is_weighted, &graph.layout) })

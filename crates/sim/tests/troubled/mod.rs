@@ -5,8 +5,9 @@ mod planted;
 use roundhouse_betweenness::Effort;
 use roundhouse_node::{BetweennessKind, MatchingKind};
 use roundhouse_rounds::Kinds;
+use roundhouse_sim::Change;
 
-use self::planted::{ENDLESS, ENDLESS_SCRATCH, POISON, PlantedKind, UNLUCKY};
+use self::planted::{ENDLESS, ENDLESS_SCRATCH, HOMESICK, POISON, PlantedKind, UNLUCKY};
 use super::*;
 
 /// Starts all nodes again, as a program with these kinds or else the usual ones.
@@ -125,4 +126,90 @@ fn a_job_that_panics_once_is_replayed() {
     let batch = insert(&mut sim, "routes", UNLUCKY);
     assert_eq!(edges_through(&mut sim, FIRST_GRAPHS[0], &batch), 1);
     sim.await_health();
+}
+
+/// Three nodes, whose graphs move as soon as they have a few hundred edges and there are more workers.
+fn restless(manual_batches: bool) -> Simulation {
+    let mut sim = planted(&Cluster { manual_batches, spread_from_bytes: Some(4096), ..Cluster::of_size(3) });
+    sim.hold_batch_open();
+    sim
+}
+
+/// Gives a graph 2,001 edges, one of them from `src`.
+fn enlarge(sim: &mut Simulation, graph: (&str, &str), src: u64) {
+    let lines: String = (2000..4000).map(|id| format!("insert,{id},{}\n", id + 1)).collect();
+    assert_eq!(write(sim, graph.0, &lines).0, 200);
+    let batch = insert(sim, graph.0, src);
+    assert_eq!(edges_through(sim, graph, &batch), 2001);
+}
+
+fn add_workers(sim: &mut Simulation) {
+    for _ in 0..3 {
+        sim.begin(Change::AddWorker);
+        let deadline = sim.machines.world.now() + 60 * SECOND;
+        while sim.is_operating() && sim.machines.world.now() < deadline {
+            sim.step();
+        }
+    }
+    sim.run_for(20 * SECOND);
+}
+
+fn cell_count(sim: &Simulation, name: &str) -> usize {
+    let board = sim.machines.layouts.board().unwrap();
+    board.measures.values().rfind(|part| part.graph.name == name).unwrap().runners.len()
+}
+
+#[test]
+fn a_mended_program_goes_on_from_a_move_whose_import_panics() {
+    for (manual_batches, failing) in [false, true].into_iter().flat_map(|manual| FIRST_GRAPHS.map(|it| (manual, it))) {
+        let mut sim = restless(manual_batches);
+        enlarge(&mut sim, failing, HOMESICK);
+        add_workers(&mut sim);
+        assert_status_names(&mut sim, failing.0);
+        restart_with(&mut sim, None);
+        sim.run_for(20 * SECOND);
+        let batch = insert(&mut sim, failing.0, 1);
+        assert_eq!(edges_through(&mut sim, failing, &batch), 2002, "{failing:?}, manual: {manual_batches}");
+        sim.await_health();
+    }
+}
+
+#[test]
+fn a_graph_whose_job_panics_begins_no_move_and_so_holds_up_no_other() {
+    for first in 0..2 {
+        let (mut sim, failing, other) = (restless(false), FIRST_GRAPHS[first], FIRST_GRAPHS[1 - first]);
+        enlarge(&mut sim, failing, 1);
+        insert(&mut sim, failing.0, POISON);
+        assert_status_names(&mut sim, failing.0);
+        add_workers(&mut sim);
+        enlarge(&mut sim, other, 1);
+        sim.run_for(30 * SECOND);
+        assert!(cell_count(&sim, other.0) > 3, "{other:?} has not spread");
+    }
+}
+
+#[test]
+fn a_graph_whose_import_panics_can_be_dropped() {
+    let (mut sim, [failing, other]) = (restless(false), FIRST_GRAPHS);
+    enlarge(&mut sim, failing, HOMESICK);
+    add_workers(&mut sim);
+    assert_status_names(&mut sim, failing.0);
+    enlarge(&mut sim, other, 1);
+    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/routes", "").0, 200);
+    sim.run_for(30 * SECOND);
+    assert!(cell_count(&sim, other.0) > 3);
+    sim.await_health();
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "waits for the failing move"]
+fn other_graphs_spread_while_the_import_of_one_keeps_failing() {
+    let (mut sim, [failing, other]) = (restless(false), FIRST_GRAPHS);
+    enlarge(&mut sim, failing, HOMESICK);
+    add_workers(&mut sim);
+    assert_status_names(&mut sim, failing.0);
+    enlarge(&mut sim, other, 1);
+    sim.run_for(30 * SECOND);
+    assert!(cell_count(&sim, other.0) > 3, "it waits for the failing move");
 }

@@ -12,6 +12,8 @@ use roundhouse_rounds::{Cell, Figures, Key, Kind, Layout, Measure, Moment, Need,
 pub const ENDLESS: u64 = 777;
 /// One from this vertex makes a job that panics whenever it is tried.
 pub const POISON: u64 = 666;
+/// The same, but only in a grid of over three cells. So it is a move's import that panics.
+pub const HOMESICK: u64 = 555;
 /// One from this vertex makes a job that panics the first time only.
 pub const UNLUCKY: u64 = 13;
 
@@ -51,6 +53,12 @@ impl<K: Kind> Kind for PlantedKind<K> {
 
 struct Planted(Arc<dyn Measure>);
 
+impl Planted {
+    fn wrap(&self, sound: Box<dyn Cell>) -> Box<dyn Cell> {
+        Box::new(PlantedCell { sound, sources: Vec::new(), is_wide: self.setup().grid.cell_count() > 3 })
+    }
+}
+
 impl Measure for Planted {
     fn setup(&self) -> Setup {
         self.0.setup()
@@ -84,22 +92,31 @@ impl Measure for Planted {
         self.0.weighed(weights)
     }
 
+    fn forecast_need(&self, sums: &[u64]) -> Option<Need> {
+        self.0.forecast_need(sums)
+    }
+
+    fn need_by_chance(&self, predecessor: &dyn Measure, need: Need, edges: u64) -> Option<Need> {
+        self.0.need_by_chance(predecessor, need, edges)
+    }
+
     fn empty(&self) -> Outcome {
         self.0.empty()
     }
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
-        Box::new(PlantedCell { sound: self.0.new_cell(cell), sources: Vec::new() })
+        self.wrap(self.0.new_cell(cell))
     }
 
     fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
-        Ok(Box::new(PlantedCell { sound: self.0.load_cell(cell, saved)?, sources: Vec::new() }))
+        Ok(self.wrap(self.0.load_cell(cell, saved)?))
     }
 }
 
 struct PlantedCell {
     sound: Box<dyn Cell>,
     sources: Vec<u64>,
+    is_wide: bool,
 }
 
 impl Cell for PlantedCell {
@@ -122,7 +139,8 @@ impl Cell for PlantedCell {
         if self.sources.contains(&ENDLESS) {
             return Step::Send(vec![Bytes::new()]);
         }
-        if self.sources.contains(&POISON) || (self.sources.contains(&UNLUCKY) && !WAS_UNLUCKY.replace(true)) {
+        let is_poisoned = self.sources.contains(&POISON) || (self.is_wide && self.sources.contains(&HOMESICK));
+        if is_poisoned || (self.sources.contains(&UNLUCKY) && !WAS_UNLUCKY.replace(true)) {
             // This passes the panic hook by, with which the simulation insists that nothing panics.
             std::panic::resume_unwind(Box::new("a planted bug"));
         }
@@ -135,5 +153,13 @@ impl Cell for PlantedCell {
 
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
         self.sound.edges()
+    }
+
+    fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        self.sound.results()
+    }
+
+    fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
+        self.sound.forecast(successor)
     }
 }
