@@ -79,7 +79,9 @@ impl Checked {
         assert_eq!(summary, expected, "{at:?}");
         assert!(self.optimum <= summary.upper_bound, "{at:?}: {summary:?} but the optimum is {}", self.optimum);
         let times_thousandths = u64::from(2000 + self.setup.epsilon_thousandths);
-        assert!(summary.upper_bound * 1000 <= summary.weight * times_thousandths, "{at:?}: {summary:?}");
+        // An import keeps its pairs as they are, and is never published. The job after it must prove the bound.
+        let is_import = updates.iter().any(|update| matches!(update.op, Op::Pair | Op::ClaimedPair));
+        assert!(is_import || summary.upper_bound * 1000 <= summary.weight * times_thousandths, "{at:?}: {summary:?}");
         if updates.iter().all(|update| update.op == Op::Claim) && self.claims == before.1 {
             assert!(pairs == self.pairs || summary.weight > before.0.weight, "{at:?}: pairs changed for no gain");
         }
