@@ -201,6 +201,12 @@ impl Session {
         if let Event::Exchange(exchange) = event { Some(exchange) } else { None }
     }
 
+    /// A GET, or a POST of CSV, that the first gateway gets and the judge is not told of.
+    pub fn unrecorded(&self, path: &str, body: Option<String>) -> Option<Answer> {
+        let wire = body.map_or_else(|| Wire::get(path), |body| Wire::post(path, CSV, body));
+        self.link.round_trip(&self.gateways().first()?.address, &wire, self.patience)?.ok()
+    }
+
     pub fn write(&self, gateway: &Gateway, write: &Write, timeout: Duration) -> Option<Exchange> {
         let exchange = self.exchange(gateway, Request::Write(write.clone()), &Wire::write(write), timeout)?;
         if let Some(Ok(Receipt { batch, .. })) = exchange.success().map(Answer::json) {

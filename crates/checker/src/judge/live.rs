@@ -43,6 +43,7 @@ fn check_wait(&Waited { goal, met, began_us, done_us }: &Waited, verdict: &mut V
         Goal::Healthy | Goal::Acknowledged | Goal::Progress | Goal::Closed | Goal::Published(..) => Rule::P8Live,
         Goal::Readable(..) => Rule::Retention,
         Goal::RoomAgain | Goal::Capacity => Rule::P7Bounded,
+        Goal::Climbed => Rule::P4Good,
         Goal::Followed(_) => Rule::Subscription,
         Goal::BackedUp | Goal::Restored => Rule::Backup,
         Goal::Noticed => Rule::Status,

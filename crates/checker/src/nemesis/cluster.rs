@@ -13,6 +13,7 @@ use super::command::{COMMAND_PATIENCE, logged, run_for, run_to_end};
 use super::operator::Operator;
 use super::process::Process;
 use super::surroundings::shell;
+use super::tracer::HungSyncs;
 use crate::clients::{Gateway, Session};
 use crate::record::{Change, Event, Exited, Goal, Layout, NodeId, Peak, Surroundings};
 
@@ -51,6 +52,7 @@ pub struct Cluster {
     running: Vec<Option<Process>>,
     restarted: Vec<Child>,
     revivals: usize,
+    hung_syncs: Option<HungSyncs>,
 }
 
 impl Cluster {
@@ -73,6 +75,7 @@ impl Cluster {
             running,
             restarted,
             revivals: 0,
+            hung_syncs: None,
         };
         cluster.up()?;
         ensure!(cluster.nodes.iter().map(|node| node.id).eq(0..nodes), "cluster.json lists other nodes");
@@ -235,6 +238,12 @@ impl Cluster {
         Ok(())
     }
 
+    /// Holds the syncs of this node, and of no other.
+    pub(super) fn hang_syncs(&mut self, node: Option<NodeId>) -> Result<()> {
+        self.hung_syncs = node.and_then(|node| self.running[node]).map(Process::hang_syncs).transpose()?;
+        Ok(())
+    }
+
     fn spawn(&mut self, node: NodeId, command: &mut Command) -> Result<Process> {
         let log = self.folder.join(format!("restarts-of-node-{}.log", self.nodes[node].id));
         let child = logged(command, &log)?.spawn()?;
@@ -267,6 +276,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        self.hung_syncs = None;
         self.running.iter().flatten().for_each(|process| process.resume());
         if let Some(janitor) = &mut self.janitor {
             janitor.wait().ok();

@@ -11,6 +11,7 @@ pub mod plan;
 mod process;
 pub mod rest;
 mod surroundings;
+mod tracer;
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -47,6 +48,8 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
             Step::CopyDisk(node) => disk::copy(cluster.data_dir(*node), &cluster.disk_copy(*node))?,
             Step::Damage(node, damage) => disk::damage(cluster.data_dir(*node), &cluster.disk_copy(*node), *damage)?,
             Step::Strip(node) => strip(*node, cluster, session)?,
+            Step::HangSyncs(node) => cluster.hang_syncs(Some(*node))?,
+            Step::FreeSyncs => cluster.hang_syncs(None)?,
             Step::Cut(one, other, direction) => {
                 cut = Cut::make(&cluster.hosts(one), &cluster.hosts(other), *direction)?;
                 if cut.is_none() {

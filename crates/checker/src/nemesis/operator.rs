@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use flate2::read::MultiGzDecoder;
 use serde::Deserialize;
 use serde_json::Value;
@@ -117,6 +117,15 @@ impl Operator {
         let archive = to.join("backup.json").exists().then(|| archive(&to).map_err(|error| format!("{error:#}")));
         session.note(&Event::Backup(Backup { began_us, done_us, succeeded, archive }));
         Ok(succeeded)
+    }
+
+    /// Takes a backup of one batch, and gives the names of its graphs with their numbers of edges.
+    pub fn back_up_batch(&self, batch: u64, time: Duration) -> Result<Vec<(String, u64)>> {
+        let to = self.backup_folder();
+        ensure!(run_for(self.command("backup")?.arg(&to).arg(format!("--batch={batch}")), time)?, "no backup");
+        let manifest: Value = serde_json::from_slice(&fs::read(to.join("backup.json"))?)?;
+        let listed = |graph: &Value| Some((graph["graph"].as_str()?.to_owned(), graph["edges"].as_u64()?));
+        Ok(manifest["graphs"].as_array().into_iter().flatten().filter_map(listed).collect())
     }
 
     /// Restores a backup, or takes up a restore of it. The command is killed after this time.

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::tracer::HungSyncs;
+
 /// A process stuck in `fsync` on a busy disk takes this long to notice a signal.
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -80,6 +82,11 @@ impl Process {
             let mut threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
             threads.all(|it| stat(format!("{}/stat", it.path().display())).is_none_or(|it| "TZ".contains(it.state)))
         })
+    }
+
+    pub fn hang_syncs(self) -> Result<HungSyncs> {
+        ensure!(self.is_running(), "process {} has ended", self.pid);
+        HungSyncs::of(self.pid)
     }
 
     pub fn resume(self) {

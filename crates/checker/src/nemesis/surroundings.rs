@@ -41,6 +41,10 @@ pub fn shell(surroundings: Surroundings) -> Command {
         Surroundings::BrokenStreams => r#"exec "$@" >/dev/full 2>&1"#,
         Surroundings::Detached => r#"trap '' HUP INT TERM && exec setsid "$@""#,
         Surroundings::OwnProcessIds => r#"exec unshare --pid --mount-proc --kill-child "$@""#,
+        Surroundings::FailedReads(first) => &format!(
+            r#"exec strace -Dfqq -o/dev/null -etrace=pread64 -einject=pread64:error=EIO:when={first}..{} "$@""#,
+            first + 1
+        ),
     };
     let mut shell = Command::new("sh");
     shell.args(["-c", script, "sh"]);

@@ -49,6 +49,10 @@ pub enum Step {
     Damage(NodeId, Damage),
     /// Empties the folder of a node that goes on running, and gives the cluster 60 s to notice.
     Strip(NodeId),
+    /// Holds every sync of a running node.
+    HangSyncs(NodeId),
+    /// Lets them go on.
+    FreeSyncs,
     /// Cuts the first group of nodes off from the second.
     Cut(Vec<NodeId>, Vec<NodeId>, Direction),
     /// Ends the cut.
@@ -84,6 +88,8 @@ pub enum Surroundings {
     Detached,
     /// A new namespace of process ids, in which the node is process 1.
     OwnProcessIds,
+    /// A disk on which each thread's read with this number fails, and the next. It needs `strace`.
+    FailedReads(u16),
 }
 
 /// The commands that change a cluster's members.

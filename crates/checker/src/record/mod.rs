@@ -267,6 +267,8 @@ pub enum Goal {
     RoomAgain,
     /// The cluster holds as many edges as it is promised to before it is full.
     Capacity,
+    /// A matching that is left alone comes near the best.
+    Climbed,
     /// A subscriber is brought up to this batch.
     Followed(u64),
     /// A backup is taken of a healthy cluster.

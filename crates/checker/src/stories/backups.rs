@@ -4,12 +4,14 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
-use super::{Stage, faults};
-use crate::clients::{await_published, await_whole_matching};
+use super::markets::insert;
+use super::{Stage, faults, manual};
+use crate::clients::{Caller, Producer, await_published, await_whole_matching};
 use crate::nemesis::{backed_up, plan};
 use crate::record::{Answer, At, Event, Exchange, Goal, Graph, Request, Route, Spelling, Step, Write};
+use crate::reference::{Kind, Update};
 
 /// A backup that meets faults may fail or take long. It is killed after this time, and sometimes far sooner.
 const BACKUP_TIME_MAX: Duration = Duration::from_secs(20);
@@ -32,6 +34,28 @@ pub fn take(stage: &mut Stage) -> Result<()> {
     let got_in = operator.restore(&operator.backup_folder(), false, session.patience)?;
     session.note_trespass("a restore into a cluster that is not empty", got_in);
     Ok(())
+}
+
+/// A backup is asked for a batch that is still to come. A graph that is created and loaded meanwhile belongs in it.
+pub fn of_newcomer(stage: &mut Stage) -> Result<()> {
+    const BATCH: u64 = 3;
+    const EDGES: u64 = 1000;
+    let (session, operator) = (stage.session, stage.cluster.operator());
+    let mut caller = Caller::impatient(session, &mut stage.rng);
+    for &graph in &session.graphs {
+        manual::save(&mut Producer::new(session, &mut stage.rng), graph, vec![Update::Insert(1, 2, 1)])?;
+    }
+    let listed = thread::scope(|scope| {
+        let backup = scope.spawn(|| operator.back_up_batch(BATCH, session.patience));
+        thread::sleep(Duration::from_secs(3));
+        let graph = caller.create("newcomer", 0, Kind::Unweighted)?;
+        caller.write(&graph, (0..EDGES).map(|id| insert(id, id, 1)).collect()).context("the write was refused")?;
+        while manual::close(stage)? < BATCH {}
+        caller.await_published(&graph, BATCH);
+        backup.join().expect("a backup does not panic")
+    })?;
+    session.insist(Goal::BackedUp, Duration::ZERO, || listed.contains(&("newcomer".to_owned(), EDGES)));
+    manual::read_batch(stage, BATCH).map(drop)
 }
 
 /// The first attempt is killed early, and the second meets a crash and a tripped worker. It may fail, but once the

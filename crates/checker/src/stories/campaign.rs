@@ -96,6 +96,20 @@ const CAMPAIGN: &[&str] = &[
     "full-of-graphs --nodes 3",
     "outgrown --nodes 3 --loads 600",
     "stripped --nodes 3 --seconds 10 --loads 600",
+    "new-hub --nodes 3",
+    "outbid --nodes 3",
+    "imports --nodes 3 --loads 90 -- --round-delay 150ms",
+    "namesakes --nodes 3",
+    "lost-in-growth --nodes 3 --side 300 --depots 0",
+    "two-moves --nodes 3 --depots 0 -- --round-delay 80ms",
+    "hubs-meet --nodes 4 -- --memory 192MiB",
+    "large-nodes --nodes 1 --seconds 600 -- --memory 1GiB",
+    "failed-reads --nodes 1 --seconds 50",
+    "failed-reads --nodes 3 --seconds 50",
+    "hung-syncs --nodes 3 --seconds 40 -- --checkpoint-every 16KiB",
+    "foreign-disk --nodes 3",
+    "forced-twice --nodes 3 -- --checkpoint-every 4KiB",
+    "backup-of-newcomer --nodes 3",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

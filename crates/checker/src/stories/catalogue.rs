@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::ValueEnum;
 
-use super::{Stage, booked, bulk, faults, forced, great, queue, repeat, room, throng};
+use super::{Stage, backups, booked, bulk, disks, faults, forced, great, markets, moves, queue, repeat, room, throng};
 use crate::record::{Event, Graph};
 
 /// What is done to the cluster.
@@ -71,6 +71,32 @@ pub enum Story {
     Outgrown,
     /// Every node in turn has its data removed while it runs, and then all are killed.
     Stripped,
+    /// One request deletes every published pair, and brings a new hub.
+    NewHub,
+    /// Every place of a full fleet is outbid, and the matching has to climb.
+    Outbid,
+    /// Claims are imported into a busy graph, and undone in the next batch.
+    Imports,
+    /// Names are dropped and created again while a paused gateway holds a drop and a creation of them.
+    Namesakes,
+    /// A new worker is lost for good just as a large graph moves onto it.
+    LostInGrowth,
+    /// A graph of betweenness moves twice, and a node is paused or killed during the second move.
+    TwoMoves,
+    /// Two hubs fill the cluster, and workers are added.
+    HubsMeet,
+    /// A dense graph fills nodes with a large cap.
+    LargeNodes,
+    /// Nodes start with reads that fail.
+    FailedReads,
+    /// One node's syncs never end, and the others have to carry on.
+    HungSyncs,
+    /// A node returns with a disk from before the cluster was started afresh.
+    ForeignDisk,
+    /// Two forced recoveries, and then a node returns with a disk from before the first.
+    ForcedTwice,
+    /// A graph is created while a backup waits for its batch.
+    BackupOfNewcomer,
 }
 
 pub(super) type Script = fn(&mut Stage) -> Result<()>;
@@ -116,6 +142,19 @@ impl Story {
             Story::Hub => UnderLoad(bulk::hub),
             Story::Crowd => UnderLoad(bulk::crowd),
             Story::Cornered => UnderLoad(bulk::cornered),
+            Story::NewHub => Alone(markets::new_hub),
+            Story::Outbid => UnderLoad(markets::outbid),
+            Story::Imports => UnderLoad(markets::imports),
+            Story::Namesakes => UnderLoad(markets::namesakes),
+            Story::LostInGrowth => UnderLoad(moves::lost_in_growth),
+            Story::FailedReads => Alone(disks::failed_reads),
+            Story::HungSyncs => UnderLoad(disks::hung_syncs),
+            Story::TwoMoves => Alone(moves::two_moves),
+            Story::HubsMeet => Alone(moves::hubs_meet),
+            Story::LargeNodes => Alone(moves::large_nodes),
+            Story::ForeignDisk => Alone(disks::foreign_disk),
+            Story::ForcedTwice => Alone(forced::forced_twice),
+            Story::BackupOfNewcomer => Manual(backups::of_newcomer),
             Story::Throng => Alone(throng::throng),
             Story::Forced => Alone(forced::forced),
             Story::AtRest => Alone(faults::at_rest),

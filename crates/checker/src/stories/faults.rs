@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, ensure};
 
 use super::Stage;
-use crate::clients::settle;
 use crate::nemesis::{frenzy, lasting, plan, rest};
 use crate::record::{Change, Damage, Graph, Settings, Step};
 
@@ -44,10 +43,9 @@ pub fn at_rest(stage: &mut Stage) -> Result<()> {
     ensure!(!layout.plain_workers().is_empty(), "this story needs a worker that holds no log");
     ensure!(session.graphs.contains(&Graph::Routes), "this story needs --depots");
     stage.tell_under_load(|stage| stage.perform(&[Step::Sleep(2000)]))?;
-    let steps = [rest::faults_at_rest(&layout, &mut stage.rng), vec![Step::AwaitHealthy]].concat();
+    let steps = rest::faults_at_rest(&layout, &mut stage.rng);
     stage.perform(&steps)?;
-    ensure!(settle(session, None, &mut stage.rng), "the cluster did not settle");
-    Ok(())
+    stage.heal_and_settle()
 }
 
 /// Told once for every 20 s, with the parts dealt anew.

@@ -4,13 +4,32 @@ use anyhow::{Result, ensure};
 
 use super::{Stage, faults};
 use crate::clients::{Producer, Sent, await_published};
-use crate::record::{At, Damage, Graph, Route, Step};
+use crate::record::{At, Damage, Graph, NodeId, Route, Step};
 
 const DOOMED_WRITES: usize = 10;
 
 /// After a calm load, a minority of the log dies. The majority saves some more, and is then given up: one of it loses
 /// its disk, and the rest return with theirs. The load then goes on, in chaos.
 pub fn forced(stage: &mut Stage) -> Result<()> {
+    give_up_majority(stage)?;
+    stage.tell_under_load(faults::chaos)
+}
+
+/// The same, and then a second recovery that gives up one node and loses nothing. Another node then returns with the log
+/// that the first one gave up. Little is written in between, so that its log is still the longest.
+pub fn forced_twice(stage: &mut Stage) -> Result<()> {
+    let (session, all) = (stage.session, Vec::from_iter(0..stage.cluster.layout().nodes));
+    let [wiped, copied] = give_up_majority(stage)?;
+    let [first, second] = [(); 2].map(|()| [Step::LoneUpdate(Graph::Compat, stage.rng.u64(..)), Step::AwaitHealthy]);
+    stage.perform(&[&first[..], &[Step::Kill(all.clone()), Step::Damage(wiped, Damage::Wipe)]].concat())?;
+    let force = [Step::Force { lost: vec![wiped], since_us: session.now_us() }, Step::Start(all), Step::AwaitHealthy];
+    let relapse = [Step::Kill(vec![copied]), Step::Damage(copied, Damage::OlderCopy), Step::Start(vec![copied])];
+    stage.perform(&[&force[..], &second, &relapse, &[Step::Sleep(8000)]].concat())?;
+    stage.tell_under_load(|stage| stage.perform(&[Step::AwaitProgress]))
+}
+
+/// Gives the node that lost its disk, and another that was given up, whose disk was copied first.
+fn give_up_majority(stage: &mut Stage) -> Result<[NodeId; 2]> {
     let (session, layout) = (stage.session, stage.cluster.layout());
     stage.tell_under_load(|stage| stage.perform(&[Step::Sleep(5000)]))?;
     let kept = session.newest(Graph::Compat).max(session.newest(Graph::Routes));
@@ -24,7 +43,8 @@ pub fn forced(stage: &mut Stage) -> Result<()> {
 
     let all = Vec::from_iter(0..layout.nodes);
     let force = Step::Force { lost: lost.to_vec(), since_us };
-    stage.perform(&[Step::Kill(all.clone()), Step::Damage(lost[0], Damage::Wipe), force, Step::Start(all)])?;
+    stage.perform(&[Step::Kill(all.clone()), Step::CopyDisk(lost[1])])?;
+    stage.perform(&[Step::Damage(lost[0], Damage::Wipe), force, Step::Start(all)])?;
     session.set_gateways(stage.cluster.gateways());
     session.rewind(kept);
     let ask_for_doomed = || {
@@ -35,7 +55,7 @@ pub fn forced(stage: &mut Stage) -> Result<()> {
     ask_for_doomed();
     stage.perform(&[Step::AwaitHealthy])?;
     ask_for_doomed();
-    stage.tell_under_load(faults::chaos)
+    Ok([lost[0], lost[1]])
 }
 
 /// Saves some writes and sees each published. Gives the reads that showed them.

@@ -7,10 +7,13 @@ mod booked;
 mod bulk;
 mod campaign;
 mod catalogue;
+mod disks;
 mod faults;
 mod forced;
 mod great;
 mod manual;
+mod markets;
+mod moves;
 mod queue;
 mod remote;
 mod repeat;
@@ -39,7 +42,7 @@ use crate::clients::{FOLLOWERS_HERE, Session, Shape, closing_batches, settle, un
 use crate::judge::{Verdict, compare, judge};
 use crate::nemesis::{Cluster, perform};
 use crate::record::{self, Event, Graph, Settings, Step};
-use catalogue::{Script, Telling};
+use catalogue::Telling;
 
 /// How long a local cluster is given to heal, acknowledge or publish. P8 names no time; this tells slow from stuck.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -247,8 +250,15 @@ impl Stage<'_> {
         perform(steps, &mut self.cluster, self.session)
     }
 
+    /// The usual ending, for a story without the usual load.
+    fn heal_and_settle(&mut self) -> Result<()> {
+        self.perform(&[Step::AwaitHealthy])?;
+        ensure!(settle(self.session, None, &mut self.rng), "the cluster did not settle");
+        Ok(())
+    }
+
     /// The cluster has to heal while the load is still on.
-    fn tell_under_load(&mut self, story: Script) -> Result<()> {
+    fn tell_under_load(&mut self, story: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let (session, shape, ballast) = (self.session, self.load.shape(), self.ballast);
         thread::scope(|scope| {
             ballast.lay(scope, session, &mut self.rng)?;

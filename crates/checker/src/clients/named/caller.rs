@@ -3,16 +3,18 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use serde_json::Value;
 
+use super::read_whole;
 use super::wire::wire;
-use crate::answers::{Outcome, Receipt};
-use crate::clients::http::{Method, Wire};
+use crate::answers::{Outcome, Receipt, pair};
+use crate::clients::http::{CSV, Method, Wire};
 use crate::clients::session::{ANSWER_TIMEOUT, RETRY_PAUSE};
 use crate::clients::{Gateway, Session};
 use crate::record::{Answer, At, Call, Exchange, Goal, Named, Probe, Request, View};
-use crate::reference::{Claim, Line};
+use crate::reference::{Claim, Kind, Line, Pair};
 
 pub struct Caller<'a> {
     pub session: &'a Session,
@@ -54,6 +56,45 @@ impl<'a> Caller<'a> {
         None
     }
 
+    /// Creates a graph that a story cannot do without.
+    pub fn create(&mut self, name: &str, generation: u32, kind: Kind) -> Result<Named> {
+        let graph = Named { name: name.to_owned(), generation, kind };
+        let answer = self.administer(&graph, &Call::Create);
+        ensure!(answer.is_some_and(|(answer, _)| answer.status <= 201), "{graph:?} was not created");
+        Ok(graph)
+    }
+
+    /// Writes lines, and waits until every gateway shows them.
+    pub fn publish(&mut self, graph: &Named, lines: Vec<Line>) -> Result<()> {
+        let saved = self.write(graph, lines).with_context(|| format!("{graph:?} did not take a write"))?;
+        ensure!(self.await_published(graph, saved), "{graph:?} did not publish batch {saved}");
+        Ok(())
+    }
+
+    /// Reads all of a matching's newest result, and gives its pairs.
+    pub fn read_newest(&mut self, graph: &Named) -> Result<Vec<Pair>> {
+        let (session, mut pairs) = (self.session, None);
+        session.insist(Goal::Progress, session.patience, || {
+            pairs = self.read(graph, View::Pairs, At::Plain);
+            pairs.is_some()
+        });
+        let pairs = pairs.with_context(|| format!("{graph:?} cannot be read"))?;
+        read_whole(self, graph, pairs.batch.context("the pairs have no batch")?);
+        pairs.body.lines().map(pair).collect()
+    }
+
+    /// Imports claims, and gives the batch in which they were saved. The judge sees only that they were.
+    pub fn import(&mut self, graph: &Named, claims: &[Claim]) -> Option<u64> {
+        let path = format!("/v1/graphs/{}/matching/claims/import?producer={:x}&seq=1", graph.name, self.rng.u64(..));
+        let lines = claims.iter().map(|Claim { left, right, owner }| format!("{left},{right},{owner}\n"));
+        let (session, wire, mut receipt) = (self.session, Wire::post(path, CSV, String::from_iter(lines)), None);
+        session.insist(Goal::Acknowledged, session.patience, || {
+            receipt = self.probe_with("an import", graph, &wire, 200).and_then(|it| it.success()?.json().ok());
+            receipt.is_some()
+        });
+        receipt.map(|Receipt { batch, .. }| batch)
+    }
+
     /// Gives the batch in which the lines were saved, unless they were refused.
     pub fn write(&mut self, graph: &Named, lines: Vec<Line>) -> Option<u64> {
         let (sender, is_json) = ((self.name.clone(), self.seq + 1), lines.len() < 5000 && self.rng.bool());
@@ -79,7 +120,11 @@ impl<'a> Caller<'a> {
     /// Makes one request of any gateway, and gives the answer if it is a 200.
     pub fn call(&mut self, graph: &Named, call: &Call) -> Option<Answer> {
         let gateway = self.session.any_gateway(&mut self.rng);
-        send(self.session, &gateway, graph, call, ANSWER_TIMEOUT)?.success().cloned()
+        self.call_at(&gateway, graph, call)
+    }
+
+    pub fn call_at(&self, gateway: &Gateway, graph: &Named, call: &Call) -> Option<Answer> {
+        send(self.session, gateway, graph, call, ANSWER_TIMEOUT)?.success().cloned()
     }
 
     /// Makes a request that deserves this status, and says whether it got it.
