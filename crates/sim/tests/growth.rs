@@ -75,13 +75,15 @@ fn lone_edges(ids: std::ops::Range<u64>) -> Vec<Update> {
 
 #[test]
 fn a_cluster_that_grew_from_one_node_survives_the_loss_of_any_disk() {
-    for (victim, is_old_copy) in [(0, false), (0, true), (1, false), (2, false)] {
+    for (added_count, victim, is_old_copy) in
+        [(2, 0, false), (2, 0, true), (2, 1, false), (2, 2, false), (1, 0, false), (1, 0, true), (1, 1, false)]
+    {
         let cluster = Cluster { checkpoint_every_bytes: Some(500), ..Cluster::of_size(1) };
         let (mut sim, victim) = (Simulation::start(&cluster, 1), NodeId(victim));
         sim.save(lone_edges(0..100));
         sim.run_for(5 * SECOND);
         let from_when_alone = sim.machines.world.disk(NodeId(0)).copy();
-        (0..2).for_each(|_| sim.make(Change::AddWorker));
+        (0..added_count).for_each(|_| sim.make(Change::AddWorker));
         sim.save(lone_edges(100..200));
         sim.await_health();
 
