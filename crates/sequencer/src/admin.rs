@@ -48,12 +48,14 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
     let log_problems = log_problems.chain(log_node.long_waits());
     log_node.lead(|ledger, tenure| {
         let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
+        let mut measures = survey.measures();
+        log_node.correct_waits(ledger, &mut measures);
         Status {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
             warnings: survey.warnings(tenure.refused_fullness),
             leader: log_node.host.id(),
             open_batch: ledger.open_batch(),
-            measures: survey.measures(),
+            measures,
             silent: survey.silent(),
             fullness: ledger.fullness(),
             log_bytes: ledger.log_bytes(),

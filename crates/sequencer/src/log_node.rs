@@ -9,9 +9,9 @@ use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::{Roll, Waiters, Waits};
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
-use roundhouse_model::{Batch, NodeId};
+use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{FromLeader, NotServed};
+use roundhouse_protocol::{FromLeader, MeasureStatus, NotServed};
 use roundhouse_rounds::Kinds;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -165,6 +165,14 @@ impl LogNode {
     /// Which updates have waited too long for their results, in words.
     pub fn long_waits(&self) -> Vec<String> {
         self.read(|ledger| self.waits.lock().problems(ledger, self.started_at.elapsed().as_millis() as u64))
+    }
+
+    /// Adds to the waits in `measures` the time that the log's clock has lost without a leader.
+    pub fn correct_waits(&self, ledger: &Ledger, measures: &mut BTreeMap<MeasureId, MeasureStatus>) {
+        let (waits, own_ms) = (self.waits.lock(), self.started_at.elapsed().as_millis() as u64);
+        measures
+            .iter_mut()
+            .for_each(|(&id, it)| it.waiting_ms = it.waiting_ms.max(waits.waited_ms(ledger, id, own_ms)));
     }
 
     /// Acts as the leader, if this node thinks that it is. It may have been deposed without knowing.

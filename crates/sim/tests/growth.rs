@@ -246,3 +246,19 @@ fn a_log_node_can_be_replaced_as_soon_as_it_has_replaced_another() {
         sim.finish().unwrap();
     }
 }
+
+#[test]
+fn an_updates_wait_goes_on_while_the_log_has_no_leader() {
+    let mut sim = Simulation::start(&Cluster::of_size(16), 1);
+    sim.await_health();
+    let (log_nodes, workers) = (sim.machines.log_nodes(), Vec::from_iter((3..16).map(NodeId)));
+    workers.iter().for_each(|&node| sim.machines.world.cut_power(node));
+    sim.run_for(SECOND);
+    sim.save(lone_edges(0..1));
+    log_nodes.iter().for_each(|&node| sim.machines.world.partition(&[node], &log_nodes));
+    sim.run_for(20 * SECOND);
+    sim.machines.world.heal();
+    sim.run_for(5 * SECOND);
+    let status = ask(&mut sim, Method::GET, "status", "").1;
+    assert!(status["waiting_ms"]["compat"].as_u64().is_some_and(|ms| (23_000..27_000).contains(&ms)), "{status}");
+}

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use roundhouse_model::MeasureId;
+
 use crate::Ledger;
 
 /// A status may be this old when it is read, so it tells of a wait this much sooner.
@@ -34,12 +36,22 @@ impl Waits {
         }
     }
 
+    /// How long the oldest unpublished update of `measure` has waited at `own_ms`, less the error of sampling.
+    pub fn waited_ms(&self, ledger: &Ledger, measure: MeasureId, own_ms: u64) -> u64 {
+        let before = ledger.track(measure).waiting_since_ms(ledger.is_manual).and_then(|it| self.last_before(it));
+        before.map_or(0, |sample| (own_ms - sample.own_ms).saturating_sub(2 * SAMPLE_PAUSE_MS))
+    }
+
+    fn last_before(&self, log_ms: u64) -> Option<&Sample> {
+        self.0.iter().rfind(|sample| sample.log_ms < log_ms)
+    }
+
     /// The measures for which a saved update may have waited too long at `own_ms`, in words for an operator.
     pub fn problems(&self, ledger: &Ledger, own_ms: u64) -> Vec<String> {
         let problem = |measure| {
             let (track, name) = (ledger.track(measure), ledger.name(measure));
             let since_ms = track.waiting_since_ms(ledger.is_manual)?;
-            let Some(before) = self.0.iter().rfind(|sample| sample.log_ms < since_ms) else {
+            let Some(before) = self.last_before(since_ms) else {
                 return Some(format!("an update has waited for {name} for longer than the log's leader remembers"));
             };
             let waited_ms = own_ms - before.own_ms;
