@@ -5,7 +5,7 @@
 **Cause.** A cell is charged for the gaps that vertices leave, and closed them only once they were a sixteenth of its records.
 Inserts would have filled them, but a full cluster takes none.
 
-**Fix.** A job that brings a cell no insert closes the gaps once they are a 1,024th of its records.
+**Fix.** A job that brings a cell no more than half as many inserts as deletes closes the gaps once they are a 1,024th of its records.
 
 **Cost.** Such a job may visit all of the cell's edges, where it used to be short.
 

@@ -360,9 +360,11 @@ fn so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts() {
     let (mut grid, edges) = (Weighed::new(1, 3, 32 << 20), |ids: std::ops::Range<u64>| ids.map(|id| (id, id)));
     grid.run(&each(Update::insert, edges(0..120_000)));
     grid.rest();
-    let full_bytes = grid.outcome.cell_bytes;
-    grid.run(&each(Update::delete, edges(0..1_200)));
-    let mut rooms = vec![grid.outcome.cell_bytes; 3];
-    grid.measure.reserve(&each(Update::insert, edges(0..100)), &mut rooms);
-    assert!(rooms.iter().all(|&bytes| bytes <= full_bytes), "{rooms:?} of {full_bytes}");
+    for (deleted, inserted) in [(0..1_200, 0..0), (1_200..2_400, 0..30)] {
+        let before_bytes = grid.outcome.cell_bytes;
+        grid.run(&[each(Update::delete, edges(deleted)), each(Update::insert, edges(inserted))].concat());
+        let mut rooms = vec![grid.outcome.cell_bytes; 3];
+        grid.measure.reserve(&each(Update::insert, edges(100..200)), &mut rooms);
+        assert!(rooms.iter().all(|&bytes| bytes <= before_bytes), "{rooms:?} of {before_bytes}");
+    }
 }

@@ -214,10 +214,10 @@ impl<W: Weight> Store<W> {
 
     /// Closes the gaps that vertices have left, if there are enough to pay for visiting every edge. Slots then change.
     ///
-    /// Inserts fill gaps. A cell that gets none may be in a full cluster, which takes none until the gaps' room is back.
-    pub fn compact_if_sparse(&mut self, has_inserts: bool) {
+    /// Inserts fill gaps. A cell that gets few may be in a full cluster, which takes none until the gaps' room is back.
+    pub fn compact_if_sparse(&mut self, is_refilled: bool) {
         let slots: u64 = self.contents().records.iter().sum();
-        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() <= slots / if has_inserts { 16 } else { 1024 } + 32 {
+        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() <= slots / if is_refilled { 16 } else { 1024 } + 32 {
             return;
         }
         let [loads, carriers] = self.sides.each_mut().map(Vertices::take_gaps);
