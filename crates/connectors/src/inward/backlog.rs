@@ -1,25 +1,41 @@
 //! What has been read behind a request that a full cluster refuses.
 //!
-//! The deletes that would make room come later in the source, so they must overtake. Each is sent as soon as it is read, without
-//! moving the position, and cancels the inserts before it. All else keeps its order, so the graph ends as it would have.
+//! The deletes that would make room come later in the source, so they must overtake. But no result may show half of a
+//! transaction. So a group of updates overtakes only as a whole: if it has nothing but deletes, and inserts that are undone by
+//! later deletes which have overtaken or are its own. It is sent without moving the position, and cancels the inserts before it.
+//! All else keeps its order, so the graph ends as it would have.
 //!
 //! After a crash such a delete is applied again. That ends no claim, since no insert that follows it is saved before the
 //! position has passed it.
 
 use std::collections::{HashMap, VecDeque};
+use std::mem::take;
 
-use roundhouse_client::{Op, Update};
+use roundhouse_client::{Body, Op, Update};
 
-/// With this many updates it takes up to 200 MB, and no more is read.
-const UPDATES_MAX: u64 = 2_000_000;
+use super::Groups;
+
+/// With this many updates it takes up to 300 MB, and no more is read.
+const UPDATES_MAX: u32 = 2_000_000;
+
+/// For each delete, the number of its latest occurrence.
+type Deletes = HashMap<(Op, u64, u64), u32>;
+
+/// An update, and its place among all that the backlog was given.
+#[derive(Clone, Copy)]
+struct Waiting {
+    number: u32,
+    ends_group: bool,
+    update: Update,
+}
 
 pub struct Backlog<P> {
     is_bipartite: bool,
-    /// Each request's updates other than deletes, with their numbers, and the position after them.
-    requests: VecDeque<(Vec<(u64, Update)>, P)>,
-    /// For each delete, the number of its latest occurrence.
-    deletes: HashMap<(Op, u64, u64), u64>,
-    count: u64,
+    /// Each request's groups that have not overtaken, and the position after them.
+    requests: VecDeque<(Vec<Waiting>, P)>,
+    /// Those that have overtaken.
+    deletes: Deletes,
+    count: u32,
 }
 
 impl<P: Clone> Backlog<P> {
@@ -39,35 +55,73 @@ impl<P: Clone> Backlog<P> {
         *self = Self::new(self.is_bipartite);
     }
 
-    /// Takes the next request, and returns its deletes.
-    pub fn push(&mut self, updates: &[Update], position: P) -> Vec<Update> {
-        let (mut deletes, mut others) = (Vec::new(), Vec::new());
-        for &update in updates {
-            self.count += 1;
+    /// Takes the next request.
+    pub fn push(&mut self, groups: &Groups, position: P) {
+        let mut waiting = Vec::with_capacity(groups.len());
+        for group in groups.each() {
+            for (count, &update) in (1..).zip(group) {
+                self.count += 1;
+                waiting.push(Waiting { number: self.count, ends_group: count == group.len(), update });
+            }
+        }
+        match self.requests.back_mut() {
+            Some((_, last)) if waiting.is_empty() => *last = position,
+            _ => self.requests.push_back((waiting, position)),
+        }
+    }
+
+    /// Takes out the groups that may overtake, and returns their deletes as requests.
+    ///
+    /// They must be saved in this order, the newest first, since a group may be whole only thanks to a later one.
+    pub fn overtakers(&mut self) -> Vec<Vec<Update>> {
+        let (mut requests, mut found) = (take(&mut self.requests), Vec::<Vec<Update>>::new());
+        for (waiting, _) in requests.iter_mut().rev() {
+            let mut staying = Vec::new();
+            for group in waiting.split_inclusive(|each| each.ends_group).rev() {
+                let Some(deletes) = self.only_deletes(group) else {
+                    staying.push(group);
+                    continue;
+                };
+                let updates = group.iter().map(|each| each.update).filter(|update| update.op != Op::Insert);
+                match found.last_mut() {
+                    Some(last) if last.len() + group.len() <= Body::UPDATES_MAX => last.extend(updates),
+                    _ => found.push(updates.collect()),
+                }
+                for (key, number) in deletes {
+                    self.deletes.entry(key).and_modify(|latest| *latest = number.max(*latest)).or_insert(number);
+                }
+            }
+            *waiting = staying.into_iter().rev().flatten().copied().collect();
+        }
+        self.requests = requests;
+        found
+    }
+
+    /// The deletes of `group`, if it has some, and nothing else of it would last.
+    fn only_deletes(&self, group: &[Waiting]) -> Option<Deletes> {
+        let mut own = Deletes::new();
+        for each @ &Waiting { number, update, .. } in group.iter().rev() {
             let key = match update.op {
                 Op::Delete => self.edge(update),
                 Op::DeleteLeft | Op::DeleteRight | Op::DeleteVertex => (update.op, update.src, 0),
-                _ => {
-                    others.push((self.count, update));
-                    continue;
-                }
+                _ if self.is_undone(each, &self.deletes) || self.is_undone(each, &own) => continue,
+                _ => return None,
             };
-            self.deletes.insert(key, self.count);
-            deletes.push(update);
+            own.entry(key).or_insert(number);
         }
-        match self.requests.back_mut() {
-            Some((_, last)) if others.is_empty() => *last = position,
-            _ => self.requests.push_back((others, position)),
-        }
-        deletes
+        Some(own).filter(|own| !own.is_empty())
     }
 
     /// What is left of the oldest request.
     pub fn front(&self) -> Option<(Vec<Update>, P)> {
-        let (updates, position) = self.requests.front()?;
-        let left =
-            updates.iter().filter(|&&(number, update)| update.op != Op::Insert || !self.is_deleted(update, number));
-        Some((left.map(|&(_, update)| update).collect(), position.clone()))
+        let (waiting, position) = self.requests.front()?;
+        let left = waiting.iter().filter(|each| !self.is_undone(each, &self.deletes));
+        Some((left.map(|each| each.update).collect(), position.clone()))
+    }
+
+    /// The position after all that it has been given.
+    pub fn end(&self) -> Option<&P> {
+        self.requests.back().map(|(_, position)| position)
     }
 
     pub fn pop_front(&mut self) {
@@ -77,10 +131,11 @@ impl<P: Clone> Backlog<P> {
         }
     }
 
-    fn is_deleted(&self, insert: Update, after: u64) -> bool {
+    /// Whether it is an insert that one of `deletes` comes after.
+    fn is_undone(&self, &Waiting { number, update, .. }: &Waiting, deletes: &Deletes) -> bool {
         let [left, right] = if self.is_bipartite { [Op::DeleteLeft, Op::DeleteRight] } else { [Op::DeleteVertex; 2] };
-        let keys = [self.edge(insert), (left, insert.src, 0), (right, insert.dst, 0)];
-        keys.iter().any(|key| self.deletes.get(key).is_some_and(|&number| number > after))
+        let keys = [self.edge(update), (left, update.src, 0), (right, update.dst, 0)];
+        update.op == Op::Insert && keys.iter().any(|key| deletes.get(key).is_some_and(|&later| later > number))
     }
 
     fn edge(&self, Update { src, dst, .. }: Update) -> (Op, u64, u64) {
@@ -118,6 +173,7 @@ mod tests {
             steps in prop::collection::vec((prop::collection::vec((0..6_usize, 0..3_u64, 0..3_u64, 1..9_u32), 0..5), any::<bool>()), 0..12),
             is_bipartite: bool,
             crashes: bool,
+            group_len in 1..5_usize,
         ) {
             let [left, right] = if is_bipartite { [Op::DeleteLeft, Op::DeleteRight] } else { [Op::DeleteVertex; 2] };
             let ops = [Op::Insert, Op::Insert, Op::Insert, Op::Delete, left, right];
@@ -125,12 +181,26 @@ mod tests {
             let requests: Vec<Vec<Update>> = steps.iter().map(|(each, _)| each.iter().map(update).collect()).collect();
             let (mut wanted, mut found, mut backlog, mut saved) = (Edges::new(), Edges::new(), Backlog::new(is_bipartite), 0);
             apply(&mut wanted, &requests.concat(), is_bipartite);
+            // The graphs that some of the groups so far lead to, each taken whole and in its order.
+            let mut wholes = vec![Edges::new()];
             for (index, &(_, has_room)) in steps.iter().enumerate() {
-                apply(&mut found, &backlog.push(&requests[index], index + 1), is_bipartite);
+                let mut groups = Groups::default();
+                for group in requests[index].chunks(group_len) {
+                    groups.push(group.iter().copied());
+                    let mut with_it = wholes.clone();
+                    with_it.iter_mut().for_each(|edges| apply(edges, group, is_bipartite));
+                    wholes.extend(with_it);
+                    wholes.sort_unstable();
+                    wholes.dedup();
+                }
+                backlog.push(&groups, index + 1);
+                apply(&mut found, &backlog.overtakers().concat(), is_bipartite);
+                prop_assert!(wholes.contains(&found));
                 let is_last = index + 1 == steps.len() && !crashes;
                 for _ in 0..if is_last { steps.len() } else { usize::from(has_room) } {
                     let Some((updates, position)) = backlog.front() else { break };
                     apply(&mut found, &updates, is_bipartite);
+                    prop_assert!(wholes.contains(&found));
                     backlog.pop_front();
                     saved = position;
                 }

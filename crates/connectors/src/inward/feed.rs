@@ -11,8 +11,8 @@ use roundhouse_client::{Body, Error, Update};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::IDLE_TICK;
 use super::backlog::Backlog;
+use super::{Groups, IDLE_TICK};
 use crate::Context;
 use crate::graphs::Graph;
 use crate::sessions::{Fatal, Lost, Retries, fatal};
@@ -21,6 +21,18 @@ use crate::sessions::{Fatal, Lost, Retries, fatal};
 const POSITION_BYTES_MAX: usize = 4096;
 /// How long a full cluster may take to find room by itself, before later deletes overtake the request that it refuses.
 const FULL_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A position in a source. Unless it has room to note how far deletes have overtaken, a new session may insert an edge that
+/// one of those had undone, until it comes to that delete again.
+pub trait Place: Clone + PartialEq + Serialize + DeserializeOwned {
+    /// Notes that deletes from as far as `end` are saved already.
+    fn note_overtakers(&mut self, _end: &Self) {}
+
+    /// Whether some of those are still to be read again.
+    fn is_overtaken(&self) -> bool {
+        false
+    }
+}
 
 /// A source's position, as the cluster keeps it.
 #[derive(Serialize, Deserialize)]
@@ -43,11 +55,13 @@ pub struct Feed<P> {
     version: u64,
     position: P,
     backlog: Backlog<P>,
+    /// Where the backlog ended when deletes last overtook.
+    overtakers_end: Option<P>,
     /// When the cluster was last found full.
     refused: Instant,
 }
 
-impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
+impl<P: Place> Feed<P> {
     /// Where the source has got to, if the cluster knows it. Another connector may be moving it.
     pub async fn peek(context: &Context, graph: &Graph, source: &str) -> Result<Option<P>> {
         Ok(Self::read(context, graph, source).await?.map(|(_, position)| position))
@@ -65,7 +79,17 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
                     found.with_context(|| format!("the source {source} has just been deleted"))?;
                 let (context, graph, source) = (context.clone(), graph.clone(), source.into());
                 let (backlog, refused) = (Backlog::new(graph.definition.is_matching()), Instant::now());
-                feeds.push(Self { context, graph, source, run, version, position, backlog, refused });
+                feeds.push(Self {
+                    context,
+                    graph,
+                    source,
+                    run,
+                    version,
+                    position,
+                    backlog,
+                    overtakers_end: None,
+                    refused,
+                });
             }
             for feed in &mut feeds {
                 let text = feed.text(&feed.position, None)?;
@@ -102,23 +126,28 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
 
     /// Saves up to [`Body::UPDATES_MAX`] updates, which were read on the way to `position`. It outlasts any outage of the
     /// cluster. If that stays full, they wait for a later call. It must not be cancelled, or the version would be unknown.
-    pub async fn save(&mut self, updates: &[Update], position: P) -> Result<()> {
-        if self.backlog.is_empty() && self.offer(updates, &position, FULL_PATIENCE).await? {
+    pub async fn save(&mut self, updates: &Groups, position: P) -> Result<()> {
+        // Until then it is not known which inserts are cancelled.
+        let must_wait = position.is_overtaken();
+        if self.backlog.is_empty() && !must_wait && self.offer(updates, position.clone(), FULL_PATIENCE).await? {
             self.context.metrics.note_progress();
             return Ok(());
         }
-        let deletes = self.backlog.push(updates, position);
-        self.offer(&deletes, &self.position.clone(), Duration::MAX).await?;
+        self.backlog.push(updates, position);
         match self.backlog.is_full() {
             true => self.drain(Duration::MAX).await,
-            false if self.refused.elapsed() >= IDLE_TICK => self.drain(Duration::ZERO).await,
+            false if !must_wait && self.refused.elapsed() >= IDLE_TICK => self.drain(Duration::ZERO).await,
             false => Ok(()),
         }
     }
 
     async fn drain(&mut self, patience: Duration) -> Result<()> {
+        for deletes in self.backlog.overtakers() {
+            self.overtakers_end = self.backlog.end().cloned();
+            self.offer(&deletes, self.position.clone(), Duration::MAX).await?;
+        }
         while let Some((updates, position)) = self.backlog.front()
-            && self.offer(&updates, &position, patience).await?
+            && self.offer(&updates, position, patience).await?
         {
             self.backlog.pop_front();
             self.context.metrics.note_progress();
@@ -127,12 +156,15 @@ impl<P: Clone + PartialEq + Serialize + DeserializeOwned> Feed<P> {
     }
 
     /// Saves one request and says so, unless the cluster is full for longer than `patience`.
-    async fn offer(&mut self, updates: &[Update], position: &P, patience: Duration) -> Result<bool> {
-        let is_news = !updates.is_empty() || *position != self.position;
-        let text = is_news.then(|| self.text(position, None)).transpose()?;
+    async fn offer(&mut self, updates: &[Update], mut position: P, patience: Duration) -> Result<bool> {
+        if let Some(end) = &self.overtakers_end {
+            position.note_overtakers(end);
+        }
+        let is_news = !updates.is_empty() || position != self.position;
+        let text = is_news.then(|| self.text(&position, None)).transpose()?;
         let is_saved = self.insist(text.as_deref(), Body::new(updates), patience).await?;
         if is_saved {
-            self.position = position.clone();
+            self.position = position;
             self.context.metrics.updates.inc_by(updates.len() as u64);
         }
         Ok(is_saved)
@@ -232,6 +264,8 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    impl Place for Value {}
 
     /// A gateway whose two sources are both taken by a rival just before the first write to `routes` arrives.
     fn gateway_with_a_rival() -> Router {

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod feed;
+mod groups;
 // Its tests need no Kafka client.
 #[cfg(any(feature = "kafka", test))]
 pub mod records;
@@ -9,7 +10,8 @@ mod rejects;
 
 use std::time::Duration;
 
-pub use feed::Feed;
+pub use feed::{Feed, Place};
+pub use groups::Groups;
 pub use rejects::{RejectFlags, Rejects};
 
 /// How often an idle connector saves its position or, if that has not moved, checks that it has not been replaced.

@@ -15,7 +15,7 @@ use rdkafka::consumer::Consumer as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, Offset};
-use roundhouse_client::{Body, Update};
+use roundhouse_client::Body;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
@@ -29,7 +29,7 @@ use super::tombstones::{Retention, SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
-use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
+use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects};
 use crate::sessions::{Retries, fatal, lost};
 use crate::{Context, Metrics};
 
@@ -74,6 +74,9 @@ struct Position {
     caught_up_s: u64,
 }
 
+/// It has no room for a second set of offsets.
+impl Place for Position {}
+
 impl Position {
     fn offset(&self, partition: usize) -> i64 {
         self.offsets.get(partition).copied().unwrap_or(0)
@@ -83,7 +86,7 @@ impl Position {
 /// What was read since the last chunk.
 struct Chunk {
     /// For each graph.
-    updates: Vec<Vec<Update>>,
+    updates: Vec<Groups>,
     offsets: Vec<i64>,
     newest_ms: i64,
     /// The last record of this session.
@@ -95,7 +98,7 @@ struct Chunk {
 }
 
 /// Updates for each graph, and the position after them.
-type Request = (Vec<Vec<Update>>, Position);
+type Request = (Vec<Groups>, Position);
 
 #[derive(Default)]
 struct Watched {
@@ -284,7 +287,7 @@ impl Reader {
             fatal!("{}", lacks_next(topic));
         }
         Ok(Chunk {
-            updates: vec![Vec::new(); saved.len()],
+            updates: vec![Groups::default(); saved.len()],
             offsets,
             newest_ms: saved.iter().map(|saved| saved.newest_ms).max().unwrap_or(0),
             latest: None,
@@ -352,8 +355,12 @@ impl Reader {
         if chunk.updates.iter().any(|updates| updates.len() + routed.len() > Body::UPDATES_MAX) {
             self.send(chunk, chunks)?;
         }
-        let is_new = |&(graph, _): &Routed| offset >= saved[graph].offset(partition);
-        routed.drain(..).filter(is_new).for_each(|(graph, update)| chunk.updates[graph].push(update));
+        routed.retain(|&(graph, _)| offset >= saved[graph].offset(partition));
+        routed.sort_by_key(|&(graph, _)| graph);
+        for group in routed.chunk_by(|one, next| one.0 == next.0) {
+            chunk.updates[group[0].0].push(group.iter().map(|&(_, update)| update));
+        }
+        routed.clear();
         chunk.offsets[partition] = offset + 1;
         chunk.newest_ms = chunk.latest.insert(Witness::of(record, chunk.newest_ms)).newest_ms;
         Ok(())

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::history::{Commit, History, ensure_same_past};
 use super::origin::Origin;
 use super::table::{Row, Signs, Table};
-use crate::inward::Rejects;
+use crate::inward::{Groups, Place, Rejects};
 use crate::sessions::fatal;
 
 /// What to do once a graph can no longer be brought up to date.
@@ -36,6 +36,16 @@ pub struct Position {
     pub history: History,
 }
 
+impl Place for Position {
+    fn note_overtakers(&mut self, end: &Self) {
+        self.history.expect_commit(end.history.last);
+    }
+
+    fn is_overtaken(&self) -> bool {
+        self.history.ahead.is_some()
+    }
+}
+
 /// How far the snapshot has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,7 +56,7 @@ pub enum Snapshot {
 }
 
 /// One request: updates, and the position after them.
-pub type Request = (Vec<Update>, Position);
+pub type Request = (Groups, Position);
 
 pub struct Changes<'a> {
     table: &'a Table,
@@ -60,7 +70,7 @@ pub struct Changes<'a> {
     /// Requests that are full.
     pub ready: VecDeque<Request>,
     /// The updates of whole transactions since those, and the position after them.
-    committed: Vec<Update>,
+    committed: Groups,
     position: Position,
     open: Option<Transaction>,
     /// A saved commit that the server has yet to send again.
@@ -95,7 +105,7 @@ impl<'a> Changes<'a> {
             is_partition_next: false,
             lacking_ends: BTreeSet::new(),
             ready: VecDeque::new(),
-            committed: Vec::new(),
+            committed: Groups::default(),
             position,
             open: None,
             awaited,
@@ -134,8 +144,8 @@ impl<'a> Changes<'a> {
                     if self.committed.len() + open.updates.len() > Body::UPDATES_MAX {
                         self.flush();
                     }
-                    self.committed.extend(open.updates);
-                    self.position.history.last = open.commit;
+                    self.committed.push(open.updates);
+                    self.position.history.commit(open.commit);
                 }
                 self.reach(end_lsn.as_u64())?;
             }
@@ -151,7 +161,7 @@ impl<'a> Changes<'a> {
         self.reached_lsn = self.reached_lsn.max(lsn);
         self.position.lsn = self.position.lsn.max(lsn);
         self.position.part.take_if(|&mut (commit_lsn, _)| commit_lsn < lsn);
-        ensure_same_past(!self.position.history.misses_mark(lsn))
+        ensure_same_past(!self.position.history.misses_any(lsn))
     }
 
     fn take_message(&mut self, message: Message, rejects: &mut Rejects) -> Result<()> {
@@ -248,7 +258,7 @@ impl<'a> Changes<'a> {
                 self.flush();
             }
             (self.position.part, self.position.history.last) = (Some((commit_lsn, count)), commit);
-            self.ready.push_back((part, self.position.clone()));
+            self.ready.push_back((Groups::of(part), self.position.clone()));
         }
         Ok(())
     }

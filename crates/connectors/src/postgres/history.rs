@@ -6,6 +6,7 @@
 //!
 //! - If the table's last saved commit is in that stretch, it must come again. Otherwise the server has lost it.
 //! - No other commit to the table may come. Otherwise the graph would skip it.
+//! - If deletes have overtaken in a full cluster, the last commit that had been read by then must come too.
 //! - Each scan leaves a mark in the WAL, which must come too. Otherwise the scan may have seen rows that the server has lost.
 //!
 //! Only then may the slot advance. A slot that was made or copied after a failover may be further, so timelines are compared too.
@@ -24,8 +25,11 @@ const MARKS_MAX: usize = 50;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     pub timeline: u32,
-    /// The last commit to the table of which anything is saved.
+    /// The last commit to the table of which anything is saved in its turn.
     pub last: Commit,
+    /// A later one, up to which deletes have overtaken.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ahead: Option<Commit>,
     /// The marks of scans that the stream has not reached yet.
     marks: Vec<Mark>,
 }
@@ -43,13 +47,26 @@ struct Mark(String, u64);
 
 impl History {
     pub fn new(timeline: u32, lsn: u64) -> Self {
-        Self { timeline, last: Commit { lsn, micros: None }, marks: Vec::new() }
+        Self { timeline, last: Commit { lsn, micros: None }, ahead: None, marks: Vec::new() }
     }
 
     /// How much WAL a server needs to have all of this.
     pub fn end(&self) -> u64 {
-        let after_last = self.last.lsn + u64::from(self.last.micros.is_some());
+        let last = self.ahead.unwrap_or(self.last);
+        let after_last = last.lsn + u64::from(last.micros.is_some());
         self.marks.iter().map(|&Mark(_, lsn)| lsn).fold(after_last, u64::max)
+    }
+
+    pub fn expect_commit(&mut self, commit: Commit) {
+        if commit.lsn > self.ahead.unwrap_or(self.last).lsn {
+            self.ahead = Some(commit);
+        }
+    }
+
+    /// Notes a commit to the table that the stream has come to.
+    pub fn commit(&mut self, commit: Commit) {
+        self.last = commit;
+        self.ahead.take_if(|ahead| *ahead == commit);
     }
 
     pub fn expect_mark(&mut self, content: String, by_lsn: u64) {
@@ -61,9 +78,9 @@ impl History {
         self.marks.retain(|Mark(expected, _)| expected.as_bytes() != content);
     }
 
-    /// Whether a mark has failed to come, in a stream that has got to `lsn`.
-    pub fn misses_mark(&self, lsn: u64) -> bool {
-        self.marks.iter().any(|&Mark(_, by_lsn)| by_lsn <= lsn)
+    /// Whether a commit or a mark has failed to come, in a stream that has got to `lsn`.
+    pub fn misses_any(&self, lsn: u64) -> bool {
+        self.ahead.is_some_and(|ahead| ahead.lsn < lsn) || self.marks.iter().any(|&Mark(_, by_lsn)| by_lsn <= lsn)
     }
 
     /// Where a later timeline, whose history file is `file`, left this one. It is 0 if it does not descend from it.

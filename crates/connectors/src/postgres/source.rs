@@ -26,7 +26,7 @@ use super::origin::Origin;
 use super::server::ServerFlags;
 use super::table::{Row, Signs, Table, TableFlags};
 use crate::graphs::Graph;
-use crate::inward::{Feed, IDLE_TICK, RejectFlags, Rejects};
+use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects};
 use crate::sessions::{Retries, lost};
 use crate::{Context, Metrics};
 
@@ -270,12 +270,12 @@ impl Reader {
             if let (Body::UPDATES_MAX, [Some(src), Some(dst), _]) = (updates.len(), texts) {
                 position.snapshot = Snapshot::After(Some([src.into(), dst.into()]));
                 self.rejects.sync()?;
-                requests.send((std::mem::take(&mut updates), position.clone())).await?;
+                requests.send((Groups::of(updates.drain(..)), position.clone())).await?;
             }
         }
         position.snapshot = Snapshot::Done;
         self.rejects.sync()?;
-        requests.send((updates, position.clone())).await?;
+        requests.send((Groups::of(updates), position.clone())).await?;
         tracing::info!("the snapshot of {} is read", self.table.name);
         Ok(())
     }

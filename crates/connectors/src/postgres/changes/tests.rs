@@ -75,7 +75,7 @@ fn first() -> Position {
 }
 
 fn updates(requests: &[Request]) -> Vec<Update> {
-    requests.iter().flat_map(|(updates, _)| updates.clone()).collect()
+    requests.iter().flat_map(|(updates, _)| updates.to_vec()).collect()
 }
 
 #[test]
