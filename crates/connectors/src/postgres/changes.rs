@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::history::{Commit, History, ensure_same_past};
 use super::origin::Origin;
 use super::table::{Row, Signs, Table};
+use super::tally::{Tally, term};
 use crate::inward::{Groups, Place, Rejects};
 use crate::sessions::fatal;
 
@@ -33,6 +34,9 @@ pub struct Position {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<(u64, u64)>,
     pub signs: Signs,
+    /// For a partitioned table: the checksum of its rows at `lsn`, once they have been [tallied](super::tally).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sum: Option<u32>,
     pub history: History,
 }
 
@@ -60,6 +64,7 @@ pub type Request = (Groups, Position);
 
 pub struct Changes<'a> {
     table: &'a Table,
+    tally: &'a Tally,
     parser: LogicalReplicationParser,
     /// Where the table's chosen columns are in its rows, up to the first that is missing.
     places: Vec<usize>,
@@ -81,7 +86,10 @@ pub struct Changes<'a> {
 
 struct Transaction {
     commit: Commit,
+    xid: u32,
     change_count: u64,
+    /// What it adds to [`Position::sum`].
+    terms: u32,
     updates: Vec<Update>,
 }
 
@@ -95,11 +103,12 @@ enum Old<'t> {
 
 impl<'a> Changes<'a> {
     /// For a stream that begins at the position's last commit, or else where the slot is: at `slot_lsn`.
-    pub fn new(table: &'a Table, position: Position, slot_lsn: u64) -> Self {
+    pub fn new(table: &'a Table, tally: &'a Tally, position: Position, slot_lsn: u64) -> Self {
         let awaited = Some(position.history.last).filter(|last| last.micros.is_some() && last.lsn >= slot_lsn);
         let parser = LogicalReplicationParser::with_protocol_version(1);
         Self {
             table,
+            tally,
             parser,
             places: Vec::new(),
             is_partition_next: false,
@@ -129,10 +138,10 @@ impl<'a> Changes<'a> {
 
     pub fn take(&mut self, event: ReplicationEvent, rejects: &mut Rejects) -> Result<()> {
         match event {
-            ReplicationEvent::Begin { final_lsn, commit_time_micros, .. } => {
+            ReplicationEvent::Begin { final_lsn, xid, commit_time_micros } => {
                 let commit = Commit { lsn: final_lsn.as_u64(), micros: Some(commit_time_micros) };
                 ensure_same_past(self.awaited.take().is_none_or(|awaited| awaited == commit))?;
-                self.open = Some(Transaction { commit, change_count: 0, updates: Vec::new() });
+                self.open = Some(Transaction { commit, xid, change_count: 0, terms: 0, updates: Vec::new() });
             }
             ReplicationEvent::Message { content, .. } => self.position.history.meet_mark(&content),
             ReplicationEvent::XLogData { data, .. } => {
@@ -146,6 +155,7 @@ impl<'a> Changes<'a> {
                     }
                     self.committed.push(open.updates);
                     self.position.history.commit(open.commit);
+                    self.tally.commit(&mut self.position.sum, open.xid, open.terms);
                 }
                 self.reach(end_lsn.as_u64())?;
             }
@@ -161,7 +171,8 @@ impl<'a> Changes<'a> {
         self.reached_lsn = self.reached_lsn.max(lsn);
         self.position.lsn = self.position.lsn.max(lsn);
         self.position.part.take_if(|&mut (commit_lsn, _)| commit_lsn < lsn);
-        ensure_same_past(!self.position.history.misses_any(lsn))
+        ensure_same_past(!self.position.history.misses_any(lsn))?;
+        self.tally.reach(&mut self.position.sum, lsn, &self.table.name)
     }
 
     fn take_message(&mut self, message: Message, rejects: &mut Rejects) -> Result<()> {
@@ -233,6 +244,9 @@ impl<'a> Changes<'a> {
         if commit_lsn < self.position.lsn {
             return ensure_same_past(commit == self.position.history.last);
         }
+        let gone = old.map(|(Old::Logged(tuple) | Old::SameKey(tuple))| tuple);
+        let [gone, come] = [gone, new].map(|tuple| tuple.map_or(0, |tuple| term(&row(&self.places, tuple))));
+        open.terms = open.terms.wrapping_add(come).wrapping_sub(gone);
         if self.position.part.is_some_and(|(lsn, saved_count)| lsn == commit_lsn && count <= saved_count) {
             return Ok(());
         }

@@ -19,7 +19,7 @@ use super::changes::START_AFRESH;
 use crate::sessions::Lost;
 
 /// A snapshot that is broken off more often forgets its oldest marks, so that the position stays short.
-const MARKS_MAX: usize = 50;
+const MARKS_MAX: usize = 30;
 
 /// What a position remembers of the server's past.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,10 @@ pub struct Commit {
 
 /// A message's content, and a place by which it had committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Mark(String, u64);
+pub struct Mark {
+    pub content: String,
+    pub by_lsn: u64,
+}
 
 impl History {
     pub fn new(timeline: u32, lsn: u64) -> Self {
@@ -54,7 +57,7 @@ impl History {
     pub fn end(&self) -> u64 {
         let last = self.ahead.unwrap_or(self.last);
         let after_last = last.lsn + u64::from(last.micros.is_some());
-        self.marks.iter().map(|&Mark(_, lsn)| lsn).fold(after_last, u64::max)
+        self.marks.iter().map(|mark| mark.by_lsn).fold(after_last, u64::max)
     }
 
     pub fn expect_commit(&mut self, commit: Commit) {
@@ -69,18 +72,18 @@ impl History {
         self.ahead.take_if(|ahead| *ahead == commit);
     }
 
-    pub fn expect_mark(&mut self, content: String, by_lsn: u64) {
-        self.marks.push(Mark(content, by_lsn));
+    pub fn expect_mark(&mut self, mark: Mark) {
+        self.marks.push(mark);
         self.marks.drain(..self.marks.len().saturating_sub(MARKS_MAX));
     }
 
     pub fn meet_mark(&mut self, content: &[u8]) {
-        self.marks.retain(|Mark(expected, _)| expected.as_bytes() != content);
+        self.marks.retain(|mark| mark.content.as_bytes() != content);
     }
 
     /// Whether a commit or a mark has failed to come, in a stream that has got to `lsn`.
     pub fn misses_any(&self, lsn: u64) -> bool {
-        self.ahead.is_some_and(|ahead| ahead.lsn < lsn) || self.marks.iter().any(|&Mark(_, by_lsn)| by_lsn <= lsn)
+        self.ahead.is_some_and(|ahead| ahead.lsn < lsn) || self.marks.iter().any(|mark| mark.by_lsn <= lsn)
     }
 
     /// Where a later timeline, whose history file is `file`, left this one. It is 0 if it does not descend from it.

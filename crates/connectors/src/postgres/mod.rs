@@ -7,6 +7,7 @@ mod server;
 mod sink;
 mod source;
 mod table;
+mod tally;
 
 pub use sink::ToPostgres;
 pub use source::FromPostgres;

@@ -14,10 +14,12 @@ use pgwire_replication::{Lsn, ReplicationClient, ReplicationConfig};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpStream, UnixListener, UnixStream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_rustls::TlsConnector;
+
+use super::history::Mark;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A connection whose other end does not even answer TCP's probes is given up after this long.
@@ -28,7 +30,7 @@ const FEEDBACK_EVERY: Duration = Duration::from_millis(500);
 const TLS_REQUEST: [u32; 2] = [8, 80_877_103];
 
 /// Which server to talk to.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Postgres")]
 pub struct ServerFlags {
     /// Such as postgres://USER@HOST:5432/DATABASE. It has no password, since other users can read flags.
@@ -138,6 +140,28 @@ impl ServerFlags {
         let tls = TlsConnector::from(Arc::new(roundhouse_keys::client_tls(Some(ca_file))?));
         Ok(Box::new(tls.connect(rustls::pki_types::ServerName::try_from(host.clone())?, tcp).await?))
     }
+}
+
+/// How much of the WAL is on the disk. Only that is ever streamed.
+pub async fn wal_end(sql: &Client) -> Result<u64> {
+    Ok(sql.query_one("SELECT (pg_current_wal_flush_lsn() - '0/0')::int8", &[]).await?.get::<_, i64>(0) as u64)
+}
+
+/// Commits a message, and waits for the disk. That flushes all before it, commits that did not wait included.
+pub async fn leave_mark(sql: &Client) -> Result<Mark> {
+    let content = format!("{:x}", fastrand::u64(..));
+    let emit = format!("SELECT pg_logical_emit_message(true, 'roundhouse', '{content}')");
+    sql.batch_execute(&format!("BEGIN; SET LOCAL synchronous_commit = local; {emit}; COMMIT")).await?;
+    Ok(Mark { content, by_lsn: wal_end(sql).await? })
+}
+
+/// Waits until the transactions that are writing now have ended.
+pub async fn await_transactions(sql: &Client) -> Result<()> {
+    let ours: i64 = sql.query_one("SELECT txid_current()", &[]).await?.get(0);
+    while sql.query_one("SELECT txid_snapshot_xmin(txid_current_snapshot()) < $1", &[&ours]).await?.get(0) {
+        sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
 }
 
 async fn in_time<T>(connecting: impl Future<Output = Result<T>>) -> Result<T> {

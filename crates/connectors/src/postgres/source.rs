@@ -10,7 +10,6 @@
 
 use std::cmp::Ordering;
 use std::pin::pin;
-use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{FutureExt, TryStreamExt};
@@ -23,8 +22,9 @@ use tokio_postgres::Client;
 use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
 use super::history::{History, ensure_same_past};
 use super::origin::Origin;
-use super::server::ServerFlags;
+use super::server::{ServerFlags, await_transactions, leave_mark, wal_end};
 use super::table::{Row, Signs, Table, TableFlags};
+use super::tally::Tally;
 use crate::graphs::Graph;
 use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects};
 use crate::sessions::{Retries, lost};
@@ -147,17 +147,15 @@ impl Reader {
         }
         let lsn = wal_end(sql).await?;
         // A commit is in the WAL a moment before others see it. One that is just before `lsn` must be seen by the scan.
-        let ours: i64 = sql.query_one("SELECT txid_current()", &[]).await?.get(0);
         tracing::info!("waiting for the transactions that are under way");
-        while sql.query_one("SELECT txid_snapshot_xmin(txid_current_snapshot()) < $1", &[&ours]).await?.get(0) {
-            sleep(Duration::from_millis(50)).await;
-        }
+        await_transactions(sql).await?;
         Ok(Some(Position {
             origin,
             snapshot: Snapshot::After(None),
             lsn,
             part: None,
             signs: Signs::default(),
+            sum: None,
             history: History::new(timeline(sql).await?, lsn),
         }))
     }
@@ -222,6 +220,8 @@ impl Reader {
                 check_table().await?;
             }
         };
+        let (tally, server, table, slot) =
+            (Tally::default(), self.server.clone(), self.table.clone(), self.slot.clone());
         let reading = async {
             if position.snapshot != Snapshot::Done {
                 self.scan(&sql, &mut position, &requests).await?;
@@ -230,11 +230,12 @@ impl Reader {
             let stream = self.server.replicate(&self.slot, &self.publication, start).await?;
             // Postgres begins at the slot's own position, if that is later. It stands still only now that it is held.
             let slot_lsn = self.check_slot(&sql, &position).await?;
-            self.stream(stream, position, slot_lsn, &requests, saved).await
+            self.stream(stream, Changes::new(&table, &tally, position, slot_lsn), &requests, saved).await
         };
         tokio::select! {
             outcome = reading => outcome,
             outcome = measuring => outcome,
+            outcome = tally.keep(&server, &sql, &table, &slot) => outcome,
         }
     }
 
@@ -250,11 +251,7 @@ impl Reader {
         sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
         let mut rows = pin!(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?);
         // The scan also sees commits that did not wait for the disk, and a crash would undo those without a trace in the WAL.
-        // A commit that does wait flushes all before it.
-        let mark = format!("{:x}", fastrand::u64(..));
-        let emit = format!("SELECT pg_logical_emit_message(true, 'roundhouse', '{mark}')");
-        control.batch_execute(&format!("BEGIN; SET LOCAL synchronous_commit = local; {emit}; COMMIT")).await?;
-        position.history.expect_mark(mark, wal_end(control).await?);
+        position.history.expect_mark(leave_mark(control).await?);
         let mut updates = Vec::new();
         while let Some(found) = rows.try_next().await? {
             let texts: [Option<&str>; 3] =
@@ -283,12 +280,11 @@ impl Reader {
     async fn stream(
         &mut self,
         mut stream: ReplicationClient,
-        position: Position,
-        slot_lsn: u64,
+        mut changes: Changes<'_>,
         requests: &mpsc::Sender<Request>,
         saved: watch::Receiver<Position>,
     ) -> Result<()> {
-        let (mut changes, mut tick) = (Changes::new(&self.table, position, slot_lsn), Instant::now() + IDLE_TICK);
+        let mut tick = Instant::now() + IDLE_TICK;
         loop {
             let event = match stream.recv().now_or_never() {
                 Some(event) => Some(event),
@@ -316,11 +312,6 @@ impl Reader {
             taken?;
         }
     }
-}
-
-/// How much of the WAL is on the disk. Only that is ever streamed.
-async fn wal_end(sql: &Client) -> Result<u64> {
-    Ok(sql.query_one("SELECT (pg_current_wal_flush_lsn() - '0/0')::int8", &[]).await?.get::<_, i64>(0) as u64)
 }
 
 async fn timeline(sql: &Client) -> Result<u32> {

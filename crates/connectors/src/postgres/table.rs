@@ -29,7 +29,7 @@ const SOUNDNESS: &str = "
     FROM pg_class JOIN tree USING (oid)";
 
 /// The table `$1` and all its partitions, as `tree`. Unlike `pg_partition_tree`, it takes no locks.
-const TREE: &str =
+pub const TREE: &str =
     "WITH RECURSIVE tree (oid) AS (SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = oid)";
 
 /// The statements without which the log would not name the columns `$2` of a row that is deleted; null if none is needed.
@@ -80,6 +80,7 @@ pub struct Signs([Option<bool>; 2]);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Form(i16, String);
 
+#[derive(Clone)]
 pub struct Table {
     pub oid: u32,
     /// Its name, ready for SQL.

@@ -52,7 +52,8 @@ fn requests(position: &Position, flush_every: usize) -> Vec<Request> {
     let forms = serde_json::from_str(r#"[[1, "integer"], [2, "integer"]]"#).unwrap();
     let table = Table { oid: OID, name: "edges".into(), columns: vec!["src".into(), "dst".into()], forms, graph };
     let mut rejects = RejectFlags::default().open(&Metrics::default()).unwrap();
-    let mut changes = Changes::new(&table, position.clone(), position.lsn);
+    let tally = Tally::default();
+    let mut changes = Changes::new(&table, &tally, position.clone(), position.lsn);
     for (count, event) in (1..).zip(stream(position.lsn)) {
         changes.take(event, &mut rejects).unwrap();
         if count % flush_every == 0 {
@@ -70,6 +71,7 @@ fn first() -> Position {
         lsn: 0,
         part: None,
         signs: Signs::default(),
+        sum: None,
         history: History::default(),
     }
 }

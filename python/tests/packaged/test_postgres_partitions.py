@@ -1,0 +1,90 @@
+"""Postgres replicates nothing of a partition that comes or goes. from-postgres stops if it had rows, and only then."""
+
+import itertools
+
+import pytest
+from conftest import Cluster, eventually
+from services import Connect, Connector, Postgres, while_running
+from services import connect as connect
+from test_postgres import EDGES, await_table, feeding
+from test_postgres import postgres as postgres
+from test_postgres_stops import await_slot, filler, rows, stop
+
+from roundhouse import Client
+
+PARTITIONS = """PARTITION BY RANGE (src);
+    CREATE TABLE {0}_low PARTITION OF {0} FOR VALUES FROM (0) TO (100);
+    CREATE TABLE {0}_high PARTITION OF {0} FOR VALUES FROM (1000) TO (MAXVALUE)"""
+
+
+def census_count(connector: Connector) -> int:
+    assert connector.is_running, connector.output
+    return connector.output.count("accounted for")
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_rows_that_come_or_go_with_a_partition_stop_it(
+    cluster: Cluster, postgres: Postgres, connect: Connect, is_running: bool
+) -> None:
+    attach = """CREATE TABLE {0}_new (LIKE {0}); INSERT INTO {0}_new VALUES (2, 2);
+        ALTER TABLE {0} ATTACH PARTITION {0}_new FOR VALUES FROM (2) TO (100)"""
+    cases = {
+        "attached": attach.replace("(2, 2)", "(200, 2)").replace("(2) TO (100)", "(200) TO (300)"),
+        "detached": "ALTER TABLE {0} DETACH PARTITION {0}_low",
+        "dropped": "DROP TABLE {0}_low",
+        "truncated": "TRUNCATE {0}_low",
+        "swapped": "DROP TABLE {0}_low; " + attach,
+    }
+
+    def launch(name: str) -> Connector:
+        return connect(cluster, "from-postgres", "--postgres", postgres.url, "--table", name, "--graph", name)
+
+    for name in cases:
+        cluster.client().create_graph(name)
+        postgres.sql(f"{EDGES.replace('edges', name)} {PARTITIONS.format(name)}; INSERT INTO {name} VALUES (1, 1)")
+    connectors = {name: launch(name) for name in cases}
+    eventually("the first sums", lambda: all(map(census_count, connectors.values())))
+    postgres.sql(filler(1))
+    [(end,)] = postgres.sql("SELECT pg_current_wal_flush_lsn()::text")
+    behind = f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn < '{end}'"
+    eventually("the sums to be saved", lambda: not postgres.sql(behind))
+    for name, change in cases.items():
+        if not is_running:
+            connectors[name].kill()
+        postgres.sql(change.format(name))
+        connectors[name] = connectors[name] if is_running else launch(name)
+    for name, connector in connectors.items():
+        assert "not replicated" in connector.failure(), name
+        assert "stopped for good" in launch(name).failure(), name
+
+
+def test_it_outlasts_the_upkeep_of_partitions_under_load(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES} {PARTITIONS.format('edges')}; {rows(1, 50)}; {rows(1_000, 30_000)}")
+    connector, turns = connect(cluster, *feeding(postgres)), itertools.count(100_000, 10)
+
+    def change() -> None:
+        first = next(turns)
+        postgres.sql(f"{rows(first, 10)}; UPDATE edges SET dst = 0 WHERE src = {first}")
+        postgres.sql(f"DELETE FROM edges WHERE src = {first + 1}")
+
+    def keep_up() -> None:
+        eventually("the first sum", lambda: census_count(connector))
+        for statements in [
+            ["CREATE TABLE later PARTITION OF edges FOR VALUES FROM (100) TO (200)", rows(100, 5)],
+            ["UPDATE edges SET src = src + 110 WHERE src < 10", "VACUUM FULL edges"],
+            ["DELETE FROM edges WHERE src < 100 OR src BETWEEN 1000 AND 21000", "DROP TABLE edges_low"],
+        ]:
+            count = census_count(connector)
+            for statement in statements:
+                postgres.sql(statement)
+            eventually("the next sum", lambda: census_count(connector) > count)  # noqa: B023
+
+    while_running(keep_up, change)
+    await_slot(postgres)
+    stop(connector, postgres)
+    change()
+    second = connect(cluster, *feeding(postgres))
+    eventually("its sum", lambda: census_count(second))
+    await_table(client, postgres)
