@@ -97,6 +97,9 @@ class Postgres:
     def start(self) -> None:
         self._run("pg_ctl", "-D", "data", "-l", "log.txt", "-t", str(PATIENCE_S), "start")
 
+    def restart(self) -> None:
+        self._run("pg_ctl", "-D", "data", "-l", "log.txt", "-t", str(PATIENCE_S), "restart")
+
     def crash(self) -> None:
         """Ends every process without a checkpoint, so that the next start recovers from the WAL."""
         self._run("pg_ctl", "-D", "data", "-m", "immediate", "stop")

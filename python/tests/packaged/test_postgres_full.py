@@ -47,7 +47,7 @@ class Gate(Cluster):
                     self.end_headers()
                     self.wfile.write(data)
 
-            do_GET = do_POST = relay  # noqa: N815
+            do_GET = do_POST = relay
 
         self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         entry = node | {"http": f"127.0.0.1:{self.server.server_address[1]}"}

@@ -5,6 +5,7 @@ import json
 import re
 from pathlib import Path
 
+import psycopg
 import pytest
 from conftest import Cluster, Start, eventually
 from services import Connect, Connector, Postgres, digest
@@ -293,3 +294,37 @@ def test_a_graph_with_unpublished_edges_is_not_empty(start: Start, postgres: Pos
     cluster.client().insert("compat", [(1, 2)])
     postgres.sql(EDGES)
     assert "--keep-edges" in connect(cluster, *feeding(postgres)).failure()
+
+
+def test_other_tables_and_upkeep_do_not_stop_it(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    def as_superuser(statement: str) -> None:
+        with psycopg.connect(host=str(postgres.folder), port=postgres.port, user="postgres", dbname="freight") as admin:
+            admin.autocommit = True
+            admin.execute(statement)
+
+    as_superuser("CREATE SCHEMA closed; CREATE TABLE closed.pay (amount int)")
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    as_superuser("CREATE PUBLICATION roundhouse_compat FOR TABLE closed.pay, edges")
+    connector = connect(cluster, *feeding(postgres))
+    eventually("the snapshot", lambda: "is read" in connector.output or not connector.is_running)
+    assert connector.is_running
+    upkeep = [
+        *["VACUUM FREEZE", "VACUUM FULL", "CHECKPOINT", "SELECT pg_switch_wal()", "CREATE INDEX ON edges (dst)"],
+        *[
+            "REINDEX TABLE CONCURRENTLY edges",
+            "CLUSTER edges USING edges_pkey",
+            "ALTER TABLE edges REPLICA IDENTITY FULL",
+        ],
+        *["ALTER TABLE edges ADD noted timestamptz DEFAULT clock_timestamp()", "ALTER TABLE edges DROP noted"],
+        *["ALTER PUBLICATION roundhouse_compat SET TABLE edges", "GRANT SELECT ON edges TO PUBLIC"],
+    ]
+    for number, statement in enumerate(upkeep, 2):
+        as_superuser(statement)
+        postgres.sql(f"{rows(number, 1)}; DELETE FROM edges WHERE src = {number - 1}")
+    await_table(client, postgres)
+    postgres.restart()
+    postgres.sql(rows(100, 1))
+    eventually("the row", lambda: client.matching().edges == 2 or not connector.is_running)
+    assert connector.is_running

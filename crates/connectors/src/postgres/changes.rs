@@ -141,6 +141,7 @@ impl<'a> Changes<'a> {
             ReplicationEvent::Begin { final_lsn, xid, commit_time_micros } => {
                 let commit = Commit { lsn: final_lsn.as_u64(), micros: Some(commit_time_micros) };
                 ensure_same_past(self.awaited.take().is_none_or(|awaited| awaited == commit))?;
+                self.position.history.meet_transaction(xid, commit.lsn);
                 self.open = Some(Transaction { commit, xid, change_count: 0, terms: 0, updates: Vec::new() });
             }
             ReplicationEvent::Message { content, .. } => self.position.history.meet_mark(&content),

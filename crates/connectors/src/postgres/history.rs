@@ -41,11 +41,20 @@ pub struct Commit {
     pub micros: Option<i64>,
 }
 
-/// A message's content, and a place by which it had committed.
+/// A message, and a place by which it had committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    pub content: String,
+    pub sign: Sign,
     pub by_lsn: u64,
+}
+
+/// How a message is known in the stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Sign {
+    Content(String),
+    /// Version 13 sends only its empty transaction. This is that one's id, and a place that its commit is not before.
+    Commit(u32, u64),
 }
 
 impl History {
@@ -78,7 +87,13 @@ impl History {
     }
 
     pub fn meet_mark(&mut self, content: &[u8]) {
-        self.marks.retain(|mark| mark.content.as_bytes() != content);
+        self.marks.retain(|mark| !matches!(&mark.sign, Sign::Content(own) if own.as_bytes() == content));
+    }
+
+    pub fn meet_transaction(&mut self, xid: u32, lsn: u64) {
+        self.marks.retain(
+            |mark| !matches!(mark.sign, Sign::Commit(own, from) if own == xid && (from..mark.by_lsn).contains(&lsn)),
+        );
     }
 
     /// Whether a commit or a mark has failed to come, in a stream that has got to `lsn`.

@@ -8,6 +8,7 @@ mod sink;
 mod source;
 mod table;
 mod tally;
+mod tunnel;
 
 pub use sink::ToPostgres;
 pub use source::FromPostgres;

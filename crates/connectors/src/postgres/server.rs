@@ -12,14 +12,15 @@ use std::{env, fs};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use pgwire_replication::{Lsn, ReplicationClient, ReplicationConfig};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixListener, UnixStream};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_rustls::TlsConnector;
 
-use super::history::Mark;
+use super::history::{Mark, Sign};
+use super::tunnel::relay;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A connection whose other end does not even answer TCP's probes is given up after this long.
@@ -61,9 +62,15 @@ impl ServerFlags {
     ///
     /// It reports no position until it is given one. Servers from before August 2025 would move the slot back to it, and so
     /// hide that somebody had advanced the slot.
-    pub async fn replicate(&self, slot: &str, publication: &str, start: Lsn) -> Result<ReplicationClient> {
+    pub async fn replicate(
+        &self,
+        sql: &Client,
+        slot: &str,
+        publication: &str,
+        start: Lsn,
+    ) -> Result<ReplicationClient> {
         let starting = async {
-            let mut client = self.replication(slot, publication, start).await?;
+            let mut client = self.replication(slot, publication, start, has_messages(sql).await?).await?;
             client.start().await?;
             client.wait_started().await?;
             Ok(client)
@@ -74,14 +81,20 @@ impl ServerFlags {
     /// The file that says where the server left each of the timelines before `timeline`.
     pub async fn history_file(&self, timeline: u32) -> Result<Vec<u8>> {
         let asking = async {
-            let mut client = self.replication("unused", "unused", Lsn::from_u64(0)).await?;
+            let mut client = self.replication("unused", "unused", Lsn::from_u64(0), true).await?;
             Ok(client.timeline_history(timeline).await?.content.to_vec())
         };
         in_time(asking).await.with_context(|| format!("cannot read the history of timeline {timeline}"))
     }
 
     /// A connection for replication, which has not begun to stream.
-    async fn replication(&self, slot: &str, publication: &str, start: Lsn) -> Result<ReplicationClient> {
+    async fn replication(
+        &self,
+        slot: &str,
+        publication: &str,
+        start: Lsn,
+        has_messages: bool,
+    ) -> Result<ReplicationClient> {
         let config = self.config()?;
         let user = config.get_user().expect("it was checked");
         let password = String::from_utf8_lossy(config.get_password().unwrap_or_default());
@@ -95,10 +108,10 @@ impl ServerFlags {
             .with_wakeup_interval(FEEDBACK_EVERY)
             .with_application_name("roundhouse");
         let listener = UnixListener::bind(settings.unix_socket_path())?;
-        let mut server = self.dial(&config).await?;
+        let server = self.dial(&config).await?;
         let client = ReplicationClient::connect_gated(settings).await?;
-        let (mut library, _) = listener.accept().await?;
-        tokio::spawn(async move { copy_bidirectional(&mut library, &mut server).await });
+        let (library, _) = listener.accept().await?;
+        tokio::spawn(relay(library, server, has_messages));
         Ok(client)
     }
 
@@ -150,9 +163,19 @@ pub async fn wal_end(sql: &Client) -> Result<u64> {
 /// Commits a message, and waits for the disk. That flushes all before it, commits that did not wait included.
 pub async fn leave_mark(sql: &Client) -> Result<Mark> {
     let content = format!("{:x}", fastrand::u64(..));
-    let emit = format!("SELECT pg_logical_emit_message(true, 'roundhouse', '{content}')");
-    sql.batch_execute(&format!("BEGIN; SET LOCAL synchronous_commit = local; {emit}; COMMIT")).await?;
-    Ok(Mark { content, by_lsn: wal_end(sql).await? })
+    let emit = "SELECT (pg_logical_emit_message(true, 'roundhouse', $1::text) - '0/0')::int8, txid_current(), \
+        set_config('synchronous_commit', 'local', true)";
+    let row = sql.query_one(emit, &[&content]).await?;
+    let sign = match has_messages(sql).await? {
+        true => Sign::Content(content),
+        false => Sign::Commit(row.get::<_, i64>(1) as u32, row.get::<_, i64>(0) as u64),
+    };
+    Ok(Mark { sign, by_lsn: wal_end(sql).await? })
+}
+
+/// Whether the server's stream can have logical messages.
+async fn has_messages(sql: &Client) -> Result<bool> {
+    Ok(sql.query_one("SELECT current_setting('server_version_num')::int >= 140000", &[]).await?.get(0))
 }
 
 /// Waits until the transactions that are writing now have ended.

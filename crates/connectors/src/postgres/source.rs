@@ -227,7 +227,7 @@ impl Reader {
                 self.scan(&sql, &mut position, &requests).await?;
             }
             let start = Lsn::from_u64(position.history.last.lsn);
-            let stream = self.server.replicate(&self.slot, &self.publication, start).await?;
+            let stream = self.server.replicate(&sql, &self.slot, &self.publication, start).await?;
             // Postgres begins at the slot's own position, if that is later. It stands still only now that it is held.
             let slot_lsn = self.check_slot(&sql, &position).await?;
             self.stream(stream, Changes::new(&table, &tally, position, slot_lsn), &requests, saved).await

@@ -44,10 +44,12 @@ const TO_LOG_OLD_ENDS: &str = "
             ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($2)))";
 
 /// Whether the publication `$1` has all the changes to all the rows of the table `$2`. There is no row if it does not exist.
+///
+/// It casts no name to `regclass`, which fails for a table in a schema that the user may not look into.
 const PUBLISHES_ALL: &str = "
     SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND EXISTS (SELECT FROM pg_publication_tables t
-        WHERE t.pubname = $1 AND format('%I.%I', schemaname, tablename)::regclass::oid = $2
-        AND to_jsonb(t) ->> 'rowfilter' IS NULL)
+        JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
+        WHERE t.pubname = $1 AND c.oid = $2 AND to_jsonb(t) ->> 'rowfilter' IS NULL)
     FROM pg_publication WHERE pubname = $1";
 
 /// Which table, and which of its columns.
