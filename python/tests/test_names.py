@@ -9,6 +9,8 @@ from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 from enum import Enum, StrEnum
 from fractions import Fraction
+from ipaddress import ip_interface
+from pathlib import Path, PurePosixPath
 from typing import Any
 from uuid import UUID
 
@@ -36,12 +38,19 @@ class Cargo(StrEnum):
 
 class Port(Enum):
     KIEL = 1
+    OSLO = (59.9, 10.0)
+    RIGA = [{"quays": 4}]  # noqa: RUF012
+    LIMA = object()
 
 
 @dataclass(frozen=True)
 class Load:
     cargo: Any
     note: str = field(default="", compare=False, repr=False)
+
+
+class RushLoad(Load):
+    pass
 
 
 @dataclass(eq=False)
@@ -70,6 +79,12 @@ def test_two_processes_cannot_book_one_load(cluster: Cluster) -> None:
         ["steel", Cargo.STEEL, np.str_("steel")],
         [frozenset([0, 8]), frozenset([8, 0])],
         [Load(frozenset([0, 8]), "urgent"), Load(frozenset([8, 0]))],
+        [datetime(2020, 1, 1), pd.Timestamp(2020, 1, 1), np.datetime64("2020-01-01", "ns")],
+        [(timedelta(1),), (pd.Timedelta(days=1),), (np.timedelta64(1, "D"),), (np.timedelta64(86_400 * 10**9, "ns"),)],
+        [pd.Interval(0, 1), pd.Interval(0.0, 1.0)],
+        [Path("a/b"), PurePosixPath("a/b")],
+        [Port.LIMA],
+        [RushLoad("steel", "urgent"), RushLoad("steel")],
         [datetime(2020, 1, 1, 1, tzinfo=timezone(timedelta(hours=1))), pd.Timestamp(2020, 1, 1, tzinfo=UTC)],
     ],
 )
@@ -77,7 +92,13 @@ def test_equal_names_have_one_id(names: list[Any]) -> None:
     assert len(set(map(id_of, names))) == 1
 
 
-@pytest.mark.parametrize("name", ["steel", b"x", -1, 2.5, date(2020, 1, 1), UUID(int=5), Port.KIEL, Load("steel")])
+@pytest.mark.parametrize(
+    "name",
+    [
+        *["steel", b"x", -1, 2.5, date(2020, 1, 1), UUID(int=5), ip_interface("10.0.0.1/8"), pd.Period("2020-01")],
+        *[Port.KIEL, Port.OSLO, Port.RIGA, Load("steel"), Load((1, ("a",))), RushLoad("steel"), pd.Interval(0, 1)],
+    ],
+)
 def test_the_usual_names_keep_the_ids_that_backups_have(name: Any) -> None:
     assert id_of(name) == int.from_bytes(hashlib.blake2b(repr(name).encode(), digest_size=8).digest())
 

@@ -12,29 +12,40 @@ from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Enum
 from fractions import Fraction
-from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
+from ipaddress import IPv4Address, IPv4Interface, IPv4Network, IPv6Address, IPv6Interface, IPv6Network
 from math import inf
-from pathlib import PosixPath
+from pathlib import Path, PosixPath, PurePosixPath
 from typing import Any
 from uuid import UUID
 
 _SPELT_BY_REPR = {type(None), int, float, Fraction, complex, str, bytes, date, datetime, timedelta, UUID, PosixPath}
-_SPELT_BY_REPR |= {IPv4Address, IPv6Address, IPv4Network, IPv6Network}
+_SPELT_BY_REPR |= {IPv4Address, IPv6Address, IPv4Network, IPv6Network, IPv4Interface, IPv6Interface}
 
 _EXACT_BITS = {"float16": 11, "float32": 24}
 
 
 def plain(name: Any) -> Any:
     """The value of the simplest type that equals `name`."""
+    if type(name).__module__ == "numpy" and hasattr(name, "item"):
+        # The finest times would come as bare numbers.
+        if name.dtype.kind in "Mm" and isinstance(name.item(), int):
+            coarse = name.astype(f"{name.dtype.kind}8[us]")
+            return coarse.item() if coarse == name and not isinstance(coarse.item(), int) else name
+        return _plain_number(name) if name.dtype.kind == "f" else plain(name.item())
     if isinstance(name, numbers.Real | Decimal):
         return _plain_number(name)
     if isinstance(name, complex):
         return complex(name) + 0j if name.imag else _plain_number(name.real)
     if isinstance(name, str):
         return str.__str__(name)
-    if type(name).__module__ == "numpy" and hasattr(name, "item"):
-        # The finest times would come as bare numbers.
-        return name if name.dtype.kind == "M" and isinstance(name.item(), int) else plain(name.item())
+    if isinstance(name, bytes):
+        return bytes(memoryview(name))
+    if isinstance(name, UUID):
+        return UUID(int=name.int)
+    if isinstance(name, PurePosixPath):
+        return Path(name)
+    if isinstance(name, timedelta) and not getattr(name, "nanoseconds", 0):
+        return timedelta(name.days, name.seconds, name.microseconds)
     if isinstance(name, datetime) and not getattr(name, "nanosecond", 0):
         moment = datetime.combine(name.date(), name.timetz())
         return moment.replace(fold=0) if moment.utcoffset() is None else moment.astimezone(UTC)
@@ -56,20 +67,37 @@ def _plain_number(number: Any) -> int | float | Fraction:
     return float(exact) if float(exact) == exact else exact
 
 
-def spelling(name: Any) -> str:
-    """The text that stands for `name`, and for all that equals it."""
+def _is_literal(value: Any) -> bool:
+    """Whether its `repr` is the same in every process."""
+    if type(value) is dict:
+        value = list(value.items())
+    return type(value) in {bool, Decimal, *_SPELT_BY_REPR} or (
+        type(value) in (tuple, list) and all(map(_is_literal, value))
+    )
+
+
+def spelling(name: Any, *, is_field: bool = False) -> str:
+    """The text that stands for `name`, and for all that equals it. In a field, a tuple has the spaces of its `repr`."""
     name = plain(name)
     kind = type(name)
-    if kind in _SPELT_BY_REPR or (kind is time and name.tzinfo is None):
+    origin = (kind.__module__.partition(".")[0], kind.__name__)
+    if kind in _SPELT_BY_REPR or (kind is time and name.tzinfo is None) or origin == ("pandas", "Period"):
         return repr(name)
+    if origin == ("pandas", "Interval"):
+        return f"Interval({spelling(name.left)}, {spelling(name.right)}, closed={name.closed!r})"
     if isinstance(name, tuple):
-        return f"({','.join(map(spelling, name))})"
+        parts = [spelling(part, is_field=is_field) for part in name]
+        return f"({', '.join(parts)}{',' * (len(parts) == 1)})" if is_field else f"({','.join(parts)})"
     if isinstance(name, frozenset):
-        return f"frozenset({{{', '.join(sorted(map(spelling, name)))}}})"
+        return f"frozenset({{{', '.join(sorted(spelling(part, is_field=True) for part in name))}}})"
     if isinstance(name, Enum):
-        return f"<{kind.__name__}.{name.name}: {spelling(name.value)}>"
-    if is_dataclass(kind) and vars(kind).get("__dataclass_params__") and vars(kind)["__dataclass_params__"].eq:
-        compared = (f"{field.name}={spelling(getattr(name, field.name))}" for field in fields(kind) if field.compare)
+        # A member equals only itself, so its name would do.
+        return f"<{kind.__name__}.{name.name}: {repr(name.value) if _is_literal(name.value) else ''}>"
+    # A subclass that does not compare in a way of its own is compared by the same fields.
+    comparer = next(base for base in kind.__mro__ if "__eq__" in vars(base))
+    if is_dataclass(comparer) and getattr(vars(comparer).get("__dataclass_params__"), "eq", False):
+        values = {field.name: getattr(name, field.name) for field in fields(comparer) if field.compare}
+        compared = (f"{field}={spelling(value, is_field=True)}" for field, value in values.items())
         return f"{kind.__qualname__}({', '.join(compared)})"
     raise TypeError(
         f"{name!r} cannot name a vertex, since another process might give a {kind.__name__} another id: "

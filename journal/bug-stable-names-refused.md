@@ -1,0 +1,12 @@
+# Python refused some names that every process spells alike, and gave others a new id
+
+**How it showed.** Once unstable names were refused, so were pandas's periods, intervals and durations, NumPy's times in nanoseconds,
+subclasses of dataclasses, and enumerations with lists as values. A tuple within a dataclass or an enumeration got another id than in older backups.
+
+**Cause.** The list of kinds was too short, and spelt such a tuple without the spaces of its `repr`.
+
+**Fix.** They are spelt again, as `repr` does wherever that gives equal names one spelling.
+
+**Cost.** A kind that equals a plainer one, as pandas's `Timedelta` does, has that one's id and no longer its own.
+
+**Test.** `test_equal_names_have_one_id` and `test_the_usual_names_keep_the_ids_that_backups_have` in `python/tests/test_names.py`.
