@@ -53,3 +53,21 @@ def test_a_copied_folder_and_its_original_never_get_each_others_updates(start: S
             assert set(client.pairs(after=client.insert("compat", [(load, load)]))) == {(1, 1), (load, load)}
     finally:
         copy.run("down")
+
+
+def test_a_moved_folder_does_not_lead_to_a_copy_that_started_first(start: Start, tmp_path: Path) -> None:
+    original, copy, moved = start(1), Cluster(tmp_path / "copy"), Cluster(tmp_path / "moved")
+    original.run("down")
+    shutil.copytree(original.folder, copy.folder)
+    original.folder.rename(moved.folder)
+    try:
+        copy.run("up")
+        assert b"is a copy" in moved.run("load", "-", stdin=b"9,9\n", fails=True).stderr
+        with pytest.raises(RoundhouseError, match="is a copy"):
+            moved.client()
+        moved.run("up")
+        moved.run("load", "-", stdin=b"9,9\n")
+        assert (moved.saved_updates(), copy.saved_updates()) == (1, 0)
+    finally:
+        copy.run("down")
+        moved.run("down")

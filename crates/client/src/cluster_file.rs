@@ -51,12 +51,20 @@ impl ClusterFile {
         serde_json::from_slice(&std::fs::read(&path).map_err(|e| unreadable(&e))?).map_err(|e| unreadable(&e))
     }
 
-    /// The other cluster whose nodes the `cluster.json` in `dir` names, if `dir` is a copy that has not been started yet.
+    /// The other cluster whose nodes the `cluster.json` in `dir` names, if `dir` is a copy that has not been started yet,
+    /// or if a copy was started on its addresses while it was away.
     pub fn original_of(dir: &Path) -> Option<PathBuf> {
-        let file: Self = serde_json::from_slice(&std::fs::read(dir.join("cluster.json")).ok()?).ok()?;
-        let home = file.nodes.first()?.data_dir.parent()?;
-        let are_clusters = [dir, home].iter().all(|folder| folder.join("config.json").exists());
-        (are_clusters && !is_same_folder(dir, home)).then(|| home.to_owned())
+        let first_node = |dir: &Path| {
+            let file: Self = serde_json::from_slice(&std::fs::read(dir.join("cluster.json")).ok()?).ok()?;
+            file.nodes.into_iter().next()
+        };
+        let node = first_node(dir)?;
+        let claim = Path::new(ADDRESS_CLAIMS).join(format!("{}.1", node.host.rsplit_once('.').unwrap_or_default().0));
+        let holder = claim.read_link().ok().filter(|holder| first_node(holder).is_some_and(|it| it.host == node.host));
+        let is_other = |other: &PathBuf| {
+            [dir, other].iter().all(|folder| folder.join("config.json").exists()) && !is_same_folder(dir, other)
+        };
+        node.data_dir.parent().map(Path::to_owned).into_iter().chain(holder).find(is_other)
     }
 
     /// The addresses that serve clients.
@@ -71,6 +79,10 @@ impl NodeEntry {
         self.roles.iter().any(|own| own == role)
     }
 }
+
+/// Where `up` links the first address of each cluster to its folder. It is not in the temporary folder that the environment
+/// names, which differs from one caller to the next.
+pub const ADDRESS_CLAIMS: &str = "/tmp/roundhouse-addresses";
 
 /// Whether two paths lead to one folder, be it by links or by mounts.
 pub fn is_same_folder(one: &Path, other: &Path) -> bool {

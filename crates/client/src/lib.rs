@@ -39,7 +39,7 @@ pub use answers::{
 };
 pub use claims::{Claim, ClaimOutcome, Reason};
 pub use client::{Client, Options};
-pub use cluster_file::{ClusterFile, NodeEntry, is_same_folder};
+pub use cluster_file::{ADDRESS_CLAIMS, ClusterFile, NodeEntry, is_same_folder};
 pub use edges::{Alternative, Edge, Edges, Explanation, Holder, Vertex};
 pub use error::Error;
 pub use graphs::{Definition, Graph, GraphState, Listed, Name};

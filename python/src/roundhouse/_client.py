@@ -20,8 +20,9 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
 
 from ._edges import Explanation, VertexEdges
-from ._errors import Refused, RoundhouseError, Unavailable
+from ._errors import Refused, Unavailable
 from ._events import changes_of, claims_of, whole_batches
+from ._folders import gateways_in
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
 from ._names import Names, Vertex
 from ._producer import Claim, Producer
@@ -99,12 +100,7 @@ class Client:
     @classmethod
     def from_dir(cls, folder: str | os.PathLike[str], **options: Any) -> Self:
         """A client of the cluster that `roundhouse up` started in this folder."""
-        path = Path(folder).expanduser()
-        nodes = json.loads((path / "cluster.json").read_bytes())["nodes"]
-        home = Path(nodes[0].get("data_dir", path / "node")).parent
-        if all(os.path.exists(each / "config.json") for each in (path, home)) and not path.samefile(home):
-            raise RoundhouseError(f"{path} names the nodes in {home}, as it is a copy: start it with `roundhouse up`")
-        return cls([node["http"] for node in nodes if node["http"]], **options)
+        return cls(gateways_in(Path(folder).expanduser()), **options)
 
     def close(self) -> None:
         """Closes its connections."""

@@ -10,12 +10,11 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use roundhouse_client::ADDRESS_CLAIMS as CLAIMS;
 use roundhouse_plan::{Cluster, NodeConfig};
 
 use super::processes;
 
-/// Not the temporary folder that the environment names, which differs from one caller to the next.
-const CLAIMS: &str = "/tmp/roundhouse-addresses";
 const HOSTS_PER_SUBNET: u32 = 250;
 const SUBNETS_PER_BLOCK: u32 = 8;
 /// The subnets 127.16.0.x to 127.254.255.x. People and other programs use the lower ones.
