@@ -10,4 +10,8 @@ consumer, which is Java's default, was left with both.
 **Cost.** The topic is read twice at each start. After a result was broken off, a consumer with `read_committed` may see a pair or a
 withdrawal that it already has. Aborted records that are compacted away before the next session cannot be made good.
 
+That repeat cannot be avoided. Take a consumer without `read_committed` that reads the aborted records and then pauses. Compaction removes
+every aborted record, so what it reads afterwards is just what a consumer with `read_committed` reads. Corrections in a transaction that is
+aborted would be gone, and it would keep the false pair for good. So they must be committed, and then both consumers get them.
+
 **Test.** `test_nothing_stays_of_a_result_that_was_broken_off` in `python/tests/packaged/test_kafka_model.py`.

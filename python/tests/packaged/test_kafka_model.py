@@ -9,9 +9,10 @@ from urllib.parse import urlencode
 
 import pytest
 import urllib3
+from confluent_kafka import Message, Producer
 from conftest import PATIENCE_S, Cluster, eventually, is_still
 from model_broker import ModelBroker, Partition
-from services import Connect, digest
+from services import Connect, digest, while_running
 from services import connect as connect
 from test_kafka import change, on
 
@@ -105,6 +106,35 @@ def test_it_stops_at_a_gap_if_deletes_may_have_expired(
         assert cluster.saved_updates() == 2
 
 
+def test_it_passes_the_marker_of_a_quiet_partition_while_another_is_busy(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    """It would otherwise never count as caught up, and stop at a gap once `delete.retention.ms` has passed."""
+    broker.create("offers", 2)
+    quiet, busy = Producer({**broker.settings, "transactional.id": "quiet"}), Producer(broker.settings)
+    quiet.init_transactions(PATIENCE_S)
+    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/sources/offers"
+
+    def first_offset() -> int:
+        source = urllib3.request("GET", url, timeout=PATIENCE_S).json()
+        return int(json.loads(source["position"])["offsets"][0]) if "position" in source else 0
+
+    def trickle() -> None:
+        busy.produce("offers", "insert,2,2", partition=1)
+        busy.flush(PATIENCE_S)
+        time.sleep(0.3)
+
+    def commit_one() -> None:
+        connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv")
+        eventually("some records", lambda: cluster.saved_updates() > 5)
+        quiet.begin_transaction()
+        quiet.produce("offers", "insert,1,1", partition=0)
+        quiet.commit_transaction(PATIENCE_S)
+        eventually("the offset after the marker", lambda: first_offset() == 2)
+
+    while_running(commit_one, trickle)
+
+
 def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:
@@ -125,6 +155,10 @@ def pairs(broker: ModelBroker, isolation: str = "read_committed") -> dict[int, i
     """What a consumer has that sets each key to its latest value. It takes the first partition last."""
     partitions = reversed(range(len(broker.topics["pairs"])))
     records = [record for partition in partitions for record in broker.read("pairs", partition, isolation)]
+    return paired(records)
+
+
+def paired(records: list[Message]) -> dict[int, int]:
     latest = {record.key() or b"": record.value() for record in records}
     return {int(key): json.loads(value)["right"] for key, value in latest.items() if key.isdigit() and value}
 
@@ -141,6 +175,7 @@ def test_nothing_stays_of_a_result_that_was_broken_off(
     cluster.run("load", "-", stdin=b"delete,1,40\ndelete,5,50\ninsert,2,40\n")
     eventually("its records", lambda: pairs(broker, "read_uncommitted") == {2: 40})
     first.kill()
+    seen = broker.read("pairs", isolation="read_uncommitted")
 
     client.delete("compat", [(2, 40)])
     client.matching(after=client.insert("compat", [(3, 40), (5, 50)]))
@@ -149,6 +184,12 @@ def test_nothing_stays_of_a_result_that_was_broken_off(
     broker.loses_commits = False
     eventually("a result", lambda: second.metric("batch"))
     assert pairs(broker) == pairs(broker, "read_uncommitted") == {3: 40, 5: 50}
+
+    # Compaction leaves only committed records. They must put right a consumer that paused after the aborted ones.
+    committed = broker.read("pairs")
+    assert paired(seen + [each for each in committed if (each.offset() or 0) > (seen[-1].offset() or 0)]) == pairs(
+        broker
+    )
 
 
 def test_it_reads_back_only_once_its_own_commit_shows(

@@ -243,6 +243,7 @@ impl Reader {
         watch_topic(consumer.clone(), probe, &chunk, carried, self.metrics.clone());
 
         let (mut routed, mut sent, mut is_empty) = (Vec::new(), Instant::now(), true);
+        let mut passed = sent;
         while !lock(&chunk.watched).is_changed && !chunks.is_closed() {
             if lock(&chunk.watched).is_remade {
                 return made_anew(&topic);
@@ -257,8 +258,10 @@ impl Reader {
             // Records gather for as long as the last chunk has not been taken.
             let is_wanted = !is_empty && chunks.capacity() > 0;
             if outcome.is_err() || is_wanted || (polled.is_none() && sent.elapsed() >= IDLE_TICK) {
-                if outcome.is_ok() && polled.is_none() {
+                // One partition may end in a marker while the others never rest.
+                if outcome.is_ok() && (polled.is_none() || passed.elapsed() >= IDLE_TICK) {
                     pass_markers(&consumer, &mut chunk.offsets);
+                    passed = Instant::now();
                 }
                 self.send(&mut chunk, chunks)?;
                 (sent, is_empty) = (Instant::now(), true);
