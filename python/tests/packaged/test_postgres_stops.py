@@ -328,3 +328,28 @@ def test_other_tables_and_upkeep_do_not_stop_it(
     postgres.sql(rows(100, 1))
     eventually("the row", lambda: client.matching().edges == 2 or not connector.is_running)
     assert connector.is_running
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param("ALTER TABLE edges ALTER dst TYPE bigint USING dst + 1", id="values are rewritten"),
+        pytest.param(
+            """DROP INDEX ends; INSERT INTO edges VALUES (1, 1); DELETE FROM edges WHERE ctid = '(0,1)';
+            CREATE UNIQUE INDEX ends ON edges (src, dst)""",
+            id="an edge has two rows for a while",
+        ),
+    ],
+)
+def test_it_notices_a_change_that_leaves_the_catalogue_sound(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, change: str
+) -> None:
+    postgres.sql(f"""CREATE TABLE edges (src bigint, dst bigint); CREATE UNIQUE INDEX ends ON edges (src, dst);
+        ALTER TABLE edges REPLICA IDENTITY FULL; {rows(1, 1)}""")
+    connector = connect(cluster, *feeding(postgres))
+    await_slot(postgres)
+    postgres.sql(change)
+    postgres.sql(rows(9, 1))
+    eventually("the last row", lambda: client.partner("left", 9).right or not connector.is_running)
+    assert not connector.is_running or client.matching().graph_digest == digest(postgres.sql("TABLE edges"))
