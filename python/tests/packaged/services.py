@@ -26,6 +26,8 @@ from conftest import PATIENCE_S, Cluster, eventually
 
 PASSWORD = "correct-horse-battery"
 _WORD = 2**64
+_RESERVATIONS: list[socket.socket] = []
+"""For each port that was given out, a name that no other test can take, even while nothing listens on the port."""
 
 
 def free_port() -> int:
@@ -33,6 +35,8 @@ def free_port() -> int:
     while True:
         with socket.socket() as probe, suppress(OSError):
             probe.bind(("127.0.0.1", port := random.SystemRandom().randrange(20_000, 32_000)))
+            (reservation := socket.socket(socket.AF_UNIX)).bind(f"\0roundhouse-test-port-{port}")
+            _RESERVATIONS.append(reservation)
             return port
 
 
