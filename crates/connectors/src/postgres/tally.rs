@@ -136,3 +136,24 @@ impl Census {
         }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_census_is_completed_by_just_the_transactions_that_it_did_not_see() {
+        // The ids wrap around between the second transaction and the third.
+        let commits = [(u32::MAX - 1, 1), (u32::MAX, 20), (3, 300), (4, 4_000)];
+        for (seen, is_right) in [(50_301, true), (50_321, false), (54_301, false), (50_300, false)] {
+            let (tally, mut sum) = (Tally::default(), Some(50_000));
+            let census = Census { sum: seen, xid_end: 4, xids_under_way: vec![u32::MAX], lsn: 100 };
+            *tally.lock() = Pending { commits: Some(Vec::new()), census: Some(census) };
+            for (xid, terms) in commits {
+                tally.commit(&mut sum, xid, terms);
+                tally.reach(&mut sum, 99, "edges").unwrap();
+            }
+            assert_eq!(tally.reach(&mut sum, 100, "edges").is_ok(), is_right);
+        }
+    }
+}
