@@ -21,6 +21,8 @@ use crate::{Command, Duty, FirstPlacement, Move, NewGraph, Task};
 const MOVES_MAX: usize = 64;
 /// How many copies beyond its number a cell or a relay may have before silent ones are dropped unreplaced.
 const SPARE_COPIES_MAX: usize = 2;
+/// How many nodes, from the emptiest, are tried for whether their cells could make way. Each try ranks all nodes.
+const SHIFT_TRIES_MAX: usize = 16;
 /// Work is moved for the sake of balance only to a node that has been up for this long.
 const STEADY_MS: u64 = 3_000;
 
@@ -118,7 +120,9 @@ impl Survey<'_> {
             }
         }
         let stopped = self.ledger.seats.duties().filter(|&duty| duty.task != Task::Keep && self.is_orphan(duty));
-        stopped.take(MOVES_MAX).for_each(|duty| planner.make_way_for(duty));
+        let mut homeless = Vec::from_iter(stopped.take(MOVES_MAX).filter(|&duty| !planner.make_way_for(duty)));
+        homeless.dedup_by_key(|duty| duty.measure);
+        homeless.into_iter().for_each(|duty| planner.shift_for(duty));
         // A node that has come back is offered to the cells that are away from home first, or any other might take it.
         let mut duties: Vec<Duty> = self.ledger.seats.duties().collect();
         duties.sort_by_cached_key(|&duty| !self.ledger.seats.is_away_from_home(duty));
@@ -233,22 +237,72 @@ impl<'a> Planner<'a> {
     /// Clears a node of spare copies if that makes room for the stopped `duty`, and keeps this plan out of that room.
     ///
     /// A spare copy is there to take over from another. It could hold the room for ever, as its replay needs the stopped one.
-    fn make_way_for(&mut self, duty: Duty) {
+    /// So may the other's, and thus one of the two goes even if neither has caught up.
+    fn make_way_for(&mut self, duty: Duty) -> bool {
         let survey = self.survey;
-        let is_spare = |node, held: Duty| {
-            let others = survey.holders_where(held, |other| other != node && survey.is_doing(other, held));
-            held.task != Task::Keep && others.len() >= survey.ledger.track(held.measure).policy.copies
-        };
-        let ways = self.members.iter().filter(|&(&node, _)| survey.is_at_hand(node)).filter_map(|(&node, member)| {
-            let spares = Vec::from_iter(member.duties.iter().copied().filter(|&held| is_spare(node, held)));
-            let mut cleared = member.clone();
-            cleared.duties.retain(|held| !spares.contains(held));
-            cleared.vacated.clear();
-            (!member.duties.contains(&duty) && self.has_room(&cleared, duty, Need::Rescue)).then_some((spares, node))
+        let ways = self.hosts_for(duty).filter_map(|(node, member)| {
+            let spares = Vec::from_iter(member.duties.iter().copied().filter(|&held| self.is_spare(node, held)));
+            self.has_room_without(member, &spares, duty).then_some((spares, node))
         });
-        let Some((spares, node)) = ways.min_by_key(|(spares, _)| spares.len()) else { return };
+        let cost = |(spares, node): &(Vec<Duty>, NodeId)| {
+            let is_missed = |&&spare: &&Duty| survey.muster(spare).0 == [*node];
+            (spares.iter().filter(is_missed).count(), spares.len())
+        };
+        let Some((spares, node)) = ways.min_by_key(cost) else { return false };
         spares.into_iter().for_each(|spare| self.take(node, spare));
         self.members.entry(node).and_modify(|member| member.give(duty));
+        true
+    }
+
+    /// Gives cells that are in the way of the stopped `duty` a copy elsewhere, which makes them spare.
+    ///
+    /// The free room may lie in pieces that are too small for it, and large enough for other graphs' cells.
+    fn shift_for(&mut self, duty: Duty) {
+        let survey = self.survey;
+        let free_bytes = |member: &Member| member.room_bytes().saturating_sub(self.claims.on(member));
+        let mut hosts = Vec::from_iter(self.hosts_for(duty).map(|(node, member)| (free_bytes(member), node)));
+        hosts.sort_unstable();
+        for (_, node) in hosts.into_iter().rev().take(SHIFT_TRIES_MAX) {
+            let member = self.members[&node].clone();
+            let (mut leaving, staying): (Vec<Duty>, Vec<Duty>) =
+                member.duties.iter().partition(|&&held| self.is_spare(node, held));
+            let (mut shifts, mut before) = (Vec::new(), Vec::new());
+            let is_smaller = |held: &Duty| self.claims.of(held.measure) < self.claims.of(duty.measure);
+            for held in Vec::from_iter(staying.into_iter().filter(|it| it.task == Task::Run && is_smaller(it))) {
+                let others = without(survey.ledger.seats.holders(held), node);
+                let Some(other) = self.best(held, &others, Need::Pressing) else { continue };
+                before.push((other, self.members[&other].clone()));
+                self.members.entry(other).and_modify(|member| member.give(held));
+                shifts.push((other, held));
+                leaving.push(held);
+                if self.has_room_without(&member, &leaving, duty) {
+                    return shifts.into_iter().for_each(|(other, held)| self.give(other, held));
+                }
+            }
+            self.members.extend(before.into_iter().rev());
+        }
+    }
+
+    /// The nodes that could take up `duty` now, if they had the room.
+    fn hosts_for(&self, duty: Duty) -> impl Iterator<Item = (NodeId, &Member)> {
+        let members = self.members.iter().map(|(&node, member)| (node, member));
+        members.filter(move |(node, member)| self.survey.is_at_hand(*node) && !member.duties.contains(&duty))
+    }
+
+    /// Whether `held` would have all its copies on nodes that are up, without the one on `node`.
+    fn is_spare(&self, node: NodeId, held: Duty) -> bool {
+        let survey = self.survey;
+        let stays = |other| survey.is_live(other) && self.members[&other].duties.contains(&held);
+        let others = survey.holders_where(held, |other| other != node && stays(other));
+        held.task != Task::Keep && others.len() >= survey.ledger.track(held.measure).policy.copies
+    }
+
+    /// Whether `member` will have room for `duty` once it has let go of `leaving`, and of what was taken from it before.
+    fn has_room_without(&self, member: &Member, leaving: &[Duty], duty: Duty) -> bool {
+        let mut cleared = member.clone();
+        cleared.duties.retain(|held| !leaving.contains(held));
+        cleared.vacated.clear();
+        self.has_room(&cleared, duty, Need::Rescue)
     }
 
     fn tend_copies(&mut self, duty: Duty) {

@@ -18,6 +18,8 @@ pub struct Crew {
     pub bench: Bench,
     pub roll: Roll,
     pub down: BTreeSet<NodeId>,
+    /// Nodes whose cells never catch up, as when their replays need a cell that has stopped.
+    pub behind: BTreeSet<NodeId>,
     /// How often each node has been restarted.
     pub restarts: BTreeMap<NodeId, u64>,
     /// When each node was told to run a cell (`true`) or to keep a checkpoint (`false`).
@@ -36,6 +38,7 @@ impl Crew {
             bench,
             roll: Roll::new(1, None, 0),
             down: BTreeSet::new(),
+            behind: BTreeSet::new(),
             restarts: BTreeMap::new(),
             begun_ms: BTreeMap::new(),
             moves: vec![],
@@ -105,7 +108,7 @@ impl Crew {
                 .map(|(key, _)| key.1)
                 .collect()
         };
-        let (running, keeping) = (done(true), done(false));
+        let (running, keeping) = (if self.behind.contains(&node) { Vec::new() } else { done(true) }, done(false));
         self.begun_ms.insert(node, begun);
         let pulse = Pulse {
             node,

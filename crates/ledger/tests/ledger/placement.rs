@@ -7,7 +7,7 @@ use roundhouse_ledger::leader::{Roll, Survey};
 use roundhouse_ledger::{Answer, Command, Duty, Membership, Move, Task};
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
-use roundhouse_plan::{Cluster, MATCHING, Plan};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
 use roundhouse_protocol::{AdminError, BoardNews, NodeEntry, Progress, Roles};
 
 use crate::crew::Crew;
@@ -227,6 +227,49 @@ fn a_copy_that_a_drain_has_begun_makes_way_for_a_lost_nodes_cell() {
     crew.bench.commit(Command::Place(vec![Move::Give(spare, Duty { measure: MATCHING, task: Task::Run, number })]));
     crew.run_ms(10_000);
     assert!(!runners(&crew).concat().contains(&lost), "{:?}", runners(&crew));
+}
+
+/// Has a fifth node join four.
+fn join_fifth(crew: &mut Crew) -> NodeId {
+    let plan = Plan::new(&Cluster::of_size(5)).unwrap();
+    let new = plan.entry(NodeId(4)).unwrap();
+    crew.bench.commit(Command::Enrol(Membership::Join(new.clone(), crew.bench.plan.budget_for(&new))));
+    new.id
+}
+
+#[test]
+fn one_of_two_copies_makes_way_for_a_lost_nodes_cell_though_neither_has_caught_up() {
+    let (mut crew, [lost, returned]) = (Crew::new(Cluster::of_size(4), 25 * MIB), [1, 3].map(NodeId));
+    crew.kill(lost);
+    crew.run_ms(1_400);
+    let stand_in = join_fifth(&mut crew);
+    let number = runners(&crew).iter().position(|nodes| nodes == &[returned]).unwrap() as u16;
+    crew.bench.commit(Command::Place(vec![Move::Give(stand_in, Duty { measure: MATCHING, task: Task::Run, number })]));
+    crew.behind.extend([returned, stand_in]);
+    crew.run_ms(10_000);
+    assert!(runners(&crew).iter().all(|nodes| nodes != &[lost]), "{:?}", runners(&crew));
+}
+
+#[test]
+fn small_cells_move_together_to_make_room_for_a_lost_nodes_large_one() {
+    let grid = Some(roundhouse_model::Grid::new(2, 2));
+    let cluster =
+        Cluster { room_bytes_max: Some(10 * MIB), matching_grid: grid, betweenness_grid: grid, ..Cluster::of_size(4) };
+    let (mut crew, lost) = (Crew::new(cluster, MIB), NodeId(1));
+    crew.bench.save(crate::bench::delete(BETWEENNESS)).unwrap();
+    crew.bench.run(false, [6 * MIB, 3 * MIB]);
+    let added = join_fifth(&mut crew);
+    // That leaves 4 MiB free on each of three nodes.
+    for node in [0, 2].map(NodeId) {
+        let mut small = crew.bench.ledger.board().measures[&BETWEENNESS].runners.iter();
+        let number = small.position(|nodes| nodes == &[node]).unwrap() as u16;
+        let duty = Duty { measure: BETWEENNESS, task: Task::Run, number };
+        crew.bench.commit(Command::Place(vec![Move::Give(added, duty), Move::Take(node, duty)]));
+    }
+    crew.kill(lost);
+    crew.run_ms(20_000);
+    assert!(!runners(&crew).concat().contains(&lost), "{:?}", runners(&crew));
+    assert_eq!(crew.problems(), [""; 0]);
 }
 
 proptest! {
