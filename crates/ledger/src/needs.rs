@@ -26,7 +26,7 @@ pub(crate) enum Depth {
 pub(crate) struct Needs {
     /// As of the newest result, or of a weighing since.
     settled: Need,
-    /// What the last weighing found, unless something may have been deleted since its batch was opened.
+    /// The most that a weighing has found, unless something may have been deleted since its batch was opened.
     ///
     /// A weighing errs a little on the safe side. Were that handed back with the result, an insert that got 507 in an
     /// open batch might be taken after the close. So full stays full until something is deleted.
@@ -144,7 +144,9 @@ impl Needs {
         // Both are true bounds. A weighing's margin may be more than a small reservation was, and no claim may grow.
         let (granted, open_bytes) = (self.settled.after(reserved_bytes), self.open_bytes_max(&[]));
         self.settled = if found.claim_bytes(open_bytes) <= granted.claim_bytes(open_bytes) { found } else { granted };
-        self.floor = (!self.has_open_deletes).then_some(self.settled);
+        // A smaller batch has a smaller margin.
+        let highest = self.floor.into_iter().chain([self.settled]).max_by_key(|need| need.claim_bytes(0));
+        self.floor = highest.filter(|_| !self.has_open_deletes);
     }
 
     /// Notes that the newest published job gets a checkpoint after all.

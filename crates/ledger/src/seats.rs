@@ -155,10 +155,11 @@ impl Member {
         budget.room_bytes(self.tenants(Task::Run).count() as u64, self.tenants(Task::Relay).count() as u64)
     }
 
-    /// When it was last given a cell, if it now has two of one measure.
+    /// When it was last given a cell, if it now has two of one measure, or another node's beside those of its own.
     pub fn crowded_since_ms(&self) -> Option<u64> {
         let has_sibling = |one: Duty| self.tenants(Task::Run).any(|other| other != one && other.measure == one.measure);
-        self.given_cell_ms.filter(|_| self.tenants(Task::Run).any(has_sibling))
+        let is_guest = |one: Duty| !self.first_cells.is_empty() && !self.first_cells.contains(&one);
+        self.given_cell_ms.filter(|_| self.tenants(Task::Run).any(|one| has_sibling(one) || is_guest(one)))
     }
 
     /// The board since which it has had `duty`. An older pulse may tell of a copy that it has dropped in between.

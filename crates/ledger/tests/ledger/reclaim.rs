@@ -94,6 +94,17 @@ fn what_an_open_batch_was_refused_as_full_needs_a_delete_and_not_just_a_close() 
 }
 
 #[test]
+fn nor_is_it_taken_after_a_later_weighing_with_a_smaller_margin() {
+    let mut bench = weighed_bench(850);
+    assert_eq!(bench.status(insert(MATCHING, 160)), 507);
+    bench.run(true, [800, 0]);
+    bench.save(insert(MATCHING, 100)).unwrap();
+    wait(&mut bench, insert(MATCHING, 100), Obstacle::Reservations);
+    bench.commit(weighed(&bench, MATCHING, 820));
+    assert_eq!(bench.status(insert(MATCHING, 160)), 507);
+}
+
+#[test]
 fn the_room_of_the_past_comes_back_by_a_late_checkpoint_however_long_that_takes() {
     let mut bench = bench();
     bench.save(insert(MATCHING, 900)).unwrap();

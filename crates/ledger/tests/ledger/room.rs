@@ -1,7 +1,7 @@
 //! P7: inserts are refused before they can overflow a node, and deletes never are.
 
 use roundhouse_ledger::{Command, Duty, Move, Task};
-use roundhouse_model::{CellId, NodeId};
+use roundhouse_model::{CellId, Grid, NodeId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::Request;
 
@@ -79,6 +79,21 @@ fn room_that_one_measure_freed_goes_to_another_only_after_a_checkpoint() {
     assert_eq!(bench.status(insert(BETWEENNESS, 500)), 429);
     bench.commit(Command::Stabilize(MATCHING, batch));
     assert_eq!(bench.status(insert(BETWEENNESS, 500)), 200);
+}
+
+#[test]
+fn a_node_that_stands_in_for_a_cell_of_another_graph_than_its_own_does_not_make_the_cluster_full() {
+    let grid = Some(Grid::new(1, 1));
+    let cluster = Cluster { matching_grid: grid, betweenness_grid: grid, ..Cluster::of_size(3) };
+    let mut bench = Bench::new(Cluster { room_bytes_max: Some(1000), manual_batches: true, ..cluster });
+    bench.save(insert(BETWEENNESS, 600)).unwrap();
+    bench.run(false, [0, 600]);
+    let stand_in = bench.ledger.board().measures[&MATCHING].runners[0][0];
+    let duty = Duty { measure: BETWEENNESS, task: Task::Run, number: 0 };
+    bench.commit(Command::Place(vec![Move::Give(stand_in, duty)]));
+    assert_eq!(bench.status(insert(MATCHING, 600)), 429);
+    bench.commit(Command::Place(vec![Move::Take(stand_in, duty), Move::Release(stand_in, u64::MAX)]));
+    assert_eq!(bench.status(insert(MATCHING, 600)), 200);
 }
 
 #[test]
