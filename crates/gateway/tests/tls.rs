@@ -2,7 +2,9 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
@@ -27,6 +29,8 @@ struct Server {
     tls: ClientConfig,
     stop: oneshot::Sender<()>,
     heap_bytes_max: mpsc::Receiver<u64>,
+    /// `/pause` stops the whole server between two waits at this.
+    pause: Arc<Barrier>,
 }
 
 impl Server {
@@ -47,7 +51,11 @@ impl Server {
         });
         let certificate = keys.gateway_tls().unwrap().unwrap();
         let broken = || async { Body::from_stream(stream::iter([Ok("one"), Err(io::Error::other("lost"))])) };
+        let (pause, count) = (Arc::new(Barrier::new(2)), Arc::new(AtomicUsize::new(0)));
+        let pausing = pause.clone();
         let router = axum::Router::new()
+            .route("/pause", get(move || async move { (0..2).for_each(|_| _ = pausing.wait()) }))
+            .route("/count", post(move || async move { (count.fetch_add(1, SeqCst) + 1).to_string() }))
             .route("/hello", get("hello"))
             .route("/echo", post(|body: Bytes| async { body }))
             .route("/long", get(|| async { vec![7; 20_000_000] }))
@@ -73,7 +81,7 @@ impl Server {
             });
             report.send(heap.bytes_max)
         });
-        Self { address, tls: client_tls(Some(&folder.path().join("ca.pem"))).unwrap(), stop, heap_bytes_max }
+        Self { address, tls: client_tls(Some(&folder.path().join("ca.pem"))).unwrap(), stop, heap_bytes_max, pause }
     }
 
     fn open(&self, sent: impl AsRef<[u8]>) -> Client {
@@ -116,6 +124,25 @@ fn every_byte_passes_wherever_the_records_end_and_when_the_keys_change() {
         client.flush().unwrap();
         assert!(rest(client).unwrap().ends_with(&body));
     }
+}
+
+#[test]
+fn a_write_acts_if_its_client_has_only_finished_sending_and_not_if_it_has_hung_up() {
+    let server = Server::start(Limits::within(8 << 20));
+    let mut clients = [(); 3].map(|()| server.open(GET));
+    assert!(clients.iter_mut().all(hears_hello));
+    let _pausing = server.open("GET /pause HTTP/1.1\r\n\r\n");
+    server.pause.wait();
+    for (client, ends_in_order) in clients.iter_mut().zip([false, true, true]) {
+        client.write_all(b"POST /count HTTP/1.1\r\n\r\n").unwrap();
+        ends_in_order.then(|| client.conn.send_close_notify());
+        client.flush().unwrap();
+    }
+    let [abrupt, orderly, listening] = clients;
+    drop((abrupt, orderly));
+    server.pause.wait();
+    assert!(rest(listening).unwrap().starts_with(b"HTTP/1.1 200 OK\r\n"));
+    assert!(rest(server.open("POST /count HTTP/1.0\r\n\r\n")).unwrap().ends_with(b"\r\n\r\n2"));
 }
 
 #[test]

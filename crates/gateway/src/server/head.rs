@@ -38,11 +38,13 @@ pub(super) struct Manners {
     pub keeps_alive: bool,
     pub knows_chunks: bool,
     pub wants_body: bool,
+    /// The answer's first byte has been [sent ahead](super::presence).
+    pub is_answer_begun: bool,
 }
 
 impl Manners {
     /// For the answer to a request that could not be read.
-    pub const LAST: Self = Self { keeps_alive: false, knows_chunks: false, wants_body: true };
+    pub const LAST: Self = Self { keeps_alive: false, knows_chunks: false, wants_body: true, is_answer_begun: false };
 }
 
 /// Why a request cannot be read.
@@ -137,6 +139,7 @@ fn frame(head: &httparse::Request, head_bytes: usize) -> Result<Framing, Malform
         keeps_alive: is_current && !says("connection", b"close"),
         knows_chunks: is_current,
         wants_body: head.method != Some("HEAD"),
+        is_answer_begun: false,
     };
     let expects_continue = is_current && says("expect", b"100-continue");
     let is_read = matches!(head.method, Some("GET" | "HEAD"));

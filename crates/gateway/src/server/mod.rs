@@ -9,6 +9,7 @@
 mod chunks;
 mod head;
 mod lobby;
+mod presence;
 mod receive;
 mod send;
 mod socket;
@@ -200,7 +201,10 @@ impl Server {
     /// The response to the request that begins with `start`, and whether it was refused before it was all read.
     async fn route(&self, socket: &TcpStream, trust: Trust, start: Start) -> io::Result<(Response, Manners, bool)> {
         match self.receive(socket, trust, start).await {
-            Ok(Received { mut request, manners, turn }) => {
+            Ok(Received { mut request, mut manners, turn }) => {
+                if !request.method().is_safe() {
+                    presence::ensure(socket, &mut manners).await?;
+                }
                 let _turn = turn.begin(&mut request);
                 if request.method() == Method::POST {
                     request.extensions_mut().insert(MayAnswerLater);

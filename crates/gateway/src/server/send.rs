@@ -91,6 +91,7 @@ pub(super) async fn respond(
 
 fn head(mut parts: Parts, body_bytes: Option<u64>, manners: Manners) -> Vec<u8> {
     let mut head = format!("HTTP/1.1 {}\r\n", parts.status).into_bytes();
+    head.drain(..usize::from(manners.is_answer_begun));
     match body_bytes {
         // The router has emptied the body of an answer to HEAD, so its length is not the one to report.
         Some(bytes) if manners.wants_body => drop(parts.headers.insert(CONTENT_LENGTH, bytes.into())),

@@ -1,17 +1,18 @@
 //! Requests that reach a gateway long after their client has moved on, and with no sign that it has hung up.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, RwLock};
 
 use roundhouse_client::{Body, Client, Definition, Error, Graph, Update};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, roundhouse};
-use crate::http::eventually;
+use crate::http::{PATIENCE, eventually};
 
 /// Stands before a gateway, and keeps a copy of every request, as a paused gateway would have one of each attempt.
 struct Tap {
@@ -253,4 +254,42 @@ async fn a_write_in_doubt_on_a_full_cluster_is_refused_for_good() {
     let first = tap.take().into_iter().find(|request| String::from_utf8_lossy(request).contains("source=late"));
     tap.replay(first.as_slice());
     assert_eq!(client.source(Graph::Compat, "late").await.unwrap(), None);
+}
+
+fn send(cluster: &Cluster, gateway: usize, request: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(&cluster.gateway(gateway).address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.write_all(request.as_bytes()).unwrap();
+    socket
+}
+
+fn plain(method: &str, path: &str, body: &str) -> String {
+    let kind = if body.starts_with('{') { "application/json" } else { "text/csv" };
+    format!("{method} {path} HTTP/1.1\r\nContent-Type: {kind}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+}
+
+#[test]
+fn a_plain_request_acts_if_its_client_has_only_finished_sending_and_not_if_it_has_hung_up() {
+    let cluster = Cluster::new(1, "--manual-batches");
+    cluster.pause(0);
+    for (method, path, body) in [
+        ("DELETE", "/v1/graphs/routes", ""),
+        ("PUT", "/v1/graphs/berlin", r#"{"measure": "matching"}"#),
+        ("POST", "/v1/graphs/compat/updates", "insert,1,2"),
+        ("POST", "/v1/graphs/compat/updates", &"insert,1,2\n".repeat(1_000)),
+        ("POST", "/v1/graphs/compat/matching/claims", r#"{"left": 1, "right": 2, "owner": 7}"#),
+        ("POST", "/v1/batches", ""),
+    ] {
+        drop(send(&cluster, 0, &plain(method, path, body)));
+    }
+    let mut listening = send(&cluster, 0, &plain("POST", "/v1/graphs/compat/updates", "insert,3,4").repeat(3));
+    listening.shutdown(Shutdown::Write).unwrap();
+    cluster.signal(0, Signal::CONT);
+    let mut answers = String::new();
+    listening.read_to_string(&mut answers).unwrap();
+    assert!(answers.starts_with("HTTP/1.1 200") && answers.matches("}HTTP/1.1 200").count() == 2, "{answers}");
+    let gateway = cluster.gateway(0);
+    assert_eq!(gateway.get("/v1/graphs/compat/state").number("saved_updates"), 3);
+    assert_eq!(["routes", "berlin"].map(|name| gateway.get(&format!("/v1/graphs/{name}/state")).status), [200, 404]);
+    assert_eq!(gateway.close_batch(), 1);
 }

@@ -40,6 +40,8 @@ pub(super) async fn carry(front: Arc<Front>, client: TcpStream, trust: Arc<Mutex
     // Many clients take a plain FIN for the end of an answer that has no length, so until TLS's own end it must be a reset.
     // The kernel sees to that even if this process is killed.
     set_socket_linger(&client, Some(Duration::ZERO))?;
+    // A reset is also how the server learns that the client has gone.
+    set_socket_linger(&server, Some(Duration::ZERO))?;
     let mut link = Link { session: Session::new(front.tls.clone())?, front, client, server, trust, stalled: None };
     loop {
         consume_budget().await;
@@ -49,7 +51,11 @@ pub(super) async fn carry(front: Arc<Front>, client: TcpStream, trust: Arc<Mutex
             }
             ready => ready.map_ok(|()| true),
         });
-        let is_answer = unless_displaced(&link.stalled, news).await??;
+        let is_answer = tokio::select! {
+            biased;
+            _ = link.client.ready(Interest::ERROR) => return Err(ErrorKind::ConnectionReset.into()),
+            news = unless_displaced(&link.stalled, news) => news??,
+        };
         // Boxed, so that an idle client does not pay for their state.
         if !is_answer {
             Box::pin(link.pass_request()).await?;
@@ -79,9 +85,13 @@ impl Link {
         self.send(&self.server, plaintext).await?;
         self.send(&self.client, reply).await?;
         if self.session.has_client_ended() {
-            shutdown(&self.server, Shutdown::Write)?;
+            return Ok(shutdown(&self.server, Shutdown::Write)?);
         }
-        Ok(())
+        // If the connection ends here, the server must know that before it runs.
+        match socket::try_peek(&self.client, |records| (!records.is_empty()).then_some(())) {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Encrypts some of what the server has sent, if anything, and breaks off after the last of it.
