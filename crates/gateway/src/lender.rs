@@ -3,7 +3,10 @@
 //! A plain request does not say when it was sent, and its client's hanging up may never be heard. But a gateway can tell that it
 //! has itself stood still, and that what it reads next may have waited all that time. It lends such requests the ticket that it had
 //! before, so the log refuses just those that would undo something done meanwhile. They get 503, and a client that is still there repeats them.
+//!
+//! What counts is when a request began to arrive, and not when its turn came.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,14 +19,26 @@ const TICK: Duration = Duration::from_millis(250);
 /// A client may have moved on after this long. It is less than the leader waits for a silent gateway before it answers a
 /// creation or a drop, so no graph is replaced within a shorter pause.
 const STALL: Duration = Duration::from_millis(750);
-/// How long it takes at most to read the requests that have piled up.
+/// How long it takes at most to notice the requests that have piled up.
 const BACKLOG_TIME: Duration = Duration::from_secs(1);
+/// A request that has waited out more tickets than this is lent one that is void.
+const TICKETS_KEPT: usize = 64;
+
+tokio::task_local! {
+    /// When the server first saw the request that is being routed. Without a server, a request is routed at once.
+    pub(crate) static ARRIVAL: Instant;
+}
+
+fn arrival() -> Instant {
+    ARRIVAL.try_get().unwrap_or_else(|_| Instant::now())
+}
 
 /// Keeps the tickets that the leader tells of, and notices pauses.
 pub(crate) struct Lender(Mutex<Tickets>);
 
 struct Tickets {
-    newest: Option<u64>,
+    /// Each with when it was first heard of, the newest first.
+    heard: VecDeque<(u64, Instant)>,
     looked_at: Instant,
     /// The newest before the last pause, and until when requests may be from that pause.
     before_pause: Option<(u64, Instant)>,
@@ -31,20 +46,23 @@ struct Tickets {
 
 /// A ticket for one request.
 pub(crate) struct Loan {
-    pub ticket: Option<u64>,
+    pub ticket: u64,
     /// Until when the request is surely so fresh that it may have a newer one.
     fresh_until: Instant,
 }
 
 impl Lender {
     pub fn start() -> Arc<Self> {
-        let lender =
-            Arc::new(Self(Mutex::new(Tickets { newest: None, looked_at: Instant::now(), before_pause: None })));
+        let lender = Arc::new(Self(Mutex::new(Tickets {
+            heard: VecDeque::new(),
+            looked_at: Instant::now(),
+            before_pause: None,
+        })));
         let ticking = lender.clone();
         tokio::spawn(async move {
             loop {
                 sleep(TICK).await;
-                ticking.0.lock().before_pause();
+                ticking.0.lock().look();
             }
         });
         lender
@@ -53,40 +71,49 @@ impl Lender {
     /// Takes the leader's news.
     pub fn learn(&self, ticket: u64) {
         let mut tickets = self.0.lock();
-        tickets.before_pause();
-        tickets.newest = Some(ticket);
+        let now = tickets.look();
+        if tickets.heard.front().is_none_or(|&(newest, _)| newest != ticket) {
+            tickets.heard.truncate(TICKETS_KEPT - 1);
+            tickets.heard.push_front((ticket, now));
+        }
     }
 
-    /// The ticket from before a pause, if a request that is in hand now may have waited that out.
+    /// The ticket from before a pause, if the request that is being routed may have waited that out.
     pub fn before_pause(&self) -> Option<u64> {
-        self.0.lock().before_pause()
+        let mut tickets = self.0.lock();
+        tickets.look();
+        tickets.before_pause.filter(|&(_, until)| arrival() < until).map(|(ticket, _)| ticket)
     }
 
-    /// A ticket for a request that has just been read.
+    /// A ticket for the request that is being routed.
     pub fn lend(&self) -> Loan {
-        let (mut tickets, now) = (self.0.lock(), Instant::now());
-        match tickets.before_pause() {
-            None => Loan { ticket: tickets.newest, fresh_until: now + STALL },
-            ticket => Loan { ticket, fresh_until: now },
+        let arrival = arrival();
+        let at_arrival = self.0.lock().heard.iter().find(|&&(_, at)| at <= arrival).map_or(0, |&(ticket, _)| ticket);
+        match self.before_pause() {
+            None => Loan { ticket: at_arrival, fresh_until: arrival + STALL },
+            Some(ticket) => Loan { ticket: ticket.min(at_arrival), fresh_until: arrival },
         }
     }
 }
 
 impl Tickets {
-    /// Every use begins with this, since after a pause any task may be the first to run.
-    fn before_pause(&mut self) -> Option<u64> {
+    /// Notices a pause, and returns the time. Every use begins with this, since after a pause any task may be the first to run.
+    fn look(&mut self) -> Instant {
         let now = Instant::now();
-        if now - std::mem::replace(&mut self.looked_at, now) >= STALL {
-            self.before_pause = self.newest.map(|ticket| (ticket, now + BACKLOG_TIME));
+        let last = std::mem::replace(&mut self.looked_at, now);
+        if now - last >= STALL {
+            // What piled up in the pause before may not all have been noticed yet.
+            let earlier = self.before_pause.filter(|&(_, until)| last < until);
+            self.before_pause = earlier.or(self.heard.front().copied()).map(|(ticket, _)| (ticket, now + BACKLOG_TIME));
         }
-        self.before_pause.filter(|&(_, until)| now < until).map(|(ticket, _)| ticket)
+        now
     }
 }
 
 impl Loan {
     /// Exchanges a void ticket for `ticket`, unless the client may have moved on.
     pub fn exchange(&mut self, ticket: u64) -> Result<(), Error> {
-        self.ticket = Some(ticket);
+        self.ticket = ticket;
         if Instant::now() < self.fresh_until { Ok(()) } else { Err(outdated()) }
     }
 }

@@ -15,7 +15,7 @@ const USEFUL_BYTES_MAX: u64 = 32 * MIB;
 /// The caps of one gateway. The figures in brackets are for a share of 8 MiB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// Connections that are idle, have sent part of a small request, or wait their turn (12,288 of 32 bytes). At the
+    /// Connections that are idle, have sent part of a small request, or wait their turn (12,288 of up to 48 bytes). At the
     /// cap the one that has been idle longest is closed.
     pub waiting_max: usize,
     /// Large bodies on their way in (256 of 2 KiB, with a file each). At the cap the one stalled longest gets 503.

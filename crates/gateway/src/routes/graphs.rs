@@ -74,7 +74,8 @@ pub(super) async fn create_graph(
     };
     let mut loan = gateway.graphs.lender.lend();
     let created = loop {
-        let call = CreateGraph { name: name.clone(), definition: definition.clone(), ticket: shown.or(loan.ticket) };
+        let call =
+            CreateGraph { name: name.clone(), definition: definition.clone(), ticket: shown.or(Some(loan.ticket)) };
         match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
             Err(CreateError::Void(ticket)) if shown.is_none() => loan.exchange(ticket)?,
             created => break created,
@@ -131,7 +132,7 @@ pub(super) async fn drop_graph(
     }
     let mut loan = gateway.graphs.lender.lend();
     loop {
-        let ticket = loan.ticket.filter(|_| meant.graph_id.is_none());
+        let ticket = meant.graph_id.is_none().then_some(loan.ticket);
         let call = DropGraph { name: name.clone(), id: meant.graph_id, saved_updates, ticket };
         match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
             Ok(()) => return Ok(Json(Dropped { name })),

@@ -30,6 +30,7 @@ use roundhouse_keys::Tokens;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::yield_now;
+use tokio::time::Instant;
 use tower::ServiceExt;
 
 use self::head::{Framing, Manners};
@@ -42,6 +43,7 @@ use self::turns::Turns;
 use crate::Limits;
 use crate::guard::{guarded, trust_after};
 use crate::later::{Later, MayAnswerLater};
+use crate::lender::ARRIVAL;
 use crate::places::{ANONYMOUS_SHARE, Places, Trust};
 
 /// Thousands of clients may connect at once after a restart, and one whose SYN is dropped loses a second.
@@ -54,7 +56,8 @@ const COLLECTING_TURNS: usize = 4;
 
 /// How far a connection's next request has come.
 enum Stage {
-    Asking(Start),
+    /// It has been since this time.
+    Asking(Start, Instant),
     /// Its route had promised the response for [`Later`].
     Answered(Box<Response>, Manners),
 }
@@ -132,10 +135,11 @@ async fn serve_behind(
                 sockets.drain(..).for_each(|(socket, trust)| lobby.admit(socket, trust, count_max));
             }
             arrivals = lobby.arrivals() => {
+                let now = Instant::now();
                 for Arrival { socket, trust, framing } in arrivals? {
                     match framing.ok().filter(Framing::is_small) {
-                        Some(framing) => drop(queues[kind(trust, framing)].try_send((socket, trust, framing))),
-                        None => drop(tokio::spawn(server.clone().attend(socket, trust, Stage::Asking(Start::Head(framing))))),
+                        Some(framing) => drop(queues[kind(trust, framing)].try_send((socket, trust, framing, now))),
+                        None => drop(tokio::spawn(server.clone().attend(socket, trust, Stage::Asking(Start::Head(framing), now)))),
                     }
                 }
                 // Lets the new tasks take their places, and displace others, before there are more of them.
@@ -159,11 +163,15 @@ impl Server {
     }
 
     /// Small requests wait for their turn in a queue, while their bytes are still the kernel's.
-    async fn call_in_turn(self: Arc<Self>, mut queued: mpsc::Receiver<(IdleSocket, Trust, Framing)>, kind: usize) {
-        while let Some((socket, trust, framing)) = queued.recv().await
+    async fn call_in_turn(
+        self: Arc<Self>,
+        mut queued: mpsc::Receiver<(IdleSocket, Trust, Framing, Instant)>,
+        kind: usize,
+    ) {
+        while let Some((socket, trust, framing, arrival)) = queued.recv().await
             && let Ok(turn) = self.turns[kind].take(framing).await
         {
-            tokio::spawn(self.clone().attend(socket, trust, Stage::Asking(Start::Whole(framing, turn))));
+            tokio::spawn(self.clone().attend(socket, trust, Stage::Asking(Start::Whole(framing, turn), arrival)));
         }
     }
 
@@ -172,7 +180,7 @@ impl Server {
         let socket = TcpStream::from_std(socket)?;
         loop {
             let (mut response, manners, is_refused) = match stage {
-                Stage::Asking(start) => self.route(&socket, trust, start).await?,
+                Stage::Asking(start, arrival) => self.route(&socket, trust, start, arrival).await?,
                 Stage::Answered(response, manners) => (*response, manners, false),
             };
             if let Some(later) = Later::take_from(&mut response) {
@@ -192,14 +200,20 @@ impl Server {
                 return Ok(());
             }
             let Some(start) = Start::left_over(&socket) else { break };
-            stage = Stage::Asking(start);
+            stage = Stage::Asking(start, Instant::now());
         }
         let _ = self.to_lobby.send((socket.into_std()?, trust));
         Ok(())
     }
 
     /// The response to the request that begins with `start`, and whether it was refused before it was all read.
-    async fn route(&self, socket: &TcpStream, trust: Trust, start: Start) -> io::Result<(Response, Manners, bool)> {
+    async fn route(
+        &self,
+        socket: &TcpStream,
+        trust: Trust,
+        start: Start,
+        arrival: Instant,
+    ) -> io::Result<(Response, Manners, bool)> {
         match self.receive(socket, trust, start).await {
             Ok(Received { mut request, mut manners, turn }) => {
                 if !request.method().is_safe() {
@@ -209,7 +223,7 @@ impl Server {
                 if request.method() == Method::POST {
                     request.extensions_mut().insert(MayAnswerLater);
                 }
-                let Ok(response) = Box::pin(self.router.clone().oneshot(request)).await;
+                let Ok(response) = Box::pin(ARRIVAL.scope(arrival, self.router.clone().oneshot(request))).await;
                 Ok((response, manners, false))
             }
             Err(Failure::Refused(error)) => Ok((error.into_response(), Manners::LAST, true)),

@@ -293,3 +293,18 @@ fn a_plain_request_acts_if_its_client_has_only_finished_sending_and_not_if_it_ha
     assert_eq!(["routes", "berlin"].map(|name| gateway.get(&format!("/v1/graphs/{name}/state")).status), [200, 404]);
     assert_eq!(gateway.close_batch(), 1);
 }
+
+#[test]
+fn a_plain_drop_is_as_old_as_its_head_however_late_its_turn_comes() {
+    let cluster = Cluster::new(1, "--manual-batches");
+    remake_berlin(&cluster, "insert,1,10");
+    let head = "DELETE /v1/graphs/berlin HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n";
+    let (mut late, mut status) = (send(&cluster, 0, head), [0; 12]);
+    late.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+    remake_berlin(&cluster, "insert,3,10");
+    // For less than this, its client counts as still waiting.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    late.write_all(b"0\r\n\r\n").and_then(|()| late.read_exact(&mut status)).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 503");
+    assert_eq!(cluster.gateway(0).get("/v1/graphs/berlin/state").number("saved_updates"), 1);
+}
