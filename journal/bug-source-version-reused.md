@@ -5,8 +5,10 @@ one's next request was accepted, and the second was fenced.
 
 **Cause.** A version is a receipt's position. A new generation moved the batches' numbers, but not the positions.
 
-**Fix.** Positions begin at the generation's number times 10¹², as batches do.
+**Fix.** Positions begin at the generation's number times 10¹², as batches do. The log that survives may also end in a deposed leader's
+request, whose position the lost history gave to another. So a source whose last request no result proves gets a new version.
 
-**Cost.** None.
+**Cost.** After a forced recovery, the client of such a source gets one 409, and must read its position again.
 
-**Test.** `sources::a_forced_recovery_gives_out_no_version_that_the_lost_history_may_have` in the ledger.
+**Test.** `sources::a_forced_recovery_gives_out_no_version_that_the_lost_history_may_have` and
+`sources::nor_does_it_keep_a_version_that_may_never_have_been_committed` in the ledger.

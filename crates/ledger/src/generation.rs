@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{Checkpoint, GraphEntry, Holding};
+use roundhouse_protocol::{Checkpoint, GraphEntry, Holding, Receipt};
 
 use crate::{Closing, Ledger};
 
@@ -82,7 +82,15 @@ impl Ledger {
         self.position = Batch(0).in_generation(generation).0;
         for measure in self.measures() {
             let is_adopted = self.may_adopt(measure) && self.stable(measure) > self.newest(measure);
-            self.track_mut(measure).renumber(renumber);
+            let (track, position) = (self.tracks.get_mut(&measure).expect("it is a measure"), &mut self.position);
+            track.renumber(renumber);
+            // The lost history may have given the position of an uncommitted request to another of the same source.
+            track.sources.renumber(|receipt| {
+                if receipt.batch > proved {
+                    *position += 1;
+                    *receipt = Receipt { batch: receipt.batch.in_generation(generation), position: *position };
+                }
+            });
             let part = self.seats.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
             let GraphEntry { created, since, .. } = Arc::make_mut(&mut part.graph);
             part.pending.iter_mut().chain([created, since]).for_each(renumber);

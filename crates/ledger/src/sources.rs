@@ -49,6 +49,11 @@ impl Sources {
         self.noted = Some((batch, self.positions()));
     }
 
+    /// Has `change` see the receipt of each source's latest request, whose position is the source's version.
+    pub fn renumber(&mut self, change: impl FnMut(&mut Receipt)) {
+        self.latest.values_mut().map(|latest| &mut latest.state.receipt).for_each(change);
+    }
+
     fn positions(&self) -> Positions {
         self.latest.iter().map(|(name, latest)| (name.clone(), latest.state.position.clone())).collect()
     }

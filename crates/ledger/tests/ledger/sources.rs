@@ -1,10 +1,11 @@
 //! A source's position moves with its updates, once, and is never forgotten by itself.
 
+use roundhouse_ledger::{Closing, Command};
 use roundhouse_model::MeasureId;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Refusal, Request, SourceStep};
 
-use crate::bench::{Bench, delete, insert};
+use crate::bench::{Bench, delete, insert, report};
 
 fn step(name: &str, version: u64, position: &str) -> SourceStep {
     SourceStep { name: name.into(), version, position: Some(position.into()), fingerprint: 7 }
@@ -64,9 +65,27 @@ fn a_forced_recovery_gives_out_no_version_that_the_lost_history_may_have() {
     let [mut lost, mut survivor] = [(); 2].map(|()| Bench::new(Cluster::of_size(1)));
     let [first, _] = [&mut lost, &mut survivor].map(|bench| bench.save(read(step("s", 0, "a1"))).unwrap().position);
     let lost_version = lost.save(read(step("s", first, "a2"))).unwrap().position;
-    survivor.commit(roundhouse_ledger::Command::Begin(1));
+    // A result proves that the first request was committed, so its version stays.
+    let batch = survivor.ledger.open_batch();
+    survivor.commit(Command::Close(Closing::default()));
+    survivor.commit(Command::Publish(report(MATCHING, batch, 0)));
+    survivor.commit(Command::Begin(1));
     survivor.save(read(step("s", first, "b1"))).unwrap();
     assert_eq!(survivor.status(read(step("s", lost_version, "a3"))), 409);
+}
+
+#[test]
+fn nor_does_it_keep_a_version_that_may_never_have_been_committed() {
+    let [mut lost, mut survivor] = [(); 2].map(|()| Bench::new(Cluster::of_size(1)));
+    let [first, _] = [&mut lost, &mut survivor].map(|bench| bench.save(read(step("s", 0, "a1"))).unwrap().position);
+    let lost_version = lost.save(read(step("s", first, "a2"))).unwrap().position;
+    // A deposed leader's last entry.
+    survivor.save(read(step("s", first, "b2"))).unwrap();
+    survivor.commit(Command::Begin(1));
+    assert_eq!(survivor.status(read(step("s", lost_version, "a3"))), 409);
+    let receipt = survivor.save(read(step("s", first, "b2"))).unwrap();
+    assert_eq!(receipt.batch, survivor.ledger.open_batch());
+    assert_eq!(survivor.status(read(step("s", receipt.position, "b3"))), 200);
 }
 
 #[test]
