@@ -5,8 +5,9 @@
 use roundhouse_model::MeasureId;
 use roundhouse_protocol::{Receipt, Refusal, Request, Ticket};
 
-use crate::limits::ENTRIES_MAX;
+use crate::limits::{ENTRIES_MAX, MANUAL_UPDATES_MIN};
 use crate::precedence::key;
+use crate::track::Track;
 use crate::{DIAGONAL_UPDATES_MAX, Ledger, REQUESTS_PER_ENTRY_MAX};
 
 /// What the ledger would do with a request.
@@ -176,6 +177,16 @@ impl Ledger {
         }
     }
 
+    /// How many of the log's entries `request` must leave to the updates that an open manual batch is still promised.
+    fn entries_kept_from(&self, request: &Request) -> u64 {
+        if !self.is_manual || !request.only_moves_source() {
+            return 0;
+        }
+        let owed = MANUAL_UPDATES_MIN.saturating_sub(self.tracks.values().map(Track::unclosed_updates).sum());
+        // The leader makes entries of its own between them.
+        owed + owed / 16
+    }
+
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
         let Some(track) = self.tracks.get(&request.measure).filter(|_| self.is_graph(request.measure)) else {
             return Some(Obstacle::NoGraph);
@@ -192,7 +203,8 @@ impl Ledger {
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
         let can_wait = !self.is_manual || self.is_checkpointing();
         let is_long = self.log_bytes() >= self.log_bytes_max() || self.has_too_many_jobs(track);
-        let is_out_of_memory = self.log_entries() >= ENTRIES_MAX || self.skips.is_full();
+        let is_out_of_memory =
+            self.log_entries() + self.entries_kept_from(request) >= ENTRIES_MAX || self.skips.is_full();
         [
             self.room_obstacle(request, now_ms),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),

@@ -30,6 +30,8 @@ pub(crate) const JOBS_SINCE_STABLE_MAX: usize = 16_384;
 pub(crate) const ALL_JOBS_SINCE_STABLE_MAX: usize = 2 * JOBS_SINCE_STABLE_MAX;
 /// The most entries since the cut, at 4 bytes each in the log's index. Requests are told to wait.
 pub(crate) const ENTRIES_MAX: u64 = 400_000;
+/// The contract's promise: a manual batch takes at least this many updates, even if each has an entry to itself.
+pub(crate) const MANUAL_UPDATES_MIN: u64 = 200_000;
 /// What the trails of all graphs may take before they become coarser, so that relays read more entries in vain.
 pub(crate) const EXACT_TRAILS_BYTES_MAX: usize = 1 << 20;
 /// What the notes of requests that were logged and not applied may take, at 2 to 11 bytes for an entry that has any.

@@ -269,6 +269,13 @@ impl Track {
         self.saved_updates - self.published_updates
     }
 
+    /// How many saved updates are in no job yet.
+    pub fn unclosed_updates(&self) -> u64 {
+        let closed = self.in_flight.back().map_or(self.published_updates, |last| last.saved_updates);
+        // An old layout has handed its own on.
+        if self.has_updates { self.saved_updates - closed } else { 0 }
+    }
+
     /// The track of the graph's next layout, whose cells have `need`, and the entry after which its relays start.
     ///
     /// It takes over the results and the open batch. `former` is this track's number, and the entry that ends it.

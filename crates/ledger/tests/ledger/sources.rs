@@ -97,3 +97,17 @@ fn a_manual_batch_takes_its_updates_from_a_source_that_moves_between_them() {
         version = bench.save(Request::of_source(MATCHING, step("s", version, "b"))).map_or(version, |it| it.position);
     }
 }
+
+#[test]
+fn a_manual_batch_keeps_entries_for_its_updates_however_often_a_source_moves() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    let mut version = bench.save(read(step("s", 0, "a"))).unwrap().position;
+    let mut move_source = |bench: &mut Bench| {
+        let receipt = bench.save(Request::of_source(MATCHING, step("s", version, "b")));
+        receipt.map(|receipt| version = receipt.position).is_ok()
+    };
+    assert!((0..).find(|_| !move_source(&mut bench)) > Some(150_000));
+    for _ in 1..200_000 {
+        bench.save(delete(MATCHING)).unwrap();
+    }
+}
