@@ -24,13 +24,13 @@ pub struct Limits {
     pub downloads_max: usize,
     /// Bodies and answers that wait in memory for a client (256 KiB). The rest wait on disk.
     pub spool_bytes: usize,
-    /// Writes with a body that are being worked on (96 of up to 8 KiB). More wait their turn.
+    /// Writes with a body or a position that are being worked on (96 of up to 8 KiB, and that position). More wait their turn.
     pub writes_max: usize,
     /// Claims that wait for their outcome (1,024 of 1.5 KiB). At the cap a claim is saved, and gets its 503 early.
     pub claims_max: usize,
     /// Other requests that are being worked on (512 of 3 KiB). More wait their turn.
     pub reads_max: usize,
-    /// Heads that their routes have not yet dropped, of reads and again of writes (768 KiB, of 5 to 27 KiB each). A route keeps one
+    /// Heads that their routes have not yet dropped, of reads and again of writes (768 KiB, of 5 to 42 KiB each). A route keeps one
     /// while it asks the leader about a graph that it does not know. More wait their turn.
     pub heads_bytes: usize,
     /// The reads that wait for a `min_batch` (384). At the cap the oldest gets its 503 early.

@@ -32,6 +32,7 @@ fn start() -> SocketAddr {
     let router = axum::Router::new()
         .route("/hello", get("hello"))
         .route("/echo", post(|body: Bytes| async { body }))
+        .route("/v1/graphs/g/updates", post(std::future::pending::<()>))
         .route("/whole", get(pieces(|| Ok("two"))))
         .route("/broken", get(pieces(|| Err(io::Error::other("lost")))))
         .route("/long", get(long));
@@ -185,6 +186,17 @@ fn p7_clients_who_dawdle_give_way_to_those_who_do_not() {
         let first = rest(crowd.remove(0));
         assert!(!first.as_ref().is_ok_and(|answer| answer.ends_with("0\r\n\r\n")));
         assert!(!first.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock), "the oldest was not dropped");
+    }
+}
+
+/// It may carry a source's position, and so take several times the memory that a read is given.
+#[test]
+fn p7_a_write_without_a_body_takes_no_turn_of_a_read() {
+    let address = start();
+    let write = "POST /v1/graphs/g/updates?source=s HTTP/1.1\r\n\r\n";
+    let _crowd = Vec::from_iter((0..limits().reads_max).map(|_| open(address, write)));
+    for _ in 0..10 {
+        assert!(rest(open(address, CLOSE)).unwrap().ends_with("hello"));
     }
 }
 

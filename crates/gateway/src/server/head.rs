@@ -27,8 +27,8 @@ pub(super) struct Framing {
     pub body_bytes: Option<u32>,
     /// The client waits for `100 Continue` before it sends the body.
     pub expects_continue: bool,
-    /// Its method is GET or HEAD.
-    pub is_read: bool,
+    /// Whether it takes a write's turn. A body alone does not make a write: any reader can send one with a long poll.
+    pub is_write: bool,
     pub manners: Manners,
 }
 
@@ -73,11 +73,6 @@ impl From<Malformed> for Error {
 }
 
 impl Framing {
-    /// A body does not make a write: any reader can send one with a long poll.
-    pub fn is_write(&self) -> bool {
-        !self.is_read && self.body_bytes != Some(0)
-    }
-
     /// What the request takes until its route has dropped its head: the layers' futures, the table of headers, and their text.
     pub fn held_bytes(&self) -> usize {
         (5 << 10) + 192 * usize::from(self.header_count) + 5 * self.head_bytes as usize / 4
@@ -97,10 +92,11 @@ impl Framing {
 pub(super) fn frame_small(bytes: &[u8]) -> Option<Result<Framing, Malformed>> {
     let mut headers = [EMPTY_HEADER; HEADERS_MAX];
     let mut head = httparse::Request::new(&mut headers);
-    let bytes_max = head_bytes_max(bytes);
+    // The route for updates lets go of its head before it waits for anything.
+    let bytes_max = if is_for_updates(bytes) { HEAD_BYTES_MAX } else { USUAL_HEAD_BYTES_MAX };
     let framing = match head.parse(&bytes[..bytes.len().min(bytes_max)]) {
         Ok(Status::Complete(head_bytes)) if !ends_lines_with_crlf(&bytes[..head_bytes]) => Err(Malformed::Syntax),
-        Ok(Status::Complete(head_bytes)) => frame(&head, head_bytes),
+        Ok(Status::Complete(head_bytes)) => frame(&head, head_bytes, is_for_updates(bytes)),
         Ok(Status::Partial) if bytes.len() < bytes_max => return None,
         Ok(Status::Partial) | Err(httparse::Error::TooManyHeaders) => Err(Malformed::HeadTooLarge),
         Err(_) => Err(Malformed::Syntax),
@@ -109,13 +105,13 @@ pub(super) fn frame_small(bytes: &[u8]) -> Option<Result<Framing, Malformed>> {
     (!is_partial).then_some(framing)
 }
 
-/// The cap on the head that `bytes` begin with. The route for updates lets go of its head before it waits for anything.
-fn head_bytes_max(bytes: &[u8]) -> usize {
+/// Whether `bytes` begin with a request to the route for updates, which may have a source's position in place of a body.
+fn is_for_updates(bytes: &[u8]) -> bool {
     let path = bytes.strip_prefix(b"POST /v1/graphs/").and_then(|rest| rest.split(|byte| b"?# ".contains(byte)).next());
-    if path.is_some_and(|path| path.ends_with(b"/updates")) { HEAD_BYTES_MAX } else { USUAL_HEAD_BYTES_MAX }
+    path.is_some_and(|path| path.ends_with(b"/updates"))
 }
 
-fn frame(head: &httparse::Request, head_bytes: usize) -> Result<Framing, Malformed> {
+fn frame(head: &httparse::Request, head_bytes: usize, is_for_updates: bool) -> Result<Framing, Malformed> {
     let values = |name: &'static str| {
         let named = head.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
         named.flat_map(|header| header.value.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
@@ -148,7 +144,7 @@ fn frame(head: &httparse::Request, head_bytes: usize) -> Result<Framing, Malform
         header_count: head.headers.len() as u8,
         body_bytes,
         expects_continue,
-        is_read,
+        is_write: is_for_updates || (!is_read && body_bytes != Some(0)),
         manners,
     })
 }

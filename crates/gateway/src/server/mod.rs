@@ -79,7 +79,7 @@ struct Server {
 
 /// Reads, writes and anonymous requests take turns apart, so that a flood of one kind does not hold up the others.
 fn kind(trust: Trust, framing: Framing) -> usize {
-    if trust == Trust::Trusted { usize::from(framing.is_write()) } else { 2 }
+    if trust == Trust::Trusted { usize::from(framing.is_write) } else { 2 }
 }
 
 /// Serves `router` to the clients of `listener`, with scratch files on `disk`. It ends only if it cannot poll sockets.
