@@ -1,13 +1,14 @@
 """What the client makes of answers that a real cluster gives only by chance."""
 
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
-from roundhouse import Client, Refused, RoundhouseError, Unavailable
+from roundhouse import Client, Forgotten, Refused, RoundhouseError, Unavailable
 
 
 def answer(status: int, body: bytes = b"{}", more: str = "") -> bytes:
@@ -162,3 +163,36 @@ def test_a_write_in_doubt_on_a_full_cluster_ends_once_its_attempts_are_void() ->
             client.insert("compat", [(1, 2)])
         client.release(3, 4, 7)
     assert tickets == ["0", "5", "5", "renew", "6", "6"]
+
+
+def leave_in_doubt(client: Client, is_claim: bool, monkeypatch: pytest.MonkeyPatch, age_s: float) -> None:
+    client._gateways.patience_s = 0
+    with pytest.raises(Unavailable):
+        client.claim(12, 40, 7) if is_claim else client.insert("compat", [(1, 2)])
+    client._gateways.patience_s, later = 60, time.time() + age_s
+    monkeypatch.setattr(time, "time", lambda: later)
+
+
+@pytest.mark.parametrize("is_claim", [False, True])
+@pytest.mark.parametrize("answers", [[void(9)], [RECEIPT, answer(409)]])
+def test_a_write_that_the_cluster_may_have_forgotten_is_neither_applied_again_nor_called_refused(
+    answers: list[bytes], is_claim: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    tickets: list[str] = []
+    with scripted(*answers, RECEIPT, tickets=tickets) as (client, _):
+        for _earlier in answers[1:]:
+            client.insert("compat", [(5, 6)])
+        leave_in_doubt(client, is_claim, monkeypatch, age_s=5000)
+        with pytest.raises(Forgotten):
+            client.resume()
+        assert tickets[-1] == "renew"
+        client.insert("compat", [(3, 4)])
+
+
+def test_a_write_is_resumed_within_the_hour_and_a_release_goes_on_after_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    with scripted(void(5), RECEIPT, answer(409), RECEIPT) as (client, requests):
+        leave_in_doubt(client, False, monkeypatch, age_s=3000)
+        assert client.resume()
+        leave_in_doubt(client, True, monkeypatch, age_s=5000)
+        client.release(12, 40, 7)
+    assert routes(requests)[2:] == [("claims", "2"), ("updates", "1")]

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use roundhouse_client::{At, Claim, ClaimOutcome, Error, Graph};
 
 use crate::connect::Connect;
-use crate::write_json;
+use crate::{doubt, write_json};
 
 /// The flags that `claim` and `release` share.
 #[derive(clap::Args)]
@@ -33,27 +33,30 @@ pub struct Booking {
 pub struct MakeClaim {
     /// Repeats the claim that an earlier command left in doubt, so that it is judged once. That command gave the value.
     #[arg(long, value_name = "REQUEST", value_parser = request_named)]
-    settle: Option<(String, u64)>,
+    settle: Option<(String, u64, Option<u64>)>,
     #[command(flatten)]
     booking: Booking,
 }
 
-fn request_named(text: &str) -> Result<(String, u64)> {
-    let (producer, seq) = text.split_once(':').context("it is PRODUCER:SEQ")?;
-    Ok((producer.into(), seq.parse()?))
+fn request_named(text: &str) -> Result<(String, u64, Option<u64>)> {
+    let (producer, rest) = text.split_once(':').context("it is PRODUCER:SEQ:TIME")?;
+    let (seq, sent_at) = rest.split_once(':').map_or((rest, None), |(seq, sent_at)| (seq, Some(sent_at)));
+    Ok((producer.into(), seq.parse()?, sent_at.map(str::parse).transpose()?))
 }
 
 impl MakeClaim {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let Booking { left, right, owner, graph, json, connect } = self.booking;
         let client = connect.client()?;
-        let resumed = self.settle.map(|(name, seq)| client.resume_producer(&name, seq)).transpose()?;
+        let resumed =
+            self.settle.map(|(name, seq, sent_at)| doubt::resume(&client, &name, seq, sent_at)).transpose()?;
         let mut producer = resumed.unwrap_or_else(|| client.producer());
         let outcome = match producer.book(graph, Claim { left, right, owner }).await {
             Err(error @ Error::Unavailable(_)) => {
-                let request = format!("{}:{}", producer.name(), producer.next_seq());
+                let request = format!("{}:{}:{}", producer.name(), producer.next_seq(), doubt::sent_at(&producer));
                 bail!("the pair may be held. Before any release, run this again with --settle {request}: {error}")
             }
+            Err(error @ Error::Forgotten) => bail!("the pair may be held. Claim it afresh, or release it: {error}"),
             outcome => outcome?,
         };
         let ClaimOutcome { batch, granted, reason } = outcome;

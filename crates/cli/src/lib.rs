@@ -13,6 +13,7 @@ mod words;
 
 mod claims;
 mod connect;
+mod doubt;
 mod edges;
 mod graphs;
 mod load;
@@ -35,7 +36,7 @@ pub enum Command {
     /// Drops a graph, with all its edges, results and claims. This cannot be undone.
     Drop(graphs::DropGraph),
     /// Saves the edges, or the capacities, in a CSV or Parquet file.
-    Load(load::Load),
+    Load(Box<load::Load>),
     /// Says how a cluster is, and fails if it is not healthy.
     Status(status::ShowStatus),
     /// Prints the matching's summary, one vertex's partner, all the pairs, or all the claims.

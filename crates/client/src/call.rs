@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -30,6 +30,8 @@ const BACKOFF_STEP: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
 /// Longer than a gateway works on a change of the catalogue.
 const TURN: Duration = Duration::from_secs(10);
+/// A cluster remembers a producer for at least this long.
+const REMEMBERED: Duration = Duration::from_secs(3600);
 const TICKET: &str = "roundhouse-ticket";
 
 /// Whether a request may be sent again after an attempt whose outcome is unknown.
@@ -52,15 +54,32 @@ pub struct Call {
     /// CSV, or an object of JSON.
     pub body: Option<Bytes>,
     pub repeat: Repeat,
+    /// If it is a producer's request: its `seq`, and when it was first sent.
+    pub numbered: Option<(u64, SystemTime)>,
 }
 
 impl Call {
     pub fn get(target: String) -> Self {
-        Self { method: Method::GET, target, body: None, repeat: Repeat::Safe }
+        Self { method: Method::GET, target, body: None, repeat: Repeat::Safe, numbered: None }
     }
 
     pub fn post(target: String, body: Bytes, repeat: Repeat) -> Self {
-        Self { method: Method::POST, target, body: Some(body), repeat }
+        Self { method: Method::POST, target, body: Some(body), repeat, numbered: None }
+    }
+
+    /// Whether the log may have applied it, and forgotten that. This is by the wall clock, which goes on while a machine sleeps.
+    fn is_overdue(&self) -> bool {
+        self.numbered.is_some_and(|(_, sent_at)| sent_at.elapsed().is_ok_and(|age| age > REMEMBERED))
+    }
+
+    /// Whether `setback` is what a log that has forgotten it would say. Only a first request can pass for a new one.
+    fn may_be_forgotten(&self, setback: &Setback) -> bool {
+        let is_first = matches!(self.numbered, Some((1, _)));
+        self.is_overdue()
+            && match setback {
+                Setback::Void(_) => is_first,
+                _ => matches!(setback, Setback::Refused(Error::Refused { status: 409, .. })),
+            }
     }
 }
 
@@ -78,8 +97,9 @@ struct Standing {
 impl Standing {
     fn at_first(call: &Call, ticket: u64) -> Self {
         let ticket = (call.body.is_some() && call.repeat != Repeat::Unsafe).then_some(ticket);
-        let is_owed = call.repeat == Repeat::Owed;
-        Self { ticket, is_renewing: call.repeat == Repeat::TakingOver, in_doubt: is_owed, is_owed }
+        // The client's ticket may be from after an overdue request was forgotten, and have it applied again.
+        let is_owed = call.repeat == Repeat::Owed || call.is_overdue();
+        Self { ticket, is_renewing: call.repeat == Repeat::TakingOver || call.is_overdue(), in_doubt: is_owed, is_owed }
     }
 
     fn header(&self) -> Option<String> {
@@ -167,6 +187,9 @@ impl Client {
             standing.in_doubt |= matches!(outcome, Err(Setback::Unknown(_)));
             last_word = match outcome {
                 Ok(answer) => return Ok(answer),
+                Err(why) if (standing.in_doubt || !attempts.is_empty()) && call.may_be_forgotten(&why) => {
+                    return Err(Error::Forgotten);
+                }
                 Err(Setback::Void(ticket)) => {
                     standing.take(ticket);
                     (attempts, next_start) = (VecDeque::new(), started);

@@ -19,6 +19,9 @@ pub enum Error {
     /// No gateway has ever taken a connection from this client, so nothing was sent.
     #[error("the cluster is not running, or not at these addresses, and nothing was sent: {0}")]
     Unreachable(String),
+    /// A write has been in doubt for longer than the cluster remembers. It will not be applied from now on.
+    #[error("after over an hour the cluster cannot say whether the request was applied; it is not sent again")]
+    Forgotten,
     /// A stream ended before it was whole.
     #[error("the stream was cut off: {0}")]
     CutOff(String),

@@ -192,7 +192,8 @@ impl Client {
             batch: Batch,
         }
         let body = Some(serde_json::to_vec(definition).expect("a definition is plain data").into());
-        let call = Call { method: Method::PUT, target: format!("/v1/graphs/{graph}"), body, repeat: Repeat::InTurn };
+        let call =
+            Call { method: Method::PUT, body, repeat: Repeat::InTurn, ..Call::get(format!("/v1/graphs/{graph}")) };
         Ok(self.json::<Creation>(call).await?.batch)
     }
 

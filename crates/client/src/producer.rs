@@ -74,6 +74,8 @@ pub struct Producer {
     next_seq: u64,
     /// The request that has `next_seq`, from when it is first sent until its outcome is known.
     unsettled: Option<Post>,
+    /// When that was first sent.
+    sent_at: Option<SystemTime>,
     /// When it was made or last began a request that was saved, unless its name is the user's. This is the wall clock,
     /// which goes on while a machine sleeps.
     last_used: Option<SystemTime>,
@@ -91,6 +93,7 @@ impl Client {
             name,
             next_seq: 1,
             unsettled: None,
+            sent_at: None,
             last_used: Some(SystemTime::now()),
             taken_over: None,
         }
@@ -108,6 +111,7 @@ impl Client {
             name: name.to_owned(),
             next_seq,
             unsettled: None,
+            sent_at: None,
             last_used: None,
             taken_over: None,
         })
@@ -120,6 +124,17 @@ impl Producer {
     #[must_use]
     pub fn taking_over(self) -> Self {
         Self { taken_over: Some(BTreeSet::new()), ..self }
+    }
+
+    /// The same producer, whose next request repeats one that an earlier run has left in doubt, with that run's [`Self::sent_at`].
+    #[must_use]
+    pub fn in_doubt_since(self, sent_at: Option<SystemTime>) -> Self {
+        Self { sent_at, ..self }
+    }
+
+    /// When the request whose outcome is unknown was first sent, if there is one.
+    pub fn sent_at(&self) -> Option<SystemTime> {
+        self.sent_at
     }
 
     /// Its name.
@@ -166,6 +181,8 @@ impl Producer {
     }
 
     /// Repeats the request whose outcome is unknown, if there is one, and returns its receipt. A claim has none.
+    ///
+    /// After an hour it may fail with [`Error::Forgotten`].
     pub async fn settle(&mut self) -> Result<Option<Receipt>, Error> {
         let Some(post) = self.unsettled.clone() else { return Ok(None) };
         Ok(serde_json::from_value(self.repeat(post).await?).ok())
@@ -189,9 +206,10 @@ impl Producer {
         let target = format!("{path}?producer={}&seq={}", self.name, self.next_seq);
         let mut client = self.client.clone();
         client.options.hedge_after *= if is_slow { 2 } else { 1 };
-        let outcome = client.json(Call::post(target, body, repeat)).await;
-        if matches!(outcome, Ok(_) | Err(Error::Refused { .. } | Error::Unreachable(_))) {
-            self.unsettled = None;
+        let numbered = Some((self.next_seq, *self.sent_at.get_or_insert_with(SystemTime::now)));
+        let outcome = client.json(Call { numbered, ..Call::post(target, body, repeat) }).await;
+        if matches!(outcome, Ok(_) | Err(Error::Refused { .. } | Error::Unreachable(_) | Error::Forgotten)) {
+            (self.unsettled, self.sent_at) = (None, None);
             self.next_seq += u64::from(outcome.is_ok());
         }
         outcome

@@ -27,3 +27,7 @@ class Unavailable(RoundhouseError):
 
 class Unreachable(Unavailable):
     """No gateway has ever taken a connection from this client, so nothing was sent."""
+
+
+class Forgotten(RoundhouseError):
+    """A write was in doubt for over an hour, and the cluster cannot say if it was applied. It will not be from now."""

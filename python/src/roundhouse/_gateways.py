@@ -19,7 +19,7 @@ import urllib3
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, ReadTimeoutError
 
-from ._errors import Refused, Unavailable, Unreachable
+from ._errors import Forgotten, Refused, Unavailable, Unreachable
 
 ARROW = "application/vnd.apache.arrow.stream"
 FIRST_TIMEOUT_S = 2.0
@@ -27,6 +27,8 @@ _PATIENCE_S = 60.0
 _FIRST_CONTACT_PATIENCE_S = 2.0
 """If no gateway has taken a connection by then, the cluster is probably not running."""
 _TICKET = "Roundhouse-Ticket"
+_REMEMBERED_S = 3600
+"""A cluster remembers a producer for at least this long."""
 _BACKOFF_STEP_S = 0.01
 _BACKOFF_MAX_S = 0.2
 
@@ -73,16 +75,21 @@ class Gateways:
         headers: Mapping[str, str] | None = None,
         body: bytes | None = None,
         in_doubt: bool = False,
+        numbered: tuple[int, float] | None = None,
         is_repeatable: bool = True,
         timeout_s: float = FIRST_TIMEOUT_S,
     ) -> T:
         """Makes attempts until one succeeds, and `finish` has read what it needs of it. By default a `body` is posted.
 
         `in_doubt` says that an earlier call has sent the same request, with an unknown outcome.
+        A producer's request is `numbered`, with its `seq` and the time at which it was first sent.
         """
         deadline, failures, last_word = time.monotonic() + self.patience_s, 0, "silence"
         early_deadline = time.monotonic() + _FIRST_CONTACT_PATIENCE_S
         ticket = {_TICKET: self._ticket} if body is not None and is_repeatable else {}
+        if _is_overdue(numbered):
+            # The client's ticket may be from after the request was forgotten, and have it applied again.
+            ticket[_TICKET] = "renew"
         while (left_s := deadline - time.monotonic()) > 0:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
             failures += 1
@@ -110,6 +117,8 @@ class Gateways:
                 self.move_on()
             else:
                 last_word = str(refusal)
+                if in_doubt and _may_be_forgotten(numbered, refusal.status):
+                    raise Forgotten("after over an hour the cluster cannot say whether the request was applied")
                 if refusal.status == 412 and _TICKET in response.headers:
                     in_doubt &= ticket.get(_TICKET) != "renew"
                     self._ticket = ticket[_TICKET] = response.headers[_TICKET]
@@ -137,6 +146,16 @@ def graph_path(graph: str) -> str:
         raise ValueError(f"a graph's name is 1 to 64 of a-z0-9_-, not {graph!r}")
     # Not by formatting, which gives the member's name for an enumeration of texts.
     return "/v1/graphs/" + graph
+
+
+def _is_overdue(numbered: tuple[int, float] | None) -> bool:
+    """Whether the log may have applied a request, and forgotten that. The wall clock goes on while a laptop sleeps."""
+    return numbered is not None and time.time() - numbered[1] > _REMEMBERED_S
+
+
+def _may_be_forgotten(numbered: tuple[int, float] | None, status: int) -> bool:
+    """Whether a log that has forgotten a request would answer with `status`. Only a first can pass for a new one."""
+    return numbered is not None and _is_overdue(numbered) and (status == 409 or (status, numbered[0]) == (412, 1))
 
 
 def _is_final(status: int, is_write_in_doubt: bool) -> bool:

@@ -4,12 +4,13 @@ import json
 import secrets
 import threading
 import time
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from urllib.parse import quote
 
 import pyarrow as pa
 
-from ._errors import Refused, RoundhouseError, Unreachable
+from ._errors import Forgotten, Refused, RoundhouseError, Unreachable
 from ._gateways import ARROW, Gateways, graph_path
 from ._results import ClaimOutcome, Receipt
 
@@ -47,6 +48,8 @@ class _Place:
     saved_rows: int = 0
     unanswered: Claim | None = None
     graph_id: int | None = None
+    # No attempt of the request with `next_seq` is older.
+    sent_at: float = 0
 
 
 def _fresh() -> _Place:
@@ -89,7 +92,8 @@ class Producer:
         """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
         with self._lock:
             if self.place.unanswered == claim:
-                self._post_claim(in_doubt=True)
+                with suppress(Forgotten):
+                    self._post_claim(in_doubt=True)
 
     def resume(self) -> Receipt | None:
         """Finishes a write or a claim that was broken off, if there is one."""
@@ -103,6 +107,7 @@ class Producer:
             raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
         if self._is_anonymous and time.time() - self.place.used_at > _IDLE_MAX_S:
             self.place = _fresh()
+        self.place = replace(self.place, sent_at=time.time())
 
     def _target(self, graph: str, route: str) -> str:
         return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq}"
@@ -117,8 +122,9 @@ class Producer:
                 headers={"Content-Type": "application/json"},
                 body=json.dumps({"left": claim.left, "right": claim.right, "owner": claim.owner}).encode(),
                 in_doubt=in_doubt,
+                numbered=(place.next_seq, place.sent_at),
             )
-        except (Refused, Unreachable):
+        except (Refused, Unreachable, Forgotten):
             self.place = replace(place, unanswered=None)
             raise
         except BaseException as error:
@@ -139,6 +145,9 @@ class Producer:
                 error.saved_rows = saved_rows
             if isinstance(error, Unreachable):
                 self.place = replace(self.place, unsaved=None)
+            elif isinstance(error, Forgotten):
+                self.place = replace(self.place, unsaved=None)
+                error.add_note(f"The first {saved_rows} rows are saved, and up to {REQUEST_ROWS_MAX} more may be.")
             elif isinstance(error, Refused):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and no others. The message counts from there.")
@@ -158,9 +167,15 @@ class Producer:
             headers={"Content-Type": ARROW},
             body=sink.getvalue().to_pybytes(),
             in_doubt=in_doubt,
+            numbered=(place.next_seq, place.sent_at),
         )
         unsaved, saved_rows = rest if len(rest) else None, place.saved_rows + len(rows)
         self.place = replace(
-            place, next_seq=place.next_seq + 1, used_at=started_at, unsaved=unsaved, saved_rows=saved_rows
+            place,
+            next_seq=place.next_seq + 1,
+            used_at=started_at,
+            sent_at=time.time(),
+            unsaved=unsaved,
+            saved_rows=saved_rows,
         )
         return receipt

@@ -29,6 +29,10 @@ pub struct Doubt {
     pub producer: String,
     pub seq: u64,
     pub rows: usize,
+    /// When it was first sent, in seconds since 1970.
+    pub sent_at: Option<u64>,
+    /// Whether it is too late to repeat it.
+    pub is_forgotten: bool,
 }
 
 impl Report {
@@ -59,6 +63,12 @@ impl fmt::Display for Report {
             write!(f, " Bad rows left out: {}.", HumanCount(self.bad_rows))?;
         }
         match &self.in_doubt {
+            Some(doubt) if doubt.is_forgotten => write!(
+                f,
+                "\nOne request, for {}, may be saved or not. No later row is.\n\
+                 To send its rows in any case and go on, run this again with --skip {done}, and without --settle",
+                rows(done, doubt.rows as u64)
+            ),
             Some(doubt) => write!(
                 f,
                 "\nOne request, for {}, may be saved or not. No later row is.\n\
@@ -81,7 +91,8 @@ fn rows(before: u64, count: u64) -> String {
 
 impl fmt::Display for Doubt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}:{}", self.producer, self.seq, self.rows)
+        write!(f, "{}:{}:{}", self.producer, self.seq, self.rows)?;
+        self.sent_at.map_or(Ok(()), |sent_at| write!(f, ":{sent_at}"))
     }
 }
 
@@ -89,8 +100,12 @@ impl FromStr for Doubt {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let [producer, seq, rows] = text.split(':').collect::<Vec<_>>()[..] else { bail!("it is PRODUCER:SEQ:ROWS") };
-        let doubt = Self { producer: producer.into(), seq: seq.parse()?, rows: rows.parse()? };
+        let [producer, seq, rows, ref time @ ..] = text.splitn(4, ':').collect::<Vec<_>>()[..] else {
+            bail!("it is PRODUCER:SEQ:ROWS:TIME")
+        };
+        let sent_at = time.first().map(|time| time.parse()).transpose()?;
+        let doubt =
+            Self { producer: producer.into(), seq: seq.parse()?, rows: rows.parse()?, sent_at, is_forgotten: false };
         ensure!((1..=Body::UPDATES_MAX).contains(&doubt.rows), "no request has {rows} rows");
         Ok(doubt)
     }

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::report::{Doubt, Report};
 use super::source::Row;
+use crate::doubt::{resume, sent_at};
 
 /// After a signal, the request in flight has this long to get its receipt.
 const GRACE: Duration = Duration::from_secs(2);
@@ -44,7 +45,7 @@ pub struct Sender {
 impl Sender {
     pub fn new(client: &Client, graph: Graph, report: Report, progress: ProgressBar) -> Result<Self> {
         let producer = match &report.in_doubt {
-            Some(doubt) => client.resume_producer(&doubt.producer, doubt.seq)?,
+            Some(doubt) => resume(client, &doubt.producer, doubt.seq, doubt.sent_at)?,
             None => client.producer(),
         };
         // This may be the second run of a load that was killed with a request on its way.
@@ -104,7 +105,9 @@ impl Sender {
             Some(Err(Error::Refused { .. })) => {}
             _ => {
                 let (producer, seq) = (self.producer.name().into(), self.producer.next_seq());
-                self.report.in_doubt = Some(Doubt { producer, seq, rows: rows.len() });
+                let is_forgotten = matches!(outcome, Some(Err(Error::Forgotten)));
+                let sent_at = self.report.in_doubt.as_ref().map_or(Some(sent_at(&self.producer)), |it| it.sent_at);
+                self.report.in_doubt = Some(Doubt { producer, seq, rows: rows.len(), sent_at, is_forgotten });
             }
         }
         outcome.transpose()?;

@@ -308,3 +308,27 @@ fn a_plain_drop_is_as_old_as_its_head_however_late_its_turn_comes() {
     assert_eq!(&status, b"HTTP/1.1 503");
     assert_eq!(cluster.gateway(0).get("/v1/graphs/berlin/state").number("saved_updates"), 1);
 }
+
+/// A log that has forgotten a producer is like one that has never heard of it.
+#[test]
+fn a_request_that_is_settled_after_the_cluster_may_have_forgotten_it_is_not_applied_again() {
+    let cluster = Cluster::new(1, "");
+    let file = cluster.dir.path().join("updates.csv");
+    std::fs::write(&file, "insert,12,40\n").unwrap();
+    let settle = |command: &str, request: &str, age_s: u64| {
+        let sent_at = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - age_s;
+        let output = roundhouse(&format!("{command} --settle {request}:{sent_at}"), cluster.dir.path());
+        (output.status.success(), String::from_utf8_lossy(&output.stderr).contains("cannot say whether"))
+    };
+    let (load, claim) = (&format!("load {}", file.display()), "claim 12 40 --owner 7");
+    for (command, request) in [(&load[..], "p:1:1"), (load, "p:2:1"), (claim, "p:1"), (claim, "p:2")] {
+        assert_eq!(settle(command, request, 5_000), (false, true), "{command} {request}");
+    }
+    let saved_updates = || cluster.gateway(0).get("/v1/graphs/compat/state").number("saved_updates");
+    assert_eq!(saved_updates(), 0);
+    // In time it is applied. And while the producer is remembered, its age does no harm.
+    for (command, request, age_s) in [(&load[..], "p:1:1", 3_000), (load, "p:1:1", 5_000), (claim, "p:2", 5_000)] {
+        assert_eq!(settle(command, request, age_s), (true, false), "{command} {request}");
+    }
+    assert_eq!(saved_updates(), 2);
+}
