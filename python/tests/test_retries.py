@@ -131,7 +131,7 @@ def test_every_write_shows_the_last_ticket_that_the_client_was_given() -> None:
         client.insert("compat", [(1, 2)])
         client.claim(1, 2, 7)
         client.create_graph("berlin")
-    assert tickets == ["0", "5", "5", "5", "9"]
+    assert tickets == ["renew", "5", "5", "5", "9"]
 
 
 def events(batch: int, digest: str, lines: str = "", is_snapshot: bool = False) -> bytes:
@@ -162,7 +162,7 @@ def test_a_write_in_doubt_on_a_full_cluster_ends_once_its_attempts_are_void() ->
         with pytest.raises(Refused):
             client.insert("compat", [(1, 2)])
         client.release(3, 4, 7)
-    assert tickets == ["0", "5", "5", "renew", "6", "6"]
+    assert tickets == ["renew", "5", "5", "renew", "6", "6"]
 
 
 def leave_in_doubt(client: Client, is_claim: bool, monkeypatch: pytest.MonkeyPatch, age_s: float) -> None:
@@ -196,3 +196,12 @@ def test_a_write_is_resumed_within_the_hour_and_a_release_goes_on_after_it(monke
         leave_in_doubt(client, True, monkeypatch, age_s=5000)
         client.release(12, 40, 7)
     assert routes(requests)[2:] == [("claims", "2"), ("updates", "1")]
+
+
+def test_the_first_write_to_each_graph_voids_what_a_killed_program_has_on_its_way() -> None:
+    tickets: list[str] = []
+    with scripted(void(5), GRANTED, RECEIPT, void(6), RECEIPT, RECEIPT, tickets=tickets) as (client, _):
+        client.claim(1, 2, 7)
+        for graph in ["compat", "berlin", "berlin"]:
+            client.release(1, 2, 7, graph=graph)
+    assert tickets == ["renew", "5", "5", "renew", "6", "6"]

@@ -50,7 +50,8 @@ impl MakeClaim {
         let client = connect.client()?;
         let resumed =
             self.settle.map(|(name, seq, sent_at)| doubt::resume(&client, &name, seq, sent_at)).transpose()?;
-        let mut producer = resumed.unwrap_or_else(|| client.producer());
+        // A claim of a command that was killed must not land behind this one, nor behind a release.
+        let mut producer = resumed.unwrap_or_else(|| client.producer()).taking_over();
         let outcome = match producer.book(graph, Claim { left, right, owner }).await {
             Err(error @ Error::Unavailable(_)) => {
                 let request = format!("{}:{}:{}", producer.name(), producer.next_seq(), doubt::sent_at(&producer));
@@ -76,7 +77,7 @@ impl Booking {
     pub async fn release(self, out: &mut impl Write) -> Result<()> {
         let Self { left, right, owner, graph, json, connect } = self;
         let client = connect.client()?;
-        let receipt = client.producer().send(graph, &[Claim { left, right, owner }.release()]).await?;
+        let receipt = client.producer().taking_over().send(graph, &[Claim { left, right, owner }.release()]).await?;
         let shown =
             client.on(graph).matching(At::showing(receipt)).await.context("it is saved, but no result shows it yet")?;
         Ok(match json {

@@ -225,8 +225,8 @@ class Client:
     def resume(self) -> Receipt | None:
         """Finishes the write or claim that `Unavailable` or Ctrl-C broke off, if any, so that it is applied once.
 
-        Call it within an hour. After that the cluster may have forgotten whether the last request was applied: this then
-        raises `Forgotten`, and the client takes other writes again.
+        Call it within an hour. After that the cluster may have forgotten whether the last request was applied:
+        this then raises `Forgotten`, and the client takes other writes again.
         A claim has no receipt: make it again, to learn how it stands.
         """
         return self._producer.resume()

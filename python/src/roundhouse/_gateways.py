@@ -57,6 +57,7 @@ class Gateways:
         self.patience_s = _PATIENCE_S if patience_s is None else patience_s
         self._gives_up_early = patience_s is None
         self._ticket = "0"
+        self._taken_over: set[str | None] = {None}
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -76,6 +77,7 @@ class Gateways:
         body: bytes | None = None,
         in_doubt: bool = False,
         numbered: tuple[int, float] | None = None,
+        writes_to: str | None = None,
         is_repeatable: bool = True,
         timeout_s: float = FIRST_TIMEOUT_S,
     ) -> T:
@@ -83,12 +85,13 @@ class Gateways:
 
         `in_doubt` says that an earlier call has sent the same request, with an unknown outcome.
         A producer's request is `numbered`, with its `seq` and the time at which it was first sent.
+        The first that `writes_to` a graph voids all that is on its way there, since that may be a killed run's.
         """
         deadline, failures, last_word = time.monotonic() + self.patience_s, 0, "silence"
         early_deadline = time.monotonic() + _FIRST_CONTACT_PATIENCE_S
         ticket = {_TICKET: self._ticket} if body is not None and is_repeatable else {}
-        if _is_overdue(numbered):
-            # The client's ticket may be from after the request was forgotten, and have it applied again.
+        # The client's ticket may be from after an overdue request was forgotten, and have it applied again.
+        if writes_to not in self._taken_over or _is_overdue(numbered):
             ticket[_TICKET] = "renew"
         while (left_s := deadline - time.monotonic()) > 0:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
@@ -122,6 +125,7 @@ class Gateways:
                 if refusal.status == 412 and _TICKET in response.headers:
                     in_doubt &= ticket.get(_TICKET) != "renew"
                     self._ticket = ticket[_TICKET] = response.headers[_TICKET]
+                    self._taken_over.add(writes_to)
                     pause_s = 0
                 elif refusal.status == 429:
                     wait_s = response.headers.get("Retry-After", "")

@@ -123,6 +123,7 @@ class Producer:
                 body=json.dumps({"left": claim.left, "right": claim.right, "owner": claim.owner}).encode(),
                 in_doubt=in_doubt,
                 numbered=(place.next_seq, place.sent_at),
+                writes_to=claim.graph,
             )
         except (Refused, Unreachable, Forgotten):
             self.place = replace(place, unanswered=None)
@@ -168,6 +169,7 @@ class Producer:
             body=sink.getvalue().to_pybytes(),
             in_doubt=in_doubt,
             numbered=(place.next_seq, place.sent_at),
+            writes_to=place.graph,
         )
         unsaved, saved_rows = rest if len(rest) else None, place.saved_rows + len(rows)
         self.place = replace(

@@ -332,3 +332,21 @@ fn a_request_that_is_settled_after_the_cluster_may_have_forgotten_it_is_not_appl
     }
     assert_eq!(saved_updates(), 2);
 }
+
+#[test]
+fn a_killed_claim_does_not_land_behind_the_next_claim_or_release() {
+    let cluster = Cluster::new(1, "");
+    let tap = Tap::holding(&cluster, could_be_applied);
+    for (next, saved_updates) in [("release", 1), ("claim", 2)] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+        let mut first =
+            command.args(["claim", "12", "40", "--owner", "7", "--gateways", &tap.address]).spawn().unwrap();
+        let is_held = |request: &Vec<u8>| could_be_applied(&String::from_utf8_lossy(request));
+        let late = eventually("the claim", || tap.take().into_iter().find(is_held));
+        first.kill().and_then(|()| first.wait()).unwrap();
+
+        roundhouse(&format!("{next} 12 40 --owner 7"), cluster.dir.path());
+        tap.replay(&[late]);
+        assert_eq!(cluster.gateway(0).get("/v1/graphs/compat/state").number("saved_updates"), saved_updates);
+    }
+}
