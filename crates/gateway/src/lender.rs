@@ -15,12 +15,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::Error;
 
-const TICK: Duration = Duration::from_millis(250);
+/// How often a gateway looks whether it has stood still.
+pub(crate) const TICK: Duration = Duration::from_millis(250);
 /// A client may have moved on after this long. It is less than the leader waits for a silent gateway before it answers a
 /// creation or a drop, so no graph is replaced within a shorter pause.
-const STALL: Duration = Duration::from_millis(750);
+pub(crate) const STALL: Duration = Duration::from_millis(750);
 /// How long it takes at most to notice the requests that have piled up.
-const BACKLOG_TIME: Duration = Duration::from_secs(1);
+pub(crate) const BACKLOG_TIME: Duration = Duration::from_secs(1);
 /// A request that has waited out more tickets than this is lent one that is void.
 const TICKETS_KEPT: usize = 64;
 

@@ -86,6 +86,20 @@ fn pipelined_requests_are_answered_in_order_wherever_the_packets_end() {
 }
 
 #[test]
+fn a_client_that_connects_sends_and_closes_its_half_gets_its_answer_in_one_piece() {
+    let address = start();
+    let is_whole = || {
+        let (mut socket, mut answer) = (open(address, echo_head(2)), [0; 512]);
+        // The body and the end then come in one packet.
+        rustix::net::sockopt::set_tcp_cork(&socket, true).unwrap();
+        socket.write_all(b"ok").and_then(|()| socket.shutdown(Shutdown::Write)).unwrap();
+        socket.read(&mut answer).is_ok_and(|count| answer[..count].ends_with(b"ok"))
+    };
+    // A busy machine may hold the server up for so long that it must ask whether the client is still there.
+    assert!((0..300).any(|_| is_whole()));
+}
+
+#[test]
 fn a_client_that_expects_100_continue_gets_it() {
     let mut socket = open(start(), echo_head(2).replace("\r\n\r\n", "\r\nExpect: 100-continue\r\n\r\n"));
     let mut interim = [0; 25];

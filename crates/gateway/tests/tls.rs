@@ -140,6 +140,8 @@ fn a_write_acts_if_its_client_has_only_finished_sending_and_not_if_it_has_hung_u
     }
     let [abrupt, orderly, listening] = clients;
     drop((abrupt, orderly));
+    // After a shorter pause nobody has moved on.
+    std::thread::sleep(Duration::from_secs(1));
     server.pause.wait();
     assert!(rest(listening).unwrap().starts_with(b"HTTP/1.1 200 OK\r\n"));
     assert!(rest(server.open("POST /count HTTP/1.0\r\n\r\n")).unwrap().ends_with(b"\r\n\r\n2"));

@@ -35,6 +35,7 @@ use tower::ServiceExt;
 
 use self::head::{Framing, Manners};
 use self::lobby::{Arrival, Lobby};
+use self::presence::{Door, Newcomers};
 use self::receive::{Failure, Received, Start};
 use self::socket::Client;
 use self::spool::Spooler;
@@ -74,6 +75,7 @@ struct Server {
     turns: [Turns; 3],
     /// Behind TLS, the turns for [`send::with_length`].
     collecting: Option<Semaphore>,
+    newcomers: Newcomers,
     to_lobby: mpsc::UnboundedSender<(IdleSocket, Trust)>,
 }
 
@@ -115,6 +117,7 @@ async fn serve_behind(
         turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS]
             .map(|count| Turns::new(count, limits.heads_bytes)),
         collecting: has_tls.then(|| Semaphore::new(COLLECTING_TURNS)),
+        newcomers: Newcomers::default(),
         to_lobby,
     });
     tokio::spawn(server.clone().accept(listener, trust_after(Trust::Anonymous, tokens.as_deref(), &[])));
@@ -151,8 +154,10 @@ async fn serve_behind(
 
 impl Server {
     async fn accept(self: Arc<Self>, listener: TcpListener, trust: Trust) {
+        let mut door = Door::new(listener);
         loop {
-            match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).and(socket.into_std())) {
+            match door.accept(&self.newcomers).await.and_then(|socket| socket.set_nodelay(true).and(socket.into_std()))
+            {
                 Ok(socket) => drop(self.to_lobby.send((socket, trust))),
                 Err(error) => {
                     tracing::debug!(%error, "cannot accept a client");
@@ -217,7 +222,7 @@ impl Server {
         match self.receive(socket, trust, start).await {
             Ok(Received { mut request, mut manners, turn }) => {
                 if !request.method().is_safe() {
-                    presence::ensure(socket, &mut manners).await?;
+                    presence::ensure(socket, &self.newcomers, &mut manners).await?;
                 }
                 let _turn = turn.begin(&mut request);
                 if request.method() == Method::POST {

@@ -3,24 +3,70 @@
 //! One that has given up on a paused gateway, or on a network that was cut, has moved on, and its request must not act.
 //! But closing a socket looks just like closing its sending half, after which a client may well wait for the answer. They differ
 //! only in that a closed socket answers data with a reset. So the answer's first byte, which is always the same, is sent ahead.
+//!
+//! That takes time, and surprises a client that reads only once. So it is spared those that have only just connected.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::head::Manners;
 use super::socket::try_peek;
+use crate::lender::{BACKLOG_TIME, STALL, TICK};
 
 /// A reset is awaited for this many pauses. One long pause could be over before the task that speaks TLS has had a turn.
 const LOOKS: usize = 10;
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
+const NEWCOMERS_MAX: usize = 256;
 
-/// Fails if the client has hung up. If it takes the answer's first byte to find out, that is noted in `manners`.
-pub(super) async fn ensure(socket: &TcpStream, manners: &mut Manners) -> io::Result<()> {
-    if !has_finished_sending(socket)? {
+/// The connections that were made last, and when.
+#[derive(Default)]
+pub(super) struct Newcomers(Mutex<VecDeque<(RawFd, Instant)>>);
+
+/// Accepts connections, and knows whether they may have waited for that.
+pub(super) struct Door {
+    listener: TcpListener,
+    looked_at: Instant,
+    backlog_until: Instant,
+}
+
+impl Door {
+    pub fn new(listener: TcpListener) -> Self {
+        Self { listener, looked_at: Instant::now(), backlog_until: Instant::now() }
+    }
+
+    pub async fn accept(&mut self, newcomers: &Newcomers) -> io::Result<TcpStream> {
+        loop {
+            let (accepted, now) = (timeout(TICK, self.listener.accept()).await, Instant::now());
+            if now - std::mem::replace(&mut self.looked_at, now) >= STALL {
+                self.backlog_until = now + BACKLOG_TIME;
+            }
+            let Ok(accepted) = accepted else { continue };
+            let ((socket, _), mut newcomers) = (accepted?, newcomers.0.lock());
+            if now >= self.backlog_until {
+                newcomers.truncate(NEWCOMERS_MAX - 1);
+                newcomers.push_front((socket.as_raw_fd(), now));
+            }
+            return Ok(socket);
+        }
+    }
+}
+
+impl Newcomers {
+    fn contains(&self, socket: &TcpStream) -> bool {
+        self.0.lock().iter().any(|&(descriptor, at)| descriptor == socket.as_raw_fd() && at.elapsed() < STALL)
+    }
+}
+
+/// Fails if the client has hung up, and may have moved on. If it takes the answer's first byte to find out, that is noted in `manners`.
+pub(super) async fn ensure(socket: &TcpStream, newcomers: &Newcomers, manners: &mut Manners) -> io::Result<()> {
+    if !has_finished_sending(socket)? || newcomers.contains(socket) {
         return Ok(());
     }
     manners.is_answer_begun = match rustix::io::write(socket, b"H") {

@@ -284,6 +284,8 @@ fn a_plain_request_acts_if_its_client_has_only_finished_sending_and_not_if_it_ha
     }
     let mut listening = send(&cluster, 0, &plain("POST", "/v1/graphs/compat/updates", "insert,3,4").repeat(3));
     listening.shutdown(Shutdown::Write).unwrap();
+    // After a shorter pause nobody has moved on.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     cluster.signal(0, Signal::CONT);
     let mut answers = String::new();
     listening.read_to_string(&mut answers).unwrap();
