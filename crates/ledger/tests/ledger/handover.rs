@@ -1,10 +1,10 @@
 //! Moving a graph to another layout.
 
-use roundhouse_ledger::{Answer, Command, Mark, NewGraph, Regrid, Standing, Task};
+use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph, Regrid, Standing, Task};
 use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING};
-use roundhouse_protocol::{Handover, LogIndex, NodeEntry};
+use roundhouse_protocol::{Handover, LogIndex, NodeEntry, Refusal, Request, Ticket};
 use roundhouse_rounds::Need;
 
 use crate::bench::{Bench, delete, insert, outcome, report};
@@ -134,4 +134,37 @@ fn a_graph_that_is_moving_counts_once_against_the_most_graphs() {
         matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_)))
     };
     assert_eq!((2..).take_while(is_created).last(), Some(255));
+}
+
+#[test]
+fn a_graphs_id_its_void_tickets_and_its_overtaken_claims_outlast_a_move_and_a_reload() {
+    let mut bench = bench(MIB, false);
+    let showing = |ticket, measure| Request { ticket: Some(ticket), ..delete(measure) };
+    let mut renew = || match bench.save(showing(Ticket::Renewal, MATCHING)) {
+        Err(Refusal::Void { ticket }) => Ticket::Held(ticket),
+        other => panic!("{other:?}"),
+    };
+    let (void, good) = (renew(), renew());
+    // A creation ends the batch of a claim, while its graph can take no job.
+    let stuck = [(); 4].map(|()| bench.try_close(false).unwrap());
+    bench.save(Request { job_share: 1, ..delete(MATCHING) }).unwrap();
+    let (layout, policy) = bench.ledger.first_shape(&bench.plan, false);
+    let state = bench.ledger.graph_state("compat").unwrap();
+    let new = NewGraph {
+        name: "other".into(),
+        definition: state.definition.clone(),
+        layout,
+        policy,
+        empty: outcome(0),
+        ticket: None,
+    };
+    assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));
+
+    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
+    bench.ledger = postcard::from_bytes(&postcard::to_stdvec(&bench.ledger).unwrap()).unwrap();
+    let heir = bench.ledger.heir(MATCHING).unwrap();
+    assert_eq!(bench.ledger.graph_state("compat").unwrap().id, state.id);
+    assert_eq!([void, good].map(|ticket| bench.status(showing(ticket, heir))), [412, 429]);
+    assert!(matches!(bench.commit(Command::Close(Closing::default())), Answer::Closed(Ok(batch)) if batch > stuck[3]));
+    assert_eq!([void, good].map(|ticket| bench.status(showing(ticket, heir))), [412, 200]);
 }
