@@ -12,4 +12,9 @@ until it can.
 **Cost.** A close waits up to 1.2 s for a busy graph that has claims, so other graphs' results can be that much older. Such a graph answers
 429 while it has four jobs waiting and claims in a closed batch. The ledger's format changed.
 
+Measured on nine nodes, with five claims a second beside a busy second matching, and a storm every three seconds: at a round delay of 150 ms
+the median claim takes 4.0 s in place of 2.2, and a write is held up for 1.9 s at most. At 500 ms it takes 20 s in place of 9, and writes get 429 for up
+to 19 s. With eleven dispatchers that each wait for their answer, claims take as long as before. Waiting longer with the close would move the
+cost to the other graphs.
+
 **Test.** The three tests of `claims` in the ledger.
