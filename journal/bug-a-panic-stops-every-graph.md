@@ -11,7 +11,7 @@ batches no longer wait for it, as they do for a lone matching and under manual b
 publishes again. Its updates stay in the log, so a mended program simply replays them. Any other panic still ends the process.
 
 **Cost.** Release builds now unwind, which alone made the code a third larger and took a busy node of 24 MiB to 25.0. So they also have one
-codegen unit for each crate, which makes the build about a third slower, and a node within 4 MiB of its cap unmaps the code that it has run so far. That node
+codegen unit for each crate, which makes the build about a third slower, and a node near its cap unmaps the code that it has run so far. That node
 now peaks at 21.7, against 22.8 before.
 Pulses, the log's entries and the ledger each have a new field or kind.
 Under manual batches a halted graph skips batches, so its results afterwards need not equal those of a run without the bug.

@@ -37,6 +37,12 @@ fn a_full_node_takes_deletes_and_then_inserts_again() {
     check("full --nodes 1 --seed 5");
 }
 
+/// Its program's pages alone would nearly fill it.
+#[test]
+fn so_does_the_smallest_within_its_cap() {
+    check("full --nodes 1 --seed 1665 -- --memory 24MiB");
+}
+
 #[test]
 fn a_crowd_of_slow_clients_stays_within_the_memory_cap() {
     check("crowd --nodes 1 --seconds 5 --seed 6");

@@ -122,7 +122,7 @@ impl Run {
         if let Some((routes, http)) = routes.zip(http) {
             tokio::spawn(http.serve(routes, disk));
         }
-        system::release_startup_code();
+        system::release_code();
         std::future::pending().await
     }
 }

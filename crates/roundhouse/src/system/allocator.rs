@@ -3,25 +3,36 @@
 //! Freed blocks in the middle of the heap stay resident, and a block that fits none of those holes takes new pages. One
 //! step of a cell can free most of its room and take it again in other sizes, long before any timer looks. So the
 //! allocator itself looks, whenever it has given out a small part of the cap.
+//!
+//! The pages of the program's own file are resident too. How many depends on the build, so no budget can count them. But
+//! they are a cache, and near the cap they are unmapped. Nearly all code allocates, so the allocator sees to that as well.
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::OnceLock;
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Once, OnceLock};
 
-/// Smaller blocks fit almost any hole, and are too many to count.
+/// Smaller blocks fit almost any hole, and are too many to add up across threads.
 const COUNTED_BYTES_MIN: usize = 4 << 10;
 /// It looks this often while it gives out as much as the cap.
 const LOOKS_PER_CAP: u64 = 32;
-/// So near the cap, the program's own pages are unmapped too. They pile up as code runs once, and come back cheaply.
-const CODE_MARGIN_BYTES: u64 = 4 << 20;
+/// A thread looks at the code after this many small blocks, as code that runs for the first time need make no large one.
+const SMALL_BLOCKS_PER_LOOK: u32 = 2048;
+/// So near the cap, the program's own pages are unmapped. It covers what heap and code can add between two looks.
+const CODE_MARGIN_BYTES: u64 = 5 << 20;
+/// So near the cap, they are mapped in small pieces. In the usual ones, a start or a first request can map over ten MiB
+/// between two looks. It costs the kernel half a MiB, which a node that stays far from its cap is spared.
+const SMALL_PIECES_MARGIN_BYTES: u64 = 20 << 20;
 
 #[global_allocator]
 static ALLOCATOR: Watched = Watched;
 static WATCH: OnceLock<Watch> = OnceLock::new();
+thread_local!(static SMALL_BLOCKS: Cell<u32> = const { Cell::new(0) });
 
 /// From now on, free pages are handed back at once while the process is in the last quarter of `cap_bytes`.
 pub fn stay_under(cap_bytes: u64) {
     WATCH.get_or_init(|| Watch { cap_bytes, unseen_bytes: AtomicU64::new(0) });
+    release_code_if_short(0);
 }
 
 struct Watch {
@@ -50,9 +61,11 @@ impl Watch {
 /// Nothing here allocates.
 #[inline]
 fn make_room(bytes: usize) {
-    if bytes >= COUNTED_BYTES_MIN
-        && WATCH.get().is_some_and(|watch| watch.is_tight(bytes as u64, roundhouse_machine::resident_bytes))
-    {
+    if bytes < COUNTED_BYTES_MIN {
+        if SMALL_BLOCKS.replace(SMALL_BLOCKS.get().wrapping_add(1)).is_multiple_of(SMALL_BLOCKS_PER_LOOK) {
+            release_code_if_short(0);
+        }
+    } else if WATCH.get().is_some_and(|watch| watch.is_tight(bytes as u64, roundhouse_machine::resident_bytes)) {
         super::release_free_memory();
         release_code_if_short(bytes as u64);
     }
@@ -60,11 +73,14 @@ fn make_room(bytes: usize) {
 
 /// Unmaps the program's pages if the process, with `more_bytes`, would be near its cap. It does not allocate.
 pub fn release_code_if_short(more_bytes: u64) {
-    if WATCH
-        .get()
-        .is_some_and(|it| it.is_short_of_room(roundhouse_machine::resident_bytes().saturating_add(more_bytes)))
-    {
-        super::release_startup_code();
+    static SMALL_PIECES: Once = Once::new();
+    let Some(watch) = WATCH.get() else { return };
+    let resident_bytes = roundhouse_machine::resident_bytes().saturating_add(more_bytes);
+    if resident_bytes.saturating_add(SMALL_PIECES_MARGIN_BYTES) > watch.cap_bytes {
+        SMALL_PIECES.call_once(super::map_code_in_small_pieces);
+    }
+    if watch.is_short_of_room(resident_bytes) {
+        super::release_code();
     }
 }
 

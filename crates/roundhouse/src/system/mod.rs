@@ -107,9 +107,29 @@ pub fn use_huge_pages(addresses: Range<usize>) -> bool {
 
 /// Unmaps the pages of the program's own file that have been read so far. Those that are needed again come back.
 ///
-/// They count as resident, and Linux maps 64 KiB around each one touched. So without this a node would go on paying for
-/// reading its flags and configuration, and for the other commands' code that lies next to that.
-pub fn release_startup_code() {
+/// They count as resident, and Linux maps 64 KiB or more around each one touched. So without this a node would go on paying
+/// for all code that it has ever run, and for the other commands' code that lies next to that.
+pub fn release_code() {
+    let (start, len_bytes) = code();
+    // SAFETY: up to the end of the code, the file is mapped read-only and never relocated, so it reads back the same.
+    unsafe { libc::madvise(start.cast(), len_bytes, libc::MADV_DONTNEED) };
+}
+
+/// Has Linux map little more of the program's file than is touched.
+///
+/// One request passes through so many scattered functions that the usual 64 or 128 KiB around each come to ten MiB. There is
+/// no setting for that, but it never crosses the end of a mapping, and neighbours with different advice are separate mappings.
+pub fn map_code_in_small_pieces() {
+    const PIECE_BYTES: usize = 16 << 10;
+    let (start, len_bytes) = code();
+    for offset in (0..len_bytes).step_by(2 * PIECE_BYTES) {
+        // SAFETY: this advice only turns off reading ahead.
+        unsafe { libc::madvise(start.wrapping_add(offset).cast(), PIECE_BYTES, libc::MADV_RANDOM) };
+    }
+}
+
+/// The start and the length of the program's constants and code.
+fn code() -> (*mut u8, usize) {
     // The linker defines these.
     unsafe extern "C" {
         static __executable_start: u8;
@@ -117,7 +137,5 @@ pub fn release_startup_code() {
     }
     let (start, end) = (&raw const __executable_start, &raw const etext);
     // Whole pages only, of any size that Linux has, since the next may be data.
-    let length = (end.addr() - start.addr()) & !0xffff;
-    // SAFETY: up to the end of the code, the file is mapped read-only and never relocated, so it reads back the same.
-    unsafe { libc::madvise(start.cast_mut().cast(), length, libc::MADV_DONTNEED) };
+    (start.cast_mut(), (end.addr() - start.addr()) & !0xffff)
 }
