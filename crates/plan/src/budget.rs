@@ -15,6 +15,9 @@
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. Of any more memory, a
 //! sixteenth is for the allocator's waste and the rest is room. With less, all but the process shrink, a little faster
 //! than in proportion.
+//!
+//! Where replicas leave a matching only one cell, a node holds the whole graph. If it has the log too, 7 of its process's
+//! 12 are room. They are those of the program's own pages, which a node unmaps when it nears its cap.
 
 use roundhouse_protocol::Roles;
 use serde::{Deserialize, Serialize};
@@ -27,6 +30,8 @@ pub const MEMORY_BYTES_MIN: u64 = 24 * MIB;
 /// Most of it is the program's own file, whose pages count as resident once they are near code that has run.
 const WORKER_PROCESS_BYTES: u64 = 9 * MIB;
 const SERVER_PROCESS_BYTES: u64 = 12 * MIB;
+/// How much of that becomes room where a node of the usual size holds a whole replica. At half the size nothing does.
+const SPARE_CODE_BYTES: u64 = 7 * MIB;
 /// How many cells, and how many relays, are charged in full. The large buffers of the others are not all in use at once.
 const LARGE_COPIES_MAX: u64 = 3;
 const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
@@ -51,8 +56,8 @@ pub struct Budget {
 }
 
 impl Budget {
-    /// Divides `memory_bytes` for a node with `roles`.
-    pub(crate) fn new(memory_bytes: u64, room_bytes_max: Option<u64>, roles: Roles) -> Self {
+    /// Divides `memory_bytes` for a node with `roles`, in a cluster that may have `whole_replicas` of a matching.
+    pub(crate) fn new(memory_bytes: u64, room_bytes_max: Option<u64>, roles: Roles, whole_replicas: bool) -> Self {
         let process_bytes = if roles.log || roles.gateway { SERVER_PROCESS_BYTES } else { WORKER_PROCESS_BYTES };
         // The program's file can take a few MiB more than that. At the usual size the parts' slack covers it, as they are
         // never all full at once. But that slack shrinks with them, so a smaller node keeps some memory back.
@@ -74,11 +79,16 @@ impl Budget {
             Roles { worker: true, .. } => share(8),
             Roles { worker: false, .. } => rest_bytes,
         };
+        let half_bytes = USUAL_MEMORY_BYTES / 2;
+        let spare_bytes = match whole_replicas && roles.log {
+            true => SPARE_CODE_BYTES * memory_bytes.saturating_sub(half_bytes).min(half_bytes) / half_bytes,
+            false => 0,
+        };
         Self {
             network_bytes,
             log_bytes,
             gateway_bytes,
-            work_bytes: if roles.worker { rest_bytes - gateway_bytes } else { 0 },
+            work_bytes: if roles.worker { rest_bytes - gateway_bytes + spare_bytes } else { 0 },
             cell_overhead_bytes: share(1),
             relay_bytes: share(1),
             room_bytes_max: room_bytes_max.unwrap_or(u64::MAX),

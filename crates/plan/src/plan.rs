@@ -49,6 +49,8 @@ pub struct Plan {
     pub(crate) founders: Vec<NodeEntry>,
     pub(crate) policies: Vec<Policy>,
     pub(crate) replicas: usize,
+    /// Whether it was founded with replicas of the matching, and with too few workers to give those more than one cell.
+    pub(crate) has_whole_replicas: bool,
 }
 
 impl Plan {
@@ -77,7 +79,9 @@ impl Plan {
         let usual_replicas = REPLICAS + usize::from(runs_on_all || is_vast);
         let replicas = worker_count.min(cluster.checkpoint_replicas.unwrap_or(usual_replicas));
         let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(cluster, node, roles)).collect();
-        Ok(Self { cluster: cluster.clone(), founders, policies, replicas })
+        let Policy { grid, copies, .. } = policies[MATCHING.index()];
+        let has_whole_replicas = copies > 1 && grid.cell_count() == 1;
+        Ok(Self { cluster: cluster.clone(), founders, policies, replicas, has_whole_replicas })
     }
 
     /// The configuration.
@@ -134,12 +138,16 @@ impl Plan {
 
     /// How a node of the configuration divides its memory.
     pub fn budget(&self, node: NodeId) -> Budget {
-        Budget::new(self.cluster.memory_bytes_of(node), self.cluster.room_bytes_max, self.roles(node))
+        self.divide(self.cluster.memory_bytes_of(node), self.roles(node))
     }
 
     /// The same for any node.
     pub fn budget_for(&self, node: &NodeEntry) -> Budget {
-        Budget::new(node.memory_bytes.max(MEMORY_BYTES_MIN), self.cluster.room_bytes_max, node.roles)
+        self.divide(node.memory_bytes.max(MEMORY_BYTES_MIN), node.roles)
+    }
+
+    fn divide(&self, memory_bytes: u64, roles: Roles) -> Budget {
+        Budget::new(memory_bytes, self.cluster.room_bytes_max, roles, self.has_whole_replicas)
     }
 
     /// How one of the first two graphs is run.

@@ -38,6 +38,16 @@ fn three_nodes_hold_500_000_edges() {
     }
 }
 
+/// A node then holds the whole graph, partly in the room of the program's own pages.
+#[test]
+fn three_nodes_with_twins_hold_500_000_lone_edges_even_under_siege() {
+    let (cluster, mut model) = (Cluster::new(3, "--twins on"), Model::default());
+    (0..50).for_each(|request| model.save(cluster.gateway(0), &lone_edges(request)));
+    (50..).find(|&request| model.offer(cluster.gateway(0), &lone_edges(request)).status == 507);
+    println!("full at {} edges", model.graph.edge_count());
+    besiege(cluster, &model, false);
+}
+
 #[test]
 fn a_full_cluster_refuses_inserts_whole_and_takes_deletes() {
     let (mut cluster, mut model) = (Cluster::new(3, ""), Model::default());
