@@ -3,6 +3,7 @@
 mod bench;
 mod claims;
 mod crew;
+mod feed;
 mod handover;
 mod health;
 mod log;

@@ -52,3 +52,43 @@ fn check(adjacency: &Adjacency<u32>, expected: &BTreeSet<(Slot, Slot)>) {
     );
     assert!(adjacency.hubs.has_full_leaves());
 }
+
+fn saved(adjacency: &Adjacency<u32>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let mut saver = Saver::new(&mut bytes, *b"sample/1").unwrap();
+    adjacency.save(&mut saver).unwrap();
+    saver.finish().unwrap();
+    bytes
+}
+
+/// Its leaves lie elsewhere in their slabs, and so move differently when others go.
+#[test]
+fn a_reloaded_copy_of_many_hubs_goes_on_as_the_live_one_does() {
+    const SLOTS: u64 = 4096;
+    let (mut copies, mut model) = ([Adjacency::default(), Adjacency::default()], BTreeSet::new());
+    copies.iter_mut().for_each(|copy| (0..SLOTS).for_each(|_| copy.add_slot()));
+    for (round, inserts_in_10) in (0..).zip([10, 9, 3, 1, 8, 0, 0, 10, 2, 5]) {
+        for coin in (0..60_000).map(|at| Coin::new(2).with(round).with(at)) {
+            let slot = 2 * coin.below(0, 48);
+            let (slot, neighbour) = (slot as Slot, 2 * coin.below(1, 250 + 18 * slot) as Slot);
+            if coin.below(2, 20_000) == 0 {
+                copies.iter_mut().for_each(|copy| copy.clear(slot));
+                model.retain(|&(of, _)| of != slot);
+            } else if coin.below(3, 10) >= inserts_in_10 {
+                let was_there = model.remove(&(slot, neighbour));
+                assert!(copies.iter_mut().all(|copy| copy.remove(slot, neighbour).is_some() == was_there));
+            } else if model.insert((slot, neighbour)) {
+                copies.iter_mut().for_each(|copy| copy.add(slot, neighbour, 7));
+            }
+        }
+        // Neighbours keep their order, and the floors of their leaves become exact.
+        if round % 3 == 2 {
+            copies.iter_mut().for_each(|copy| copy.renumber(|_| false, |slot| slot, |neighbour| neighbour));
+        }
+        copies.iter().for_each(|copy| check(copy, &model));
+        let bytes = saved(&copies[0]);
+        assert!(bytes == saved(&copies[1]), "round {round}");
+        let mut stream = &bytes[..];
+        copies[1] = Adjacency::load(&mut Loader::new(&mut stream, *b"sample/1").unwrap()).unwrap();
+    }
+}
