@@ -77,6 +77,17 @@ fn the_leaders_zone_is_cut_off_and_no_update_waits_two_seconds() {
     }
 }
 
+/// On six nodes a cell is rescued before its relay, and has by then asked the dead one many times.
+#[test]
+fn a_cell_that_has_long_waited_for_its_relay_asks_the_new_one_at_once() {
+    for seed in 2..8 {
+        let mut sim = start(in_three_zones(6), seed);
+        let away = leaders_zone(&mut sim);
+        let longest = cut_off(&mut sim, &away, 3 * SECOND);
+        assert!(longest < 2 * SECOND, "{longest:?} with seed {seed}");
+    }
+}
+
 #[test]
 fn each_zone_in_turn_loses_its_disks_before_and_after_workers_are_added() {
     for replicas in 1..=3 {

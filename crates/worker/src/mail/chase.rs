@@ -59,6 +59,11 @@ impl Chase {
         !self.asked.is_empty()
     }
 
+    /// Goes back to the shortest pauses. They have grown while a dead copy was asked, and its successor may be there now.
+    pub(super) fn hurry(&mut self) {
+        self.asked.values_mut().for_each(|(count, _)| *count = 1);
+    }
+
     /// What to ask for now, and when to look again if nothing comes.
     pub(super) fn plan(&mut self, mailbox: &Mailbox, now: Instant, delays: Delays) -> (Vec<Ask>, Instant) {
         let mut due: Vec<Sender> =

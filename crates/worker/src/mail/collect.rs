@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::{CellId, NodeId};
-use roundhouse_protocol::{Letter, Resend, Resent, Route, Sender, Stage, Stamp};
+use roundhouse_protocol::{Letter, MeasureBoard, Resend, Resent, Route, Sender, Stage, Stamp};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -124,6 +124,7 @@ impl<'a> Collector<'a> {
             };
             tokio::select! {
                 biased;
+                () = self.reassigned(senders), if self.chase.has_asked() => self.chase.hurry(),
                 () = inbox.news.notified() => {}
                 () = overdue => {}
             }
@@ -135,6 +136,21 @@ impl<'a> Collector<'a> {
         // No letter is of use during the step that follows.
         self.hush(|_| true);
         bodies
+    }
+
+    /// Returns once the board has other copies for one of `senders`.
+    async fn reassigned(&self, senders: &[Sender]) {
+        let copies = || {
+            let of_all =
+                |board: &MeasureBoard| Vec::from_iter(senders.iter().flat_map(|&it| board.copies(it)).copied());
+            self.shared.with_board(self.handle.measure, of_all)
+        };
+        let (known, mut boards) = (copies(), self.shared.board.clone());
+        while copies() == known {
+            if boards.changed().await.is_err() {
+                std::future::pending().await
+            }
+        }
     }
 
     /// Asks for the letters that are overdue. Returns when to look again.
