@@ -92,7 +92,14 @@ async fn add_voter(log_node: &LogNode, new: NodeEntry) -> Changed<Progress> {
     }
     log_node.host.net().learn(id, &address);
     let voter_count = log_node.log.add_voter(id).await.map_err(not_served)?;
-    Ok(enrol(log_node, Membership::Replicate(voter_count.min(REPLICAS))).await?.map(|()| Progress::Done))
+    if let Err(error) = enrol(log_node, Membership::Replicate(voter_count.min(REPLICAS))).await? {
+        return Ok(Err(error));
+    }
+    // Whoever is told that it is done may count on the copies.
+    log_node.lead(|ledger, tenure| match Survey::new(ledger, &tenure.roll, tenure.now_ms()).checkpoints_to_copy(id) {
+        0 => Ok(Progress::Done),
+        count => Ok(Progress::Moving(count as u32)),
+    })
 }
 
 async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) -> Changed<Progress> {

@@ -73,6 +73,21 @@ fn lone_edges(ids: std::ops::Range<u64>) -> Vec<Update> {
     ids.map(|id| Update::insert(id, id)).collect()
 }
 
+/// The lone node was healthy, and nothing tells an operator to wait for that again.
+#[test]
+fn the_first_nodes_disk_may_be_lost_as_soon_as_the_third_has_been_added() {
+    let mut sim = Simulation::start(&Cluster { checkpoint_every_bytes: Some(500), ..Cluster::of_size(1) }, 1);
+    sim.save(lone_edges(0..100));
+    sim.run_for(5 * SECOND);
+    (0..2).for_each(|_| sim.make(Change::AddWorker));
+    sim.machines.world.cut_power(NodeId(0));
+    sim.machines.world.disk(NodeId(0)).wipe();
+    sim.machines.start_all();
+    let saved = sim.save(lone_edges(100..200));
+    assert_eq!(sim.summary_through(saved.batch).edges, 200);
+    sim.finish().unwrap();
+}
+
 #[test]
 fn a_cluster_that_grew_from_one_node_survives_the_loss_of_any_disk() {
     for (added_count, victim, is_old_copy) in

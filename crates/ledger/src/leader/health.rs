@@ -83,6 +83,16 @@ impl Survey<'_> {
         })
     }
 
+    /// How many stable checkpoints lack a copy that the node `new`, or another worker that is up, could keep.
+    pub fn checkpoints_to_copy(&self, new: NodeId) -> usize {
+        let seats = &self.ledger.seats;
+        let keepers = seats.members.keys().filter(|&&node| node == new || self.is_trusted(node, Task::Keep));
+        let wanted = keepers.count().min(seats.replicas);
+        let is_saved =
+            |duty: &Duty| duty.task == Task::Keep && self.ledger.board().measures[&duty.measure].has_checkpoint();
+        seats.duties().filter(is_saved).filter(|&duty| self.muster(duty).0.len() < wanted).count()
+    }
+
     /// How each measure is keeping up.
     pub fn measures(&self) -> BTreeMap<MeasureId, MeasureStatus> {
         self.ledger.graphs().map(|id| (id, self.ledger.track(id).status(self.ledger.name(id), self.now_ms))).collect()
