@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::http::Method;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{FeedItem, Follow, LogIndex};
@@ -252,4 +253,40 @@ fn a_log_from_before_a_replacement_goes_on_with_the_new_node() {
     sim.machines.start_all();
     carry_on(&mut sim, &[]);
     sim.await_health();
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the batch is never published"]
+fn a_graph_that_the_lost_history_has_moved_or_dropped_publishes_what_it_saves() {
+    let (mut sim, [a, b, c]) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) });
+    publish(&mut sim, edges(1000..1100));
+    sim.run_for(Duration::from_secs(5));
+    let mut old_log = sim.machines.world.disk(c).copy();
+    old_log.0.retain(|name, _| name.starts_with("log-"));
+    let _dropping = sim.machines.send_plain(a, Method::DELETE, "/v1/graphs/compat", String::new());
+    sim.run_for(Duration::from_secs(20));
+    sim.machines.world.cut_power(c);
+    sim.machines.world.disk(c).restore(&old_log);
+    sim.machines.force_recovery(&[a, b]);
+    sim.machines.start_all();
+    sim.change_producer();
+    publish(&mut sim, edges(100..105));
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the updates are never saved"]
+fn a_log_from_before_two_replacements_goes_on_with_the_new_nodes() {
+    let (mut sim, _) = start(Cluster::of_size(3));
+    let (kept, new) = (NodeId(0), [3, 4].map(NodeId));
+    let old_disk = sim.machines.world.disk(kept).copy();
+    [1, 2].into_iter().for_each(|old| sim.make(Change::ReplaceLogNode(NodeId(old))));
+    sim.machines.mark_left();
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    new.into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
+    sim.machines.world.disk(kept).restore(&old_disk);
+    sim.machines.force_recovery(&new);
+    sim.machines.start_all();
+    carry_on(&mut sim, &[]);
 }

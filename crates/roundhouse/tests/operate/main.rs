@@ -338,3 +338,25 @@ async fn a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_
     put_back("older");
     assert_eq!(write(5).await, (2, 2));
 }
+
+/// Expected to fail: see the README's known issues.
+#[tokio::test]
+#[should_panic = "the snapshot has gone unnoticed"]
+async fn a_lone_node_uses_no_batch_again_on_a_snapshot_of_its_whole_disk() {
+    let (dir, snapshot) = (Dir::new(), Dir::new());
+    let copy = |from: &Dir, to: &Dir| {
+        fs::remove_dir_all(to.0.path()).unwrap();
+        assert!(Command::new("cp").arg("-a").arg(from.0.path()).arg(to.0.path()).status().unwrap().success());
+    };
+    let write = async |id| {
+        let client = Client::new(dir.up("--nodes 1")[0]["http"].as_str()).unwrap();
+        let receipt = client.producer().send(Graph::Compat, &[Update::insert(id, id)]).await.unwrap();
+        dir.run("down");
+        receipt.batch
+    };
+    write(1).await;
+    copy(&dir, &snapshot);
+    write(2).await;
+    copy(&snapshot, &dir);
+    assert_eq!(write(3).await.generation(), 1, "the snapshot has gone unnoticed");
+}

@@ -135,3 +135,20 @@ fn replaced_nodes_that_boot_again_found_no_second_log_with_a_wiped_one() {
     assert_waits(&mut sim);
     sim.finish().unwrap();
 }
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the cluster has gone back"]
+fn with_most_of_its_disks_put_back_from_old_copies_the_log_waits_for_a_forced_recovery() {
+    let (mut sim, put_back) = (Simulation::start(&Cluster::of_size(3), 1), [0, 1].map(NodeId));
+    publish(&mut sim, 0..2);
+    sim.machines.world.cut_power(NodeId(2));
+    let copies = put_back.map(|node| (node, sim.machines.world.disk(node).copy()));
+    let last = publish(&mut sim, 2..6);
+    stop_all(&mut sim);
+    copies.iter().for_each(|(node, copy)| sim.machines.world.disk(*node).restore(copy));
+    sim.machines.start_all();
+    sim.run_for(10 * SECOND);
+    let answer = sim.ask(NodeId(0), Ask::Read(What::Summary, When::Newest));
+    assert!(!matches!(answer, Answer::Result(batch, _) if batch < last), "the cluster has gone back: {answer:?}");
+}
