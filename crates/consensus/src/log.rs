@@ -12,10 +12,11 @@ use roundhouse_model::{Generation, NodeId};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::messages::AskRecovered;
 use crate::node::Node;
 use crate::proofs::Proofs;
 use crate::replace::Replacer;
-use crate::timing::PROPOSAL_TIMEOUT;
+use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT, ROLL_CALL};
 use crate::types::{Command, Payload, Raft, Term, Types, encode};
 use crate::{Failure, StateMachine, Status, Unreadable};
 
@@ -167,6 +168,19 @@ impl<M: StateMachine> Log<M> {
     /// Follows this node's view of the log.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.0.node.status.subscribe()
+    }
+
+    /// The voters that have ended or started again too lately for this leader's status to call them lagging.
+    ///
+    /// One that is merely slow to answer is left to the status.
+    pub async fn fallen_voters(&self) -> Vec<NodeId> {
+        let (host, Status { voters, lagging, .. }) = (&self.0.node.host, self.0.node.status.borrow().clone());
+        let ask = |voter| async move {
+            let answer = timeout(ROLL_CALL, host.call(voter, &AskRecovered, CALL_TIMEOUT)).await;
+            matches!(answer, Ok(Ok(false) | Err(_))).then_some(voter)
+        };
+        let others = voters.into_iter().filter(|voter| *voter != host.id() && !lagging.contains(voter));
+        futures::future::join_all(others.map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Stops leading, and lets the others elect one of themselves. If they cannot, this node soon leads again.

@@ -36,6 +36,7 @@ calls! {
     4: AskReport => Option<Report>,
     5: AskBarrier => Option<EntryId>,
     6: Fetch => Option<Fetched>,
+    7: AskRecovered => bool,
 }
 
 /// Entries from the leader, or none as a heartbeat.
@@ -101,6 +102,10 @@ pub(crate) enum Installed {
 /// Asks whether a node takes part in Raft. It is answered at once, whatever its disk is doing.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ping;
+
+/// Asks any node whether it has recovered since it last started.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskRecovered;
 
 /// Asks any node, suspect or not, what it holds.
 #[derive(Serialize, Deserialize)]

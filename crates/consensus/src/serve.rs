@@ -7,7 +7,9 @@ use roundhouse_host::Call;
 use roundhouse_model::NodeId;
 use tokio::time::{Instant, timeout};
 
-use crate::messages::{Append, AppendReply, AskBarrier, AskReport, AskVote, Fetch, Fetched, Install, Installed, Ping};
+use crate::messages::{
+    Append, AppendReply, AskBarrier, AskRecovered, AskReport, AskVote, Fetch, Fetched, Install, Installed, Ping,
+};
 use crate::node::Node;
 use crate::pieces::{self, Added, Assembly};
 use crate::recovery;
@@ -22,6 +24,8 @@ pub(crate) fn serve(node: &Arc<Node>) {
     handle(node, barrier);
     handle(node, fetch);
     handle(node, |node, AskReport| async move { node.life().copy.map(|copy| recovery::report(&node, &copy)) });
+    let asked = node.clone();
+    node.host.serve(move |_, AskRecovered| std::future::ready(asked.life.lock().is_recovered()));
     let pinged = node.clone();
     node.host.serve(move |from, Ping| std::future::ready(pinged.meet(from) && pinged.life.lock().raft.is_some()));
 }

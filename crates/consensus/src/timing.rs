@@ -19,6 +19,8 @@ pub(crate) const PATIENCE: Range<Duration> = Duration::from_millis(550)..Duratio
 pub(crate) const CAMPAIGN_PAUSE: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(150);
 /// A node that has not been heard for this long is out of touch.
 pub(crate) const SILENCE: Duration = Duration::from_millis(700);
+/// How long a voter has to say whether it is still recovered.
+pub(crate) const ROLL_CALL: Duration = Duration::from_millis(400);
 /// How long a leader that gives way leaves the others to elect one of themselves.
 pub(crate) const ABSTENTION: Duration = Duration::from_secs(3);
 /// For this long afterwards, it is the last to campaign.

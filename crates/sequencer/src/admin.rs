@@ -1,5 +1,6 @@
 //! What operators ask: who leads, how the cluster is doing, and changes of members.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,12 +39,15 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 }
 
 async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
-    log_node.confirm().await?;
+    // An operator who hears "healthy" just after emptying one disk may empty the next, and that would stop the log.
+    let fallen = async { Ok(log_node.log.fallen_voters().await) };
+    let ((), fallen) = Box::pin(futures::future::try_join(log_node.confirm(), fallen)).await?;
     if let Some(status) = log_node.unfounded_status() {
         return Ok(status);
     }
     let log = log_node.status.borrow().clone();
-    let lagging = log.lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
+    let lagging = BTreeSet::from_iter(log.lagging.into_iter().chain(fallen));
+    let lagging = lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
     let log_problems = log_problems.chain(log_node.long_waits());
     log_node.lead(|ledger, tenure| {

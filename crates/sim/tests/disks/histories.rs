@@ -114,6 +114,21 @@ fn with_most_of_its_disks_emptied_the_log_waits_for_a_forced_recovery() {
 }
 
 #[test]
+fn each_log_disk_in_turn_may_be_emptied_as_soon_as_the_status_says_healthy() {
+    for seed in 0..4 {
+        let mut sim = Simulation::start(&Cluster::of_size(3), seed);
+        publish(&mut sim, 0..1);
+        for node in (0..6).map(|turn| NodeId(turn % 3)) {
+            sim.await_health();
+            sim.machines.world.kill(node);
+            sim.machines.world.disk(node).wipe();
+            sim.machines.start(node);
+        }
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
 fn replaced_nodes_that_boot_again_found_no_second_log_with_a_wiped_one() {
     let mut sim = Simulation::start(&Cluster::of_size(3), 1);
     let (first_plan, retired) = (sim.machines.plan.clone(), [1, 2].map(NodeId));
