@@ -355,6 +355,37 @@ fn the_room_of_deletes_is_back_by_the_end_of_their_job() {
     }
 }
 
+/// What the largest cell asks for after a job of `deleted_count` deletes and `inserted_count` inserts, and after one more job.
+fn needs_after_deletes(
+    grid: &mut Weighed,
+    shape: Shape,
+    [held_count, deleted_count, inserted_count]: [u64; 3],
+) -> [u64; 2] {
+    grid.run(&each(Update::insert, (0..held_count).map(shape)));
+    let inserts = each(Update::insert, (held_count..held_count + inserted_count).map(shape));
+    [[each(Update::delete, (0..deleted_count).map(shape)), inserts].concat(), Vec::new()].map(|updates| {
+        grid.run(&updates);
+        grid.outcome.cell_bytes
+    })
+}
+
+#[test]
+fn so_is_that_of_several_hundred_thousand_on_a_small_cluster() {
+    for (rows, columns, shape) in [(1, 3, SHAPES[0]), (2, 2, SHAPES[0]), (2, 2, SHAPES[1]), (1, 3, SHAPES[4])] {
+        let [at_once, later] =
+            needs_after_deletes(&mut Weighed::new(rows, columns, 28 << 20), shape, [450_000, 400_000, 0]);
+        assert!(at_once <= later, "{at_once} bytes, and then {later}");
+    }
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "room came back a batch late"]
+fn so_is_that_of_deletes_among_as_many_inserts() {
+    let [at_once, later] = needs_after_deletes(&mut Weighed::new(1, 3, 28 << 20), SHAPES[0], [120_000, 5_000, 5_000]);
+    assert!(at_once <= later, "room came back a batch late: {at_once} bytes, and then {later}");
+}
+
 #[test]
 fn so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts() {
     let (mut grid, edges) = (Weighed::new(1, 3, 32 << 20), |ids: std::ops::Range<u64>| ids.map(|id| (id, id)));
