@@ -76,3 +76,15 @@ fn a_twin_that_is_lost_and_finds_no_room_is_a_warning() {
         assert_eq!((crew.problems(), warnings.len()), (vec![], warning_count), "{warnings:?}");
     }
 }
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "full by its status, with no warning"]
+fn room_that_has_long_been_reserved_is_a_warning_too() {
+    let mut bench = Bench::new(Cluster { room_bytes_max: Some(1000), ..Cluster::of_size(3) });
+    bench.save(crate::bench::insert(BETWEENNESS, 990)).unwrap();
+    bench.try_close(false).unwrap();
+    bench.pass_ms(60_000);
+    let warnings = Survey::new(&bench.ledger, &Roll::new(1, None, 0), bench.now_ms).warnings(None);
+    assert!(bench.ledger.fullness() <= 0.9 || !warnings.is_empty(), "full by its status, with no warning");
+}
