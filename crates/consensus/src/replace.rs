@@ -16,7 +16,9 @@ use tokio::time::sleep;
 
 use crate::Failure;
 use crate::copy::LocalCopy;
+use crate::messages::AskReport;
 use crate::node::Node;
+use crate::timing::CALL_TIMEOUT;
 use crate::types::{Members, Raft};
 
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -36,8 +38,7 @@ impl Replacer<'_> {
             voters.insert(new.0);
             // A node left over from a replacement that was given up would be waited for at every full restart.
             self.dismiss(|learner| learner != new).await?;
-            self.raft.add_learner(new.0, (), false).await.map_err(|_| Failure::Unsure)?;
-            self.wait_until_recovered(new).await?;
+            self.teach(new).await?;
         }
         let is_replaced = voters.contains(&new.0) && !voters.contains(&old.0);
         {
@@ -50,8 +51,7 @@ impl Replacer<'_> {
     /// The same for a node that takes no other's place. Returns the number of voters.
     pub async fn add_voter(&self, new: NodeId) -> Result<usize, Failure> {
         if !self.voters().contains(&new.0) {
-            self.raft.add_learner(new.0, (), false).await.map_err(|_| Failure::Unsure)?;
-            self.wait_until_recovered(new).await?;
+            self.teach(new).await?;
         }
         let _alone = self.node.changing_members.lock().await;
         let mut voters = self.voters();
@@ -77,8 +77,18 @@ impl Replacer<'_> {
         }
     }
 
-    /// Its floor lies after all that was committed when it started, so having recovered it has nearly caught up.
-    async fn wait_until_recovered(&self, learner: NodeId) -> Result<(), Failure> {
+    /// Makes a node a learner, and waits until it has recovered.
+    ///
+    /// Its floor lies after all that was committed when it started, so by then it has nearly caught up.
+    async fn teach(&self, learner: NodeId) -> Result<(), Failure> {
+        // A full restart waits for every member, so a node that cannot even start must not become one.
+        while self.node.host.call(learner, &AskReport, CALL_TIMEOUT).await.is_err() {
+            if !self.raft.is_leader() {
+                return Err(Failure::Unsure);
+            }
+            sleep(POLL_PAUSE).await;
+        }
+        self.raft.add_learner(learner.0, (), false).await.map_err(|_| Failure::Unsure)?;
         while !self.node.contacts.lock().is_recovered(learner) {
             if !self.raft.is_leader() {
                 return Err(Failure::Unsure);

@@ -262,6 +262,31 @@ fn a_log_node_can_be_replaced_as_soon_as_it_has_replaced_another() {
     }
 }
 
+/// Begins a `change` whose new node never starts, restarts all others, and writes.
+fn restart_without_the_new_node(node_count: u32, change: Change) {
+    let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+    sim.save(lone_edges(0..10));
+    sim.begin(change);
+    sim.machines.destroy(NodeId(node_count));
+    sim.run_for(5 * SECOND);
+    (0..node_count).for_each(|id| sim.machines.world.cut_power(NodeId(id)));
+    (0..node_count).for_each(|id| sim.machines.start(NodeId(id)));
+    let saved = sim.save(lone_edges(10..20));
+    assert_eq!(sim.summary_through(saved.batch).edges, 20);
+}
+
+#[test]
+fn a_log_node_that_never_started_does_not_hold_up_a_full_restart() {
+    restart_without_the_new_node(3, Change::ReplaceLogNode(NodeId(1)));
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the updates are never saved"]
+fn nor_does_one_that_was_to_join_a_lone_node() {
+    restart_without_the_new_node(1, Change::AddWorker);
+}
+
 #[test]
 fn an_updates_wait_goes_on_while_the_log_has_no_leader() {
     let mut sim = Simulation::start(&Cluster::of_size(16), 1);
