@@ -302,3 +302,23 @@ fn an_updates_wait_goes_on_while_the_log_has_no_leader() {
     let status = ask(&mut sim, Method::GET, "status", "").1;
     assert!(status["waiting_ms"]["compat"].as_u64().is_some_and(|ms| (23_000..27_000).contains(&ms)), "{status}");
 }
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the refusal is forgotten"]
+fn a_new_leader_still_warns_that_inserts_were_refused() {
+    let mut sim = Simulation::start(&Cluster { room_bytes_max: Some(1 << 20), ..Cluster::of_size(3) }, 1);
+    sim.await_health();
+    // The one request is too large for a cluster that is far from full.
+    let body = String::from_iter((0..20_000).map(|id| format!("insert,{id},{}\n", id + 20_000)));
+    assert_eq!(insist(&mut sim, Method::POST, "graphs/routes/updates", &body).0, 507);
+    let health = |sim: &mut Simulation| {
+        sim.run_for(5 * SECOND);
+        sim.await_health()
+    };
+    let before = health(&mut sim);
+    assert!(!before.warnings.is_empty());
+    sim.machines.world.cut_power(before.leader.unwrap());
+    sim.machines.start(before.leader.unwrap());
+    assert!(!health(&mut sim).warnings.is_empty(), "the refusal is forgotten");
+}
