@@ -13,6 +13,8 @@ use crate::reference::Update;
 
 /// The most updates that fit a body of 1 MiB as JSON.
 const JSON_UPDATES_MAX: usize = 8000;
+/// The same as Arrow, with every optional column.
+const ARROW_UPDATES_MAX: usize = 20_000;
 
 /// What came of a write.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,7 +60,7 @@ impl<'a> Producer<'a> {
         if updates.len() <= JSON_UPDATES_MAX {
             spellings.extend([Spelling::Json, Spelling::JsonStrings]);
         }
-        if self.session.speaks_arrow {
+        if self.session.speaks_arrow && updates.len() <= ARROW_UPDATES_MAX {
             spellings.extend([Spelling::Arrow, Spelling::ArrowWide]);
         }
         let spelling = spellings[self.rng.usize(..spellings.len())];

@@ -73,13 +73,20 @@ pub fn hubs_meet(stage: &mut Stage) -> Result<()> {
     let edges = fill_unrecorded(stage.session, &graph, 0, edge)?;
     stage.perform(&[Step::Change(Change::AddMany(2)), Step::Sleep(10_000)])?;
     fill_unrecorded(stage.session, &graph, edges, edge)?;
-    stage.heal_and_settle()
+    make_room_and_settle(stage, &graph)
 }
 
 /// Loads with 300 edges each fill nodes of whatever cap, on which the allocator's waste has room to add up.
 pub fn large_nodes(stage: &mut Stage) -> Result<()> {
     let graph = Caller::impatient(stage.session, &mut stage.rng).create("dense", 0, Kind::Unweighted)?;
     fill_unrecorded(stage.session, &graph, 0, |index| (index / 300, (index / 300 * 7919 + index % 300 * 33) % 10_007))?;
+    make_room_and_settle(stage, &graph)
+}
+
+/// The usual ending needs room for an insert.
+fn make_room_and_settle(stage: &mut Stage, graph: &Named) -> Result<()> {
+    stage.perform(&[Step::AwaitHealthy])?;
+    Caller::impatient(stage.session, &mut stage.rng).administer(graph, &Call::Drop).context("no drop")?;
     stage.heal_and_settle()
 }
 
