@@ -118,7 +118,7 @@ with no result in their last 10 s.
 
 ### Seed 16
 
-After the mends below, 80 of 84 runs passed: [the figures and the four failures](../docs/promises.md#last-result). The runs were those of the
+After the mends below, 80 of 84 runs passed: [the figures and the four failures](../docs/promises.md#the-campaign-before). The runs were those of the
 campaign, started one by one so that the four with `--worlds` had two lanes of their own and a higher priority. None was repeated on the same program.
 
 The run that missed P8's limit had missed it under seed 9612 too. To tell slow from stuck, its disks were started again on the same 8 busy cores.
