@@ -24,6 +24,7 @@ struct Story {
     sim: Simulation,
     measure: &'static str,
     edges: BTreeMap<(u64, u64), u32>,
+    producer: &'static str,
     seq: u64,
     /// The batch of the last receipt.
     batch: u64,
@@ -37,7 +38,7 @@ impl Story {
     fn within(mut sim: Simulation, measure: &'static str) -> Self {
         sim.hold_batch_open();
         sim.await_health();
-        let mut story = Self { sim, measure, edges: BTreeMap::new(), seq: 1, batch: 0 };
+        let mut story = Self { sim, measure, edges: BTreeMap::new(), producer: "story", seq: 1, batch: 0 };
         for name in ["compat", "routes"] {
             story.insist(Method::DELETE, &format!("graphs/{name}"), "");
         }
@@ -74,7 +75,7 @@ impl Story {
             0 => format!("delete,{src},{dst}\n"),
             _ => format!("insert,{src},{dst},{weight}\n"),
         };
-        let path = format!("graphs/g/updates?producer=story&seq={}", self.seq);
+        let path = format!("graphs/g/updates?producer={}&seq={}", self.producer, self.seq);
         let (status, receipt) = self.insist(Method::POST, &path, &String::from_iter(changes.iter().map(line)));
         if status == 507 {
             return false;

@@ -1,9 +1,13 @@
 //! Readers do not notice a move.
 
 use std::collections::BTreeSet;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::{Method, Request};
 use roundhouse_model::{NodeId, mix};
 use roundhouse_plan::Cluster;
@@ -62,4 +66,73 @@ fn pairs_can_be_read_all_the_way_through_a_slow_move_by_way_of_the_disks() {
         assert_eq!((status, pair["right"].as_u64()), (200, Some(mix(!0))), "{pair}");
         story.sim.run_for(SECOND / 10);
     }
+}
+
+/// Reads a vertex's edges again and again while its graph goes by way of the disks. Returns the longest wait.
+fn read_edges_through_a_move(round_delay_ms: u64) -> Duration {
+    let mut story = paired(Cluster { round_delay_ms, room_bytes_max: Some(18 * MIB), ..Cluster::of_size(3) });
+    let (path, mut longest) = (format!("graphs/g/edges?left={}", mix(0)), Duration::ZERO);
+    story.add_workers(3);
+    story.await_that("it moves", |story| story.handover().is_some());
+    assert!(story.handover().unwrap().saved_as.is_some());
+    while story.handover().is_some() {
+        let began = story.sim.machines.world.now();
+        let (status, edges) = crate::ask(&mut story.sim, 0, Method::GET, &path, "");
+        assert!(status != 503, "edges are out of reach during a move: {edges}");
+        assert_eq!((status, edges["edges"][0]["dst"].as_u64()), (200, Some(mix(!0))), "{edges}");
+        longest = longest.max(story.sim.machines.world.now() - began);
+        story.sim.run_for(SECOND / 10);
+    }
+    longest
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "edges are out of reach during a move"]
+fn a_read_of_edges_waits_for_a_slow_move_by_way_of_the_disks() {
+    let longest = read_edges_through_a_move(1000);
+    assert!(longest > 7 * SECOND, "no read had to wait long: {longest:?}");
+}
+
+/// Whether a steady download is whole, if its batch expires meanwhile and workers are then added.
+fn is_a_long_download_whole(added_count: usize) -> bool {
+    let mut story = paired(Cluster::of_size(3));
+    let (routes, is_slow) = (story.sim.machines.routes(NodeId(0)), Arc::new(AtomicBool::new(true)));
+    let (first, path) = (story.layout().0, format!("graphs/g/matching?batch={}", story.batch));
+    let is_still_slow = is_slow.clone();
+    let mut download = story.sim.machines.world.spawn(NodeId(0), |_| async move {
+        let Ok(answer) = routes.oneshot(Request::get("/v1/graphs/g/matching/pairs").body(Body::empty()).unwrap()).await;
+        let mut body = pin!(answer.into_body());
+        while let Some(frame) = poll_fn(|context| body.as_mut().poll_frame(context)).await {
+            let Ok(Ok(chunk)) = frame.map(|frame| frame.into_data()) else { return false };
+            if is_still_slow.load(Ordering::Relaxed) {
+                tokio::time::sleep(Duration::from_micros(25) * chunk.len() as u32).await;
+            }
+        }
+        true
+    });
+    story.sim.run_for(SECOND);
+    story.publish();
+    story.sim.run_for(80 * SECOND);
+    story.publish();
+    assert_eq!(story.insist(Method::GET, &path, "").0, 410);
+    assert!(download.poll().is_none(), "the download is over too soon");
+    if added_count > 0 {
+        story.add_workers(added_count);
+        story.await_move_from(first);
+    }
+    is_slow.store(false, Ordering::Relaxed);
+    story.sim.machines.world.run_until(2 * STALL, |_| download.poll()).flatten().expect("the download ends")
+}
+
+#[test]
+fn a_download_outlasts_its_batch() {
+    assert!(is_a_long_download_whole(0));
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "a move cuts off a download whose batch has expired"]
+fn a_download_that_has_outlasted_its_batch_goes_on_across_a_move() {
+    assert!(is_a_long_download_whole(3), "a move cuts off a download whose batch has expired");
 }

@@ -108,6 +108,22 @@ fn nor_do_those_of_a_matching() {
     hubs_stay_apart("matching", usize::MAX, 1);
 }
 
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the hubs do not fit an equal cluster"]
+fn a_restore_gets_another_hash_if_its_hubs_meet_in_an_equal_cluster() {
+    let mut source = Story::new(&small(3, 1), 1, "matching");
+    let hubs = source.edges_of_three_hubs();
+    let count = source.fill(hubs) / 5 * 4;
+    // Most other seeds put two of those hubs together.
+    for seed in 2..=4 {
+        let mut target = Story::new(&small(3, seed), seed, "matching");
+        target.producer = "restore.story";
+        let edges = source.edges.iter().map(|(&ends, &weight)| (ends, weight));
+        assert_eq!(target.fill(edges.take(count)), count, "the hubs do not fit an equal cluster with the seed {seed}");
+    }
+}
+
 #[test]
 fn a_graph_that_fits_no_other_layout_stays_and_is_said_to_be_full() {
     // A hub of degrees is all in one cell.
@@ -160,6 +176,32 @@ fn a_drain_ends_although_more_updates_are_always_on_their_way_than_the_new_cells
     }
     assert!(!story.sim.machines.nodes().contains(&NodeId(3)));
     story.publish();
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the drain is refused although the graph fits"]
+fn a_drain_is_not_refused_for_the_updates_that_come_while_the_cells_count() {
+    let cluster = Cluster { manual_batches: false, round_delay_ms: 150, spread_from_bytes: Some(4096), ..small(4, 1) };
+    // Whether it shows depends on the rate of updates, so several are tried.
+    for delete_count in [100, 140, 180] {
+        let mut story = Story::new(&cluster, 1, "matching");
+        story.fill(lone_edges().take(70_000));
+        story.sim.run_for(20 * SECOND);
+        let churn = Vec::from_iter((0..delete_count).map(|id| ((id, id), 0)).chain(lone_edges().take(50)));
+        let press = |story: &mut Story| {
+            assert!(story.write(&churn));
+            story.sim.run_for(SECOND / 50);
+        };
+        (0..150).for_each(|_| press(&mut story));
+        story.sim.begin(Change::Drain(NodeId(3)));
+        let deadline = story.sim.machines.world.now() + PATIENCE;
+        while story.sim.is_operating() {
+            assert!(story.sim.machines.world.now() < deadline, "the drain never ends");
+            press(&mut story);
+        }
+        assert!(!story.sim.machines.nodes().contains(&NodeId(3)), "the drain is refused although the graph fits");
+    }
 }
 
 #[test]
