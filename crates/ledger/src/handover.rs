@@ -62,10 +62,16 @@ impl Ledger {
         parts.find(|&(&id, part)| id == measure || part.graph.former_ids.contains(&measure)).map(|(&id, _)| id)
     }
 
+    /// Whether the cells of a graph will come to the end of its newest job, where they export. If not, a move would never
+    /// end, and no other could begin. Those that have adopted a later checkpoint in a forced recovery are past it.
+    pub(crate) fn can_export(&self, measure: MeasureId) -> bool {
+        !self.track(measure).is_halted && self.stable(measure) <= self.track(measure).newest_job()
+    }
+
     /// Begins a handover in the entry that has just been counted, and says whether that was still possible.
     pub(crate) fn regrid(&mut self, regrid: &Regrid) -> bool {
         let (from, to) = (regrid.from, self.board().next_measure);
-        if !self.has(from) || self.is_moving() || self.track(from).is_halted {
+        if !self.has(from) || self.is_moving() || !self.can_export(from) {
             return false;
         }
         let duties = regrid.placement.iter().map(|&(node, task, number)| (node, Duty { measure: to, task, number }));

@@ -137,9 +137,8 @@ impl<'a> Layouts<'a> {
         ledger.graphs().filter_map(|id| self.subject(id)).map(of).collect()
     }
 
-    /// A graph that has halted is none: its move would never end, and no other could begin.
     fn subject(&self, id: MeasureId) -> Option<Subject<'a>> {
-        if self.survey.ledger.track(id).is_halted {
+        if !self.survey.ledger.can_export(id) {
             return None;
         }
         let graph = &self.survey.ledger.board().measures[&id].graph;

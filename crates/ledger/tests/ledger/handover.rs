@@ -168,3 +168,23 @@ fn a_graphs_id_its_void_tickets_and_its_overtaken_claims_outlast_a_move_and_a_re
     assert!(matches!(bench.commit(Command::Close(Closing::default())), Answer::Closed(Ok(batch)) if batch > stuck[3]));
     assert_eq!([void, good].map(|ticket| bench.status(showing(ticket, heir))), [412, 200]);
 }
+
+#[test]
+fn a_graph_whose_cells_have_adopted_a_later_checkpoint_moves_only_after_their_next_job() {
+    let mut bench = bench(20 * MIB, true);
+    let first = bench.run(false, [MIB, 0]);
+    bench.commit(Command::Checkpoint(MATCHING));
+    bench.commit(Command::Stabilize(MATCHING, first));
+    bench.commit(Command::Adopt(MATCHING, Batch(9)));
+    assert_eq!(bench.ledger.board().measures[&MATCHING].stable.batch, Batch(9));
+    // An update keeps the new generation from closing a batch by itself.
+    bench.save(delete(MATCHING)).unwrap();
+    bench.commit(Command::Begin(1));
+    assert_eq!(
+        regrid(&mut bench, MIB),
+        Answer::Declined,
+        "the cells would never come to the batch that they are to export"
+    );
+    bench.run(false, [MIB, 0]);
+    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
+}
