@@ -124,6 +124,52 @@ fn a_restore_gets_another_hash_if_its_hubs_meet_in_an_equal_cluster() {
     }
 }
 
+/// Inserts the lone edges `ids` into `graph`, in ever smaller requests as a restore does. Says whether all fitted.
+fn insert_all(story: &mut Story, graph: usize, mut ids: std::ops::Range<u64>, mut count_max: usize) -> bool {
+    while !ids.is_empty() && count_max > 0 {
+        let body = String::from_iter(ids.clone().take(count_max).map(|id| format!("insert,{id},{id}\n")));
+        let path = format!("graphs/g{graph}/updates?producer={}&seq={}", story.producer, story.seq);
+        match story.insist(axum::http::Method::POST, &path, &body).0 {
+            200 => (ids.start, story.seq) = (ids.end.min(ids.start + count_max as u64), story.seq + 1),
+            _ if story.producer.starts_with("restore.") => count_max /= 2,
+            _ => return false,
+        }
+    }
+    ids.is_empty()
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the graphs do not fit an equal cluster"]
+fn the_graphs_of_a_full_cluster_fit_an_equal_one() {
+    let start = |seed| {
+        let cluster = Cluster { manual_batches: false, room_bytes_max: Some(8 * MIB), ..small(3, 1) };
+        Story::new(&cluster, seed, "matching")
+    };
+    let create = |story: &mut Story, graph| {
+        story.insist(axum::http::Method::PUT, &format!("graphs/g{graph}"), r#"{"measure": "matching"}"#).0 == 201
+    };
+    // Some packings are found again by luck, so several are tried.
+    for graph_count in 8..=16 {
+        let (mut source, mut counts) = (start(1), vec![0; graph_count]);
+        assert!((0..graph_count).all(|graph| create(&mut source, graph)));
+        let mut growing = Vec::from_iter(0..graph_count);
+        while !growing.is_empty() {
+            growing.retain(|&graph| {
+                let (from, step) = (counts[graph], 300 * (graph + 1));
+                let fits = insert_all(&mut source, graph, from..from + step as u64, step);
+                counts[graph] += if fits { step as u64 } else { 0 };
+                fits
+            });
+        }
+        let mut target = Story { producer: "restore.story", ..start(2) };
+        for (graph, &count) in counts.iter().enumerate() {
+            let fits = create(&mut target, graph) && insert_all(&mut target, graph, 0..count, 4000);
+            assert!(fits, "the graphs do not fit an equal cluster: {counts:?}");
+        }
+    }
+}
+
 #[test]
 fn a_graph_that_fits_no_other_layout_stays_and_is_said_to_be_full() {
     // A hub of degrees is all in one cell.
