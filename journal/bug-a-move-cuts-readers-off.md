@@ -9,8 +9,11 @@ although a view is on disk.
 **Fix.** Once readers have moved on, a stream asks the new cells from the least key that it had not reached, and leaves out each entry that
 its old cell had already sent. A stopped old cell's view is served until the new cells have imported it.
 
-A matching's `edges` are read from the cells themselves. By way of the disks no node has those in memory, so that read still waits for
-the import, and gets 503 after six seconds.
+A matching's `edges` are read from the cells themselves. By way of the disks no node has those in memory, so that read waits for
+the import as a long poll does, holding no memory for edges. It used to give up after six seconds.
+
+Two cases are open, each with a test that is expected to fail. A read of `edges` gets 503 if the import takes over half a minute. And a download
+whose batch is past its minute is cut off: only the old cells' pins had that batch, and an export must not depend on who is reading.
 
 **Cost.** A stream that spans a move fetches some entries twice. A stopped cell's view, which is charged a mebibyte while the cell runs,
 stays uncharged beside the new cells until the move ends.

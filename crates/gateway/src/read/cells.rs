@@ -52,6 +52,11 @@ impl Cells {
         self.board.borrow().clone()
     }
 
+    /// Waits for a board of which `holds` is true.
+    pub async fn until(&self, holds: impl Fn(&Board) -> bool) {
+        let _or_stopping = self.board.clone().wait_for(|board| board.as_deref().is_some_and(&holds)).await.is_ok();
+    }
+
     /// A few entries of a view, as a page for each of the lookup's `starts`.
     pub async fn look_up(&self, lookup: &Lookup, patience: Patience) -> Result<Vec<ScanPage>, Error> {
         let (pages, _) = self.ask(lookup.view, lookup, HEDGE_AFTER, patience).await?;

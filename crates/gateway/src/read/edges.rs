@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_model::{CellId, Op, Update};
-use roundhouse_protocol::{Board, CellEdges, Holding, Published, ReadEdges, Terms};
+use roundhouse_protocol::{Board, CellEdges, Handover, Holding, Published, ReadEdges, Terms};
 use roundhouse_rounds::{EdgeSource, Neighbour, Side};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Cells, Patience, Wanted};
 use crate::error::Error;
@@ -20,6 +20,8 @@ const EDGE_BYTES: usize = 32;
 /// The longest list that counts as short.
 const SHORT_MAX: u16 = 128;
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a read waits for edges that are on their way to new cells. No route waits longer for anything.
+const IMPORT_WAIT: Duration = Duration::from_secs(30);
 /// A cell that is in a step answers after it, and then so would its twin.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
 
@@ -66,7 +68,12 @@ impl EdgeReader {
         let chosen = graph.results.choose(wanted).await?;
         // Most vertices have few edges, whatever the limit. So memory for many is taken only once they have shown.
         let (mut limit, mut has_failed) = (of.limit.min(SHORT_MAX), false);
+        let deadline = Instant::now() + IMPORT_WAIT;
         loop {
+            let is_importing = |board: &Board| emptying_move(graph.readable(), board).is_some_and(|it| !it.is_imported);
+            if self.cells.board().is_some_and(|board| is_importing(&board)) {
+                graph.results.long_poll(deadline, self.cells.until(|board| !is_importing(board))).await;
+            }
             match self.gather(graph, &chosen, EdgesOf { limit, ..of }).await {
                 Ok(edges) if limit == of.limit || edges.degree <= limit.into() => return Ok(edges),
                 Ok(edges) => limit = (2 * edges.degree).min(of.limit.into()) as u16,
@@ -93,9 +100,7 @@ impl EdgeReader {
     /// The layout to ask. Edges that are read from the cells themselves go with those, so the next must be waited for.
     fn layout_of<'a>(&self, graph: &'a Graph) -> &'a Graph {
         let layout = graph.readable();
-        let is_stopped = |board: Arc<Board>| board.handover_from(layout.id).is_some_and(|it| !board.runs_old_cells(it));
-        let is_gone =
-            layout.measure.edge_source() == Some(EdgeSource::Cell) && self.cells.board().is_some_and(is_stopped);
+        let is_gone = self.cells.board().is_some_and(|board| emptying_move(layout, &board).is_some());
         if is_gone { layout.newest() } else { layout }
     }
 
@@ -125,6 +130,12 @@ impl EdgeReader {
         }
         Ok(edges)
     }
+}
+
+/// The move for which the cells that had the edges of `layout` in memory have been stopped, if they have.
+fn emptying_move(layout: &Graph, board: &Board) -> Option<Handover> {
+    let is_in_cells = layout.measure.edge_source() == Some(EdgeSource::Cell);
+    board.handover_from(layout.id).filter(|&handover| is_in_cells && !board.runs_old_cells(handover))
 }
 
 /// The cells that would hear of the vertex's deletion.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use roundhouse_model::Batch;
 use roundhouse_protocol::{Published, Publishing};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::catalog::{Catalog, Standing};
 use super::confirm::{BRIEF_WAIT, Confirmer};
@@ -122,12 +122,17 @@ impl Results {
         self.ending().unwrap_or_else(|| if has_expired { expired(batch) } else { error })
     }
 
+    /// Waits for `event` until the `deadline`, or until newer waiting readers need the place.
+    pub async fn long_poll(&self, deadline: Instant, event: impl Future) {
+        self.long_polls.take().during(timeout_at(deadline, event)).await;
+    }
+
     async fn at_least(&self, batch: Batch, wait: Duration) -> Result<Published, Error> {
         let suitable = || self.at_hand().filter(|result| result.batch >= batch);
         if suitable().is_none() && !wait.is_zero() {
             let mut news = self.catalog.subscribe();
             let arrival = news.wait_for(|catalog| self.has_reached(catalog, batch));
-            self.long_polls.take().during(timeout(wait, arrival)).await;
+            self.long_poll(Instant::now() + wait, arrival).await;
         }
         if suitable().is_none() && wait < BRIEF_WAIT {
             // The client may have just seen that batch on a gateway that heard of it a moment sooner.
