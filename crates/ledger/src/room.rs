@@ -20,13 +20,17 @@ use crate::{Ledger, Obstacle, Precedence, Task};
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
 
+/// Whether the producer of `request` is restoring a backup.
+pub(crate) fn is_restore(request: &Request) -> bool {
+    request.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX))
+}
+
 /// Whether `request` must be refused, however small it is, once `member` has given out `claimed_bytes`.
 ///
 /// A graph's need depends a little on the seed and on the order of its updates. So the last 3% is kept for restores, or
 /// a full cluster's backup might not fit its equal. None is kept of the first mebibytes, which empty cells need.
 fn is_kept_from(request: &Request, member: &Member, claimed_bytes: u64) -> bool {
-    let is_restore = request.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX));
-    !is_restore && claimed_bytes > member.room_bytes() - member.room_bytes().saturating_sub(4 << 20) / 32
+    !is_restore(request) && claimed_bytes > member.room_bytes() - member.room_bytes().saturating_sub(4 << 20) / 32
 }
 
 impl Ledger {

@@ -17,6 +17,8 @@ use crate::reclaim::first_answer;
 /// How many hashes are tried for one layout: until one is found that fits, and in the hope of a more even one.
 const HASHES_MAX: u64 = 12;
 const HASHES_FOR_EVENNESS_MAX: u64 = 4;
+/// A restore would fail otherwise, and only two hashes in nine keep three hubs apart on three cells.
+const HASHES_FOR_A_RESTORE_MAX: u64 = 48;
 /// How many cells are asked at once.
 const CALLS_MAX: usize = 64;
 /// A cell of gigabytes takes minutes to count. The wait ends sooner if its node is lost.
@@ -74,7 +76,7 @@ async fn count(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Can
         return Ok(Err(Miss::Hindered(Hindrance::NotYet)));
     }
     let (mut fitting, mut miss) = (Vec::new(), Miss::Hindered(Hindrance::TooLarge));
-    for attempt in 0..HASHES_MAX {
+    for attempt in 0..if prospect.reason == Reason::Unlucky { HASHES_FOR_A_RESTORE_MAX } else { HASHES_MAX } {
         let question = log_node.lead(|ledger, _| prospect.question(ledger, attempt))?;
         let Some(question) = question else { return Ok(Err(Miss::Hindered(Hindrance::NotYet))) };
         let Some((forecast, jobs)) = ask(log_node, &question).await else {

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::leader::{Hindrance, Layouts, Prospect, Reason, Setbacks, Survey};
+use roundhouse_ledger::leader::{Hindrance, Layouts, Prospect, Reason, Refused, Setbacks, Survey};
 use roundhouse_ledger::{Answer, Command, Ledger, Regrid, Resized};
 use roundhouse_model::{MeasureId, mix};
 use roundhouse_protocol::{AdminError, BoardNews, FromLeader, NodeEntry, Progress};
@@ -27,7 +27,7 @@ const NEW_LEADER_MS: u64 = 1_000;
 #[derive(Default)]
 pub(crate) struct Growth {
     /// The graphs that have had an insert refused as full since the last look.
-    refused: BTreeSet<MeasureId>,
+    refused: BTreeSet<Refused>,
     setbacks: Setbacks,
     /// A graph whose updates get 429 just now, so that its cells catch up and can count them all.
     pub held: Option<MeasureId>,
@@ -56,7 +56,8 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
 }
 
 /// Whether a graph that has no room for an insert may be about to get more.
-pub(crate) async fn makes_room(log_node: &LogNode, measure: MeasureId) -> FromLeader<bool> {
+pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLeader<bool> {
+    let measure = refused.measure;
     // Another graph's move may leave this one room, but one that keeps being put off must not hide that it is full.
     let is_hopeful = |prospect: &Prospect, hindrance| match hindrance {
         Some(Hindrance::NotYet) => prospect.from == measure,
@@ -66,14 +67,14 @@ pub(crate) async fn makes_room(log_node: &LogNode, measure: MeasureId) -> FromLe
         if tenure.age_ms() < NEW_LEADER_MS || !ledger.is_graph(measure) || ledger.is_moving() {
             return Some(true);
         }
-        let prospects = prospects(log_node, ledger, tenure, Some(measure));
+        let prospects = prospects(log_node, ledger, tenure, Some(refused));
         (!prospects.iter().any(|(prospect, hindrance)| is_hopeful(prospect, *hindrance))).then_some(false)
     };
     if let Some(is_sure) = log_node.lead(outlook)? {
         return Ok(is_sure);
     }
     let mut looked = log_node.looked.subscribe();
-    log_node.lead(|_, tenure| tenure.growth.refused.insert(measure))?;
+    log_node.lead(|_, tenure| tenure.growth.refused.insert(refused))?;
     log_node.move_asked.notify_one();
     let _or_still_counting = timeout(VERDICT_WAIT, looked.changed()).await;
     Ok(log_node.lead(outlook)?.unwrap_or(true))
@@ -94,7 +95,7 @@ fn prospects(
     log_node: &LogNode,
     ledger: &Ledger,
     tenure: &Tenure,
-    refused: Option<MeasureId>,
+    refused: Option<Refused>,
 ) -> Vec<(Prospect, Option<Hindrance>)> {
     let now_ms = tenure.now_ms();
     let prospects = layouts(log_node, ledger, &Survey::new(ledger, &tenure.roll, now_ms)).prospects(refused);
@@ -122,6 +123,7 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
     // While memory is being lowered, a graph that has been given fewer cells must not spread again unless it is full.
     for refused in refused.into_iter().map(Some).chain(resized.is_none().then_some(None)) {
         let mut due = log_node.lead(|ledger, tenure| prospects(log_node, ledger, tenure, refused))?;
+        let refused = refused.map(|it| it.measure);
         // Clients are waiting for the graph that is full, so its cells get no rest from a count that told nothing.
         due.retain(|(it, hindrance)| {
             hindrance.is_none() || (*hindrance == Some(Hindrance::NotYet) && Some(it.from) == refused)

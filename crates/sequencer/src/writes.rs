@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roundhouse_ledger::leader::Refused;
 use roundhouse_ledger::{Command, Ledger, Obstacle, Verdict};
 use roundhouse_model::Records;
 use roundhouse_protocol::{FromLeader, Refusal, Request, Submit, Ticket};
@@ -61,7 +62,8 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 
 impl Writes {
     async fn submit(self: Arc<Self>, request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
-        let (measure, ticket, calm_until) = (request.measure, request.ticket, *self.calm_until.lock());
+        let (ticket, calm_until) = (request.ticket, *self.calm_until.lock());
+        let refused = Refused::from(&request);
         if ticket == Some(Ticket::Renewal) {
             sleep_until(calm_until).await;
         }
@@ -73,7 +75,7 @@ impl Writes {
                 }
                 Ok(void)
             }
-            Err(Refusal::Full) if Box::pin(growth::makes_room(&self.log_node, measure)).await == Ok(true) => {
+            Err(Refusal::Full) if Box::pin(growth::makes_room(&self.log_node, refused)).await == Ok(true) => {
                 Ok(Err(Obstacle::Moving.into()))
             }
             fate => Ok(fate),

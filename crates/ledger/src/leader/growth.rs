@@ -13,11 +13,12 @@ use std::sync::Arc;
 use roundhouse_model::{Grid, MeasureId, NodeId, mix};
 use roundhouse_plan::budget::{Budget, MIB};
 use roundhouse_plan::{Plan, Policy};
-use roundhouse_protocol::NodeEntry;
+use roundhouse_protocol::{NodeEntry, Request};
 use roundhouse_rounds::{Kind, Kinds, Layout, Measure};
 
 use super::{Prospect, Survey};
 use crate::needs::Depth;
+use crate::room::is_restore;
 use crate::seats::Member;
 use crate::{Duty, Regrid, Resized, Task};
 
@@ -27,10 +28,27 @@ const LARGE_BYTES: u64 = 8 * MIB;
 const GROWTH_MAX: usize = 4;
 /// No more of one graph's layouts are tried.
 const PROSPECTS_MAX: usize = 6;
+/// Another hash for the same grid is worth a move if the fullest cell then needs at most this share of what it does.
+const REHASHED_PERCENT_MAX: u64 = 90;
 /// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
 const STEADY_MS: u64 = 1_500;
 /// A worker that has been silent for this long is no longer waited for.
 const ABSENT_MS: u64 = 60_000;
+
+/// A graph that has just had an insert refused as full.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Refused {
+    /// Its layout.
+    pub measure: MeasureId,
+    /// Whether the insert was a restore's.
+    is_restore: bool,
+}
+
+impl From<&Request> for Refused {
+    fn from(request: &Request) -> Self {
+        Self { measure: request.measure, is_restore: is_restore(request) }
+    }
+}
 
 /// Why a graph moves.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +59,8 @@ pub enum Reason {
     Full,
     /// Its layout was made for more workers or more memory than there is now.
     Oversized,
+    /// A restore has been refused. Its graphs fitted the cluster that they came from, with another hash and on other nodes.
+    Unlucky,
 }
 
 impl Reason {
@@ -48,7 +68,7 @@ impl Reason {
     fn gain_percent_min(self) -> u64 {
         match self {
             Self::Large => 150,
-            Self::Full => 105,
+            Self::Full | Self::Unlucky => 105,
             Self::Oversized => 0,
         }
     }
@@ -105,12 +125,30 @@ impl<'a> Layouts<'a> {
     }
 
     /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
-    ///
-    /// The graph `refused` has just had an insert refused as full.
-    pub fn prospects(&self, refused: Option<MeasureId>) -> Vec<Prospect> {
+    pub fn prospects(&self, refused: Option<Refused>) -> Vec<Prospect> {
+        let full = refused.map(|it| it.measure);
         let subjects = self.survey.ledger.graphs().filter_map(|id| self.subject(id));
-        let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, refused)?)));
-        due.flatten().collect()
+        let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
+        due.flatten().chain(refused.filter(|it| it.is_restore).and_then(|it| self.afresh(it.measure))).collect()
+    }
+
+    /// A graph's own grid again: on roomier nodes if there are any, and otherwise only for a better hash.
+    ///
+    /// It must have taken updates since its last move, so that one request that is too large cannot move it for ever.
+    fn afresh(&self, id: MeasureId) -> Option<Prospect> {
+        let ledger = self.survey.ledger;
+        let graph = ledger.is_graph(id).then(|| self.subject(id))??;
+        let (track, part) = (ledger.track(id), &ledger.board().measures[&id]);
+        let (shape, free_bytes) = (self.shape(&graph, graph.layout.setup.grid), self.free_bytes(id));
+        let count = shape.1.grid.cell_count() * shape.1.copies;
+        let &(best_bytes, _) = free_bytes.get(count - 1).filter(|_| track.touched > part.graph.since)?;
+        let is_runner = |node| part.runners.iter().flatten().any(|&runner| runner == node);
+        let &(present_bytes, _) = free_bytes.iter().rfind(|&&(_, node)| is_runner(node))?;
+        let allowance_bytes = match 100 * best_bytes >= Reason::Unlucky.gain_percent_min() * present_bytes {
+            true => best_bytes,
+            false => best_bytes.min(track.needs.settled_bytes() / 100 * REHASHED_PERCENT_MAX),
+        };
+        Some(self.prospect(&graph, Reason::Unlucky, shape, allowance_bytes))
     }
 
     /// For each graph, the layouts that might help it to fit `resized` nodes: on its own grid, and then on ever smaller ones.
@@ -173,7 +211,7 @@ impl<'a> Layouts<'a> {
         let allowance_bytes = |grid: Grid, copies: usize| {
             let count = grid.cell_count() * copies;
             let tightest_bytes = free_bytes[..count.min(free_bytes.len())].last();
-            tightest_bytes.map_or(0, |bytes| bytes / count.div_ceil(free_bytes.len()) as u64)
+            tightest_bytes.map_or(0, |(bytes, _)| bytes / count.div_ceil(free_bytes.len()) as u64)
         };
         let present_bytes = allowance_bytes(setup.grid, self.survey.ledger.track(graph.id).policy.copies);
         let present = setup.grid.cell_count() as u64 * present_bytes.min(setup.cell_bytes_max);
@@ -200,7 +238,7 @@ impl<'a> Layouts<'a> {
     }
 
     /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
-    fn free_bytes(&self, id: MeasureId) -> Vec<u64> {
+    fn free_bytes(&self, id: MeasureId) -> Vec<(u64, NodeId)> {
         let (survey, claims) = (self.survey, self.survey.ledger.claims().with(id, 0));
         let free = |mut member: Member| {
             member.forget(id);
@@ -209,8 +247,8 @@ impl<'a> Layouts<'a> {
             member.room_bytes().saturating_sub(claims.on(&member))
         };
         let workers = survey.ledger.seats.members.iter().filter(|&(&node, _)| survey.is_reliable(node, Task::Run));
-        let mut free_bytes = Vec::from_iter(workers.map(|(_, member)| free(member.clone())));
-        free_bytes.sort_unstable_by_key(|&bytes| Reverse(bytes));
+        let mut free_bytes = Vec::from_iter(workers.map(|(&node, member)| (free(member.clone()), node)));
+        free_bytes.sort_unstable_by_key(|&(bytes, _)| Reverse(bytes));
         free_bytes
     }
 

@@ -18,7 +18,7 @@ mod survey;
 mod waiters;
 mod waits;
 
-pub use growth::{Candidate, Layouts, Reason};
+pub use growth::{Candidate, Layouts, Reason, Refused};
 pub use pace::{Pace, Turn};
 pub use prospects::{Finding, Hindrance, Prospect, Question, Setbacks};
 pub use roll::Roll;

@@ -108,9 +108,7 @@ fn nor_do_those_of_a_matching() {
     hubs_stay_apart("matching", usize::MAX, 1);
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the hubs do not fit an equal cluster"]
 fn a_restore_gets_another_hash_if_its_hubs_meet_in_an_equal_cluster() {
     let mut source = Story::new(&small(3, 1), 1, "matching");
     let hubs = source.edges_of_three_hubs();
