@@ -66,6 +66,12 @@ pub(crate) async fn weigh(log_node: &LogNode, prospect: &Prospect) -> FromLeader
 }
 
 async fn count(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Candidate, Miss>> {
+    let counted = try_hashes(log_node, prospect).await?;
+    // Finding no nodes for what has come meanwhile would be taken for a lack of room.
+    log_node.lead(|ledger, _| counted.and_then(|it| prospect.still_fits(ledger, &it).then_some(it).ok_or(Miss::Outrun)))
+}
+
+async fn try_hashes(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Candidate, Miss>> {
     if let Some(candidate) = log_node.lead(|ledger, _| prospect.without_count(ledger))? {
         return Ok(Ok(candidate));
     }

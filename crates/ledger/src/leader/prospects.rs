@@ -137,6 +137,11 @@ impl Prospect {
         }
     }
 
+    /// Whether a `candidate` of its also has room for the updates that were saved while the cells counted.
+    pub fn still_fits(&self, ledger: &Ledger, candidate: &Candidate) -> bool {
+        ledger.has(self.from) && self.fits(ledger.need_by_now(&candidate.regrid))
+    }
+
     /// A measure sizes its caps, such as how many vertices a cell can number, from the most that its layout allows a cell.
     fn fits(&self, need: Need) -> bool {
         need.claim_bytes(0) <= self.allowance_bytes.min(self.layout.setup.cell_bytes_max)

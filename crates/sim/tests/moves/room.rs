@@ -222,9 +222,7 @@ fn a_drain_ends_although_more_updates_are_always_on_their_way_than_the_new_cells
     story.publish();
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the drain is refused although the graph fits"]
 fn a_drain_is_not_refused_for_the_updates_that_come_while_the_cells_count() {
     let cluster = Cluster { manual_batches: false, round_delay_ms: 150, spread_from_bytes: Some(4096), ..small(4, 1) };
     // Whether it shows depends on the rate of updates, so several are tried.
