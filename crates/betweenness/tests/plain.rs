@@ -161,3 +161,15 @@ fn a_result_is_rough_if_its_bound_is_over_half_of_the_best_score() {
     });
     assert!(roughness[0] && !roughness[3] && !roughness[4], "{roughness:?}");
 }
+
+/// Expected to fail: see the README's known issues.
+///
+/// It is a grid of a million vertices on twelve cells, with the vertices and the effort both cut to a sixteenth.
+#[test]
+#[should_panic = "says nothing of any rank"]
+fn the_bound_on_a_grid_of_equal_weights_is_below_the_best_score() {
+    let effort = Effort { samples: 0, visits_per_cell: Effort::USUAL.visits_per_cell / 16, ..Effort::USUAL };
+    let result = Rig::new(measure(3, 4, 1).with_effort(effort)).run(&inserts(routes::grid(62_500, 1, 1)));
+    let (bound, best) = (result.summary.error_bound, result.top[0].score);
+    assert!(bound < best, "a bound of {bound} beside a best score of {best} says nothing of any rank");
+}

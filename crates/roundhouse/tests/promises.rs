@@ -57,3 +57,11 @@ fn subscribers_are_served_and_intruders_refused_over_tls() {
 fn racing_dispatchers_keep_their_claims_while_graphs_move_and_zones_are_lost() {
     check("zones --nodes 6 --seconds 3 --seed 8 --depots 0 --loads 600 --spread-from 10000 -- --zones 3");
 }
+
+/// Expected to fail on three cores, as under `taskset -c 0-2`: see the README's known issues.
+#[test]
+#[ignore = "it takes minutes, and holds by luck on a machine with more cores"]
+#[should_panic = "P8"]
+fn a_large_betweenness_catches_up_in_time_after_chaos() {
+    check("chaos --nodes 16 --seconds 40 --worlds 800000 --seed 1643 -- --checkpoint-every 1MiB");
+}
