@@ -96,3 +96,181 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [workloads](workloads.md) | graphs and streams that do not flatter the engine, their references, and measuring pair wait |
 | [measuring](measuring.md) | measuring without disturbing |
 | [peers](peers.md) | making the peers as strong as they can be |
+
+## Bugs
+
+One file for each bug of `c43bc34`, or of a fix since: how it showed, its cause, its fix, what that cost, and its test. All of these are fixed, unless
+the row says otherwise. What is still open is in [the README's known issues](../README.md#known-issues).
+
+| the matching | |
+|---|---|
+| [audit-crowded-out](bug-audit-crowded-out.md) | With many small fleets, a job mended one pair in ten rounds |
+| [audit-ties-bidders](bug-audit-ties-bidders.md) | A job took thousands of rounds when loads bid for each other's fleets |
+| [endless-audit](bug-endless-audit.md) | A job never ended, and the disk filled |
+| [fleet-rests-poor](bug-fleet-rests-poor.md) | An outbid fleet came to rest at 0.6 of the best |
+| [invalid-matching-published](bug-invalid-matching-published.md) | Nothing stopped an invalid matching from being published. **Fixed but for the last step** |
+| [load-in-two-pairs](bug-load-in-two-pairs.md) | A load was in two pairs, and the cluster then never started again |
+| [lone-edges-wait](bug-lone-edges-wait.md) | Loads waited beside their free carriers for a job longer |
+| [storm-rounds](bug-storm-rounds.md) | Deleting a thousand pairs took two thousand rounds. **Fixed in part** |
+
+| connectors and the chart | |
+|---|---|
+| [aborted-result-stays](bug-aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good |
+| [advanced-slot-unnoticed](bug-advanced-slot-unnoticed.md) | On Postgres from before August 2025, from-postgres ran on past a slot that somebody had advanced |
+| [chart-loses-rejects](bug-chart-loses-rejects.md) | Under the chart, a connector's file of rejects went with its pod |
+| [chart-zones-change](bug-chart-zones-change.md) | A change of the chart's zones gave every pod a new volume |
+| [debezium-delete-compacted](bug-debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
+| [debezium-update-keeps-old-edge](bug-debezium-update-keeps-old-edge.md) | An update of Debezium's without its old row left the old edge in the graph |
+| [expired-tombstones](bug-expired-tombstones.md) | From-kafka missed the deletes that a compacted topic had forgotten |
+| [full-cluster-blocks-deletes](bug-full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
+| [ids-written-in-two-ways](bug-ids-written-in-two-ways.md) | With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge |
+| [keys-move-to-new-partitions](bug-keys-move-to-new-partitions.md) | After partitions were added to its topic, to-kafka left old pairs in it |
+| [lost-slot-remedy](bug-lost-slot-remedy.md) | The remedy that from-postgres named for a lost slot never worked |
+| [partitions-come-and-go](bug-partitions-come-and-go.md) | A partition that was dropped left its edges in the graph, and one that was attached brought none |
+| [partitions-lose-deletes](bug-partitions-lose-deletes.md) | A partitioned table lost every delete, after the statement that from-postgres had named |
+| [postgres-13](bug-postgres-13.md) | from-postgres did not work with PostgreSQL 13, which the documents promise |
+| [postgres-gone-back](bug-postgres-gone-back.md) | After Postgres was restored or failed over, from-postgres ran on and skipped committed rows |
+| [quiet-partition-never-caught-up](bug-quiet-partition-never-caught-up.md) | from-kafka could stop for good on a compacted topic that it had read to the end |
+| [quiet-sink-misses-restore](bug-quiet-sink-misses-restore.md) | While the graph was quiet, to-postgres missed that Postgres had gone back |
+| [read-back-before-markers](bug-read-back-before-markers.md) | After a slow write, to-kafka left a withdrawn pair in the committed topic |
+| [replay-ends-restored-claims](bug-replay-ends-restored-claims.md) | After a restore, from-kafka ended the restored claims, and a load was booked twice |
+| [standby-stops-vacuum](bug-standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
+| [table-replaced-unnoticed](bug-table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
+| [tests-share-a-port](bug-tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |
+| [topic-made-again](bug-topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |
+| [unpublished-edges-pass-for-empty](bug-unpublished-edges-pass-for-empty.md) | From-postgres took a graph for empty whose edges were not published yet |
+| [weight-column-changed](bug-weight-column-changed.md) | A weight column that was dropped or added left wrong weights |
+
+| backups, the commands and Python | |
+|---|---|
+| [a-drain-under-load-is-refused](bug-a-drain-under-load-is-refused.md) | A drain under a moderate load was refused, although the graph fitted |
+| [backup-hangs-when-idle](bug-backup-hangs-when-idle.md) | A backup hung for five minutes and failed, on a healthy and idle cluster |
+| [backup-lacks-a-new-graph](bug-backup-lacks-a-new-graph.md) | A backup of all graphs lacked one that existed at its batch |
+| [booking-not-released](bug-booking-not-released.md) | A `booking` block that failed could leave its pair held |
+| [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
+| [copied-folder](bug-copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
+| [hubs-do-not-restore](bug-hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
+| [load-changes-updates](bug-load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
+| [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
+| [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
+| [python-name-reaches-another-graph](bug-python-name-reaches-another-graph.md) | In Python, the name `acme-x/../compat` read and dropped `compat` |
+| [python-one-name-two-ids](bug-python-one-name-two-ids.md) | Two Python processes gave one name two ids, and booked one load twice |
+| [python-saves-other-edges](bug-python-saves-other-edges.md) | Python saved other edges than it was given |
+| [restore-drops-saved-updates](bug-restore-drops-saved-updates.md) | `restore` took a cluster with unpublished updates for empty, and dropped them |
+| [restore-of-many-graphs](bug-restore-of-many-graphs.md) | A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole |
+| [slow-backup-never-ends](bug-slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
+| [stable-names-refused](bug-stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |
+| [two-backups-in-one-folder](bug-two-backups-in-one-folder.md) | Two backups into one folder both succeeded, and it did not restore |
+
+| betweenness, and graphs that fail | |
+|---|---|
+| [a-panic-stops-every-graph](bug-a-panic-stops-every-graph.md) | A job that panicked took every graph down with it, for good |
+| [dropped-search-holds-its-node](bug-dropped-search-holds-its-node.md) | After a graph was dropped during a long search, its node started nothing else for minutes |
+| [error-bound-missed](bug-error-bound-missed.md) | A listed score was outside `error_bound` in three or four results of ten |
+| [halted-graph-and-moves](bug-halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading. **Fixed in part** |
+| [log-node-that-never-started-stops-restart](bug-log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
+| [ordering-loses-a-hub](bug-ordering-loses-a-hub.md) | A legal route graph ended every node that was given one of its cells |
+| [restarting-node-stops-betweenness](bug-restarting-node-stops-betweenness.md) | One worker that kept restarting stopped betweenness for as long as it did so |
+| [score-above-one](bug-score-above-one.md) | The hub of a star scored 1.0000017 |
+| [two-long-jobs-hold-up-a-third](bug-two-long-jobs-hold-up-a-third.md) | Two long jobs on a node held up every other graph of betweenness or degree |
+
+| the gateway and keys | |
+|---|---|
+| [arrow-offsets](bug-arrow-offsets.md) | A malformed Arrow stream was applied, and held other writes up for ten seconds |
+| [dns-rebinding](bug-dns-rebinding.md) | A web page could read and drop the graphs of a cluster without tokens |
+| [empty-writes-take-reads-turns](bug-empty-writes-take-reads-turns.md) | A flood of requests that only move a source took a gateway past its budget for requests, and held up its reads |
+| [leader-calls-memory](bug-leader-calls-memory.md) | 1,500 reads of a graph's sources took an empty leader over its cap |
+| [open-files](bug-open-files.md) | Idle clients took the log's file descriptors, and writes stopped |
+| [readable-data](bug-readable-data.md) | Every user of the machine could read the data, and with it the secret seed |
+| [reader-stops-writes](bug-reader-stops-writes.md) | A token for reading one graph could stop all writes |
+| [silent-issuer](bug-silent-issuer.md) | `roundhouse keys` replaced `ca.pem` without a word |
+| [status-copies-memory](bug-status-copies-memory.md) | 2,000 readers of the status took a gateway over its cap |
+| [tls-cut-stream](bug-tls-cut-stream.md) | Over TLS and HTTP/1.0, a stream that was cut off looked whole |
+| [up-with-keys](bug-up-with-keys.md) | `up` did not return on a cluster that had been given keys |
+| [waiting-heads-memory](bug-waiting-heads-memory.md) | Waiting reads with large heads took a gateway over its cap |
+
+| the log, disks and recovery | |
+|---|---|
+| [a-move-after-a-forced-recovery-never-ends](bug-a-move-after-a-forced-recovery-never-ends.md) | A move that began just after a forced recovery could never end |
+| [checkpoints-given-up-after-a-failed-read](bug-checkpoints-given-up-after-a-failed-read.md) | Sound checkpoints were given up for good after reads had failed |
+| [damaged-checkpoint-counts-on](bug-damaged-checkpoint-counts-on.md) | A node that had sent a damaged checkpoint went on counting as its replica |
+| [emptied-majority-goes-back](bug-emptied-majority-goes-back.md) | With most of the log's disks emptied, the cluster went back, said healthy, and gave old batch numbers other results |
+| [emptied-segment-unnoticed](bug-emptied-segment-unnoticed.md) | An emptied segment of the log went unnoticed for over a minute |
+| [failed-reads-cut-the-log](bug-failed-reads-cut-the-log.md) | Two failed reads at a start cut the log short for good |
+| [folder-of-another-format](bug-folder-of-another-format.md) | A folder of another format could be taken over if one read of its `identity` failed |
+| [forced-recovery-feeds-old-numbers](bug-forced-recovery-feeds-old-numbers.md) | An ordinary forced recovery often ended in a cluster that published nothing |
+| [forced-recovery-older-than-checkpoints](bug-forced-recovery-older-than-checkpoints.md) | After a forced recovery from an old log, writes were acknowledged and never published. **Fixed in part** |
+| [forced-recovery-reads-go-back](bug-forced-recovery-reads-go-back.md) | After a forced recovery plain reads went backward |
+| [forced-recovery-waits-for-a-node-that-left](bug-forced-recovery-waits-for-a-node-that-left.md) | A forced recovery waited for a node that had been replaced, and `--lost` refused to name it. **Fixed in part** |
+| [foreign-disk-replaces-the-data](bug-foreign-disk-replaces-the-data.md) | One disk from another cluster, or from before a fresh start, replaced everybody's data |
+| [healthy-after-a-pause](bug-healthy-after-a-pause.md) | After a pause of the log's nodes, the cluster said healthy on the word of heartbeats from before it |
+| [healthy-just-after-a-disk-was-emptied](bug-healthy-just-after-a-disk-was-emptied.md) | Emptying one log disk after another, each as soon as the status said `healthy`, stopped the cluster for good |
+| [hung-sync-stops-publishing](bug-hung-sync-stops-publishing.md) | One node whose syncs hung stopped all publishing |
+| [log-stays-down-after-failed-reads](bug-log-stays-down-after-failed-reads.md) | After reads had failed for a while, the log stayed down and asked for a forced recovery |
+| [lone-node-on-an-old-copy](bug-lone-node-on-an-old-copy.md) | A cluster of one that was put back from an old copy gave one batch two results. **Fixed in part** |
+| [lost-batch-answers-410](bug-lost-batch-answers-410.md) | A batch that a forced recovery had lost answered 410 after a minute, as if it had been published |
+| [old-cut-over-a-running-node](bug-old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
+| [retired-nodes-found-a-second-log](bug-retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
+| [second-recovery-old-disk](bug-second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |
+
+| moves, growth and room | |
+|---|---|
+| [a-move-changes-pairs](bug-a-move-changes-pairs.md) | A move to another grid changed pairs of a weighted matching |
+| [a-move-cuts-readers-off](bug-a-move-cuts-readers-off.md) | A move with no fault cut downloads off, and gave 503 for batches that were still to be readable. **Fixed in part** |
+| [a-move-loses-edges](bug-a-move-loses-edges.md) | Saved edges vanished for good when a node paused while a graph moved |
+| [deletes-free-nothing](bug-deletes-free-nothing.md) | Deleting 50,000 edges of a full cluster freed nothing. **Fixed in part** |
+| [disk-lost-just-after-growing-from-one-node](bug-disk-lost-just-after-growing-from-one-node.md) | Just after `add` had made three nodes of one, the loss of the first disk still took everything |
+| [drain-takes-a-rescues-room](bug-drain-takes-a-rescues-room.md) | A worker was lost during a drain, and neither the drain nor the results ever went on |
+| [drop-with-a-node-down](bug-drop-with-a-node-down.md) | With one node down, a drop's room never came back, and an empty cluster answered 429 |
+| [drops-starve-room](bug-drops-starve-room.md) | A client that kept creating and dropping an empty graph gave another graph a false 507 |
+| [edited-addresses](bug-edited-addresses.md) | A cluster whose addresses had been edited stopped publishing once nodes restarted |
+| [equal-clusters-differ-after-a-move](bug-equal-clusters-differ-after-a-move.md) | Two equal clusters gave different results once a graph had moved |
+| [false-507-that-passes-by-itself](bug-false-507-that-passes-by-itself.md) | A nearly full cluster answered 507, and later took the same insert though nothing was deleted |
+| [graph-moved-onto-a-lost-node](bug-graph-moved-onto-a-lost-node.md) | With one worker or one zone lost, a growing graph stopped publishing for good |
+| [graphs-that-fit-are-refused](bug-graphs-that-fit-are-refused.md) | `up --memory` and `drain` refused graphs that fit, and a fourth node gave a full cluster no room |
+| [hubs-meet-in-a-move](bug-hubs-meet-in-a-move.md) | Nodes passed their memory cap when a graph with hubs moved to another grid |
+| [interrupted-replace-stops-up](bug-interrupted-replace-stops-up.md) | After an interrupted `replace`, `up` waited five minutes and then killed a healthy cluster |
+| [last-graph-refused-during-a-move](bug-last-graph-refused-during-a-move.md) | The 256th graph got 507 while another was moving |
+| [lost-twin-unreported](bug-lost-twin-unreported.md) | A cell that had lost a replica for good showed in neither `healthy` nor `warnings` |
+| [more-memory-kills-the-cluster](bug-more-memory-kills-the-cluster.md) | Giving a full cluster more memory made its nodes panic at every start |
+| [one-copy-after-growing-from-one-node](bug-one-copy-after-growing-from-one-node.md) | A cluster that had grown from one node said `healthy`, and lost everything with one disk |
+| [refused-memory-moves-graphs](bug-refused-memory-moves-graphs.md) | An `up --memory` that failed left graphs on other layouts |
+| [replace-after-replace-refused](bug-replace-after-replace-refused.md) | `replace` of a node that had just come by `replace` was refused: "does not hold the log" |
+| [twins-full-early](bug-twins-full-early.md) | Three nodes with twins were full at 428,000 edges, and not 500,000 |
+| [wait-starts-again](bug-wait-starts-again.md) | `waiting_ms` started again under a new leader |
+| [worker-lost-during-a-move](bug-worker-lost-during-a-move.md) | One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good |
+
+| memory | |
+|---|---|
+| [507-advises-useless-memory](bug-507-advises-useless-memory.md) | The 507 advised more memory to a graph that could not use it |
+| [all-checkpoints-fetched-at-once](bug-all-checkpoints-fetched-at-once.md) | A node with an empty disk fetched all its checkpoints at once, in memory that no budget had |
+| [follower-never-catches-up](bug-follower-never-catches-up.md) | A log node with an empty disk never caught up: "the log's state is too large to send" |
+| [larger-nodes-pass-their-cap](bug-larger-nodes-pass-their-cap.md) | A plain load took a node of 448 MiB to 478, and deletes and a refill took one of 256 to 295 |
+| [ledger-passes-cap](bug-ledger-passes-cap.md) | Under manual batches the log's nodes passed their cap, although every graph was empty. **Fixed in part** |
+| [message-larger-than-a-frame](bug-message-larger-than-a-frame.md) | A message between cells of over 6 MiB would have stopped its graph for ever |
+| [quiet-graph-keeps-its-history](bug-quiet-graph-keeps-its-history.md) | A graph with no edges kept 283 MiB of files and a checkpoint of 201 MiB |
+| [smallest-nodes-pass-cap](bug-smallest-nodes-pass-cap.md) | Nodes of 24 and 32 MiB passed their caps, even with a graph of 100 edges |
+| [steady-stream-passes-cap](bug-steady-stream-passes-cap.md) | A steady stream and two abandoned downloads took a node of 64 MiB past its cap |
+| [temporary-files-unchecked](bug-temporary-files-unchecked.md) | A byte that changed in a gateway's temporary file would have been saved as another edge |
+
+| requests and claims | |
+|---|---|
+| [claim-judged-late](bug-claim-judged-late.md) | A release that was sent after a claim had been saved did not end it |
+| [doubt-on-full-cluster](bug-doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
+| [killed-load](bug-killed-load.md) | Loading a file again after a killed load brought a deleted edge back |
+| [killed-program-lands-late](bug-killed-program-lands-late.md) | The last request of a killed `claim` or Python program could land behind what was done after it |
+| [late-drop](bug-late-drop.md) | A drop that had returned later destroyed the next graph of that name |
+| [late-plain-request](bug-late-plain-request.md) | A plain DELETE that had waited at a paused gateway dropped the next graph of that name. **Fixed in part** |
+| [late-write](bug-late-write.md) | After a long pause of a gateway, a claim that had been released was booked again |
+| [long-position](bug-long-position.md) | A source's position of 4,096 bytes got 431 |
+| [refused-but-applied](bug-refused-but-applied.md) | A write that was reported as refused was applied, and the client then got 409 for every write |
+| [repeat-not-remembered](bug-repeat-not-remembered.md) | A producer could be forgotten minutes after its last request |
+| [repeat-refused](bug-repeat-refused.md) | The repeat of an applied write got 400 once the name had another definition |
+| [request-after-hang-up](bug-request-after-hang-up.md) | A plain write, DELETE or PUT acted although its client had hung up long before |
+| [rescued-cell-asks-the-dead-relay](bug-rescued-cell-asks-the-dead-relay.md) | With the leader's zone cut off, an update often waited over two seconds |
+| [resume-other-graph](bug-resume-other-graph.md) | A subscriber kept the pairs of a graph that had been dropped and made again |
+| [resumed-too-late](bug-resumed-too-late.md) | A write that was resumed after more than an hour could be applied twice, or be called refused |
+| [source-denied](bug-source-denied.md) | A gateway that had been paused denied a source that was acknowledged |
+| [source-fills-manual-batch](bug-source-fills-manual-batch.md) | A source that only moved its position could leave a manual batch no room for its updates |
+| [source-manual-batch](bug-source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |
+| [source-version-reused](bug-source-version-reused.md) | After a forced recovery, a source's version was given out twice and a record was skipped |
