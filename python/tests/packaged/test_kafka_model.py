@@ -151,6 +151,23 @@ def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
     assert cluster.saved_updates() == 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+def test_so_does_an_update_that_was_compacted_away_if_the_key_lacks_an_end(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    key = json.dumps({"load": 1})
+    broker.create("offers")
+    broker.write("offers", [(key, json.dumps(change("c", None, (1, 40))))])
+    # Here was the update from carrier 40 to 41.
+    broker.topics["offers"][0].end += 1
+    broker.write("offers", [(key, json.dumps(change("u", (1, 41), (1, 42))))])
+    flags = ["--format", "debezium", "--src", "load", "--dst", "carrier"]
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), *flags)
+    eventually("the last change", lambda: cluster.saved_updates() >= 3 or not connector.is_running)
+    eventually("its result", lambda: not any(cluster.status()["waiting_ms"].values()))
+    assert not connector.is_running or client.matching().graph_digest == digest([(1, 42)])
+
+
 def pairs(broker: ModelBroker, isolation: str = "read_committed") -> dict[int, int]:
     """What a consumer has that sets each key to its latest value. It takes the first partition last."""
     partitions = reversed(range(len(broker.topics["pairs"])))

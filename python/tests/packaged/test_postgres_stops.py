@@ -353,3 +353,24 @@ def test_it_notices_a_change_that_leaves_the_catalogue_sound(
     postgres.sql(rows(9, 1))
     eventually("the last row", lambda: client.partner("left", 9).right or not connector.is_running)
     assert not connector.is_running or client.matching().graph_digest == digest(postgres.sql("TABLE edges"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+def test_it_notices_a_restore_after_which_the_slot_was_made_by_hand(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    connector = connect(cluster, *feeding(postgres))
+    await_slot(postgres)
+    postgres.save_copy()
+    for statement in [rows(10, 1), filler(1_000_000)]:
+        postgres.sql(statement)
+    await_slot(postgres)
+    connector.kill()
+
+    postgres.go_back()
+    for statement in [filler(100_000), NEW_SLOT, filler(3_000_000), rows(1_000, 1)]:
+        postgres.sql(statement)
+    connector = connect(cluster, *feeding(postgres))
+    eventually("the last row", lambda: client.partner("left", 1_000).right or not connector.is_running)
+    assert not connector.is_running or client.partner("left", 10).right is None

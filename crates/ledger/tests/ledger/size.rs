@@ -104,6 +104,17 @@ fn graphs_whose_checkpoints_are_held_up_share_one_cap_on_jobs() {
 /// The log's share of a node of 64 MiB that does everything is 5 MiB. The rest must come from the slack of the others.
 #[test]
 fn a_ledger_at_every_cap_takes_under_8_mib() {
+    assert!(bytes_at_every_cap() < 8 * MIB);
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "more than the log's share"]
+fn a_ledger_at_every_cap_fits_the_logs_share() {
+    assert!(bytes_at_every_cap() < 5 * MIB, "it takes more than the log's share");
+}
+
+fn bytes_at_every_cap() -> u64 {
     let mut bench = manual_graphs(256);
     let mut is_taken = |requests: Vec<Request>| {
         let Answer::Saved(fates) = bench.commit(Command::Save(requests)) else { panic!() };
@@ -130,5 +141,5 @@ fn a_ledger_at_every_cap_takes_under_8_mib() {
     let saved = postcard::to_stdvec(&bench.ledger).unwrap();
     let counted = allocation_counter::measure(|| bench.ledger = postcard::from_bytes(&saved).unwrap());
     println!("{} bytes saved, and {} in memory", saved.len(), counted.bytes_max);
-    assert!(counted.bytes_max < 8 * MIB);
+    counted.bytes_max
 }
