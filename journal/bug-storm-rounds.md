@@ -11,9 +11,7 @@ invited, which was stale by then. And a solver that had put 64 bidders into a fl
 solver, and its cells send as many of its lightest pairs as it has bids, with no second invitation. The solver takes the bidders first. Up
 to 10,000 deleted pairs now take 10 to 16 rounds in both cases, on one cell, on three and on 17 by 17.
 
-Still open: on a few nodes, a batch that frees hundreds of thousands of loads takes as many passes as fill the solvers' memory. 200,000 take
-about 30 rounds on three.
-A second column of solvers in every such pass was tried. It made things worse, as the same edges lie between the two columns each time.
+A batch that frees hundreds of thousands of loads has [another cause](bug-great-storm-on-few-nodes.md).
 
 **Cost.** A pass with an audit has five exchanges, where it had four.
 

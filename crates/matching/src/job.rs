@@ -37,6 +37,8 @@ pub struct Job {
     pub stage: Stage,
     /// How many passes have ended.
     pub passes: u64,
+    /// Whether the last pass has filled its solvers, and left enough to fill two columns of them.
+    is_flooded: bool,
     pub is_audit: bool,
     pub audits: Audits,
     has_audited: bool,
@@ -77,6 +79,11 @@ impl Job {
     /// If a further pass is needed it did not fit, and its pairs would only crowd out the loads that are left.
     pub fn is_whole<W: Weight>(&self, state: &State<W>) -> bool {
         self.passes == 0 && fits_one_solver(state, self.inserted)
+    }
+
+    /// Whether this pass may use a second column of solvers.
+    pub fn may_split(&self) -> bool {
+        self.passes == 0 || self.is_flooded
     }
 
     /// Moves on to the stage of the step `round`, by the `totals` of two steps before. False if the job is over.
@@ -136,7 +143,11 @@ impl Job {
         }
         let loads_max = usize::from(state.store.layout.grid.rows) * quotas.solver_bytes / (LOAD_BYTES + EDGE_BYTES);
         let were_solvers_full = pairs.count > self.before.count + loads_max as u64 * 2 / 3;
-        were_solvers_full || (self.passes == 1 && gain > pairs.weight / STORM_SHARE)
+        let left_count = totals.dirty.saturating_sub(pairs.count.saturating_sub(self.before.count));
+        // Two columns cannot use the edges between them, so a pass of one column follows even if they were not full.
+        let was_flooded =
+            std::mem::replace(&mut self.is_flooded, were_solvers_full && left_count > 2 * loads_max as u64);
+        were_solvers_full || was_flooded || (self.passes == 1 && gain > pairs.weight / STORM_SHARE)
     }
 
     /// With equal weights an audit finds only edges with room at both ends, as any pass does.

@@ -9,6 +9,7 @@
 //! its carriers. If two lines estimate the work differently, a few edges are not used in this pass.
 
 use crate::Matching;
+use crate::job::Job;
 use crate::layout::{Position, Side};
 use crate::store::{Flag, GROUPS, Record};
 use crate::tally::{Heard, Tally};
@@ -23,13 +24,15 @@ pub struct Partition {
     pub columns: [Position; 2],
     /// Whether this cell's row uses the second, and whether its column does.
     is_split: [bool; 2],
+    /// The bits of a group whose parity names its column. They change with each pass, and so do the edges between the columns.
+    mask: u8,
     /// How many solvers of a column get carriers from here.
     count: u8,
 }
 
 impl Partition {
-    /// For the work that the lines have `heard` of, in a graph of so many `items`. Only a job's first pass `may_split`.
-    pub fn new(measure: &Matching, column: Position, items: u64, heard: &Heard, may_split: bool) -> Self {
+    /// For the work that the lines have `heard` of, in a graph of so many `items`.
+    pub fn new(measure: &Matching, column: Position, items: u64, heard: &Heard, job: &Job) -> Self {
         let Matching { layout, budget, .. } = measure;
         let [columns, rows] = Side::BOTH.map(|side| layout.line_len(side) as u64);
         let solvers_for = |side: Side, edges: u64| {
@@ -42,7 +45,8 @@ impl Partition {
         let Tally { dirty, active, .. } = heard.lines[Side::Right];
         Self {
             columns: [column, ((u64::from(column) + 1) % columns) as Position],
-            is_split: Side::BOTH.map(|side| may_split && columns > 1 && is_flooded(side)),
+            is_split: Side::BOTH.map(|side| job.may_split() && columns > 1 && is_flooded(side)),
+            mask: (2 * job.passes + 1) as u8,
             // The whole grid waits for the slowest solver, so they are filled to a third if there are enough.
             count: solvers_for(Side::Right, 3 * (2 * dirty + active)).clamp(1, rows) as u8,
         }
@@ -64,7 +68,7 @@ impl Partition {
     /// Which of the two columns a vertex goes to.
     #[inline]
     pub fn half<W: Weight>(self, side: Side, record: Record<W>) -> usize {
-        usize::from(self.is_split[side] && !record.is(Flag::Full) && record.group() % 2 == 1)
+        usize::from(self.is_split[side] && !record.is(Flag::Full) && (record.group() & self.mask).count_ones() % 2 == 1)
     }
 
     /// The number of a carrier's solver in its column.

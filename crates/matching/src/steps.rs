@@ -191,12 +191,12 @@ impl<W: Weight> Turn<'_, W> {
         // All cells of a line must agree on this, so each line goes by nothing that only the other has heard.
         let inserted = heard.lines.map(|line| line.inserted.max(heard.grid.inserted));
         let whole = inserted.map(|inserted| job.passes == 0 && fits_one_solver(self.state, inserted));
-        let partition = Partition::new(measure, self.first_solver()[Side::Left], carried.items, heard, job.passes == 0);
+        let partition = Partition::new(measure, self.first_solver()[Side::Left], carried.items, heard, job);
         #[cfg(feature = "planted-bugs")]
         let (whole, partition) = match crate::planted::line_coins(self.gauge().coin, self.state.store.here) {
             Some(coins) => (
                 coins.map(|coin| job.passes == 0 && coin.below(2, 2) == 0),
-                partition.scrambled(coins, measure.setup.grid.rows, job.passes == 0),
+                partition.scrambled(coins, measure.setup.grid.rows, job.may_split()),
             ),
             None => (whole, partition),
         };

@@ -184,11 +184,8 @@ fn deleting_thousands_of_pairs_in_a_market_or_beside_a_full_fleet_takes_under_th
     }
 }
 
-/// Expected to fail: see the README's known issues.
-///
 /// The room is that of three nodes of 64 MiB, whose one row of solvers has to take every load.
 #[test]
-#[should_panic = "thirty rounds or more"]
 fn deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds() {
     let mut grid = Checked::new(setup(1, (1, 3), 31 << 20));
     let edges = inserts((0..400_000).map(|right| (right / 2, right)));
@@ -196,6 +193,7 @@ fn deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds() {
     let exchanges =
         grid.run(&Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)))).exchanges;
     assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
+    assert_eq!(grid.summary.size, 200_000);
 }
 
 /// The most exchanges that any of three storms takes, each of which deletes 10,000 pairs of some hard graph.
