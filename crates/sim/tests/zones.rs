@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use axum::http::Method;
 use roundhouse_model::{Grid, NodeId, Update, mix};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
@@ -199,4 +200,21 @@ fn a_worker_sends_little_more_for_a_third_replica() {
         count(&sim) - before
     });
     assert!(2 * three < 3 * two, "{two} messages with two replicas, and {three} with three");
+}
+
+/// A load balancer goes by `/healthz`, and must not lose the other gateways just when one node has died.
+#[test]
+fn a_node_that_has_caught_up_stays_ready_while_it_takes_over_a_lost_nodes_work() {
+    let mut sim = start(Cluster::of_size(3), 1);
+    let leader = sim.await_health().leader.unwrap();
+    let lost = sim.machines.nodes().into_iter().find(|&node| node != leader).unwrap();
+    sim.machines.world.kill(lost);
+    let (end, mut calls) = (sim.machines.world.now() + 5 * SECOND, Vec::new());
+    while sim.machines.world.now() < end {
+        let ask = |node| sim.machines.send_plain(node, Method::GET, "/healthz", String::new());
+        calls.extend(sim.machines.gateways().into_iter().filter_map(ask));
+        sim.step();
+    }
+    work(&mut sim, &[lost], SECOND);
+    assert_eq!(calls.iter_mut().map(|call| call.poll().unwrap().flatten().unwrap().0).find(|&it| it != 200), None);
 }

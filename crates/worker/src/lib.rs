@@ -101,7 +101,7 @@ impl Worker {
         self.0.pulse()
     }
 
-    /// Whether it has a board, and has loaded every cell that the board gives it.
+    /// Whether it has caught up since its start: it has had a board, and has loaded every cell that this gave it.
     pub fn is_ready(&self) -> bool {
         self.0.is_ready()
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,6 +38,8 @@ pub(crate) struct Shared {
     pub(crate) retired: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
     /// The board that the supervisor last acted on.
     pub(crate) board_version: AtomicU64,
+    /// Whether it had loaded all its copies before the supervisor last changed them.
+    pub(crate) was_ready: AtomicBool,
     /// Tells the supervisor that a copy must start afresh.
     pub(crate) restart_wanted: Arc<Notify>,
     /// The copies whose work has panicked, each with the job that it had reached.
@@ -55,6 +57,7 @@ impl Shared {
             handles: Mutex::default(),
             retired: Mutex::default(),
             board_version: AtomicU64::new(0),
+            was_ready: AtomicBool::new(false),
             restart_wanted: Arc::default(),
             panicked: Mutex::default(),
             detours: Detours::default(),
@@ -158,6 +161,7 @@ impl Shared {
                 || handle.readable_through().is_some()
                 || handle.failure.get().is_some()
         };
-        self.board_version.load(Ordering::Relaxed) > 0 && self.handles.lock().values().all(is_loaded)
+        self.was_ready.load(Ordering::Relaxed)
+            || (self.board_version.load(Ordering::Relaxed) > 0 && self.handles.lock().values().all(is_loaded))
     }
 }

@@ -47,6 +47,8 @@ pub(crate) async fn run(shared: &Arc<Shared>) {
 }
 
 async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(MeasureId, Sender), Running>) {
+    // Work that comes later does not make the node unready, or a load balancer would drop those that take over from a dead one.
+    shared.was_ready.store(shared.is_ready(), Ordering::Relaxed);
     let wanted = assigned(board, shared.host.id());
     // The letters before the stable checkpoint are being dropped, so a copy that has not reached it never would.
     let is_useful = |key: &_, handle: &CopyHandle| {
