@@ -12,7 +12,10 @@ it never commits that result, nor takes part in another job.
 
 One gap is left. The news of a job's last pass is checked in the job's last step, in which another cell reports the summary. So that one
 batch may still be published. Its list of pairs, and the vertices of the cell that panicked, cannot be read, but its summary and other
-cells' vertices can. Closing the gap takes two more exchanges in every job.
+cells' vertices can. The gap cannot be closed for nothing: only a vertex's home knows whether news is valid, the news takes two exchanges to get there,
+and the homes' verdicts take two more to reach one cell. Every job would have seven exchanges in place of five, results at 150 ms a round would be
+another 0.3 s old, and the storm of 200,000 deletes would take 30 rounds again. That would break promises on every day, to guard one batch against
+a bug that 20,000 seeds of the fuzzer do not find. `no_cell_reports_a_job_that_another_finds_invalid` shows the gap, and is expected to fail.
 
 **Cost.** One more look at an edge for each new pair.
 
